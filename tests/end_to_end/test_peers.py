@@ -280,7 +280,7 @@ def is_ending(client, job, node_rank):
     return False
 
 
-def test_a_script_whose_trainer_finishes_needs_no_other_shim(lab, client, tmp_path):
+def test_a_script_that_finishes_is_untraced_and_needs_no_other_shim(lab, client, tmp_path):
     (job := Pair(lab, client, tmp_path, WRAPPED)).await_training()
     assert "TracerPid:\t0" in Path(f"/proc/{job.script(0).pid}/status").read_text()
     with paused(*job.agents, job.shim(1)):

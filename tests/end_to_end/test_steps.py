@@ -266,9 +266,21 @@ os.write(1, b'signals: %d\\n' % len(got))"
 """.replace("\\n", "\\\\n")
 
 
-@pytest.mark.parametrize("stop", ["cancel", "requeue", "signal"])
+def test_a_stoppable_job_s_own_starter_of_steps_is_frozen_and_holds_up_no_save(client, tmp_path):
+    loud = COUNTS_SIGNALS.replace(
+        "time.sleep(1)", f"print('x' * 10**6); open('{tmp_path}/%d' % os.getpid(), 'w')"
+    )
+    job = toy_srun(client, loud, stoppable=True, grace_s=600)
+    eventually(lambda: log_of(client, job).count("ready") == 4)
+    eventually(lambda: "use srun" in client.status(job).objection)
+    client.cancel(job)
+    eventually(lambda: client.status(job).finished_s)
+    assert len(list(tmp_path.iterdir())) == 4 and "ended with" not in log_of(client, job)
+
+
+@pytest.mark.parametrize("stop", ["cancel", "signal"])
 def test_a_job_s_steps_get_each_signal_once(client: Client, stop: str) -> None:
-    job = toy_srun(client, COUNTS_SIGNALS, stoppable=True, grace_s=60)
+    job = toy_srun(client, COUNTS_SIGNALS, grace_s=60)
     eventually(lambda: log_of(client, job).count("ready") == 4)
     eventually(lambda: client.status(job).state == "running")
     if stop == "signal":
@@ -279,8 +291,6 @@ def test_a_job_s_steps_get_each_signal_once(client: Client, stop: str) -> None:
         getattr(client, stop)(job)
     log = b"".join(page.data for page in first_attempt(client, job)).decode()
     assert log.count("signals: 1\n") == 4, log
-    if stop == "requeue":
-        assert client.status(job).stops[0].outcome == "unconfirmed"
 
 
 def first_attempt(client: Client, job: str) -> Iterator[Any]:

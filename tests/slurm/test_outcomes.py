@@ -5,7 +5,6 @@ import signal
 import sys
 from pathlib import Path
 
-import psutil
 import pytest
 
 from hocket.client import Client
@@ -59,91 +58,47 @@ def test_a_step_that_the_script_never_saw_end_keeps_it_from_covering_a_lost_serv
     assert ended.state == "failed" and "was lost" in ended.reason
 
 
-def stop_while_it_stages(client: Client, rest: str) -> str:
-    """The script goes on once its second server has heard, and has left."""
-    staging = "touch staging; until [ -e staged ]; do sleep 0.05; done"
-    job = submit(f"\n#SBATCH -N2\n{staging}\n{rest}", "--stoppable --checkpoint run job.sh")
-    eventually(lambda: Path("staging").exists() and client.status(job).state == "running")
+def stop_in_vain(client: Client, job: str, *awaited: str) -> None:
+    """Once those files exist. The script may go on once the stop has been declined."""
+    eventually(lambda: all(map(os.path.exists, awaited)) and client.status(job).state == "running")
     client.requeue(job)
-    eventually(lambda: client.status(job).tasks[1].state == "gone")
-    Path("staged").touch()
-    return job
-
-
-def test_a_script_that_is_stopped_before_its_srun_goes_no_further_and_runs_again(
-    client: Client,
-) -> None:
-    job = stop_while_it_stages(client, f"srun touch trained\n{PUBLISH}")
-    output(client, job)
-    assert Path("published").read_text() == "whole\n"
-    assert [stop.outcome for stop in client.status(job).stops] == ["unstarted"]
-
-
-@pytest.mark.xfail(strict=True, reason="a script that is held for its srun is never let go")
-@pytest.mark.parametrize("limit", ["", "--time-limit 10s"], ids=["stop", "time limit"])
-def test_a_script_whose_tasks_finish_unsignalled_goes_on_and_succeeds(
-    client: Client, limit: str
-) -> None:
-    """Its tasks have no handler, and finish only once the script is held."""
-    Path("task.sh").write_text("touch up$SLURM_PROCID; until [ -e go ]; do sleep 0.05; done")
-    script = "\n#SBATCH -N2\necho $$ > pid\nsrun sh task.sh && touch published"
-    job = submit(script, f"--stoppable --checkpoint run {limit} job.sh")
-    eventually(lambda: Path("up0").exists() and Path("up1").exists())
-    shell = psutil.Process(int(Path("pid").read_text()))
-    if not limit:
-        eventually(lambda: client.status(job).state == "running")
-        client.requeue(job)
-    eventually(lambda: shell.status() == psutil.STATUS_STOPPED)
+    eventually(lambda: client.status(job).stops[-1].outcome == "declined")
     Path("go").touch()
-    ended = client.wait(job, DEADLINE_S)
-    assert (ended.state, ended.attempt, Path("published").exists()) == ("succeeded", 1, True)
 
 
-def test_but_not_if_the_task_on_another_server_was_signalled(client: Client) -> None:
-    """The first server's has no handler, and leaves on the other's word."""
-    task = "[ $SLURM_PROCID = 0 ] || trap 'touch leave; exit 0' TERM; touch up$SLURM_PROCID"
-    Path("task.sh").write_text(f"{task}; until [ -e leave ]; do sleep 0.05; done; touch trained")
-    script = "\n#SBATCH -N2\nsrun sh task.sh && echo $HOCKET_ATTEMPT >> published"
-    job = submit(script, "--stoppable --checkpoint run --save-limit 10s job.sh")
-    eventually(lambda: Path("up0").exists() and Path("up1").exists())
-    eventually(lambda: client.status(job).state == "running")
-    client.requeue(job)
-    output(client, job)
-    assert Path("published").read_text() == "2\n"
-
-
-@pytest.mark.parametrize(
-    ("first", "then", "limit"),
-    [
-        ("trap 'rm -rf tmp' EXIT", "sleep 600", "--time-limit 10s --requeue-at-limit"),
-        ("", "sleep 600", ""),
-        ("", "sh -c 'trap \"exit 0\" TERM; while sleep 0.05; do :; done'", ""),
-    ],
-    ids=["trap", "slow command", "trainer with nothing to save yet"],
-)
-def test_a_script_that_is_stopped_in_an_srun_with_no_handler_has_not_failed_to_save(
-    client: Client, first: str, then: str, limit: str
-) -> None:
-    """The srun only stages, and finishes once the script is held."""
+@pytest.mark.parametrize("before", ["", "srun"], ids=["before its srun", "in an srun"])
+def test_a_script_that_is_still_staging_declines_a_stop_and_goes_on(client, before):
     Path("stage.sh").write_text("touch staging; until [ -e go ]; do sleep 0.05; done")
-    staging = "[ $HOCKET_ATTEMPT = 1 ] || exit 0\necho $$ > pid\nsrun sh stage.sh"
-    script = f"\n#SBATCH -n1\n{first}\n{staging}\n{then}"
-    job = submit(script, f"--stoppable --checkpoint run --save-limit 15s {limit} job.sh")
-    eventually(Path("staging").exists)
-    shell = psutil.Process(int(Path("pid").read_text()))
-    if not limit:
-        eventually(lambda: client.status(job).state == "running")
-        client.requeue(job)
-    eventually(lambda: shell.status() == psutil.STATUS_STOPPED)
-    Path("go").touch()
+    script = f"trap 'rm -rf tmp' EXIT\n{before} sh stage.sh\nsrun touch trained\n{PUBLISH}"
+    job = submit(f"\n#SBATCH -N2\n{script}", "--stoppable --checkpoint run job.sh")
+    stop_in_vain(client, job, "staging")
+    output(client, job)
+    assert (Path("published").read_text(), client.status(job).attempt) == ("whole\n", 1)
+
+
+def test_so_does_one_whose_task_on_one_server_cannot_save_yet(client: Client) -> None:
+    task = "[ $SLURM_PROCID = 0 ] || trap 'touch told; exit 0' TERM; touch up$SLURM_PROCID"
+    Path("task.sh").write_text(f"{task}; until [ -e go ]; do sleep 0.05; done")
+    options = "--stoppable --checkpoint run --trainer task.sh job.sh"
+    stop_in_vain(client, job := submit("\n#SBATCH -N2\nsrun sh task.sh", options), "up0", "up1")
+    output(client, job)
+    assert client.status(job).attempt == 1 and not Path("told").exists()
+
+
+def test_a_script_that_reaches_its_limit_before_its_srun_has_not_failed_to_save(client):
+    first = "trap 'rm -rf tmp' EXIT\n[ $HOCKET_ATTEMPT = 1 ] || exit 0\nsleep 5"
+    options = "--stoppable --checkpoint run --time-limit 3s --requeue-at-limit job.sh"
+    job = submit(f"\n#SBATCH -N2\n{first}\nsrun touch trained\n{PUBLISH}", options)
     ended = client.wait(job, DEADLINE_S)
     assert [stop.outcome for stop in ended.stops] == ["unstarted"]
-    assert (ended.state, ended.attempt) == ("succeeded", 2)
+    assert (ended.state, ended.attempt, Path("published").exists()) == ("succeeded", 2, False)
 
 
-def test_a_script_that_requeues_itself_during_a_stop_runs_again(client: Client) -> None:
+def test_a_script_that_requeues_itself_after_a_declined_stop_runs_again(client: Client) -> None:
     rest = '[ "$SLURM_RESTART_COUNT" ] && echo again || scontrol requeue $SLURM_JOB_ID'
-    assert output(client, stop_while_it_stages(client, rest))[-1] == "again"
+    script = f"\n#SBATCH -N2\ntouch staging; until [ -e go ]; do sleep 0.05; done\n{rest}"
+    stop_in_vain(client, job := submit(script, "--stoppable --checkpoint run job.sh"), "staging")
+    assert output(client, job)[-1] == "again"
 
 
 def test_lost_output_is_shown_in_the_status_and_the_log(client: Client) -> None:
@@ -234,14 +189,13 @@ def test_srun_syncs_its_own_output_files(client: Client) -> None:
     assert output(client, submit(f"\n#SBATCH -n1\n{sys.executable} spy.py")) == ["synced 7"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its trap is taken for the save")
 @pytest.mark.parametrize("code", [1, 143])
 def test_a_script_with_a_trap_does_not_fail_if_its_limit_comes_after_its_training(
     client: Client, code: int
 ) -> None:
     """It may finish within its save limit, as it would with no trap, or run again."""
     Path("run").touch()  # as its trainer has left it
-    publish = "[ $HOCKET_ATTEMPT != 1 ] || for _ in $(seq 15); do sleep 1; done; touch published"
+    publish = "[ $HOCKET_ATTEMPT != 1 ] || for _ in $(seq 5); do sleep 1; done; touch published"
     script = f"\n#SBATCH -n1\ntrap 'exit {code}' TERM\n{publish}"
     job = submit(script, "--stoppable --checkpoint run --time-limit 3s --requeue-at-limit job.sh")
     output(client, job)

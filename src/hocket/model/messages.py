@@ -234,7 +234,10 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     code: Annotated[int, Meta(ge=0, le=255)] | None = None  # 128 + N for signal N
     detail: Line = ""
     rank: Natural | None = None  # of the first process to fail, unless it had been told to end
-    failed_s: Annotated[float, Meta(ge=0, le=1e12)] = 0.0  # and the Unix time when it did
+    failed_s: Annotated[float, Meta(ge=0, le=1e12)] = 0.0  # and when, by its first server
+    # If it failed or was cut short: those of its neighbours, by node rank, whose shims did not
+    # answer as it ended. Each server is the neighbour of up to 14. None: it asked nobody.
+    unreached: Annotated[tuple[Natural, ...], Meta(max_length=32)] | None = None
     # If any process of it was killed for lack of memory: its limit, or 0 if the server ran out.
     out_of_memory_gib: Annotated[float, Meta(ge=0, le=1e9)] | None = None
     requeue: bool = False  # a batch job asked to run again, by `scontrol requeue`

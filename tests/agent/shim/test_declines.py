@@ -19,6 +19,7 @@ from tests.agent.shim.ends import (
 from tests.waiting import eventually
 
 WAITS = "until [ -e finish ]; do sleep 0.01; done"
+READS = "import signal, sys; signal.signal(15, print); open('ready', 'w'); sys.stdin.read()"
 INTERRUPTED = """import time
 try: open("ready", "w"); time.sleep(600)
 except KeyboardInterrupt: open("saves", "w")"""
@@ -36,13 +37,14 @@ except KeyboardInterrupt: open("saves", "w")"""
         (f"BASH_ENV= bash -c 'trap exit TERM; {TRAIN}; publish'", "has not read BASH_ENV"),
         with_program("dash", f"dash -c 'trap exit TERM; {TRAIN}; publish'", "in dash; use bash"),
         (f"{TRAIN} | cat | while read line; do :; done; publish", "would lose the end"),
+        (f"{TRAIN} | {python(READS)}; publish", "would lose the end"),
         with_program("script", f"script -qc '{TRAIN}' log; publish", "would lose the end"),
         (f"mkfifo end; {TRAIN} 3>end & head end; publish", "head may be a trainer"),
     ],
     ids=short,
 )
 def test_an_unsafe_stop_is_declined_with_its_cause(start, script, cause):
-    job = start(script)
+    job = start(script, trainers=1 + ("stdin" in script))
     assert cause in job.propose()
     job.finish()
 
@@ -62,6 +64,13 @@ def test_a_save_that_fails_declines_the_stop(start):
     job = start(f"{train(FULL_DISK)} && publish")
     assert "No space left" in job.propose()
     job.finish()
+
+
+@pytest.mark.parametrize("parks", [True])
+def test_an_error_of_any_length_and_letters_reaches_the_agent(start):
+    job = start(train("raise ValueError('odd\\n\\udcff' * 300)"))
+    assert "odd" in job.propose()
+    assert "odd" in job.cancel().fault
 
 
 def test_a_trainer_that_never_comes_to_its_step_declines_the_stop(start):

@@ -7,7 +7,7 @@ import socket
 import sys
 import threading
 import time
-from contextlib import suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Any, cast
 
@@ -23,9 +23,11 @@ from hocket.agent.shim.steps import Refusal, Steps
 from hocket.agent.timeouts import STEP_TEND_S
 from hocket.model.api import Problem
 from hocket.model.batch import Batch
-from hocket.model.messages import Exit
+from hocket.model.messages import Exit, Peer
+from hocket.model.steps import PORT_OFFSET
+from hocket.site.create import local_replicas
 from tests.agent.launches import launch
-from tests.agent.rig import AgentProcess, Scheduler
+from tests.agent.rig import AgentProcess, Scheduler, make_site
 from tests.agent.shim.ends import ALONE
 from tests.agent.shim.test_steps import RawStep, run
 from tests.waiting import DEADLINE_S, eventually
@@ -181,10 +183,36 @@ def test_a_shutdown_that_cuts_a_save_at_the_limit_short_is_reported(scheduler: S
     assert (end.cause, end.save) == ("lost", "too_late")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replica may be the wrong one")
-@pytest.mark.usefixtures("agent")
-def test_a_failure_is_dated_by_a_clock_that_all_servers_share(scheduler: Scheduler) -> None:
-    scheduler.clock_ahead_s = 3600.0
-    eventually(lambda: scheduler.ping and abs(scheduler.ping.clock_error_ms or 0) > 1e6)
-    scheduler.desire(launch("1", "exit 5"))
-    assert scheduler.exit_of("1").failed_s > time.time() + 1800
+@pytest.mark.parametrize("wrong", [0, 1])
+def test_a_failure_is_dated_by_a_clock_that_all_servers_share(tmp_path, wrong):
+    """One server's clock is an hour ahead, and its rank is the first to fail."""
+    (ahead := tmp_path / "python").write_text(f"""#!{sys.executable}
+import sys, time
+from hocket.agent.shim import job_clock, shim
+if '"node_rank": {wrong}' in open("/proc/self/fd/0").read():
+    time.time = lambda real=time.time: real() + 3600
+def measure(*given, real=job_clock.JobClock.measure):
+    real(*given), open({str(tmp_path / "measured")!r}, "w")
+job_clock.JobClock.measure, sys.argv = measure, sys.argv[-2:]
+shim.main()
+""")
+    ahead.chmod(0o755)
+    port = local_replicas(1)[0].api_port - PORT_OFFSET
+    peers = tuple(Peer(it, f"127.0.0.{it + 1}", port) for it in range(2))
+    script = f"until [ -e {tmp_path}/fail-$NODE_RANK ]; do sleep 0.01; done; exit 5"
+    schedulers, failed_s = [], []
+    with ExitStack() as stack:
+        for rank in range(2):
+            site = make_site(tmp_path / f"{rank}/site")
+            schedulers.append(stack.enter_context(closing(Scheduler(site))))
+            agent = stack.enter_context(closing(AgentProcess(site, tmp_path / f"{rank}/data")))
+            agent.program = f"import sys; sys.executable = {str(ahead)!r}; {agent.program}"
+            agent.start(schedulers[rank])
+            job = launch("1", script, node_rank=rank, peers=peers, step_secret=bytes(32))
+            schedulers[rank].desire(job)
+        eventually((tmp_path / "measured").exists)
+        for rank in wrong, 1 - wrong:
+            (tmp_path / f"fail-{rank}").touch()
+            failed_s.append(schedulers[rank].exit_of("1").failed_s)
+            assert schedulers[rank].exit_of("1").unreached == ()
+    assert failed_s == sorted(failed_s)

@@ -25,6 +25,15 @@ def test_a_silent_server_takes_nothing_but_a_part_of_the_grace_at_a_time_limit(s
     assert 0 < scheduler.log("1").count("tick") <= 10 * (grace_s - 0.5)
 
 
+@pytest.mark.usefixtures("agent")
+def test_a_task_that_fails_names_the_servers_that_do_not_answer(scheduler):
+    port = local_replicas(1)[0].api_port
+    peers = tuple(Peer(it, f"127.0.0.{it + 1}", port - PORT_OFFSET) for it in range(2))
+    with socket.create_server((peers[1].address, port)):
+        scheduler.desire(launch("1", "exit 3", peers=peers, step_secret=bytes(32), grace_s=0))
+        assert scheduler.exit_of("1").unreached == (1,)
+
+
 def rounds_to_agree(servers, silent=frozenset(), gone=frozenset()):
     """One server ends the job. In each round, all that have heard tell their neighbours."""
     alive = [rank for rank in range(servers) if rank not in silent and rank not in gone]

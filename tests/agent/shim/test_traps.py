@@ -6,7 +6,7 @@ import pytest
 
 from hocket.agent.executor.batch import script_command
 from hocket.agent.shim.batch_folder import SCRIPT_FILE
-from hocket.model.batch import Batch, Notice
+from hocket.model.batch import Batch
 from tests.agent.shim.ends import COPY, LOUD, TRAIN, driver, short, train, with_program
 from tests.agent.shim.test_wrappers import STAYS, UNTIL_UP, in_each_way
 
@@ -106,6 +106,11 @@ def test_a_login_scripts_trap_runs(start, tmp_path):
     assert job.saves() and job.has("kept")
 
 
+def test_a_script_notices_nothing_of_the_prelude(start):
+    job = start("echo 'echo $?' >run.sh; bash -eux run.sh", trainers=0)
+    assert job.end().is_success and job.log == "+ echo 0\n0\n"
+
+
 def test_the_jobs_own_bash_env_is_read_too(start, tmp_path):
     (tmp_path / "own").write_text(f"keep() {{ {COPY}; }}")
     job = start(f"trap keep TERM; {TRAIN}; publish", env={"BASH_ENV": "$PWD/own"})
@@ -119,6 +124,7 @@ def test_the_jobs_own_bash_env_is_read_too(start, tmp_path):
         (f"trap 'touch saves; exit 3' TERM; {LOOP}", "it exited with code 3"),
         ("trap told=1 TERM; touch ready; until [ $told ]; do sleep 0.01; done; touch saves", ""),
         (f"trap 'kill $!; wait; exit' TERM; {TRAIN} & wait; publish", ""),
+        (f"trap 'kill $!' TERM; {SLOWLY} & wait", ""),
     ],
     ids=short,
 )
@@ -127,6 +133,8 @@ def test_a_script_that_is_named_is_the_trainer(start, script, fault):
     assert job.stop().fault == fault and job.has("saves")
 
 
-def test_slurms_b_names_the_script_and_its_signal(start):
-    text = f"#!/bin/bash\ntrap 'touch saves; exit' USR1\n{LOOP}"
-    assert start("", batch=Batch(text, notice=Notice("SIGUSR1", 60, to_script=True))).saves()
+@pytest.mark.parametrize("first_line", ["#!/bin/bash", "#!/bin/bash -l"])
+def test_a_batch_script_has_the_name_under_which_it_was_submitted(start, first_line):
+    """Here that is the first word of the command that it replaces."""
+    batch = Batch(f"{first_line}\ntrap 'touch saves; exit' USR1\n{LOOP}")
+    assert start("", batch=batch, trainer="bash", warning_signal="SIGUSR1").saves()

@@ -129,9 +129,9 @@ def parse_record(record: bytes, so_far: bool = False) -> tuple[Orders, Exit | No
 
 
 def make_exit(cause: str, detail: str, code: int | None = None, **more: object) -> Exit:
-    """An `Exit`, with its detail cut down to what the protocol carries."""
+    """An `Exit`, with its texts cut down to what the protocol carries."""
     fields = {"cause": cause, "code": code, "detail": as_line(detail), **more}
-    return msgspec.convert(fields, Exit)
+    return msgspec.convert(fields | {"fault": as_line(str(more.get("fault", "")))}, Exit)
 
 
 def spawn_shim(

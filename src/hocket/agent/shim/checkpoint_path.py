@@ -35,27 +35,15 @@ class CheckpointPath:
     def __init__(self, job: Orders, limit_s: float) -> None:
         """Make it before any process of the job is signalled."""
         self._job = job
-        self._has_changed = False
         self._began_s = time.monotonic()
         self._since = self._look(_NEWEST, min(limit_s, CHECKPOINT_SCAN_S))
-        self._origin_s: float | None = None  # of the monotonic clock, by the file system's
 
-    def has_changed(self, limit_s: float, until_s: float | None = None) -> bool:
-        """What was written after `until_s`, by the monotonic clock, does not count."""
-        end_s = time.monotonic() + limit_s
-        needs_clock = self._since is None or until_s is not None
-        if needs_clock and self._origin_s is None and (now := self._look(_NOW, limit_s)):
-            self._origin_s = float(now) - time.monotonic()
-        if self._has_changed or (needs_clock and self._origin_s is None):
-            return self._has_changed
-        when = f"-newerct @{self._since or self._date_of(self._began_s)}"
-        when += "" if until_s is None else f" ! -newerct @{self._date_of(until_s)}"
-        script = _NEWER.replace("{when}", when)
-        self._has_changed = bool(self._look(script, end_s - time.monotonic()))
-        return self._has_changed
-
-    def _date_of(self, at_s: float) -> str:
-        return f"{(self._origin_s or 0.0) + at_s:.6f}"
+    def has_changed(self, limit_s: float) -> bool:
+        since, end_s = self._since, time.monotonic() + limit_s
+        if since is None and (now := self._look(_NOW, limit_s)):
+            since = f"{float(now) - (time.monotonic() - self._began_s):.6f}"
+        script = _NEWER.replace("{when}", f"-newerct @{since}")
+        return bool(since and self._look(script, end_s - time.monotonic()))
 
     def _look(self, script: str, limit_s: float) -> str | None:
         job = self._job

@@ -150,7 +150,7 @@ class Children:
         if rank is not None and code and not self.failure:
             self.failure = self._describe(rank, code)
             if self.failure["cause"] == "exited" and not self.are_told_to_end:
-                self.failure["rank"], self.failure["failed_s"] = int(rank), time.time()
+                self.failure.update({"rank": int(rank), "failed_s": self._steps.clock.now_s()})
 
     def _describe(self, rank: str, code: int) -> ExitRecord:
         with suppress(BlockingIOError):

@@ -87,6 +87,7 @@ class Ending:
             self._trainers.has_news, self._surveyed, self._changed_s = False, subject, now_s
             self.survey_at_s = min(self.survey_at_s, now_s + FIRST_SURVEY_S)
         if now_s >= self.survey_at_s:
+            self.survey_at_s = now_s + SURVEY_EVERY_S  # should this one fail
             if (objection := self._survey().objection()) != self._stop_orders.report.objection:
                 self._changed_s = now_s
                 self._stop_orders.tell(objection=objection)
@@ -180,8 +181,7 @@ class Ending:
         return not has_ended()
 
     def _survey(self) -> Survey:
-        children, batch = self._children, self._orders["batch"]
-        notice = batch["notice"] if batch else None
+        children = self._children
         return Survey(
             TaskFacts(
                 children.of_the_job(),
@@ -190,7 +190,7 @@ class Ending:
                 self._trainers.registered(),
                 self._orders["warning_signal"],
                 self._stop_orders.wanted.trainer,
-                notice["signal"] if notice and notice["to_script"] and self._is_stoppable else 0,
+                self._orders["script_name"],
                 has_cgroup=bool(children.cgroup),
                 has_peers=bool(self._peers),
             )

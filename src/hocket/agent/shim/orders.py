@@ -66,6 +66,7 @@ class Orders(TypedDict):
     output_wait_s: float  # for its output files, once it has ended well
     save_limit_s: float | None  # none: the job is not stoppable
     trainer: str  # the name of the program that saves, if the job gave one
+    script_name: str  # under which its batch script was submitted, if it has one
     holding: list[str | int]  # a `model.messages.Holding`, for a later agent
     meeting: list[int] | None  # then its first server and its port there, for a later agent
     peers: list[tuple[str, int]]  # where their shims listen, by node rank, if they can be asked

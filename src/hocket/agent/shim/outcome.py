@@ -44,6 +44,7 @@ class ExitRecord(Saved, Blame, Circumstances, LostOutput):
     cause: str
     code: int | None
     detail: str
+    unreached: NotRequired[list[int]]
     out_of_memory_gib: NotRequired[float]
 
 

@@ -17,7 +17,11 @@ import socket
 import sys
 import threading
 import time
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from itertools import islice
+from subprocess import PIPE, Popen
+from typing import Any
 
 from hocket.agent.shim.orders import LISTENER, Json, Orders
 from hocket.agent.shim.roll import Roll, everyone
@@ -33,9 +37,39 @@ from hocket.agent.timeouts import (
 _MESSENGER = (pkgutil.get_data(__name__, "messenger.py") or b"").decode()
 _READ_BYTES = 1 << 20
 
+Call = Callable[[list[int], Json], dict[int, Any]]
 
-def messenger_command(orders: Orders) -> list[str]:
+
+def _messenger_command(orders: Orders) -> list[str]:
     return [*orders["enter_network"], sys.executable, "-I", "-S", "-c", _MESSENGER]
+
+
+def _settings(orders: Orders, verb: str, wait_s: float) -> Json:
+    """A messenger's first line."""
+    request = {"verb": verb, "step": "peer", "job": orders["job"], "key": orders["key"]}
+    waits = {"wait_s": wait_s, "most_wait_s": STEP_CONNECTION_S, "again_s": SHIM_POLL_S}
+    return {"key": orders["step_key"], "name": orders["step_name"], "request": request} | waits
+
+
+@contextmanager
+def calling(orders: Orders, verb: str, wait_s: float) -> Iterator[Call]:
+    """For a thread that may block. A call gives the answers of those that had one, by node rank."""
+    with Popen(_messenger_command(orders), stdin=PIPE, stdout=PIPE, text=True) as messenger:
+
+        def call(ranks: list[int], body: Json) -> dict[int, Any]:
+            line = [(rank, *orders["peers"][rank]) for rank in ranks], body
+            print(json.dumps(line), file=messenger.stdin, flush=True)
+            answers = map(json.loads, islice(messenger.stdout or (), len(ranks)))
+            return {rank: answer for rank, answer in answers if isinstance(answer, dict)}
+
+        (timer := threading.Timer(3 * wait_s, messenger.kill)).daemon = True
+        timer.start()  # since the command that enters the network may hang
+        try:
+            print(json.dumps(_settings(orders, verb, wait_s)), file=messenger.stdin)
+            yield call
+        finally:
+            timer.cancel()
+            messenger.kill()
 
 
 class Peers:
@@ -94,7 +128,7 @@ class Peers:
         """It falls silent. A neighbour that still waits keeps asking, and so learns of this."""
         self._learn(Roll(there=everyone(self._servers)))
         self.recall_messenger()
-        self._again_s = 0.0
+        self._again_s, self._known_to = 0.0, {}
 
     def note_never_begun(self) -> None:
         """So that no shim which comes late begins alone."""
@@ -127,13 +161,17 @@ class Peers:
                 self.recall_messenger()
         return behind <= self._closed
 
-    def take_leave(self, within_s: float) -> None:
-        """Once the task is gone. A shim that does not hear this needs the scheduler's word."""
+    def take_leave(self, within_s: float) -> list[int]:
+        """Once the task is gone. A shim that does not hear this needs the scheduler's word.
+
+        Returns the neighbours that have not answered since the task began to end.
+        """
         self._learn(Roll(gone=1 << self._own))
         until_s, self._again_s = time.monotonic() + within_s, 0.0
         while self.are_there and not self.spread() and time.monotonic() < until_s:
             time.sleep(ENDING_POLL_S)
         self.recall_messenger()
+        return sorted(self._roll.neighbours(self._own, self._servers) - self._known_to.keys())
 
     def collected(self, pid: int) -> None:
         if pid == self.messenger:
@@ -187,7 +225,7 @@ class Peers:
 
     def _send_messenger(self) -> None:
         orders = self._orders
-        command = messenger_command(orders)
+        command = _messenger_command(orders)
         self._line, its = socket.socketpair()
         self._line.setblocking(False)
         with its:
@@ -196,8 +234,4 @@ class Peers:
             self.messenger = os.posix_spawnp(
                 command[0], command, os.environ, file_actions=[*files, *closed]
             )
-        request = {"verb": "peer", "step": "peer", "job": orders["job"], "key": orders["key"]}
-        waits = {"wait_s": PEER_ANSWERS_S, "most_wait_s": STEP_CONNECTION_S, "again_s": SHIM_POLL_S}
-        self._say(
-            {"key": orders["step_key"], "name": orders["step_name"], "request": request} | waits
-        )
+        self._say(_settings(orders, "peer", PEER_ANSWERS_S))

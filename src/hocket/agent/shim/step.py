@@ -1,7 +1,7 @@
 """One step: its processes' streams, and the events that its client has yet to take.
 
 A thread for each process turns its output into events. It stops reading while the step holds
-`MOST_HELD_BYTES`, so a slow client slows the process down and nothing is dropped.
+`MOST_HELD_BYTES`, so a slow client slows the process down. Nothing is dropped until the job ends.
 
 The shim's main thread takes the steps' one lock whenever it reaps. A job can keep the reader or
 writer of a pipe waiting in the kernel, so no pipe is touched under that lock, or by that thread.
@@ -24,7 +24,7 @@ from hocket.agent.shim.process_tree import MOST_DEPTH, Process, children_of, rea
 from hocket.agent.shim.signals import is_shutting_down
 from hocket.agent.shim.spawn import Stdio
 from hocket.agent.shim.step_process import StepProcess, drain, open_pipes, open_terminal
-from hocket.agent.timeouts import STEP_IDLE_SHELL_S, STEP_READ_S
+from hocket.agent.timeouts import OUTPUT_FLUSH_S, STEP_IDLE_SHELL_S, STEP_READ_S
 
 MOST_HELD_BYTES = 256 * 1024
 PAGE_BYTES = 64 * 1024
@@ -43,7 +43,7 @@ class Step:
         self.abandoned_after_s = abandoned_after_s
         self.heard_s = time.monotonic()
         self.hung_up_s: float | None = None
-        self.has_terminal = self.was_cut_short = self._ended_in_shutdown = False
+        self.is_ending = self.has_terminal = self.was_cut_short = self._ended_in_shutdown = False
         self.command: list[str] = []
         self.processes: list[StepProcess] = []
         self.holder, self.claims = 0, frozenset[str]()  # its srun, and the GPUs that that locked
@@ -99,12 +99,12 @@ class Step:
             self._copying += 1
         threading.Thread(target=self._copy, args=(process, theirs, streams), daemon=True).start()
 
-    def collected(self, pid: int, code: int) -> None:
+    def collected(self, pid: int, code: int, at_s: float) -> None:
         for process in self.running:
             if process.pid == pid:
                 self._ended_in_shutdown = is_shutting_down()
                 process.code, process.reaped_s = code if code >= 0 else 128 - code, time.monotonic()
-                process.ended_s = time.time()
+                process.ended_s = at_s
                 if self.claims:
                     self._searches += in_thread(self._note_orphans, process)
                 self._changed.notify_all()
@@ -277,7 +277,10 @@ class Step:
 
     def _add(self, event: Json, data_bytes: int) -> None:
         with self._changed:
-            self._changed.wait_for(lambda: self._held_bytes < MOST_HELD_BYTES)
+            while self._held_bytes >= MOST_HELD_BYTES and data_bytes:
+                if self.is_ending and time.monotonic() > self.heard_s + OUTPUT_FLUSH_S:
+                    return  # its client is frozen or away, and must not hold up a save
+                self._changed.wait(STEP_READ_S)
             if self.hung_up_s is None:
                 self._events.append((EVENT_BYTES + data_bytes, event))
                 self._held_bytes += EVENT_BYTES + data_bytes

@@ -27,7 +27,7 @@ class StepProcess:
     mark: str  # in the variables of its descendants, if it has GPUs
     code: int | None = None  # once it has been reaped, after which its id may be another's
     reaped_s: float = 0.0
-    ended_s: float = 0.0  # the same moment by the wall clock, to compare with other servers'
+    ended_s: float = 0.0  # the same moment by the job's clock, to compare with other servers'
 
 
 def open_terminal(stack: ExitStack, window: Json) -> Opened:

@@ -21,6 +21,7 @@ from queue import SimpleQueue
 from typing import NamedTuple
 
 from hocket.agent.shim.batch_folder import asks_for_requeue
+from hocket.agent.shim.job_clock import JobClock
 from hocket.agent.shim.launch_table import contact_s
 from hocket.agent.shim.orders import Json, Orders, owner_of
 from hocket.agent.shim.outcome import SUCCESS, ExitRecord
@@ -63,7 +64,7 @@ class Steps:
     def __init__(self, orders: Orders) -> None:
         self.lock = threading.RLock()
         self.news = StepNews((orders.get("interactive") or {}).get("terminal") is not None)
-        self.peers = Peers(orders)
+        self.peers, self.clock = Peers(orders), JobClock(orders)
         self.worlds = Worlds(orders, self.peers.is_gone)
         self.stop_orders = StopOrders(orders["trainer"])
         # Then their wrappers' codes are hidden, or `srun -K` would kill those that still save.
@@ -106,12 +107,10 @@ class Steps:
         is_for_this_job = (request["job"], request["key"]) == (orders["job"], orders["key"])
         if not (is_for_this_job and (is_own or request["user"] == orders["user"])):
             raise Refusal("not_found", "the job is not running on that server")
-        if verb in ("peer", "worlds") and is_own:
-            return (self.peers if verb == "peer" else self.worlds).hear(body)
-        if verb == "lost" and not is_own:
-            return self.peers.pass_over(body)
-        if verb == "stop" and not is_own:
-            return self.stop_orders.exchange(body)
+        of_shims = {"peer": self.peers.hear, "worlds": self.worlds.hear, "clock": self.clock.hear}
+        of_agents = {"lost": self.peers.pass_over, "stop": self.stop_orders.exchange}
+        if hear := (of_shims if is_own else of_agents).get(verb):
+            return hear(body)
         if verb == "tell" and is_own:
             return self._hear(name, body)
         if verb == "start" and name == SHELL:
@@ -181,12 +180,14 @@ class Steps:
 
     def collected(self, pid: int, code: int) -> None:
         for step in self._steps.values():
-            step.collected(pid, 0 if self.have_saved and step.is_own else code)
+            step.collected(pid, 0 if self.have_saved and step.is_own else code, self.clock.now_s())
 
     def close(self) -> None:
         """Refuses any further start."""
         with self.lock:
             self._is_closed = True
+            for step in self.at_work():
+                step.is_ending = True
             while self._to_start:
                 self._to_start.pop().outcome.put(_too_late())
 
@@ -272,7 +273,7 @@ class Steps:
             raise _gpus_are_taken()
         step = Step(self.lock, is_own, patience_s)
         step.holder, step.claims = _claims(spec)
-        step.command = list(map(str, spec["command"]))
+        step.command = list(map(str, spec.get("command", ())))
         why = ENDING
         try:
             for variables in takewhile(lambda _: not must_end(), processes):

@@ -14,6 +14,7 @@ from hocket.agent.shim.orders import BELL, Json
 from hocket.agent.shim.signals import wake_main_thread
 
 NEWS = b"n"  # what the bell gets when the report has changed
+_MOST_LETTERS = 512
 
 
 class Wanted(NamedTuple):
@@ -47,9 +48,15 @@ class StopOrders:
         return self.report._asdict()
 
     def tell(self, **news: Any) -> None:
+        news = {name: readable(it) if isinstance(it, str) else it for name, it in news.items()}
         if (report := self.report._replace(**news)) != self.report:
             self.report = report
             ring(NEWS)
+
+
+def readable(text: str) -> str:
+    """For a text of which the job has chosen some."""
+    return "".join(letter if letter.isprintable() else " " for letter in text[:_MOST_LETTERS])
 
 
 def ring(byte: bytes = b"!") -> None:

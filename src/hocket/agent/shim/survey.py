@@ -3,9 +3,9 @@
 A process is a trainer by the first of these that the task has:
 
 1. It has registered through the library, to save when it is asked.
-2. The job names it with `--trainer`.
+2. The job names it with `--trainer`, and it is not the batch script.
 3. It has registered a handler through the library.
-4. It is the batch script, and Slurm's `--signal=B:...` names that.
+4. It is the batch script, and the job names that, as Slurm's `--signal=B:...` does.
 5. It has a handler, and is a launcher's child or has only known helpers below it.
 
 Any other unknown program with a handler is a *service*. Trainers, services and what is below them
@@ -35,7 +35,7 @@ class TaskFacts(NamedTuple):
     registered: Mapping[int, Registration]
     signal: int
     named: str = ""
-    script_signal: int = 0  # that the batch script asked for with B:
+    script: str = ""  # the name under which its batch script was submitted
     has_cgroup: bool = False
     has_peers: bool = False
 
@@ -44,11 +44,17 @@ class Survey:
     def __init__(self, facts: TaskFacts) -> None:
         self._facts = facts
         self.roots, self.members = facts.roots, family_of(facts.roots)
-        self.signal = facts.signal  # for the trainers
+        for member in self.members:
+            if facts.script and member.pid in facts.own and member.role == "shell":
+                member.name = facts.script
+        self._may_guess = facts.named in (
+            "",
+            facts.script,
+        )  # the script's name says nothing of steps
         self.asked = [it for it in self.members if self._state(it) not in ("", "handler")]
         self.told = self._declared()  # the trainers that get the signal
         self.services: list[Member] = []
-        self.clients = [it for it in self.members if self._is_client(it)]
+        self.clients = [it for it in self.members if it.role == "srun"]
         self._doubtful: list[Member] = []  # which have a handler and unknown children
         declared = [*self.asked, *self.told]
         self._is_declared = bool(declared)
@@ -57,6 +63,7 @@ class Survey:
         for member in self.members:
             if member not in self.running:
                 self._place(member)
+        self._freeze_readers()
         self._choose_among_services({it.root for it in declared})
         self.frozen = [it for it in self.members if it not in self.running]
         shells = [
@@ -79,13 +86,13 @@ class Survey:
     def missing_trainer(self) -> str:
         """Each of the job's processes needs one, and so does each process of one of its steps."""
         facts, alive = self._facts, {it.pid for it in self.members}
-        lacking = alive - {it.root.pid for it in (*self.trainers, *self.clients)}
+        lacking = alive - {it.root.pid for it in (*self.trainers, *self.clients, *self._drivers())}
         lacks_in_steps = facts.steps and all(step & lacking for step in facts.steps)
         has_only_srun = self.clients and not (self.trainers or facts.has_peers)
         if not (facts.own & lacking or lacks_in_steps or has_only_srun):
             return ""
         name = signal.Signals(facts.signal).name
-        if facts.named:
+        if not self._may_guess:
             return f"no process named {facts.named} handles {name} yet; wait, or change --trainer"
         if shell := next((it for it in self.frozen if has_trap(it, facts.signal)), None):
             cure = f"wait, or give --trainer {shell.name} if that trap saves"
@@ -101,9 +108,8 @@ class Survey:
         )
         if len(self.members) >= MOST_PROCESSES:
             yield f"it has over {MOST_PROCESSES} processes on one server"
-        for member in self.frozen:
-            if member.process.title == STEP_CLIENT_TITLE:
-                yield f"{member.name} might go on after its steps; use srun, or give --trainer"
+        for member in () if self.asked else self._drivers():
+            yield f"{member.name} would miss the end of its steps; use srun, or save_if_asked"
         for member in self._doubtful:
             yield f"{member.name} may be a trainer or only drive one; give --trainer NAME"
         yield self.missing_trainer()
@@ -113,30 +119,24 @@ class Survey:
         for member in self._possible_trainers():
             yield f"{member.name} may be a trainer that cannot save yet; wait, or give --trainer"
 
+    def _drivers(self) -> list[Member]:
+        """The programs other than srun that start steps. They might go on after those."""
+        return [it for it in self.frozen if it.process.title == STEP_CLIENT_TITLE]
+
     def _state(self, member: Member) -> str:
         registration = self._facts.registered.get(member.pid)
         return registration.state if registration else ""
 
-    def _is_named(self, member: Member) -> bool:
-        return member.name == self._facts.named.rpartition("/")[2]
-
-    def _is_client(self, member: Member) -> bool:
-        """Whether it stands for steps, which their own shims stop."""
-        is_like_srun = member.process.title == STEP_CLIENT_TITLE and self._is_named(member)
-        return member.role == "srun" or is_like_srun
-
     def _declared(self) -> list[Member]:
         facts = self._facts
         registered = [it for it in self.members if self._state(it) == "handler"]
-        if self.asked:
+        able = [it for it in self.members if facts.named and self._has_handler(it)]
+        if self.asked or (registered and self._may_guess):
             return registered
-        named = [it for it in self.members if self._is_named(it) and not self._is_client(it)]
-        named = list(_topmost(it for it in named if self._has_handler(it)))
-        if named or registered or facts.named or not (number := facts.script_signal):
-            return named or registered
-        scripts = [it for it in self.members if it.pid in facts.own and it.process.catches(number)]
-        self.signal = number if scripts else self.signal
-        return scripts
+        if self._may_guess:
+            return [it for it in able if it.pid in facts.own and it.role in ("shell", "unknown")]
+        named = [it for it in able if it.name == facts.named]
+        return [it for it in named if not any(each in named for each in it.above())] or registered
 
     def _has_handler(self, member: Member) -> bool:
         """A fork of the shim has the shim's blocked signals until it is ready for its exec."""
@@ -157,7 +157,7 @@ class Survey:
         if any(it in self._doubtful for it in member.above()):
             return
         if known != member.children:
-            if self._is_declared or self._facts.named:
+            if self._is_declared or not self._may_guess:
                 return
             self._doubtful.append(member)
         self.services.append(member)
@@ -171,21 +171,33 @@ class Survey:
 
     def _choose_among_services(self, served: set[Member]) -> None:
         """One started with `&` is a trainer only if it is like one, or there is no other."""
-        started = set() if self._facts.named else self._started()
+        started = self._started() if self._may_guess else set()
         possible = [it for it in self.services if it.root.pid in started and it.root not in served]
         foreground = [it for it in possible if not it.process.is_background]
         names, roots = {it.name for it in foreground}, {it.root for it in foreground}
         self.told += [it for it in possible if it.name in names or it.root not in roots]
         self.services = [it for it in self.services if it not in self.told]
 
-    def _unknown_readers(self) -> Iterator[Member]:
-        """A shell that has left the reading to a filter is none."""
-        above = {each for it in (*self.trainers, *self.clients) for each in it.above()}
-        reached = {end.pipe for it in (*self.trainers, *self.clients) for end in it.outputs}
+    def _freeze_readers(self) -> None:
+        """A program that reads what may be a trainer's output would go on when that ends."""
+        for reader in list(self.services):
+            writers = (it for it in (*self.trainers, *self.clients, *self.services) if it != reader)
+            if reader.input is not None and reader.input in self._output_of(writers):
+                self.services.remove(reader)
+                self.running -= {reader, *reader.below()}
+
+    def _output_of(self, writers: Iterable[Member]) -> set[int]:
+        """The pipes in which it ends up, past any filters."""
+        reached = {end.pipe for it in writers for end in it.outputs}
         filters = [it for it in self.running if it.role == "filter"]
         for _ in filters:
             reached |= {end.pipe for it in filters if it.input in reached for end in it.outputs}
-        unread = reached - {it.input for it in filters}
+        return reached - {it.input for it in filters}
+
+    def _unknown_readers(self) -> Iterator[Member]:
+        """A shell that has left the reading to a filter is none."""
+        above = {each for it in (*self.trainers, *self.clients) for each in it.above()}
+        unread = self._output_of((*self.trainers, *self.clients))
         for member in self.frozen:
             if member.role == "terminal" if member in above else member.input in unread:
                 yield member
@@ -201,8 +213,3 @@ class Survey:
                 is_in_front = is_beside and not member.process.is_background
                 if is_in_front or member.process.has_accelerator_open():
                     yield member
-
-
-def _topmost(some: Iterable[Member]) -> Iterator[Member]:
-    members = list(some)
-    return (it for it in members if not any(each in members for each in it.above()))

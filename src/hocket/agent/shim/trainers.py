@@ -27,6 +27,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from hocket.agent.shim.signals import wake_main_thread
+from hocket.agent.shim.stop_orders import readable
 from hocket.agent.timeouts import ENDING_POLL_S, PEERS_WAIT_S
 
 TRAINERS_VARIABLE = "HOCKET_STOPS"
@@ -145,7 +146,9 @@ class Trainers:
             lines, _, trainer.unfinished = (trainer.unfinished + data).rpartition(b"\n")
             if lines:
                 said = json.loads(lines.rpartition(b"\n")[2])
-                objection, error = (str(said.get(name) or "") for name in ("objection", "error"))
+                objection, error = (
+                    readable(str(said.get(name) or "")) for name in ("objection", "error")
+                )
                 trainer.said = Registration(
                     str(said["state"]), objection, said.get("ask", 0), error
                 )

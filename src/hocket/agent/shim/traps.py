@@ -29,15 +29,15 @@ _hocket_end() {
     exit 143
 }
 _hocket_run_trap() { (exit 143); eval "${_hocket_own[2]}"; }  # a `return` in it leaves only this
-# Any trap keeps `bash -c COMMAND` from becoming its command, so none is set needlessly.
-case " ${BASH_EXECUTION_STRING-trap}" in
-    *trap* | *source* | *[[:space:]\;\&]". "*) trap '_hocket_end "$@"' RTMAX ;;
-esac
-if [[ ${BASH_ENV-} == '${HOCKET_PRELUDE:-'* ]]; then  # the job's own BASH_ENV follows
-    HOCKET_PRELUDE= eval "_hocket_next=\"$BASH_ENV\""
-    if [[ -f $_hocket_next ]]; then . "$_hocket_next"; fi
-    unset _hocket_next
-fi
+{
+    # Any trap keeps `bash -c COMMAND` from becoming its command, so none is set needlessly.
+    case " ${BASH_EXECUTION_STRING-trap}" in
+        *trap* | *source* | *[[:space:]\;\&]". "*) trap '_hocket_end "$@"' RTMAX ;;
+    esac
+    HOCKET_PRELUDE= eval "_hocket_next=\"${BASH_ENV-}\""  # the job's own BASH_ENV
+    [[ -f $_hocket_next && ! $_hocket_next -ef ${BASH_SOURCE[0]} ]]
+} 2>/dev/null && . "$_hocket_next"
+{ :; } 2>/dev/null  # so that $? is 0, and `bash -x` shows nothing
 """
 
 

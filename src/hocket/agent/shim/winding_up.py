@@ -33,17 +33,17 @@ class WindingUp:
         """Signals them, and waits. Returns whether they left in time, and any sign of a failure."""
         self._drain(self._survey.frozen)
         reporters = list(dict.fromkeys(map(self._reporter_of, trainers)))
-        self._send(trainers, self._survey.signal)
+        below = (each for it in trainers if it.role == "shell" for each in it.below())
+        relayed = [it for it in below if it.role == "unknown" and it.process.handles(self._number)]
+        self._send(trainers, self._number)
+        self._send([it for it in trainers if it.process.is_paused], signal.SIGCONT)
         is_restarted = partial(self._has_restarted, trainers)
-        if not self._waiting.until(lambda: _have_left(reporters) or is_restarted()):
+        if not self._waiting.until(lambda: _have_left(reporters + relayed) or is_restarted()):
             return False, ""
         if not _have_left(reporters):
             return True, "its launcher started it again, as after a failure"
         self._children.reap()
-        number = self._survey.signal
-        good = {0, -number, 128 + number, _SUBMITIT_CODE} if self._orders["checkpoint"] else {0}
-        codes = map(self._exit_code_of, reporters)
-        return True, next((_describe(code) for code in codes if code not in good), "")
+        return True, next(filter(None, map(self._fault_of, reporters)), "")
 
     def tell_services(self, services: list[Member]) -> None:
         self._send(services, self._number)
@@ -60,7 +60,7 @@ class WindingUp:
 
         All but its shells get the warning. Returns whether any trap was left out.
         """
-        doomed = self._not_to_be_warned() | set(unwarned)
+        doomed = self._not_to_be_warned().union(unwarned, *(it.below() for it in unwarned))
         free = [it for it in self._survey.members if it not in doomed and it not in self._kept]
         relays = {it: self._relay_above(it, doomed) for it in free}
         self._drain(doomed)
@@ -92,12 +92,12 @@ class WindingUp:
         Where nothing could save, a shell that has its own way with the signal is left to that.
         """
         survey, found = self._survey, set[Member]()
-        could_save = survey.trainers or survey.services or survey.clients
+        could_save = {it.root for it in (*survey.trainers, *survey.services, *survey.clients)}
         for member in reversed(survey.members):
             dies = member.process.dies_of(self._number)
             if member.role == "shell":
                 has_own_way = member in survey.unsafe_traps or member.process.ignores(self._number)
-                found.update([member] if could_save or not has_own_way else [])
+                found.update([member] if member.root in could_save or not has_own_way else [])
             elif member.role == "wrapper" or (
                 (dies or member.role == "launcher") and not found.isdisjoint(member.children)
             ):
@@ -152,6 +152,7 @@ class WindingUp:
     def _run_traps(self, shell: Member) -> None:
         if arm_traps(shell):
             self._freezer.thaw([shell.process])
+            self._send([shell] if shell.process.is_paused else [], signal.SIGCONT)
         else:
             self._kill([shell])
 
@@ -187,9 +188,11 @@ class WindingUp:
             for child in launcher.process.children()
         )
 
-    def _exit_code_of(self, member: Member) -> int | None:
-        zombie = member.process.now()
-        return zombie.exit_code() if zombie else self._children.codes.get(member.pid)
+    def _fault_of(self, reporter: Member) -> str:
+        zombie, number = reporter.process.now(), self._number
+        code = zombie.exit_code() if zombie else self._children.codes.get(reporter.pid)
+        good = {0, -number, 128 + number, _SUBMITIT_CODE} if self._orders["checkpoint"] else {0}
+        return "" if code in good else _describe(code)
 
 
 def _have_left(members: Iterable[Member]) -> bool:

@@ -9,20 +9,17 @@ A shim asks its neighbours only when one of these is due, so a sound job costs o
 Standard library only, for the shim.
 """
 
-import json
 import os
 import threading
 import time
 from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
-from itertools import islice
 from pathlib import Path
-from subprocess import PIPE, Popen
 from typing import TypedDict
 
 from hocket.agent.shim.launcher_watch import SEPARATE_VARIABLE, Launcher, LauncherWatch, World
 from hocket.agent.shim.orders import Json, Orders
-from hocket.agent.shim.peers import messenger_command
+from hocket.agent.shim.peers import calling
 from hocket.agent.shim.process_tree import read_process
 from hocket.agent.shim.signals import wake_main_thread
 from hocket.agent.timeouts import (
@@ -190,15 +187,6 @@ class Worlds:
         return [_FINISHED if it in finished else answers.get(it) for it in others]
 
     def _send_messenger(self, node_ranks: list[int]) -> dict[int, Report]:
-        orders = self._orders
         body = {"node_rank": self._node_rank, "rank_zeros": self._report()["rank_zeros"]}
-        request = {"verb": "worlds", "step": "peer", "job": orders["job"], "key": orders["key"]}
-        settings = {"key": orders["step_key"], "name": orders["step_name"], "request": request}
-        waits = {"wait_s": ASK_WORLDS_S, "most_wait_s": ASK_WORLDS_S, "again_s": 0}
-        call = [(rank, *orders["peers"][rank]) for rank in node_ranks], body
-        with Popen(messenger_command(orders), stdin=PIPE, stdout=PIPE, text=True) as messenger:
-            assert messenger.stdin and messenger.stdout
-            for line in settings | waits, call:
-                print(json.dumps(line), file=messenger.stdin, flush=True)
-            answers = map(json.loads, islice(messenger.stdout, len(node_ranks)))
-            return {rank: it for rank, it in answers if not isinstance(it, str)}
+        with calling(self._orders, "worlds", ASK_WORLDS_S) as call:
+            return call(node_ranks, body)
