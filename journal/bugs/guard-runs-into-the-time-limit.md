@@ -1,4 +1,4 @@
-# A job whose trainers finished in time fails at its time limit (open)
+# A job whose trainers finished in time fails at its time limit
 
 The network was cut from just before the trainers' end until after the limit. Their scripts were held for each other's word, and the job failed with nothing
 published. An independent tester of the guard found it.
@@ -11,3 +11,5 @@ Time for which a wrapper is held counts against the limit. Two ways out were wei
   would keep its slots past its limit, for good.
 
 `test_a_job_whose_trainers_finish_in_time_succeeds_though_a_shim_is_silent_past_its_limit` in `tests/end_to_end/test_guard_limits.py` is expected to fail.
+
+**Closed later** by [one procedure for every end](../one-procedure-for-every-end.md). The test is `test_a_script_that_finishes_is_untraced_and_needs_no_other_shim`.

@@ -1,4 +1,4 @@
-# A script whose srun finishes unsignalled during a stop is ended (open)
+# A script whose srun finishes unsignalled during a stop is ended
 
 **How it showed.** An independent tester ran a stoppable `srun train && publish` whose tasks had no handler, and finished just
 after the time limit. The job failed, though the same script without `srun` succeeds, as [stops](../../docs/stops.md#time-limits)
@@ -24,5 +24,4 @@ should be ended, or its trainer starts with only the rest of the save limit, and
 hide a save that really broke, and would still cut a slow `publish` in half. As it is, the fault costs a run, or fails a job that has
 passed its time limit, and shows no unfinished work as done.
 
-**The test.** `test_a_script_whose_tasks_finish_unsignalled_goes_on_and_succeeds` in `tests/slurm/test_outcomes.py` is expected
-to fail. `test_but_not_if_the_task_on_another_server_was_signalled` there is what any fix must keep.
+**Closed later** by [one procedure for every end](../one-procedure-for-every-end.md). The test is `test_a_script_goes_on_after_an_srun_that_finishes_unsignalled`.

@@ -1,4 +1,4 @@
-# A trap that waits for a bystander runs to the save limit (open)
+# A trap that waits for a bystander runs to the save limit
 
 An independent tester stopped `trap 'wait || exit' TERM; sleep 600 & train`. The trainer saved, the trap waited until the save limit, and the
 stop was shown as killed. The job runs again from that save, so only time is lost, and the planner's trust in the recipe.
@@ -13,3 +13,5 @@ A trap should kill what it does not mean to wait for.
 
 Tests, in `tests/agent/shim/test_trap_watch.py`: `test_a_trap_that_waits_for_a_bystander_does_not_spoil_a_save` is expected to fail. The other
 script is in `test_a_trap_may_wait_for_a_bystander_that_completes_the_save`.
+
+**Closed later** by [one procedure for every end](../one-procedure-for-every-end.md). The test is `test_a_trap_runs_after_the_save_and_its_script_does_not_go_on`.

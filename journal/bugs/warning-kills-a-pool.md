@@ -1,4 +1,4 @@
-# A plain warning kills a trainer's forked workers (open)
+# A plain warning kills a trainer's forked workers
 
 **How it shows.** A trainer that uses `SaveSignal`, and needs a forked pool to finish its step, does not save at a cancellation, or at the time limit of a job that is not
 stoppable. `Pool.map` hangs until the grace ends, and `ProcessPoolExecutor` fails. A review found it, 4 times in 4. A stop proper signals only the trainer, and is sound.
@@ -16,3 +16,5 @@ So a worker gets the same signal from its pool, which needs it dead, and from th
 **What helps** is `--signal USR1`, whose handler forks inherit. Workers that are spawned never had a handler, and die of either.
 
 **The test** is `test_a_trainer_still_has_its_forked_workers_after_a_plain_warning` in `tests/agent/shim/test_saving.py`. Its case for SIGTERM is expected to fail.
+
+**Closed later** by [one procedure for every end](../one-procedure-for-every-end.md). The test is `test_a_trainer_still_has_its_forked_workers_at_a_cancellation`.

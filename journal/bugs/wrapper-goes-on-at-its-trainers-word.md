@@ -1,4 +1,4 @@
-# A wrapper goes on if its trainer sends it a result before leaving (open)
+# A wrapper goes on if its trainer sends it a result before leaving
 
 A driver does `result = queue.get(); publish(result)`, and waits for its trainer's exit only afterwards. At a stop the
 trainer saves, sends its result and takes half a second to leave. The driver publishes half a model.
@@ -22,3 +22,5 @@ Tests, in `tests/agent/shim/test_wrappers.py`: `test_a_wrapper_does_not_go_on_at
 other wrapper is in `test_a_wrapper_may_write_what_its_trainer_sends_it_to_save`.
 
 A review found it.
+
+**Closed later** by [one procedure for every end](../one-procedure-for-every-end.md). The test is `test_no_wrapper_goes_on_and_none_spoils_the_save`.

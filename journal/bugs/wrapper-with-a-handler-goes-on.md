@@ -1,4 +1,4 @@
-# A wrapper with a handler of its own goes on (open)
+# A wrapper with a handler of its own goes on
 
 A review found that a driver which catches the stop's signal, passes it to its trainer and waits for that, then publishes half a model.
 
@@ -17,3 +17,5 @@ that it leaves after its trainer.
 
 Tests, in `tests/agent/shim/test_wrappers.py`: `test_a_wrapper_that_passes_the_signal_on_does_not_go_on` is expected to fail. The other
 parent is in `test_a_trainer_that_passes_the_signal_on_may_finish_the_save_after_its_worker`.
+
+**Closed later** by [one procedure for every end](../one-procedure-for-every-end.md). The test is `test_a_wrapper_with_a_handler_is_frozen_once_its_trainer_is_named`.

@@ -1,4 +1,4 @@
-# With one server's clock wrong, a failed job names the wrong process (open)
+# With one server's clock wrong, a failed job names the wrong process
 
 **How it showed.** One server was 30 s ahead. Its rank failed first, but the job ended with the exit code of a peer that crashed
 as a result. The job failed either way. An independent check of the promises found it.
@@ -10,5 +10,4 @@ connections, and the reports come in any order.
 replica's wrong clock would then mislead every job whose agents are on different replicas. Shims could measure their clocks
 against each other as they begin, which we have not tried. `hocket doctor` reports such a clock.
 
-**The test.** `test_a_failure_is_dated_by_a_clock_that_all_servers_share` in `tests/agent/shim/test_outcome.py` is expected to
-fail.
+**Closed later** by [a clock for the job](../shims-agree-by-gossip.md). The test is `test_a_failure_is_dated_by_a_clock_that_all_servers_share`.
