@@ -30,3 +30,5 @@ both would be simpler, but would move the GPUs of jobs that an upgraded agent ad
 **Emulated or broken?** A server whose driver failed to load must not pass for one with emulated accelerators. So any
 one sign counts: an NVIDIA display device on the PCI bus, the driver, a device file or `nvidia-smi`. A server with none
 is emulated, and `hocket doctor` says so. A lab's agents share a machine, so they leave its GPUs alone.
+
+None of this has run on a real GPU, so how long `nvidia-smi` delays the end of each job is not measured.
