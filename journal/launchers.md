@@ -51,3 +51,5 @@ the job, and fail with a clear message.
 
 `take_turns` warns of these, except for `deepspeed`, where it says only that it cannot time. Without
 `take_turns` nothing does.
+
+[one-world.md](one-world.md) describes the later check of running jobs, which covers the last of these.

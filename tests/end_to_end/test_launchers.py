@@ -87,6 +87,19 @@ def test_a_shard_on_each_server_can_meet_at_the_address_that_it_is_given(hocket)
     assert status.state == "succeeded", log
 
 
+def test_copies_that_are_meant_succeed(hocket):
+    command = f"{sysconfig.get_path('scripts')}/torchrun --standalone worker.py"
+    job = hocket.run(f"submit -n 4 -e HOCKET_SEPARATE_WORLDS=1 -- {command}")
+    with Client.for_site(hocket.site) as client:
+        assert client.wait(job).state == "succeeded"
+
+
+@pytest.mark.xfail(strict=True, reason="copies are known by having the same command line")
+def test_copies_that_differ_by_a_time_stamp_fail_too(hocket):
+    status, _ = run(hocket, "torchrun --standalone --nnodes 1 worker.py --save run-$(date +%N)")
+    assert status.state == "failed"
+
+
 @pytest.mark.slow
 def test_a_script_that_meets_at_localhost_fails(hocket):
     status, log = run(hocket, f"{C10D} --rdzv-endpoint localhost:0 worker.py")

@@ -146,6 +146,8 @@ class Worlds:
         self._watch.find_worlds()
         if not (has_failed and self._waiting()):
             return ""
+        if "--standalone" in waiting[0].process.arguments():
+            return "torchrun --standalone waited for other servers (remove it, or add --nnodes=1)"
         return (
             f"torchrun started no worker in {waiting[0].waited_s:.0f} s, with no server left to "
             f"join (it or Accelerate needs --nnodes={self._servers}, each server's own node rank, "

@@ -1,0 +1,59 @@
+# One job is one world
+
+An independent check found jobs of two servers that trained a copy on each and succeeded (`--nnodes $NODES`,
+`--nnode=1`, `deepspeed`), and others that held both servers and started no worker (a rendezvous at
+`localhost`, Accelerate's file for two machines). The [check at submission](launchers.md) read text. It saw
+none of these, and it refused sound scripts that run one torchrun on one server.
+
+## Options
+
+Only the last was built.
+
+| option | judgement |
+| --- | --- |
+| Read more text | Variables, nested scripts and settings files stay hidden. |
+| Parse the running launcher's command line | It needs each launcher's syntax, and Accelerate calls torchrun in its own process. |
+| A hook in Python, by `PYTHONPATH` or `PYTHON_EXEC` | Scripts replace the first, and the second is torchrun's alone. |
+| Look for connections between the servers | With RDMA, or between steps, a sound job has none. |
+| **Read the workers' variables in /proc** | They are the launcher's result, however it was configured. |
+
+## What counts as a fault
+
+A world smaller than the job is no fault: that would fail conversions and sharded evaluations. The fault is
+a rank 0 of *the same work* in two places: the same command line, step and variables of the user's own.
+
+That still describes a check that each server runs before the training. So copies may run for 60 s, and
+shorter ones fail the job only if it did nothing else. Two cases cannot be decided from outside. A program
+that picks its shard by `SLURM_NODEID` looks like a copy: it fails, with the name of the variable that allows
+it. Copies whose arguments differ by a time stamp look like shards, and are missed.
+
+A torchrun that waits is no fault either, since another server may be copying data. It is one only when every
+server has started its own, or runs nothing. The limit of 50 s lies above the 30 s of an elastic rendezvous.
+Time with an open UDP socket is not counted, since torchrun asks a slow name server many times.
+
+Shims compare with at most four neighbours, once. For a rendezvous, only the first of a row of waiting servers
+asks further, 32 at a time, and it stops at the first that may yet join.
+
+## Measured
+
+In the lab, with torch 2.13, Accelerate 1.16 and deepspeed 0.20.4, at a load of 20 to 50 on 32 cores:
+
+| scripts | result |
+| --- | --- |
+| 4 with short copies (Megatron's style, deepspeed, torchrun and Accelerate under srun) | failed in 4 to 10 s |
+| 1 with copies that run on | failed in 71 s |
+| 7 that cannot meet | failed in 54 to 62 s |
+| 6 sound ones (a conversion, checks before training, a server 70 s late, an elastic rendezvous, Accelerate) | succeeded |
+
+I expected polling to miss workers that only write a file and exit. But a launcher takes over a second to import
+torch, so it is found in time, and its children are then read every 3 ms. 40 of 40 such jobs were caught, six at
+a time on four cores. Watching 8 processes of 50 threads costs 0.5% of a core, which is the scan's budget.
+
+A wrong lead: every bad script once "failed quickly" because the shim itself had crashed. The tests therefore
+check the reason, and not only the state.
+
+## deepspeed and mpirun
+
+`deepspeed` takes its servers only from a host file, so as a plain command on several servers it is refused.
+`mpirun` already worked in batch scripts, through Slurm's variables and srun. A job that runs once now gets
+those too. MPI's ranks get no `RANK` or `WORLD_SIZE` of Hocket's, which would be wrong for them.
