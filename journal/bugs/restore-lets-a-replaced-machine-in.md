@@ -9,11 +9,16 @@ the restore, so a job could be released while it still ran on the new one. An in
 **The fix.** An agent that registers with newer credentials revokes its server's older ones. Replicas remember revocations across a restore,
 and tell the restored log. They also keep those of servers in `revoked-servers.toml` in their data folders, for a restart.
 
-**What is left.** If every replica has lost that folder too, nothing knows of the successor until it is heard. The old machine then looks exactly
-like one that was only switched off for a while, whose report must count. Asking an operator about every machine that has rebooted since the backup would
-hold up every restore after a power cut. The same goes for the second or so before a replica with an empty folder hears from one that has kept its own.
-So the runbook still has the old credentials revoked, and `test_no_release_rests_on_a_machine_that_was_replaced_since_the_backup` is still expected to fail.
+**If the replicas have lost those folders too,** nothing knows of the successor until it is heard, and the old machine looks like one that was only
+switched off for a while. Asking an operator about every machine that has rebooted would hold up every restore after a power cut. So the question is put only when
+the revocations may be lost. Each replica notes under which restore it first followed the log, and tells a restored log if that was no later than the backup's. Once a majority has,
+one of them saw any replacement. Otherwise releases and cancellations that rest on a rebooted machine wait for `hocket trust-machines`.
+
+Three simpler signs were rejected. One replica's word is not enough, since it may have been down during the replacement. The age of its folder needs a clock, which a new
+machine may have wrong. And sound store disks at the restore prove nothing if it is the second restore in a row.
+
+**What is left.** A machine that was replaced while it stayed on, and was neither revoked nor truthfully fenced, sends the same report as one that was never replaced.
 
 **What it cost.** The log has one revocation for each server whose credentials were renewed, and a restore no longer makes the older ones good again.
 
-**The test.** `tests/scheduler/test_replaced_machines.py`.
+**The test.** `tests/scheduler/test_replaced_machines.py` and `tests/scheduler/core/test_rivals.py`.

@@ -34,9 +34,12 @@ def test_a_replica_still_knows_that_after_a_restart_and_tells_a_restored_log(
 
     async def scene() -> None:
         async with keep_on_disk(first, folder):
+            assert first.since_s is None
+            first.since_s = 0
             first.learn({"server-0": NEW.issued_ms - 1})
             await asyncio.to_thread(eventually, lambda: any(folder.glob("*.toml")))
         async with keep_on_disk(second, folder):
+            assert second.since_s == 0
             assert second.admits(NEW, 0) and not second.admits(OLD, 0)
             assert second.revoked_beyond({}) == {"server-0": NEW.issued_ms - 1}
 

@@ -46,6 +46,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
             "priority-limit",
             "members",
             "trust-keys",
+            "trust-machines",
             "handover",
         ],
         "pools": ["pool"],

@@ -185,6 +185,15 @@ def trust_keys(site: SiteFolder = None, as_json: AsJson = False) -> None:
         tell_of(client.call(routes.TRUST_KEYS, api.Input()), as_json)
 
 
+def trust_machines(site: SiteFolder = None, as_json: AsJson = False) -> None:
+    """After a restore, declare that no machine which was replaced since the backup has reported.
+
+    If one has, switch it off and wait for its successor, whose jobs could otherwise run twice.
+    """
+    with Client.for_site(site) as client:
+        tell_of(client.call(routes.TRUST_MACHINES, api.Input()), as_json)
+
+
 def quota(
     tenant: str,
     accelerators: Annotated[str, Argument(help="The most that it may hold at once, or none.")],

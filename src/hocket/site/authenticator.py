@@ -32,6 +32,7 @@ log = logging.getLogger(__name__)
 
 class Authenticator:
     def __init__(self, site: Site) -> None:
+        self.since_s: int | None = None  # the `restored_s` of the first log that it learned from
         self._site = site
         self._key = site.token_key_file.read_bytes()
         self._revoked_ms = read_revoked(site)

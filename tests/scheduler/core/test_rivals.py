@@ -95,17 +95,64 @@ def test_a_machine_that_was_replaced_since_the_backup_keeps_its_jobs(
     assert desired(site.state, 0).spared == ("999",)
 
 
-@pytest.mark.xfail(strict=True, reason="the backup knows nothing of the old machine's successor")
-def test_no_release_rests_on_a_machine_that_was_replaced_since_the_backup(site: Driver) -> None:
-    """The job has since begun on the new machine, which has yet to be heard."""
-    assert boot(site, "table", "host0", 2000)
-    job = site.submit(JobSpec(("train",), 8))
-    site.do(commands.Restored(int(START_S) + 60))
-    site.now_s = START_S + 120
-    assert boot(site, "rebooted", "host0", 2000)
+def restore_and_hear(site: Driver, table: str, after_s: int = 60) -> None:
+    site.do(commands.Restored(int(START_S) + after_s))
+    site.now_s = START_S + after_s + 60
+    assert site.refusal(commands.TrustMachines()) == "conflict"
+    assert boot(site, table, "host0", 2000)
     for server in 1, 2, 3:
-        site.report(server, boot="again", replaces=site.state.servers[server].incarnation)
-    assert site.refusal(commands.Release(job, "admin")) == "conflict"
+        site.report(server, boot=f"at{after_s}", replaces=site.state.servers[server].incarnation)
+
+
+@pytest.fixture
+def waiting(site: Driver) -> str:
+    assert boot(site, "table", "host0", 2000)
+    return site.submit(JobSpec(("train",), 8))
+
+
+def test_no_release_rests_on_a_machine_that_was_replaced_since_the_backup(
+    site: Driver, waiting: str
+) -> None:
+    """The job has since begun on the new machine, which has yet to be heard."""
+    restore_and_hear(site, "rebooted")
+    assert site.refusal(commands.Release(waiting, "admin")) == "conflict"
+    site.do(commands.TrustMachines())
+    assert site.refusal(commands.Release(waiting, "admin")) is None
+
+
+@pytest.mark.parametrize(
+    "end", [lambda site: site.fence(0), lambda site: site.do(commands.TrustMachines())]
+)
+def test_nor_does_a_cancellation(site: Driver, waiting: str, end) -> None:
+    restore_and_hear(site, "rebooted")
+    site.do(commands.Cancel(waiting, "admin"))
+    assert site.state_of(waiting) == "held"
+    end(site)
+    assert site.state_of(waiting) == "cancelled"
+
+
+def test_a_machine_that_stayed_on_needs_nobody_s_word(site: Driver, waiting: str) -> None:
+    restore_and_hear(site, "table")
+    assert boot(site, "rebooted later", "host0", 2000)
+    assert site.refusal(commands.Release(waiting, "admin")) is None
+
+
+def test_nor_does_any_if_most_replicas_kept_their_revocations(site: Driver, waiting: str) -> None:
+    restore_and_hear(site, "rebooted")
+    for replica, since_s in (0, 0), (0, 0), (1, site.state.ledger.restored_s):
+        site.do(commands.KeptRevocations(replica, 3, since_s))
+    assert site.refusal(commands.Release(waiting, "admin")) == "conflict"
+    site.do(commands.KeptRevocations(2, 3, 0))
+    assert site.refusal(commands.Release(waiting, "admin")) is None
+
+
+def test_a_backup_that_is_taken_in_doubt_keeps_it(site: Driver, waiting: str) -> None:
+    restore_and_hear(site, "rebooted")
+    since_s = site.state.ledger.restored_s
+    restore_and_hear(site, "rebooted", after_s=600)
+    for replica in range(3):
+        site.do(commands.KeptRevocations(replica, 3, since_s))
+    assert site.refusal(commands.Release(waiting, "admin")) == "conflict"
 
 
 @pytest.mark.parametrize("end", [LOST, WELL])

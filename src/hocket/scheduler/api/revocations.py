@@ -7,7 +7,8 @@ from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from itertools import islice
 from pathlib import Path
 
-from hocket.scheduler.core.state.commands import Refused, Revoke
+from hocket.scheduler.core.servers.replaced_machines import is_witness_wanted
+from hocket.scheduler.core.state.commands import KeptRevocations, Refused, Revoke
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication.peers import AskRevoked, PeerMessage, Questions, Revoked
 from hocket.site.authenticator import REREAD_S, Authenticator, revoked_in, write_revoked
@@ -19,6 +20,7 @@ from hocket.store.managed.peers import Supervisors
 from hocket.store.managed.rules import majority
 
 MOST_A_COMMAND = 1_000
+_SINCE = "since-restore"  # in the file, beside the servers
 
 log = logging.getLogger(__name__)
 
@@ -83,7 +85,9 @@ async def keep_on_disk(authenticator: Authenticator, data_folder: Path) -> Async
     """Keeps the revocations of servers, since one by a successor's registration is in no file."""
     path, kept = data_folder / "revoked-servers.toml", {}
     try:
-        authenticator.learn(kept := revoked_in(path))
+        kept = revoked_in(path)
+        authenticator.since_s = kept.get(_SINCE)
+        authenticator.learn({name: ms for name, ms in kept.items() if name != _SINCE})
     except (BadFile, OSError) as error:
         log.error("Relying on the log for the revocations of servers, because of %s", error)
 
@@ -94,10 +98,13 @@ async def keep_on_disk(authenticator: Authenticator, data_folder: Path) -> Async
     async def keep(kept: dict[str, int]) -> None:
         while True:
             news = authenticator.revoked_beyond(kept).items()
-            if of_servers := {name: ms for name, ms in news if name.startswith("server-")}:
+            unsaved = {name: ms for name, ms in news if name.startswith("server-")}
+            if authenticator.since_s is not None and _SINCE not in kept:
+                unsaved[_SINCE] = authenticator.since_s
+            if unsaved:
                 with suppress(OSError):  # it tries again, and the log has them meanwhile
-                    await asyncio.to_thread(write, kept | of_servers)
-                    kept = kept | of_servers
+                    await asyncio.to_thread(write, kept | unsaved)
+                    kept = kept | unsaved
             await asyncio.sleep(REREAD_S)
 
     keeping = asyncio.create_task(keep(kept))
@@ -116,10 +123,22 @@ class Revocations:
 
     async def tell_the_log(self) -> None:
         while True:
-            if news := self._authenticator.revoked_beyond(self._replica.state.ledger.revoked_ms):
-                with suppress(Refused):
+            news = self._authenticator.revoked_beyond(self._replica.state.ledger.revoked_ms)
+            with suppress(Refused):
+                if news:
                     await self._replica.write(Revoke(dict(islice(news.items(), MOST_A_COMMAND))))
+                elif self._replica.ready:
+                    await self._bear_witness()
             await asyncio.sleep(REREAD_S / 4)
+
+    async def _bear_witness(self) -> None:
+        """Tells a restored log how far back this replica's revocations go."""
+        authenticator, state, peers = self._authenticator, self._replica.state, self._replica.peers
+        if authenticator.since_s is None:
+            authenticator.since_s = self._replica.restored_s
+        command = KeptRevocations(peers.me, peers.replicas, authenticator.since_s)
+        if is_witness_wanted(state, command):
+            await self._replica.write(command)
 
     def _learn(self) -> None:
         if (logged := self._replica.state.ledger.revoked_ms) is not self._learned:

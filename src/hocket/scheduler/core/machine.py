@@ -18,7 +18,7 @@ from hocket.scheduler.core.attempts import (
     validator,
 )
 from hocket.scheduler.core.jobs import admission, agenda, forgotten_keys, job_control, updates
-from hocket.scheduler.core.servers import operations, power_orders, presence
+from hocket.scheduler.core.servers import operations, power_orders, presence, replaced_machines
 from hocket.scheduler.core.state import commands, pools
 from hocket.scheduler.core.state.commands import Command, Entry, Refused, Result
 from hocket.scheduler.core.state.state import Changes, State
@@ -74,6 +74,8 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.Restored: restore.begin_again,
     commands.Unlisted: restore.note_unlisted,
     commands.TrustKeys: forgotten_keys.trust,
+    commands.TrustMachines: replaced_machines.trust,
+    commands.KeptRevocations: replaced_machines.note_witness,
     commands.Bootstrap: operations.bootstrap,
     commands.Drain: operations.drain,
     commands.MoveJobs: operations.move_jobs,

@@ -49,6 +49,18 @@ class TrustKeys(_Command, frozen=True):
     """Ends the doubt about keys that a restore began. See `forgotten_keys`."""
 
 
+class TrustMachines(_Command, frozen=True):
+    """An operator's word that no machine which was replaced since the backup has registered."""
+
+
+class KeptRevocations(_Command, frozen=True):
+    """A replica has told the log all revocations that it has seen since the restore `since_s`."""
+
+    replica: int
+    replicas: int
+    since_s: int
+
+
 class Unlisted(_Command, frozen=True):
     """These servers' agents have called since a restore, and the state has no such servers."""
 
@@ -277,6 +289,8 @@ Command = (
     Bootstrap
     | Restored
     | TrustKeys
+    | TrustMachines
+    | KeptRevocations
     | Unlisted
     | Submit
     | Cancel

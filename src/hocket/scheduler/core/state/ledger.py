@@ -59,6 +59,9 @@ class Ledger(Struct):
     restored_s: int = 0  # when the store was last restored
     restored_uptime_s: float = 0.0
     keys_in_doubt: bool = False  # from then until an operator trusts them
+    # The `restored_s` of the backup, until it is known that no replaced machine can register.
+    machines_in_doubt_since_s: int | None = None
+    witnesses: tuple[int, ...] = ()  # replicas that have kept their revocations since then
     counts_quotas_anew: bool = False  # until all servers have first been heard since
     unlisted: tuple[int, ...] = ()  # servers whose agents have called since, though they were lost
     untold_attempt: int = 0  # the highest that any server has left out of `Status.released`
