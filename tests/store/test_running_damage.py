@@ -2,17 +2,20 @@
 
 import asyncio
 import shutil
+from contextlib import suppress
+from itertools import product
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
 import pytest
 
+from hocket.scheduler.replication.log import Log
 from hocket.store.client import Item, Range, Store
-from hocket.store.gateway import Gateway
+from hocket.store.gateway import Gateway, OutcomeUnknown
 from hocket.store.layout import HEAD_KEY
 from hocket.store.managed.process import Etcd
-from tests.store.members import running_members
+from tests.store.members import DEADLINE_S, running_members
 from tests.store.wreck import append
 
 A, B, C = range(3)
@@ -63,7 +66,6 @@ def test_an_operator_s_copy_is_neither_taken_for_the_member_nor_deleted(tmp_path
     asyncio.run(story())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read asks only one member")
 def test_no_read_is_stale_before_such_a_member_is_replaced(tmp_path: Path) -> None:
     call = Gateway.call
 
@@ -71,16 +73,21 @@ def test_no_read_is_stale_before_such_a_member_is_replaced(tmp_path: Path) -> No
         async def with_a_wrong_bit(self: Gateway, endpoint: str, path: str, *rest: Any) -> Any:
             answer = await call(self, endpoint, path, *rest)
             if self is members.gateway and endpoint == members.site.store_urls[C]:
-                change_head(answer, b"1 4")
+                change_head(answer, head)
             return answer
 
         async with running_members(tmp_path) as members:
             await append(members, range(1, 6))
-            members.store = Store(members.gateway, members.site.store_urls[::-1])
             with patch.object(Gateway, "call", with_a_wrong_bit):
-                for _ in members.all:  # a slow answer turns it to another member
-                    ((head,),) = (await members.insist(Range(HEAD_KEY))).ranges
-                    assert head.value == b"1 5"
-                    members.store.turn_to_another_member()
+                for head, near in product([b"3 5", b"1 4", b"1 7", b"1!5"], [0, 4, 5, 7]):
+                    store = Store(members.gateway, members.site.store_urls[::-1])
+                    assert await insist(Log(store), near) == 5, head
+                    assert store._endpoints[0] != members.site.store_urls[C]
+
+    async def insist(log: Log, near: int) -> int:
+        async with asyncio.timeout(DEADLINE_S):
+            while True:
+                with suppress(OutcomeUnknown):
+                    return await log.head(near)
 
     asyncio.run(story())

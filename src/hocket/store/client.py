@@ -67,7 +67,7 @@ class TxnResult(Struct, frozen=True):
 
 
 class WrongPast(NotTaken):
-    """A member's two records of the last restore differ. It would pass guards that others fail."""
+    """A member has a wrong head or time of restore, so it judges guards unlike the others."""
 
 
 class Store:

@@ -8,10 +8,10 @@ head and the manifest are checked against the entries and chunks that they name.
 import zlib
 
 import google_crc32c
-from msgspec import Struct, msgpack
+from msgspec import DecodeError, Struct, msgpack
 
 from hocket.model.errors import HocketError
-from hocket.model.formats import STATE
+from hocket.model.formats import STATE, Decoder
 
 RESTORED_KEY = b"hocket-restored"
 SOURCE_KEY = b"hocket-restored-from"  # the backup's digest, or "none" after a recovery
@@ -51,6 +51,14 @@ class Holder(Struct, frozen=True, order=True):
     undisputed: bool = True  # false once an older machine has asked whether it still runs
 
 
+class EntryStart(Struct, array_like=True):
+    epoch: int
+    position: int
+
+
+ENTRY_START = Decoder[EntryStart](STATE, "the store's log", EntryStart, stored=True)
+
+
 def claim_key(replica: int) -> bytes:
     return CLAIM_PREFIX + b"%d" % replica
 
@@ -80,6 +88,13 @@ def open_entry(key: bytes, value: bytes, what: str = "the store's log") -> bytes
     if seal(key, entry := value[:-_CHECKSUM_BYTES]) != value:
         raise Damaged(f"{what} has a wrong checksum at {_name(key)} (format version {value[0]})")
     return entry
+
+
+def start_of_entry(key: bytes, value: bytes, what: str = "the store's log") -> EntryStart:
+    try:
+        return ENTRY_START.decode(open_entry(key, value, what))
+    except DecodeError:
+        raise Damaged("an entry of the store's log cannot be read") from None
 
 
 def open_chunk(key: bytes, value: bytes) -> bytes:

@@ -34,9 +34,12 @@ from hocket.store.client import (
     Put,
     Range,
     TxnResult,
+    WrongPast,
 )
+from hocket.store.head import read_head
 from hocket.store.layout import (
     DRAFT_KEY,
+    ENTRY_START,
     HEAD_KEY,
     MANIFEST_KEY,
     PROGRESS_KEY,
@@ -58,14 +61,6 @@ CHUNKS_A_READ = 32
 _END = 10**19
 
 
-class _EntryStart(Struct, array_like=True):
-    epoch: int
-    position: int
-
-
-_ENTRY_START = Decoder[_EntryStart](STATE, "the store's log", _EntryStart, stored=True)
-
-
 class Keys(Protocol):
     """What the log needs of the store."""
 
@@ -77,6 +72,8 @@ class Keys(Protocol):
 
     async def peek(self, *ranges: Range) -> TxnResult: ...
 
+    def turn_to_another_member(self) -> None: ...
+
 
 def encode_entry(
     epoch: int, position: int, leader: int, at_s: float, uptime_s: float, batch: list[Raw]
@@ -87,7 +84,7 @@ def encode_entry(
 
 def position_of(data: bytes) -> int:
     """Far cheaper than decoding the entry, which a replica that is behind may be sent twice."""
-    return _ENTRY_START.decode(data).position
+    return ENTRY_START.decode(data).position
 
 
 def _is_draft(position: int) -> Guard:
@@ -122,10 +119,13 @@ class Log:
         writes = [Put(key, seal(key, entry)), Put(HEAD_KEY, head_value(epoch, position))]
         return (await self._store.transact([guard], writes)).succeeded
 
-    async def head(self) -> int:
+    async def head(self, near: int = 0) -> int:
         """The position of the last entry, as of some moment during this call."""
-        (found,) = (await self._store.transact([], [Range(HEAD_KEY)])).ranges
-        return int(found[0].value.split()[1]) if found else 0
+        try:
+            return await read_head(lambda *ranges: self._store.transact([], ranges), near)
+        except WrongPast:
+            self._store.turn_to_another_member()
+            raise
 
     async def entries(self, after: int, limit: int) -> list[bytes]:
         """The entries that follow a position; none if they have been compacted away."""

@@ -177,7 +177,7 @@ class LogFollower:
     async def _catch_up(self) -> bool:
         with _reading(self.position), suppress(OutcomeUnknown, _Halted):
             position = self.position
-            head = await self._log.head()
+            head = await self._log.head(position)
             if head < position:
                 logger.error(
                     "The store ends at position %d, but this replica has seen %d. It will answer "

@@ -13,14 +13,6 @@ from hocket.store.managed.wal import Guards
 PREFIX = b"hocket"
 
 
-class _EntryStart(Struct, array_like=True):
-    epoch: int
-    position: int
-
-
-_ENTRY_START = Decoder[_EntryStart](STATE, "it", _EntryStart, stored=True)
-
-
 def mark(generation: int, restored: bytes | None) -> bytes:
     return b"%d %s" % (generation, restored or b"0")
 
@@ -49,18 +41,6 @@ def check_applied(values: Mapping[bytes, bytes], logged: Sequence[Guards]) -> No
             raise Damaged("its database lacks changes that are in its log")
 
 
-def head_after(key: bytes, value: bytes) -> bytes:
-    entry = _start_of(key, value, "the store's log")
-    return layout.head_value(entry.epoch, entry.position)
-
-
-def _start_of(key: bytes, value: bytes, what: str) -> _EntryStart:
-    try:
-        return _ENTRY_START.decode(layout.open_entry(key, value, what))
-    except msgspec.DecodeError:
-        raise Damaged("an entry of the store's log cannot be read") from None
-
-
 class Inspection:
     """Is fed each of Hocket's keys, in order. Raises `Damaged`, or `FormatMismatch`."""
 
@@ -68,7 +48,7 @@ class Inspection:
         self.values: dict[bytes, bytes] = {}  # of the few small keys
         self._what = what
         self._first = 0  # entry
-        self._last = _EntryStart(0, 0)
+        self._last = layout.EntryStart(0, 0)
         self._chunk_bytes: dict[bytes, int] = {}
 
     def feed(self, key: bytes, value: bytes) -> None:
@@ -100,7 +80,7 @@ class Inspection:
             raise Damaged("the position of the store's latest snapshot is wrong")
 
     def _feed_entry(self, key: bytes, value: bytes) -> None:
-        entry = _start_of(key, value, self._what)
+        entry = layout.start_of_entry(key, value, self._what)
         follows = not self._first or entry.position == self._last.position + 1
         if not follows or key != layout.entry_key(entry.position):
             raise Damaged(f"the store's log has a gap after position {self._last.position}")
