@@ -4,15 +4,15 @@ import asyncio
 from collections.abc import Sequence
 from pathlib import Path
 
-import pytest
 from msgspec import structs
 
+from hocket.cli.main import run
 from hocket.model.cluster import Cluster
 from hocket.site.authority import issue
 from hocket.site.config import ReplicaAddress
 from hocket.site.create import create_site, export_site, local_replicas
 from hocket.site.identity import Identity
-from hocket.site.stays import read_stays
+from hocket.site.stays import note_stays, read_stays
 from hocket.store.managed.rules import Running, Stopped
 from hocket.store.operator import operate
 from tests.store.members import Members, running_members
@@ -63,7 +63,9 @@ def test_new_credentials_or_names_cost_no_disk_and_nor_does_a_move_that_stopped_
             home = members.site.replicas
             await members.write(1)
             for replicas in home, [structs.replace(home[0], host="localhost")], home:
+                is_renamed = tuple(replicas) != members.site.replicas
                 issue_for(members, replicas)
+                note_stays(members.site, [0] * is_renamed)
                 assert await restart(members) == [1]
             issue_for(members, local_replicas(1, "localhost"))
             issue_for(members, home)
@@ -76,7 +78,6 @@ def test_new_credentials_or_names_cost_no_disk_and_nor_does_a_move_that_stopped_
     asyncio.run(story())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks as if only renamed")
 def test_a_machine_that_comes_back_under_another_name_waits_too(tmp_path: Path) -> None:
     async def story() -> None:
         async with running_members(tmp_path, count=1) as members:
@@ -98,18 +99,20 @@ def test_a_machine_that_comes_back_under_another_name_waits_too(tmp_path: Path) 
     asyncio.run(story())
 
 
-LOOKS_ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only lists are seen")
-
-
-@LOOKS_ALIKE
 def test_a_list_that_was_never_used_costs_no_disk(tmp_path: Path) -> None:
-    site = create_site(tmp_path, Cluster.regular(1, 1), home := local_replicas(1))
-    for replicas in local_replicas(1, "localhost"), home:
-        issue(structs.replace(site, replicas=tuple(replicas)), [Identity.replica(0)])
+    site = create_site(tmp_path, Cluster.regular(1, 1), local_replicas(1))
+    issue(structs.replace(site, replicas=tuple(local_replicas(1, "typo"))), [Identity.replica(0)])
+    assert run(["issue", "replica", "0", "--same-disk", f"--site={site.folder}"]) == 0
     assert not any(read_stays(site).values())
 
 
-@LOOKS_ALIKE
+def test_nor_does_a_renewal_in_a_folder_of_an_earlier_release(tmp_path: Path) -> None:
+    site = create_site(tmp_path, Cluster.regular(1, 1), local_replicas(3))
+    site.stays_file.unlink()
+    issue(site, [Identity.replica(0)])
+    assert list(read_stays(site).values()) == [""] * 3
+
+
 def test_a_machine_that_left_under_an_earlier_release_is_known_to_have(tmp_path: Path) -> None:
     site = create_site(tmp_path, Cluster.regular(1, 1), local_replicas(1, "localhost"))
     site.stays_file.unlink()

@@ -11,7 +11,7 @@ from unittest.mock import patch
 import pytest
 
 from hocket.scheduler.replication.log import Log
-from hocket.store.client import Item, Range, Store
+from hocket.store.client import Item, Store
 from hocket.store.gateway import Gateway, OutcomeUnknown
 from hocket.store.layout import HEAD_KEY
 from hocket.store.managed.process import Etcd

@@ -20,6 +20,7 @@ from hocket.site import authenticator
 from hocket.site.cluster_file import format_cluster, load_cluster
 from hocket.site.config import ReplicaAddress, Site, find_site, site_folder
 from hocket.site.identity import Identity, Role
+from hocket.site.stays import note_stays
 from hocket.site.topology import import_topology as read_topology
 
 FIRST_ISSUE_WAIT_S = 3.0  # for a scheduler, which a new site does not have yet
@@ -79,6 +80,14 @@ def issue(
         Path | None, Option(help="Make a site folder for each in here, with only what it needs.")
     ] = None,
     days: Annotated[int, Option(min=1, max=3650, help="How long they are valid.")] = 730,
+    same_disk: Annotated[
+        bool,
+        Option(
+            "--same-disk",
+            help="Let these replicas keep their data under a changed address. You declare that "
+            "the store has never run without their machines, as after a renaming or a typo.",
+        ),
+    ] = False,
     site: SiteFolder = None,
 ) -> None:
     """Make or renew credentials, on the machine where `hocket init` ran."""
@@ -86,10 +95,14 @@ def issue(
     from hocket.site.create import export_site
 
     found = find_site(site)
+    if same_disk and role != "replica":
+        raise HocketError("--same-disk is only for replicas")
     if role == "server":
         names = _present_numbers(found, names, or_by_the_file=True)
     identities = _identities(found, role, names)
     authority.issue(found, identities, days)
+    if same_disk:
+        note_stays(found, [identity.number for identity in identities])
     for identity in identities:
         if out:
             typer.echo(export_site(found, identity, out / str(identity)).folder)

@@ -3,6 +3,7 @@
 import ipaddress
 import secrets
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -41,7 +42,7 @@ def issue(site: Site, identities: Iterable[Identity], days: int = CREDENTIALS_DA
         if identity.role == "replica":
             authority = _Authority(site.ca_file)
             hosts = [site.replicas[identity.number].host, *_OWN_HOSTS]
-            note_stays(site)
+            note_stays(site, () if site.stays_file.exists() else _at_their_last_host(site))
         earliest_ms = max(first_valid_ms(revoked_ms, str(identity)), latest_ms(site, identity) + 1)
         signed = authority.sign(str(identity), hosts, days, earliest_ms)
         write_secret(site.credentials_file(identity), signed)
@@ -51,6 +52,18 @@ def issue(site: Site, identities: Iterable[Identity], days: int = CREDENTIALS_DA
         if hosts:
             all_hosts = [*(replica.host for replica in site.replicas), *_OWN_HOSTS]
             site.browser_ca_file.write_bytes(authority.only_for(all_hosts))
+
+
+def _at_their_last_host(site: Site) -> list[int]:
+    """The replicas whose last credentials were issued for the host that they have now."""
+    found = []
+    for number, replica in enumerate(site.replicas):
+        with suppress(BadFile, OSError):
+            extensions = _certificate(site.credentials_file(Identity.replica(number))).extensions
+            host, *_ = extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+            if host == _host(replica.host):
+                found.append(number)
+    return found
 
 
 def shared_credentials(secret: bytes) -> str:

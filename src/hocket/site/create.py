@@ -17,6 +17,7 @@ from hocket.site.cluster_file import format_cluster, load_cluster
 from hocket.site.config import SITE_FILES, ReplicaAddress, Site, load_site
 from hocket.site.files import BadFile, write_secret
 from hocket.site.identity import Identity
+from hocket.site.stays import note_stays
 
 PORTS_PER_REPLICA = len(structs.fields(ReplicaAddress)) - 1
 LOCAL_PORTS = range(10_000, 32_000)
@@ -56,6 +57,7 @@ def create_site(
         site.person_file.write_text(f"{people[0].name}\n")
     create_authorities(site)
     write_secret(site.token_key_file, secrets.token_bytes(32))
+    note_stays(site, range(len(replicas)))
     issue(site, identities)
     site.new_store_file.touch()
     return site

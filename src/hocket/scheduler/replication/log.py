@@ -18,9 +18,9 @@ import zlib
 from collections.abc import Sequence
 from typing import Protocol
 
-from msgspec import Raw, Struct, msgpack
+from msgspec import Raw, msgpack
 
-from hocket.model.formats import STATE, Decoder
+from hocket.model.formats import STATE
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.upgrade.entries import decode_entry as decode_entry
 from hocket.scheduler.upgrade.snapshots import snapshot_loader

@@ -2,10 +2,6 @@
 
 from collections.abc import Mapping, Sequence
 
-import msgspec
-from msgspec import Struct
-
-from hocket.model.formats import STATE, Decoder
 from hocket.store import layout
 from hocket.store.layout import DRAFT_KEY, HEAD_KEY, MANIFEST_KEY, MARK_KEY, RESTORED_KEY, Damaged
 from hocket.store.managed.wal import Guards

@@ -11,7 +11,6 @@ Each life has its own folder, which appears whole or not at all.
 
 import contextlib
 import os
-import re
 import shutil
 import tempfile
 import zlib
@@ -85,12 +84,11 @@ class MemberDisk:
             end = wal.End(0, 0, "")  # it never voted, so nothing rests on its log
         return Position(life.generation, end.term, end.index), end.doubt if life.caught_up else ""
 
-    def check_stay(self, peer_url: str, stay: str) -> None:
-        """Raises `Damaged` if its data is of an earlier stay at this address (`site.stays`)."""
-        current, life = self.current(), self.life()
-        ran_here = life and re.sub("//.*@", "//", life.peer_url) == peer_url
-        if stay and current and ran_here and not (current / f"stay-{stay}").exists():
-            raise Damaged("it is from before this machine left the site, which may have gone on")
+    def check_stay(self, stay: str) -> None:
+        """Raises `Damaged` if its data is of an earlier stay in the site (`site.stays`)."""
+        if stay and (current := self.current()) and not (current / f"stay-{stay}").exists():
+            cure = "if it never left, see --same-disk in `hocket issue --help`"
+            raise Damaged(f"it is from before this machine left the site or was renamed ({cure})")
 
     def index_so_far(self) -> int:
         """Of a member that is running."""

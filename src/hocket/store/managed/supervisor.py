@@ -215,7 +215,7 @@ class Supervisor:
             if self._verdict and self._verdict.stamp == self._stamp:
                 raise self._verdict.damage
             self._verdict = None
-            self._disk.check_stay(self._replica.store_peer_url, self._stay)
+            self._disk.check_stay(self._stay)
             (position, doubt), life = await asyncio.to_thread(self._disk.examine), self._disk.life()
             foreign = life is not None and life.authority not in ("", self._authority)
             origins = life.origins if life else ()
