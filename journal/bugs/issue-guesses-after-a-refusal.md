@@ -7,7 +7,8 @@ may be out of date. An independent tester of the operator's tools suspected it f
 
 **The fix.** After a refusal it asks for the numbers. Later a replica that only had no leader was still taken for none, so now it asks whenever any replica listens.
 
-**Still open.** With every replica down, the folder cannot tell a site that has run from a new one, whose servers must be issued by name before any replica
-starts. Never to go by the file would break those first steps of [Deploying](../../docs/deploying.md). The command says that it went by the file.
+**With every replica down** it still went by the file, since the folder cannot tell a site that has run from a new one, whose servers are issued by name before any
+replica starts. A note of a scheduler's first answer would not do, as the site may only ever be operated from other folders. So `hocket init` lists its servers in `unissued.toml`, and a name
+goes by the file only while it is in that list under the same number. It leaves the list when it is issued, and the list is deleted when a scheduler answers for a name.
 
-**The test.** `tests/cli/test_issuing.py`. Its `test_nor_if_every_replica_of_a_site_that_has_run_is_down` is expected to fail.
+**The tests.** `tests/cli/test_issuing.py`.

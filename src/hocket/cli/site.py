@@ -22,6 +22,7 @@ from hocket.site.config import ReplicaAddress, Site, find_site, site_folder
 from hocket.site.identity import Identity, Role
 from hocket.site.stays import note_stays
 from hocket.site.topology import import_topology as read_topology
+from hocket.site.unissued import read_unissued, write_unissued
 
 FIRST_ISSUE_WAIT_S = 3.0  # for a scheduler, which a new site does not have yet
 NEXT_STEPS = """\
@@ -67,6 +68,7 @@ def init(
         trust_disks=trust_disks,
     )
     made.new_store_file.unlink()  # copies of it could empty a store whose disks are only unmounted
+    write_unissued(made, {shape.server_name(number): number for number in range(shape.servers)})
     last = {"last_replica": len(hosts) - 1, "last_server": shape.servers - 1}
     note(NEXT_STEPS.format(folder=made.folder, servers=shape.servers, operator=operator, **last))
 
@@ -101,6 +103,9 @@ def issue(
         names = _present_numbers(found, names, or_by_the_file=True)
     identities = _identities(found, role, names)
     authority.issue(found, identities, days)
+    if role == "server":
+        issued, left = {identity.number for identity in identities}, read_unissued(found).items()
+        write_unissued(found, {name: number for name, number in left if number not in issued})
     if same_disk:
         note_stays(found, [identity.number for identity in identities])
     for identity in identities:
@@ -184,6 +189,7 @@ def _present_numbers(site: Site, names: list[str], or_by_the_file: bool = False)
             within_s = FIRST_ISSUE_WAIT_S if or_by_the_file else WITHIN_S
             with Client.for_site(site.folder, within_s=within_s) as client:
                 number_of = {server.name: server.server for server in client.servers()}
+            write_unissued(site, {})
             numbers += [str(number_of[host]) for host in hosts]
         except KeyError as error:
             raise HocketError(f"there is no server {error}; give a removed one's number") from None
@@ -191,9 +197,20 @@ def _present_numbers(site: Site, names: list[str], or_by_the_file: bool = False)
             has_answered = isinstance(error, Refused) and not isinstance(error, Unavailable)
             if has_answered or not or_by_the_file or any(map(_is_listening, site.replicas)):
                 raise HocketError(f"give servers' numbers, since {error}") from None
-            numbers = [number for name in names for number in _numbers(site, "server", name)]
+            numbers += _first_numbers(site, hosts)
             note(f"No scheduler answers, so servers are numbered as in {site.cluster_file}.")
     return numbers
+
+
+def _first_numbers(site: Site, hosts: list[str]) -> list[str]:
+    numbers, unissued = _numbers_in_files(site, "server", hosts), read_unissued(site)
+    for host, number in zip(hosts, numbers, strict=True):
+        if unissued.get(host) != number:
+            raise HocketError(
+                f"give servers' numbers, since no scheduler answers; {site.cluster_file} has "
+                f"{host} as {number}, which may be out of date if the site has ever run"
+            )
+    return list(map(str, numbers))
 
 
 def _is_listening(replica: ReplicaAddress) -> bool:
@@ -212,18 +229,22 @@ def _numbers(site: Site, role: Role, name: str) -> list[str]:
     if _is_numbers(name):
         numbers = [int(number) for number in host_names(f"[{name}]")]
     else:
-        known = [replica.host for replica in site.replicas]
-        if role == "server":
-            cluster = load_cluster(site.cluster_file)
-            known = [cluster.server_name(server) for server in range(cluster.servers)]
-        number_of = {host: number for number, host in enumerate(known)}
-        try:
-            numbers = [number_of[host] for host in host_names(name)]
-        except KeyError as error:
-            raise HocketError(f"the site's files name no {role} {error}; give a number") from None
+        numbers = _numbers_in_files(site, role, host_names(name))
     if role == "replica" and max(numbers) >= len(site.replicas):
         raise HocketError(f"{site.site_file} lists no replica {max(numbers)}")
     return [str(number) for number in numbers]
+
+
+def _numbers_in_files(site: Site, role: Role, hosts: list[str]) -> list[int]:
+    known = [replica.host for replica in site.replicas]
+    if role == "server":
+        cluster = load_cluster(site.cluster_file)
+        known = [cluster.server_name(server) for server in range(cluster.servers)]
+    number_of = {host: number for number, host in enumerate(known)}
+    try:
+        return [number_of[host] for host in hosts]
+    except KeyError as error:
+        raise HocketError(f"the site's files name no {role} {error}; give a number") from None
 
 
 def _identity(role: Role, name: str) -> Identity:

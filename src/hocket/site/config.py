@@ -6,6 +6,7 @@ person                         whom commands act as, where there are several peo
 revoked.toml                   credentials that replicas refuse, if there are any
 fencing.toml                   the command by which replicas switch servers off, if there is one
 stays.toml                     which replicas have joined later; `hocket issue` keeps it
+unissued.toml                  the servers for which `hocket issue` has yet to run, in a new site
 ca.pem                         the certificate that vouches for the replicas
 browser-ca.pem                 the same, but good only for the replicas' hosts
 callers-ca.pem, store-ca.pem   those that vouch for people and agents, and for the store
@@ -30,7 +31,7 @@ MACHINE_SITE = Path("/etc/hocket")  # of a replica or a server, as the units in 
 SITE_FILES = (
     *("site.toml", "cluster.toml", "person", "revoked.toml", "fencing.toml", "new-store"),
     *("ca.pem", "callers-ca.pem", "store-ca.pem", "browser-ca.pem", "credentials", "authority"),
-    "stays.toml",
+    *("stays.toml", "unissued.toml"),
 )
 
 
@@ -114,6 +115,10 @@ class Site(Struct, frozen=True):
     @property
     def stays_file(self) -> Path:
         return self.folder / "stays.toml"
+
+    @property
+    def unissued_file(self) -> Path:
+        return self.folder / "unissued.toml"
 
     @property
     def ca_file(self) -> Path:
