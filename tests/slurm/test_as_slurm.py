@@ -11,6 +11,7 @@ from unittest.mock import patch
 import pytest
 
 import hocket
+from hocket.agent.shim.batch_folder import TASK_GPUS_VARIABLE, task_devices
 from hocket.agent.shim.steps import MOST_PROCESSES
 from hocket.client import Client, OutcomeUnknown
 from hocket.client.steps import StepSpec
@@ -58,7 +59,7 @@ def test_srun_keeps_the_job_s_tasks_whatever_nodes_it_names(client: Client) -> N
         SLURM_NTASKS_PER_NODE=3 srun -N1 echo | wc -l
         srun -N1 --gpus-per-task=2 echo || true
         """)
-    *counts, refusal = output(client, job)
+    *counts, refusal = output(client, job, "failed")
     assert counts == ["6", "6", "6", "6", "1", "3"]
     assert "12 GPUs on a node" in refusal
 
@@ -408,7 +409,7 @@ def test_a_task_on_another_server_cannot_take_gpus_for_a_step_of_its_own(client:
         srun -N1 -n1 -r1 --gpus=1 srun -N1 -n1 -r1 --gpus=1 echo shared 2>said || echo refused
         srun -N1 -n1 -r1 --gpus=1 srun -N1 -n1 -r1 --gpus=1 --overlap echo asked for
         """)
-    assert output(client, job) == ["refused", "asked for"]
+    assert output(client, job, "failed") == ["refused", "asked for"]
     assert "--overlap" in Path("said").read_text()
 
 
@@ -427,7 +428,7 @@ def test_a_task_has_its_script_s_locale_and_no_variable_is_lost_in_silence(clien
         LANG=C srun sh -c 'echo ${LC_CTYPE-unset}'
         LATIN=$(printf 'caf\\351') srun echo ran 2>said || echo refused
         """)
-    assert output(client, job) == ["unset", "refused"]
+    assert output(client, job, "failed") == ["unset", "refused"]
     assert "LATIN" in Path("said").read_text()
 
 
@@ -447,3 +448,33 @@ def test_a_task_on_another_server_may_start_a_step_that_names_no_gpus(client: Cl
         srun -N1 -n1 -r1 --overlap srun -N1 -n1 -r1 echo ran
         """)
     assert output(client, job) == ["ran"]
+
+
+def test_a_job_whose_step_was_refused_has_failed(client: Client) -> None:
+    job = submit("""
+        #SBATCH -n1
+        SLURM_MPI_TYPE=pmi2 srun touch trained
+        echo END
+        """)
+    assert output(client, job, "failed")[-1] == "END"
+    assert "SLURM_MPI_TYPE=pmi2" in client.status(job).outcome
+
+
+def test_a_script_has_slurm_s_defaults_and_no_gpu_that_it_declined(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.delenv("TMPDIR", raising=False)
+    monkeypatch.setenv("SLURM_LOGS", "/logs")
+    job = submit("""
+        #SBATCH --gres=gpu:0
+        echo $TMPDIR $SLURM_LOGS ${SLURM_GPUS_ON_NODE-none} [$CUDA_VISIBLE_DEVICES]
+        srun sh -c 'echo $TMPDIR [$CUDA_VISIBLE_DEVICES]'
+        srun --time=0:01 sleep 600 2>/dev/null || echo $?
+        """)
+    assert output(client, job) == ["/tmp /logs none []", "/tmp []", "143"]
+
+
+def test_a_task_gets_the_uuids_of_its_own_server() -> None:
+    of_the_job = {"CUDA_VISIBLE_DEVICES": "GPU-a,GPU-b,GPU-c"}
+    own = task_devices({TASK_GPUS_VARIABLE: "2,0"}, of_the_job)
+    assert own == {"CUDA_VISIBLE_DEVICES": "GPU-c,GPU-a"}

@@ -10,8 +10,9 @@ from hocket.model.errors import HocketError
 from hocket.model.pool import Pool
 from hocket.model.spec import JobSpec, to_spec
 from hocket.scheduler.core.state.recipes import recipe_of
-from hocket.slurm.batch import batch_job, is_batch_script, job_fields, options_of, resized
+from hocket.slurm.batch import batch_job, job_fields, resized
 from hocket.slurm.options import time_limit_s
+from hocket.slurm.script import is_batch_script, options_of
 
 POOLS = [
     Pool(name="big", accelerator="H100", accelerators_per_server=8, server_gbps=400),
@@ -52,11 +53,11 @@ def test_a_script_as_people_write_one() -> None:
     spec = job(
         """--job-name="big run"      # it's named
         --partition=nowhere,small -A vision
-        --gres=gpu:4 --ntasks-per-node=4 -c 6 --mem=1G
+        --gres=gpu:4 --ntasks-per-node=4 -c 6
         --mem-per-cpu=2048
         --time=1-12 --nice=5 --hold --exclude=gpu[01-02]
         --array=0-9%2 --dependency=afterok:7
-        -o logs/%x#%A_%a.out -e logs/%j.err --open-mode=append -D /data
+        -o 'logs/%x#%A_%a.out' -e logs/%j.err --open-mode=append -D /data
         --signal=B:SIGUSR1@90 --requeue --export=NONE,SEED=1""",
         body="##SBATCH --qos=high\nmodule load cuda\n#SBATCH --too-late",
     )
@@ -73,8 +74,13 @@ def test_a_script_as_people_write_one() -> None:
 @pytest.mark.parametrize(
     ("line", "named"),
     [
-        ("--qos=high", "line 1 of the script: Hocket cannot honour --qos"),
-        ("-w gpu01", "cannot honour -w"),
+        ("--reservation=x", "line 1 of the script: Hocket cannot honour --reservation"),
+        ("--node=2", "--node is ambiguous"),
+        ("--hold=no", "--hold takes no value"),
+        ("--mem=1G --mem-per-cpu=1G", "mutually exclusive"),
+        ("--ntasks-per-socket=2", "without --ntasks-per-node"),
+        ("--begin=tomorrow", "--begin=tomorrow"),
+        ("-w gpu01", "cannot honour --nodelist"),
         ("hetjob", "'hetjob'"),
         ("--gres=gpu:1,mps:50", "--gres=gpu:1,mps:50"),
         ("--gres=gpus:1", "--gres=gpus:1"),
@@ -92,7 +98,7 @@ def test_a_script_as_people_write_one() -> None:
         ("-N2 -n5 --ntasks-per-node=2", "5 tasks do not fit"),
         ("--output", "--output needs a value"),
         ("-o %q", "%q means nothing"),
-        ("-J 'open", "No closing quotation"),
+        ("-J 'open", "a quote is not closed"),
     ],
 )
 def test_what_cannot_be_honoured_is_refused_by_name(line: str, named: str) -> None:
@@ -156,3 +162,45 @@ def test_a_resized_script_has_a_task_for_each_share_of_gpus(accelerators: int, t
     assert (fields["accelerators"], fields["env"]["SLURM_TASKS_PER_NODE"]) == (accelerators, tasks)
     with pytest.raises(HocketError, match="gpus-per-task"):
         resized(options, accelerators + 1)
+
+
+def test_a_script_saved_on_windows_is_the_same_job(tmp_path: Path) -> None:
+    (path := tmp_path / "job.sh").write_text(text := "#!/bin/sh\n#SBATCH -N2\ntrain \\\n fast\n")
+    clean = batch_job(path, POOLS)
+    path.write_text(text, "utf-8-sig", newline="\r\n")
+    assert batch_job(path, POOLS) == clean
+
+
+def test_a_variable_overrides_the_script_and_an_option_both(monkeypatch) -> None:
+    monkeypatch.setenv("SBATCH_ACCOUNT", "vision")
+    monkeypatch.setenv("SBATCH_MEM_PER_CPU", "1G")
+    monkeypatch.setenv("SBATCH_EXCLUSIVE", "")
+    monkeypatch.setenv("SBATCH_WAIT", "0")
+    options = options_of("#SBATCH -A speech --mem=2G", {"account": "text"})
+    assert options == {"account": "text", "mem-per-cpu": "1G", "exclusive": ""}
+    monkeypatch.setenv("SBATCH_RESERVATION", "night")
+    with pytest.raises(HocketError, match="cannot honour SBATCH_RESERVATION"):
+        job("-J x")
+
+
+def test_an_ordinary_script_from_a_large_login_is_accepted(monkeypatch) -> None:
+    for number in range(600):
+        monkeypatch.setenv(f"EBROOT{number}", "/apps/software")
+    monkeypatch.setenv("_ModuleTable_", "x" * 40_000)
+    spec = job("--hint=nomultithread\n--qos=normal\n--err=errors.txt #don't change")
+    assert (spec.error, spec.whole_env["EBROOT599"]) == ("errors.txt", "/apps/software")
+
+
+@pytest.mark.parametrize(
+    ("line", "limits"),
+    [
+        ("--exclusive --gres=gpu:8 --mem-per-cpu=4G", (8, None, 384)),
+        ("--exclusive --gres=gpu:2 --mem-per-gpu=10G", (8, None, 80)),
+        ("-n48 --gres=gpu:1", (1, 48, None)),
+        ("-n16 -c12 --gres=gpu:8", (16, 96, None)),
+    ],
+)
+def test_a_job_s_limits_are_what_it_is_told(line: str, limits: tuple) -> None:
+    pool = Pool("gpu", 8, 400, cores_per_server=96, memory_gib=960)
+    fields = job_fields("true", ["job"], options_of(f"#SBATCH {line}", {}), [pool])
+    assert (fields["accelerators"], fields["cores"], fields["memory_gib"]) == limits

@@ -8,7 +8,8 @@ from typing import Any
 from hocket.cli.output import note
 from hocket.client import Client
 from hocket.model.errors import HocketError
-from hocket.slurm.batch import is_batch_script, job_fields, options_of, read_script, resized
+from hocket.slurm.batch import job_fields, resized
+from hocket.slurm.script import is_batch_script, options_of, read_script
 
 # The options that change how the script's lines are read.
 _SLURM_NAMES = {"pool": "partition", "array": "array", "image": "container-image"}

@@ -10,6 +10,7 @@ MOST_SCRIPT_LETTERS = 65_536
 REQUEUE_VARIABLE = "HOCKET_REQUEUE_FILE"  # the job writes to it, to go back to the queue
 STEPS_VARIABLE = "HOCKET_SRUN_FILE"  # in which the job's sruns count their steps and lock GPUs
 REFUSALS_VARIABLE = "HOCKET_REFUSALS_FILE"  # srun notes a refused step there, which fails the job
+GPUS_VARIABLE = "HOCKET_GPUS_PER_NODE"  # how many the job sees on each node, as in 8(x2),4
 EXPORTED_VARIABLE = "HOCKET_EXPORTED"  # the names of the variables that were submitted
 TORCHRUN_VARIABLE = "HOCKET_TORCHRUN_NAMES"  # those of torchrun's that Hocket gave this process
 
@@ -37,7 +38,7 @@ class Batch(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True,
     """
 
     script: Annotated[str, Meta(pattern=r"^[^\x00]+$", max_length=MOST_SCRIPT_LETTERS)]
-    gpus: Annotated[int, Meta(ge=1, le=1024)] | None = None  # seen on each server; none: all held
+    gpus: Annotated[int, Meta(ge=0, le=1024)] | None = None  # seen on each server; none: all held
     append: bool = False  # or else the first attempt empties the job's output files
     requeue: bool = True  # it may be sent back to the queue while it runs, by itself or its user
     only_if_lost: bool = False  # it uses its restarts if a server is lost, but not if it fails

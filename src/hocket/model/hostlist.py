@@ -2,6 +2,7 @@
 
 import itertools
 import re
+from collections.abc import Iterable
 from functools import lru_cache
 
 MOST_NAMES = 100_000
@@ -22,6 +23,36 @@ def expand(hostlist: str, most: int = MOST_NAMES) -> list[str]:
         if len(names) > most:
             raise ValueError(f"more than {most:,} names")
     return names
+
+
+def compress(names: Iterable[str]) -> str:
+    """Writes what `expand` reads, in the same order: `n[3,1-2]`."""
+    parts = []
+    for stem, group in itertools.groupby(
+        map(_stem_and_number, names), lambda it: (it[0], not it[1])
+    ):
+        numbers = [number for _, number in group]
+        if len(numbers) > 1 and numbers[0]:
+            parts.append(f"{stem[0]}[{_ranges(numbers)}]")
+        else:
+            parts += [stem[0] + number for number in numbers]
+    return ",".join(parts)
+
+
+def _stem_and_number(name: str) -> tuple[str, str]:
+    """Only a number at the end counts, since JAX's reader of these lists expects no more."""
+    cut = max(len(name.rstrip("0123456789")), len(name) - 18)
+    return name[:cut], name[cut:]
+
+
+def _ranges(numbers: list[str]) -> str:
+    spans: list[list[str]] = []
+    for number in numbers:
+        if spans and number == str(int(spans[-1][-1]) + 1).zfill(len(spans[-1][0])):
+            spans[-1][1:] = [number]
+        else:
+            spans.append([number])
+    return ",".join(map("-".join, spans))
 
 
 @lru_cache(256)

@@ -12,7 +12,16 @@ from msgspec import DecodeError, Meta, Raw, Struct, json
 
 from hocket.model.api import Input, Problem
 from hocket.model.messages import StepVerb
-from hocket.model.spec import ABANDONED_AFTER_S, AbandonedAfter, Name, Text, Variable, Window
+from hocket.model.spec import (
+    ABANDONED_AFTER_S,
+    MOST_VARIABLES,
+    AbandonedAfter,
+    LongText,
+    Name,
+    Text,
+    Variable,
+    Window,
+)
 
 KEY_VARIABLE = "HOCKET_STEP_KEY"  # a file with which a job's own processes start steps
 SOCKET_VARIABLE = "HOCKET_STEP_SOCKET"  # at which a job of one server reaches its shim
@@ -24,7 +33,7 @@ MAX_REQUEST_BYTES = 256 * 1024  # to a shim
 MAX_WRITE_BYTES = 64 * 1024
 
 StepName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_-]{1,32}$(?!\n)")]
-Variables = Annotated[dict[Variable, Text], Meta(max_length=2048)]
+Variables = Annotated[dict[Variable, LongText], Meta(max_length=2 * MOST_VARIABLES)]
 Position = Annotated[int, Meta(ge=0, le=2**62)]
 StepSignal = Literal[
     "SIGHUP", "SIGINT", "SIGQUIT", "SIGKILL", "SIGUSR1", "SIGUSR2", "SIGTERM", "SIGCONT"

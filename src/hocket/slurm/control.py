@@ -9,6 +9,7 @@ from hocket.client.several import for_each
 from hocket.model import hostlist
 from hocket.model.batch import REQUEUE_VARIABLE
 from hocket.model.errors import HocketError
+from hocket.slurm.binding import hosts_in
 from hocket.slurm.environment import job_named
 from hocket.slurm.options import Syntax
 
@@ -25,11 +26,10 @@ def scancel(arguments: Sequence[str]) -> int:
 def scontrol(arguments: Sequence[str]) -> int:
     match arguments:
         case ["show", "hostname" | "hostnames", *lists]:
-            try:
-                for each in lists or [os.environ.get("SLURM_JOB_NODELIST", "")]:
-                    print(*hostlist.expand(each), sep="\n")
-            except ValueError as error:
-                raise HocketError(str(error)) from None
+            for each in lists or [os.environ.get("SLURM_JOB_NODELIST", "")]:
+                print(*hosts_in(each), sep="\n")
+        case ["show", "hostlist", hosts]:
+            print(hostlist.compress(hosts_in(hosts)))
         case ["requeue", job] if job_ids([job]) == [os.environ.get("HOCKET_JOB")]:
             if REQUEUE_VARIABLE not in os.environ:
                 raise HocketError("only a batch job without --no-requeue can requeue itself")
@@ -39,7 +39,7 @@ def scontrol(arguments: Sequence[str]) -> int:
             with Client.for_site() as client:
                 list(for_each(job_ids(words), getattr(client, verb)))
         case _:
-            can = "show hostnames, requeue, hold and release"
+            can = "show hostnames, show hostlist, requeue, hold and release"
             raise HocketError(f"Hocket cannot honour `{' '.join(arguments[:2])}`; it has {can}")
     return 0
 

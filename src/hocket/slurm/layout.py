@@ -1,27 +1,35 @@
 """Where the tasks of an `srun` go, and the variables that tell each of them so."""
 
 import os
+from collections import Counter
 from contextlib import suppress
 from typing import BinaryIO, NamedTuple
 
+from hocket.agent.shim.batch_folder import TASK_GPUS_VARIABLE
 from hocket.agent.shim.steps import MOST_PROCESSES, MOST_STEPS
 from hocket.client.logins import given_by_hocket
 from hocket.model import file_patterns, hostlist
-from hocket.model.batch import TORCHRUN_VARIABLE
+from hocket.model.batch import GPUS_VARIABLE, TORCHRUN_VARIABLE
 from hocket.model.errors import HocketError
 from hocket.model.rendezvous import rendezvous_variables
+from hocket.slurm.binding import gpus_of_task, hosts_in, listed_hosts, nodes_by_rank
+from hocket.slurm.commands import SRUN, overridden
 from hocket.slurm.options import Options, number
 from hocket.slurm.shape import (
     GPU_OPTIONS,
     Shape,
+    gpu_counts,
     gpus_on_each,
-    gpus_per_task,
     in_full,
     in_short,
     most_nodes,
+    node_range,
     shape_of,
+    wants_no_gpus,
 )
 from hocket.slurm.shares import Share, Shares, Taken
+
+_COUNT_TASKS = "ntasks", "ntasks-per-node", "ntasks-per-gpu"
 
 
 class Task(NamedTuple):
@@ -40,64 +48,126 @@ class Task(NamedTuple):
         return file_patterns.values_of(*job, self.host, self.node_rank, self.rank) | step
 
 
+def with_variables(given: Options) -> Options:
+    """The step's options, with those that its input variables stand for.
+
+    A count that only repeats the job's is no request of the step's. `_inherited` applies those.
+    """
+    found = SRUN.from_variables(os.environ)
+    gpus = _widths()
+    for name, job_has in ("gpus-per-node", max(gpus)), ("gpus", sum(gpus)):
+        if name in found and max(gpu_counts({name: found[name]})) == job_has:
+            del found[name]
+    inherited = {"nodes", *_COUNT_TASKS, "gpus-per-task", "open-mode"}
+    inherited |= {*GPU_OPTIONS} if given.keys() & GPU_OPTIONS else set()
+    return overridden({name: found[name] for name in found.keys() - inherited}, given)
+
+
 def lay_out(options: Options, shared: BinaryIO, has_input: bool) -> list[Task]:
-    """The step's tasks in order of rank. `shared` is the file that the job's sruns all open."""
+    """The step's tasks, node by node. `shared` is the file that the job's sruns all open."""
     hosts = os.environ["HOCKET_ADDRESSES"].split(",")
-    devices = os.environ["SLURM_JOB_GPUS"].split(",")
-    candidates = _candidates(options, hosts)
+    width = len(slots := _slots())
+    listed, is_arbitrary = listed_hosts(options)
+    candidates = _candidates(options, listed, hosts)
+    counts = in_full(os.environ.get("SLURM_TASKS_PER_NODE", ""))
+    if listed:
+        options = {"nodes": str(len(candidates))} | options
+    if is_arbitrary:
+        times = Counter(listed)
+        counts = [times[hosts[node]] for node in candidates]
+        if sum(counts) != len(listed):
+            raise HocketError("a host is both listed and excluded")
+        options = options | {"nodes": str(len(counts)), "ntasks": str(len(listed))}
+        options.pop("ntasks-per-node", None)
     asked = _inherited(options, len(candidates), len(hosts)) | options
-    shape = shape_of(asked, len(devices), len(candidates))
-    if (nodes := len(shape.tasks)) > len(candidates):
-        raise HocketError(f"it asks for {nodes} nodes, and can have {len(candidates)}")
-    each = gpus_per_task(asked)
-    if each * shape.tasks[0] > shape.gpus:
-        raise HocketError(f"{shape.tasks[0]} tasks of {each} GPUs need more than {shape.gpus}")
-    is_on_first = os.environ["HOCKET_SERVERS"].startswith(os.environ["HOCKET_SERVER"] + ",")
-    counts_gpus = shape.gpus and options.keys() & GPU_OPTIONS and "overlap" not in options
-    if len(hosts) > 1 and counts_gpus and not is_on_first:
-        raise HocketError("only on the job's first node can a step get its own GPUs; add --overlap")
-    shares = Shares(shared, _wholes(len(hosts), len(devices)))
-    if (packed := _packed(options, len(devices), has_input)) and len(packed.tasks) < nodes:
-        shapes = sorted([shape, packed], key=lambda it: it.gpus * len(it.tasks))
-        taken = shares.wait_for(candidates, *(_needs(asked, it, has_input) for it in shapes))
-        shape, nodes = shape if len(taken) == nodes else packed, len(taken)
-    else:
-        taken = _take(options, _needs(asked, shape, has_input), candidates, shares, len(devices))
-    shared.write(b".")  # so its size counts the steps
+    shape = shape_of(asked, width, len(candidates), counts)
+    shares = Shares(shared, _wholes(len(hosts), width))
+    _check(options, asked, shape, len(candidates))
+    shape, taken = _place(options, asked, shape, candidates, shares, width, has_input)
     step_hosts = [hosts[node] for node in taken]
+    node_ids = {host: node_id for node_id, host in enumerate(step_hosts)}
+    order = (
+        [node_ids[host] for host in listed] if is_arbitrary else nodes_by_rank(asked, shape.tasks)
+    )
+    ranks: list[list[int]] = [[] for _ in taken]
+    for rank, node_id in enumerate(order):
+        ranks[node_id].append(rank)
+    shared.write(b".")  # so its size counts the steps
     common = _variables(options, shape, step_hosts, shared.tell() - 1)
+    widths = _widths()
     tasks: list[Task] = []
     for node_id, node in enumerate(taken):
-        places = taken[node] or range(shape.gpus or len(devices))
+        most = 0 if wants_no_gpus(asked) else shape.gpus or widths[node]
+        places = taken[node][:most] or range(most)
         claims = tuple(f"{os.environ['HOCKET_SERVER']}-{place}" for place in taken[node])
-        for_torchrun = _for_torchrun(step_hosts, node_id) if nodes > 1 else {}
-        for local in range(shape.tasks[node_id]):
-            own = places[local * each : (local + 1) * each] if each else places
-            variables = {
-                "SLURM_PROCID": str(len(tasks)),
+        of_node = common | (_for_torchrun(step_hosts, node_id) if len(taken) > 1 else {})
+        of_node |= {
+            "SLURM_NODEID": str(node_id),
+            "SLURMD_NODENAME": hosts[node],
+            "SLURM_GTIDS": ",".join(map(str, ranks[node_id])),
+            "SLURM_GPUS_ON_NODE": str(len(places)),
+            "SLURM_STEP_GPUS": ",".join(slots[place] for place in places),
+        }
+        for local, rank in enumerate(ranks[node_id]):
+            own = gpus_of_task(asked, places, local)
+            variables = of_node | {
+                "SLURM_PROCID": str(rank),
                 "SLURM_LOCALID": str(local),
-                "SLURM_NODEID": str(node_id),
-                "SLURMD_NODENAME": hosts[node],
-                "SLURM_GPUS_ON_NODE": str(len(places)),
-                "CUDA_VISIBLE_DEVICES": ",".join(devices[place] for place in own),
+                "CUDA_VISIBLE_DEVICES": ",".join(slots[place] for place in own),
+                TASK_GPUS_VARIABLE: ",".join(map(str, own)),
             }
-            variables |= for_torchrun
-            for_torchrun.pop("PET_RDZV_CONF", None)  # only one process can be the host
-            tasks.append(Task(len(tasks), node, hosts[node], common | variables, claims))
+            of_node.pop("PET_RDZV_CONF", None)  # only one process can be the host
+            tasks.append(Task(rank, node, hosts[node], variables, claims))
     if "RANK" in given_by_hocket():
-        port = _port(tasks[0].node_rank, min(taken[tasks[0].node_rank], default=0))
+        first = min(tasks, key=lambda task: task.rank)
+        port = _port(first.node_rank, min(taken[first.node_rank], default=0))
         for task in tasks:
-            task.variables.update(_as_a_job(task, tasks[0], shape, port))
+            task.variables.update(_as_a_job(task, first, shape, port))
     return tasks
 
 
-def _candidates(options: Options, hosts: list[str]) -> list[int]:
+def _slots() -> list[str]:
+    return os.environ.get("SLURM_JOB_GPUS", "").replace(",", " ").split()
+
+
+def _widths() -> list[int]:
+    """How many GPUs the job sees on each of its nodes. A shell sees all that it holds."""
+    nodes = os.environ["HOCKET_SERVERS"].count(",") + 1
+    return in_full(os.environ.get(GPUS_VARIABLE, "")) or [len(_slots())] * nodes
+
+
+def _check(options: Options, asked: Options, shape: Shape, candidates: int) -> None:
+    if (nodes := len(shape.tasks)) > candidates:
+        raise HocketError(f"it asks for {nodes} nodes, and can have {candidates}")
+    if (each := gpu_counts(asked).per_task) * (tasks := max(shape.tasks)) > shape.gpus:
+        raise HocketError(f"{tasks} tasks of {each} GPUs need more than {shape.gpus}")
+    is_on_first = os.environ["HOCKET_SERVERS"].partition(",")[0] == os.environ["HOCKET_SERVER"]
+    counts_gpus = shape.gpus and options.keys() & GPU_OPTIONS and "overlap" not in options
+    if counts_gpus and not is_on_first:
+        raise HocketError("only on the job's first node can a step get its own GPUs; add --overlap")
+
+
+def _place(
+    options: Options,
+    asked: Options,
+    shape: Shape,
+    candidates: list[int],
+    shares: Shares,
+    width: int,
+    has_input: bool,
+) -> tuple[Shape, Taken]:
+    """Waits until the step has its share of the job, in its usual shape or on fewer nodes."""
+    if (packed := _packed(options, width, has_input)) and len(packed.tasks) < len(shape.tasks):
+        shapes = sorted([shape, packed], key=lambda it: it.gpus * len(it.tasks))
+        taken = shares.wait_for(candidates, *(_needs(asked, it, has_input) for it in shapes))
+        return shape if len(taken) == len(shape.tasks) else packed, taken
+    return shape, _take(options, _needs(asked, shape, has_input), candidates, shares, width)
+
+
+def _candidates(options: Options, listed: list[str], hosts: list[str]) -> list[int]:
     """The node ranks on which the step may run."""
-    try:
-        wanted = hostlist.expand(options["nodelist"]) if options.get("nodelist") else hosts
-        excluded = hostlist.expand(options["exclude"]) if options.get("exclude") else []
-    except ValueError as error:
-        raise HocketError(str(error)) from None
+    wanted = listed or hosts
+    excluded = hosts_in(options["exclude"]) if options.get("exclude") else []
     if strangers := sorted(set(wanted) - set(hosts)):
         raise HocketError(f"{strangers[0]} is not one of this job's nodes")
     allowed, first = set(wanted) - set(excluded), number(options, "relative", 0) or 0
@@ -111,17 +181,17 @@ def _inherited(options: Options, nodes: int, job_nodes: int) -> Options:
 
     On fewer nodes it still has all the job's tasks, unless the job counted those by the node.
     """
-    inherited: dict[str, str | None] = {}
-    if not options.keys() & {"ntasks", "ntasks-per-node"}:
-        inherited = {"ntasks": os.environ.get("SLURM_NTASKS"), "nodes": str(nodes)}
-        is_on_all = options.get("nodes", str(nodes)).partition("-")[0] == str(job_nodes)
-        if not is_on_all and (on_each := os.environ.get("SLURM_NTASKS_PER_NODE")):
-            inherited = {"ntasks-per-node": on_each, "nodes": str(nodes)}
+    job = SRUN.from_variables(os.environ)
+    nodes = min(nodes, (node_range(job) or (nodes, nodes))[1])
+    inherited: dict[str, str | None] = {"ntasks-per-gpu": job.get("ntasks-per-gpu")}
+    if not options.keys() & _COUNT_TASKS:
+        is_on_all = min(nodes, (node_range(options) or (nodes, nodes))[1]) == job_nodes
+        by_node = "ntasks-per-node" in job and not (is_on_all and "ntasks" in job)
+        name = "ntasks-per-node" if by_node else "ntasks"
+        inherited |= {name: job.get(name), "nodes": str(nodes)}
     if not options.keys() & GPU_OPTIONS:
-        inherited["gpus-per-task"] = os.environ.get("SLURM_GPUS_PER_TASK")
-    if options.get("nodelist"):
-        inherited["nodes"] = str(nodes)
-    elif not options.keys() >= {"ntasks", "ntasks-per-node"}:
+        inherited["gpus-per-task"] = job.get("gpus-per-task")
+    if not options.keys() >= {"ntasks", "ntasks-per-node"}:
         inherited.setdefault("nodes", str(min(nodes, most_nodes(options))))
     return {name: value for name, value in inherited.items() if value}
 
@@ -131,34 +201,32 @@ def _packed(options: Options, width: int, has_input: bool) -> Shape | None:
 
     It goes there rather than wait for other steps, which may be waiting for it, or spread unevenly.
     """
-    if "ntasks" not in options or options.keys() & {"nodes", "nodelist"}:
+    if "ntasks" not in options or "nodes" in options:
         return None
     if not options.keys() & {"gpus", "gpus-per-task"}:
         return None
     with suppress(HocketError):
         shape = shape_of(options, width)
         _needs(options, shape, has_input)
-        if gpus_per_task(options) * shape.tasks[0] <= shape.gpus and shape.gpus:
+        if gpu_counts(options).per_task * shape.tasks[0] <= shape.gpus and shape.gpus:
             return shape
     return None
 
 
 def _wholes(nodes: int, width: int) -> list[Share]:
-    """A job that has its servers to itself counts no CPUs."""
     cpus = in_full(os.environ.get("SLURM_JOB_CPUS_PER_NODE", "")) + [0] * nodes
     return [Share(width, each, MOST_STEPS, MOST_PROCESSES) for each in cpus[:nodes]]
 
 
 def _needs(options: Options, shape: Shape, has_input: bool) -> list[Share]:
     """On each of the step's nodes. A step that counts its GPUs is held back by those alone."""
-    if has_input and shape.tasks[0] > MOST_STEPS:
+    if has_input and max(shape.tasks) > MOST_STEPS:
         raise HocketError(f"only {MOST_STEPS} tasks on a node can have input; add `</dev/null`")
     gpus, cpus = gpus_on_each(options, shape), 0
     if "overlap" in options:
         gpus = [0] * len(gpus)
     elif not shape.gpus and options.keys() & {"exclusive", "exact"}:
-        usual = {"cpus-per-task": os.environ.get("SLURM_CPUS_PER_TASK") or "1"}
-        cpus = number(usual | options, "cpus-per-task") or 1
+        cpus = number(options, "cpus-per-task") or 1
     return [
         Share(own, cpus * tasks, tasks if has_input else 1, tasks)
         for own, tasks in zip(gpus, shape.tasks, strict=True)
@@ -200,7 +268,7 @@ def _as_a_job(task: Task, first: Task, shape: Shape, port: str) -> dict[str, str
     variables = {
         "RANK": task.rank,
         "LOCAL_RANK": own["SLURM_LOCALID"],
-        "WORLD_SIZE": sum(shape.tasks),
+        "WORLD_SIZE": own["SLURM_STEP_NUM_TASKS"],
         "LOCAL_WORLD_SIZE": shape.tasks[int(own["SLURM_NODEID"])],
         "PET_NPROC_PER_NODE": len(own["CUDA_VISIBLE_DEVICES"].split(",")),
         **dict.fromkeys(["GROUP_RANK", "NODE_RANK", "PET_NODE_RANK"], own["SLURM_NODEID"]),
@@ -219,10 +287,13 @@ def _variables(options: Options, shape: Shape, hosts: list[str], step: int) -> d
         **dict.fromkeys(
             ["SLURM_TASKS_PER_NODE", "SLURM_STEP_TASKS_PER_NODE"], in_short(shape.tasks)
         ),
-        "SLURM_NTASKS_PER_NODE": shape.tasks[0],
+        "SLURM_NTASKS_PER_NODE": max(shape.tasks),
         "SLURM_CPUS_PER_TASK": number(options, "cpus-per-task"),
         "SLURM_JOB_NAME": options.get("job-name"),
         "SLURM_LAUNCH_NODE_IPADDR": os.environ["HOCKET_ADDRESSES"].partition(",")[0],
-        "SLURM_STEP_NODELIST": ",".join(hosts),
+        "SLURM_STEP_NODELIST": hostlist.compress(hosts),
     }
+    if "preserve-env" in options:
+        for name in "SLURM_NTASKS", "SLURM_NPROCS", "SLURM_NNODES", "SLURM_TASKS_PER_NODE":
+            del variables[name]
     return {name: str(value) for name, value in variables.items() if value is not None}

@@ -10,7 +10,7 @@ _MODULES = {"scancel": "control", "scontrol": "control", "sinfo": "control"}
 
 
 def run(name: str, arguments: Sequence[str]) -> int:
-    if list(arguments[:1]) in (["--help"], ["-h"], ["--version"], ["-V"]):
+    if list(arguments[:1]) in (["--help"], ["-h"], ["--usage"], ["--version"], ["-V"]):
         print(f"This is Hocket's {name}. Its options are listed in docs/batch-scripts.md.")
         return 0
     exit_code = 1

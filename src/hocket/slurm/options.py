@@ -1,37 +1,47 @@
-"""Reads options as Slurm's commands do. One that is not known is refused by its name."""
+"""Reads options and their values as Slurm's commands do. An unknown one is refused by name."""
 
 import re
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections.abc import Mapping, Sequence
+from math import ceil
+from typing import Literal, NamedTuple
 
 from hocket.model.errors import HocketError
 
 Options = dict[str, str]  # by long name; a switch has the empty string
 
-_ALIASES = {"tasks-per-node": "ntasks-per-node", "workdir": "chdir"}
 
-
-class _Option(NamedTuple):
+class Option(NamedTuple):
+    letter: str
     name: str
-    takes_value: bool
+    value: Literal["none", "optional", "required"]
+
+
+def option_of(form: str) -> Option:
+    """Reads `N,nodes=`, which needs a value, `nice[=]`, which may have one, or `H,hold`."""
+    letter, _, name = form.rstrip("[=]").rpartition(",")
+    if form.endswith("="):
+        return Option(letter, name, "required")
+    return Option(letter, name, "optional" if form.endswith("]") else "none")
+
+
+def cannot_honour(what: str, why: str = "") -> HocketError:
+    return HocketError(f"Hocket cannot honour {what}; {why or 'see docs/batch-scripts.md'}")
 
 
 class Syntax:
-    """Made from words such as `N,nodes=`, which takes a value, and `H,hold`, which need not."""
+    """The rules of GNU's getopt_long. Python's `getopt` has optional values only from 3.14."""
 
-    def __init__(self, words: str, repeatable: Sequence[str] = ()) -> None:
+    def __init__(
+        self, forms: str, repeatable: Sequence[str] = (), synonyms: Mapping[str, str] | None = None
+    ) -> None:
         """The values of a `repeatable` option are joined by commas. Of another, the last counts."""
+        options = list(map(option_of, forms.split()))
         self._repeatable = repeatable
-        self._options: dict[str, _Option] = {}
-        for word in words.split():
-            letter, _, name = word.removesuffix("=").rpartition(",")
-            option = _Option(name, word.endswith("="))
-            self._options[f"--{name}"] = option
-            if letter:
-                self._options[f"-{letter}"] = option
-        for alias, name in _ALIASES.items():
-            if f"--{name}" in self._options:
-                self._options[f"--{alias}"] = self._options[f"--{name}"]
+        self.by_letter = {option.letter: option for option in options if option.letter}
+        self.by_name = {option.name: option for option in options}
+        for synonym, name in (synonyms or {}).items():
+            if name in self.by_name:
+                self.by_name[synonym] = self.by_name[name]
 
     def parse(self, words: Sequence[str], mixed: bool = False) -> tuple[Options, list[str]]:
         """The options, and the other words. Unless `mixed`, the first of those ends the options."""
@@ -39,28 +49,41 @@ class Syntax:
         left, others = list(words), []
         while left and (word := left.pop(0)) != "--":
             if word.startswith("-") and word != "-":
-                name, value = self._take(word, left)
-                is_repeated = name in self._repeatable and name in options
-                options[name] = f"{options[name]},{value}" if is_repeated else value
+                option, value = self._long(word) if word[1] == "-" else self._short(word, left)
+                if value is None and option.value == "required":
+                    if not left:
+                        raise HocketError(f"{word} needs a value")
+                    value = left.pop(0)
+                if option.name in self._repeatable and option.name in options:
+                    value = f"{options[option.name]},{value}"
+                options[option.name] = value or ""
             else:
                 others.append(word)
                 if not mixed:
                     break
         return options, others + left
 
-    def _take(self, word: str, left: list[str]) -> tuple[str, str]:
-        is_long = word.startswith("--")
-        flag, has_value, value = word.partition("=") if is_long else (word[:2], word[2:], word[2:])
-        if (option := self._options.get(flag)) is None:
-            raise HocketError(f"Hocket cannot honour {flag}; see docs/batch-scripts.md")
-        if option.takes_value and not has_value:
-            if not left:
-                raise HocketError(f"{flag} needs a value")
-            value = left.pop(0)
-        elif not (option.takes_value or is_long) and value[:1].isalpha():  # as in -nPX
-            left.insert(0, f"-{value}")
-            value = ""
-        return option.name, value
+    def _long(self, word: str) -> tuple[Option, str | None]:
+        """Any beginning of a name will do, if no other option has it."""
+        name, has_value, value = word[2:].partition("=")
+        found = {option for each, option in self.by_name.items() if each.startswith(name)}
+        if not found:
+            raise cannot_honour(f"--{name}")
+        if name not in self.by_name and len(found) > 1:
+            names = ", ".join(sorted(f"--{option.name}" for option in found))
+            raise HocketError(f"--{name} is ambiguous: it may be {names}")
+        option = self.by_name.get(name) or found.pop()
+        if has_value and option.value == "none":
+            raise HocketError(f"--{option.name} takes no value")
+        return option, value if has_value else None
+
+    def _short(self, word: str, left: list[str]) -> tuple[Option, str | None]:
+        if (option := self.by_letter.get(word[1])) is None:
+            raise cannot_honour(word[:2])
+        if word[2:] and option.value == "none":  # as in -nPX
+            left.insert(0, f"-{word[2:]}")
+            return option, None
+        return option, word[2:] or None
 
 
 def number(options: Options, name: str, least: int = 1) -> int | None:
@@ -73,7 +96,7 @@ def number(options: Options, name: str, least: int = 1) -> int | None:
 
 def time_limit_s(text: str) -> int | None:
     """Reads M, M:S, H:M:S, D-H, D-H:M or D-H:M:S. None is no limit."""
-    if text.upper() in ("UNLIMITED", "INFINITE"):
+    if text.upper() in ("UNLIMITED", "INFINITE", "-1"):
         return None
     if not (found := re.fullmatch(r"(?:([0-9]{1,9})-)?([0-9]{1,9}(?::[0-9]{1,9}){0,2})", text)):
         raise HocketError(f"--time={text} is not a time such as 90, 04:30:00 or 2-12")
@@ -83,10 +106,10 @@ def time_limit_s(text: str) -> int | None:
     return int(found[1] or 0) * 86_400 + clock_s or None
 
 
-def memory_gib(options: Options, name: str) -> float | None:
+def memory_mib(options: Options, name: str) -> int | None:
     """A bare number is in MiB."""
     if (text := options.get(name)) is None:
         return None
     if not (found := re.fullmatch(r"([0-9]{1,12})(?:([KMGT])I?B?)?", text.upper())):
         raise HocketError(f"--{name}={text} is not a size such as 4000M or 64G")
-    return float(int(found[1]) * 1024.0 ** ("KMGT".index(found[2] or "M") - 2))
+    return ceil((int(found[1]) << 10 * "KMGT".index(found[2] or "M")) / 1024)

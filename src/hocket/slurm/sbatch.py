@@ -7,13 +7,21 @@ from pathlib import Path
 from hocket.client import Client
 from hocket.client.caller import one_deadline
 from hocket.client.errors import naming_the_key, submitted
+from hocket.model.errors import HocketError
 from hocket.model.spec import to_spec
-from hocket.slurm.batch import SBATCH, job_fields, options_of, read_script
+from hocket.slurm.batch import job_fields
+from hocket.slurm.commands import SBATCH, check_one_component
+from hocket.slurm.script import options_of, read_script
 
 
 def sbatch(arguments: Sequence[str]) -> int:
     given, command = SBATCH.parse(arguments)
+    check_one_component(command[:1])
     if "wrap" in given:
+        if command:
+            raise HocketError(
+                f"with --wrap there can be no script or argument, such as {command[0]!r}"
+            )
         script, command = f"#!/bin/sh\n{given['wrap']}\n", ["wrap"]
     elif command:
         script = read_script(Path(command[0]))

@@ -1,13 +1,14 @@
-"""How many nodes, tasks and GPUs Slurm's options ask for, in a job or in a step."""
+"""How many nodes, tasks and GPUs Slurm's options ask for, and how a step spreads them."""
 
 import re
+from collections.abc import Sequence
+from itertools import groupby
 from math import ceil
 from typing import NamedTuple
 
 from hocket.model.errors import HocketError
 from hocket.slurm.options import Options, number
 
-SHAPE = "N,nodes= n,ntasks= ntasks-per-node= G,gpus= gpus-per-node= gpus-per-task= gres="
 GPU_OPTIONS = "gres", "gpus-per-node", "gpus", "gpus-per-task"
 MOST_TASKS_ON_A_NODE = 256
 MOST_NODES = 100_000
@@ -18,53 +19,87 @@ class Shape(NamedTuple):
     gpus: int  # on each node; 0 if none were asked for
 
 
-def shape_of(options: Options, width: int, usual_nodes: int = 1) -> Shape:
-    """`width` is the GPUs that a node has. `usual_nodes` holds if the options imply no number."""
+class GpuCounts(NamedTuple):
+    """0 stands for one that was not given."""
+
+    per_node: int
+    in_all: int
+    per_task: int
+
+
+def shape_of(
+    options: Options, width: int, usual_nodes: int = 1, usual_tasks: Sequence[int] = ()
+) -> Shape:
+    """A step's. `width` is the GPUs that a node has.
+
+    `usual_nodes` holds if the options imply no number, and `usual_tasks` if they fit it.
+    """
     tasks, tasks_per_node = number(options, "ntasks"), number(options, "ntasks-per-node")
-    gres, gpus_per_node, gpus, gpus_per_task = (_gpus(options, name)[1] for name in GPU_OPTIONS)
+    gpus_per_node, gpus, gpus_per_task = gpu_counts(options)
     if gpus and gpus_per_task and not (tasks or (tasks_per_node and "nodes" in options)):
         tasks = ceil(gpus / gpus_per_task)
-    if "nodes" in options:
-        nodes = number({"nodes": options["nodes"].partition("-")[0]}, "nodes") or 1
+    if allowed := node_range(options):
+        nodes = max(allowed[0], min(allowed[1], usual_nodes))
     elif tasks and tasks_per_node:
         nodes = ceil(tasks / tasks_per_node)
     elif in_all := gpus or gpus_per_task * (tasks or 0):
-        nodes = ceil(in_all / (gres or gpus_per_node or width))
+        nodes = ceil(in_all / (gpus_per_node or width or 1))
     else:
         nodes = usual_nodes
-    tasks = tasks or nodes * (tasks_per_node or 1)
+    by_gpu = (number(options, "ntasks-per-gpu") or 0) * (gpus or nodes * (gpus_per_node or width))
+    tasks = tasks or nodes * (tasks_per_node or 0) or by_gpu or nodes
     if (nodes := min(nodes, tasks)) > MOST_NODES:
         raise HocketError(f"{nodes} nodes are more than a job can have")
-    each, spare = divmod(tasks, nodes)
-    counts = [each + (node < spare) for node in range(nodes)]
-    if counts[0] > (most := min(tasks_per_node or tasks, MOST_TASKS_ON_A_NODE)):
+    is_usual = (len(usual_tasks), sum(usual_tasks)) == (nodes, tasks) and not tasks_per_node
+    counts = list(usual_tasks) if is_usual else evenly(tasks, nodes)
+    if max(counts) > (most := min(tasks_per_node or tasks, MOST_TASKS_ON_A_NODE)):
         raise HocketError(f"{tasks} tasks do not fit on {nodes} nodes, at {most} on each")
-    on_a_node = gres or gpus_per_node or ceil(gpus / nodes) or gpus_per_task * counts[0]
+    on_a_node = gpus_per_node or ceil(gpus / nodes) or gpus_per_task * max(counts)
     if on_a_node > width:
         raise HocketError(f"it asks for {on_a_node} GPUs on a node, and there are {width}")
     return Shape(counts, on_a_node)
 
 
-def gpus_per_task(options: Options) -> int:
-    return _gpus(options, "gpus-per-task")[1]
+def evenly(total: int, nodes: int) -> list[int]:
+    each, spare = divmod(total, nodes)
+    return [each + (node < spare) for node in range(nodes)]
+
+
+def node_range(options: Options) -> tuple[int, int] | None:
+    """The fewest and the most nodes that --nodes allows."""
+    if "nodes" not in options:
+        return None
+    ends = [number({"nodes": end}, "nodes") or 1 for end in options["nodes"].split("-", 1)]
+    if ends[-1] < ends[0]:
+        raise HocketError(f"--nodes={options['nodes']} is not a range such as 2-4")
+    return ends[0], ends[-1]
+
+
+def gpu_counts(options: Options) -> GpuCounts:
+    gres, per_node, in_all, per_task = (_gpus(options, name)[1] for name in GPU_OPTIONS)
+    return GpuCounts(gres or per_node, in_all, per_task)
+
+
+def wants_no_gpus(options: Options) -> bool:
+    """As with --gres=none or --gpus=0."""
+    return bool(options.keys() & GPU_OPTIONS) and not any(gpu_counts(options))
 
 
 def gpus_on_each(options: Options, shape: Shape) -> list[int]:
-    """What a step needs on each of its nodes. The first needs `shape.gpus`, and others may less."""
-    gres, gpus_per_node, gpus, per_task = (_gpus(options, name)[1] for name in GPU_OPTIONS)
-    if gres or gpus_per_node:
+    """What a step needs on each of its nodes, which is `shape.gpus` at most."""
+    gpus_per_node, gpus, per_task = gpu_counts(options)
+    if gpus_per_node:
         return [shape.gpus] * len(shape.tasks)
-    each, spare = divmod(gpus, len(shape.tasks))
     return [
-        max(each + (node < spare), per_task * tasks, min(1, shape.gpus))
-        for node, tasks in enumerate(shape.tasks)
+        max(share, per_task * tasks, min(1, shape.gpus))
+        for share, tasks in zip(evenly(gpus, len(shape.tasks)), shape.tasks, strict=True)
     ]
 
 
 def most_nodes(options: Options) -> int:
     """Over how many nodes the GPUs of --gpus can be spread."""
-    gres, gpus_per_node, gpus, per_task = (_gpus(options, name)[1] for name in GPU_OPTIONS)
-    on_each = gres or gpus_per_node or per_task * (number(options, "ntasks-per-node") or 1) or 1
+    gpus_per_node, gpus, per_task = gpu_counts(options)
+    on_each = gpus_per_node or per_task * (number(options, "ntasks-per-node") or 1) or 1
     return ceil(gpus / on_each) or MOST_NODES
 
 
@@ -75,7 +110,7 @@ def gpu_type(options: Options) -> str:
 
 def in_short(tasks: list[int]) -> str:
     """Writes the tasks on each node as Slurm does: `2(x3),1`."""
-    runs = ((count, tasks.count(count)) for count in dict.fromkeys(tasks))
+    runs = ((count, len(list(run))) for count, run in groupby(tasks))
     return ",".join(f"{count}(x{nodes})" if nodes > 1 else str(count) for count, nodes in runs)
 
 
@@ -86,7 +121,7 @@ def in_full(text: str) -> list[int]:
 
 
 def _gpus(options: Options, name: str) -> tuple[str, int]:
-    if (text := options.get(name, "none")) == "none":
+    if (text := options.get(name, "none")).lower() == "none":
         return "", 0
     kind = r"(?:gres[:/])?gpu(?::|$)" if name == "gres" else ""
     if not (found := re.fullmatch(rf"{kind}(?:([\w.+-]+?):)??([0-9]{{1,9}}|[\w.+-]*)", text)):

@@ -68,30 +68,22 @@ class Shares:
         found, held = [], []
         for kind, (wanted, whole) in enumerate(zip(need, self._wholes[node], strict=True)):
             units = range(min(whole, MOST_OF_A_KIND))
-            free = (unit for unit in units if self._lock(self._bytes(node, kind, unit)))
+            free = (unit for unit in units if self._lock(self._byte(node, kind, unit)))
             found.append([*itertools.islice(free, wanted)])
-            held += [byte for unit in found[-1] for byte in self._bytes(node, kind, unit)]
+            held += [self._byte(node, kind, unit) for unit in found[-1]]
             if len(found[-1]) < min(wanted, len(units)):
                 self._unlock(held)
                 return None
         return found[0]
 
-    def _bytes(self, node: int, kind: int, unit: int) -> list[int]:
-        """A GPU has a second, for the sruns of format 1 that a script began before an upgrade.
+    def _byte(self, node: int, kind: int, unit: int) -> int:
+        return 1 + (node * len(Share._fields) + kind) * MOST_OF_A_KIND + unit
 
-        That lies among the first node's bytes for GPUs, beyond those that it has.
-        """
-        own = 1 + (node * len(Share._fields) + kind) * MOST_OF_A_KIND + unit
-        former = 1 + node * self._wholes[node].gpus + unit
-        return [own, former] if node and kind == 0 and former <= MOST_OF_A_KIND else [own]
-
-    def _lock(self, wanted: list[int]) -> bool:
-        for count, byte in enumerate(wanted):
-            try:
-                fcntl.lockf(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, byte)
-            except (BlockingIOError, PermissionError):
-                self._unlock(wanted[:count])
-                return False
+    def _lock(self, byte: int) -> bool:
+        try:
+            fcntl.lockf(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, byte)
+        except (BlockingIOError, PermissionError):
+            return False
         return True
 
     def _unlock(self, held: list[int]) -> None:

@@ -8,7 +8,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from hocket.agent.shim.ulimits import limit_variables
@@ -16,30 +16,26 @@ from hocket.client.errors import Refused
 from hocket.client.inside import forward_signals, merged, start_step
 from hocket.client.logins import own_variables
 from hocket.client.steps import Output, Step, StepLost, StepSpec
-from hocket.model.batch import EXPORTED_VARIABLE, STEPS_VARIABLE, through_env
+from hocket.model.batch import (
+    EXPORTED_VARIABLE,
+    GPUS_VARIABLE,
+    REFUSALS_VARIABLE,
+    STEPS_VARIABLE,
+    through_env,
+)
 from hocket.model.errors import HocketError
+from hocket.model.steps import StepSignal
+from hocket.slurm.commands import SRUN, check_one_component
 from hocket.slurm.environment import exported, umask_variable
-from hocket.slurm.layout import Task, lay_out
-from hocket.slurm.options import Options, Syntax, number
-from hocket.slurm.shape import SHAPE
+from hocket.slurm.layout import Task, lay_out, with_variables
+from hocket.slurm.options import Options, cannot_honour, number, time_limit_s
 from hocket.slurm.shares import LOOK_AGAIN_S
 from hocket.slurm.streams import Streams, say
 from hocket.slurm.task_input import pass_input
 
 STARTS_AT_ONCE = 32
+KILL_WAIT_S = 30.0  # from SIGTERM to SIGKILL at a step's time limit, as in Slurm
 WITHOUT_PEERS_S = 10.0  # for tasks to end by themselves, once another has failed to start
-
-_HONOURED = f"""
-    {SHAPE} w,nodelist= x,exclude= r,relative= overlap c,cpus-per-task= J,job-name= D,chdir= export=
-    o,output= e,error= open-mode= l,label K,kill-on-bad-exit W,wait= jobid= mpi=
-    exclusive exact u,unbuffered
-"""
-# Steps share their job's cores and memory, unbound.
-_NEEDLESS = """
-    Q,quiet v,verbose mem= mem-per-cpu= mem-per-gpu= cpus-per-gpu=
-    cpu-bind= cpu_bind= mem-bind= hint=
-"""
-_SRUN = Syntax(_HONOURED + _NEEDLESS)
 
 
 def srun(arguments: Sequence[str]) -> int:
@@ -48,18 +44,15 @@ def srun(arguments: Sequence[str]) -> int:
             "Hocket's srun works only inside a batch script or `hocket shell`; "
             "to start a job and watch it, use `hocket submit --follow -- COMMAND`"
         )
-    options, command = _SRUN.parse(arguments)
-    if not command:
-        raise HocketError("say what to run")
-    for name, usual in ("mpi", "none"), ("jobid", os.environ["SLURM_JOB_ID"]):
-        if options.get(name, usual) != usual:
-            raise HocketError(f"Hocket cannot honour --{name}={options[name]}")
-    has_input = not os.path.samestat(os.fstat(0), Path(os.devnull).stat())
     settings = umask_variable() | limit_variables()  # before it raises its own
     with Path(os.environ[STEPS_VARIABLE]).open("ab", buffering=0) as shared:
-        tasks, streams = lay_out(options, shared, has_input), Streams(options)
-        for rank, task in enumerate(tasks):
-            streams.open(rank, task.pattern_values())
+        with _failing_the_job():
+            options, command = _read(arguments)
+            has_input = options.get("input", "all").lower() == "all"
+            has_input &= not os.path.samestat(os.fstat(0), Path(os.devnull).stat())
+            tasks, streams = lay_out(options, shared, has_input), Streams(options)
+            for task in tasks:
+                streams.open(task.rank, task.pattern_values())
         try:
             exit_code = _run(options, command, tasks, streams, has_input, settings)
         finally:
@@ -67,6 +60,33 @@ def srun(arguments: Sequence[str]) -> int:
                 streams.finish(task.rank)
             streams.sync()
     return exit_code or int(streams.has_lost_stdout)
+
+
+@contextmanager
+def _failing_the_job() -> Iterator[None]:
+    """Notes a refusal for the shim, since the script may go on and exit with 0."""
+    try:
+        yield
+    except HocketError as error:
+        if path := os.environ.get(REFUSALS_VARIABLE):
+            with Path(path).open("ab") as file:
+                file.write(os.fsencode(f"{error}\n"))
+        raise
+
+
+def _read(arguments: Sequence[str]) -> tuple[Options, list[str]]:
+    """The options and the command. Every value is checked before any task starts."""
+    given, command = SRUN.parse(arguments)
+    check_one_component(command)
+    if not (command and command[0]):
+        raise HocketError("say what to run")
+    if given.get("jobid", own := os.environ.get("SLURM_JOB_ID")) != own:
+        raise cannot_honour(f"--jobid={given['jobid']}", "use `hocket exec` for another job")
+    options = with_variables(given)
+    number(options, "wait", 0)
+    time_limit_s(options.get("time", "0"))
+    exported(options.get("export", "ALL"), own_variables())
+    return options, command
 
 
 def _run(
@@ -81,7 +101,7 @@ def _run(
     # A step gives its input to one process, and Slurm gives it to every task.
     by_step = itertools.groupby(tasks, lambda task: task.rank if has_input else task.node_rank)
     groups = [list(group) for _, group in by_step]
-    kills = options.get("kill-on-bad-exit", os.environ.get("SLURM_KILL_BAD_EXIT", "0")) != "0"
+    kills = options.get("kill-on-bad-exit", "0") != "0"
     wait_s, has_ended = number(options, "wait", 0), False
     first_failed_s, exit_code = math.inf, 0
     tasks_of: dict[Step, list[Task]] = {}
@@ -96,6 +116,9 @@ def _run(
             steps.append(step)
             return step
 
+        if limit_s := time_limit_s(options.get("time", "0")):
+            _kill_after(limit_s, steps, all_started, "SIGTERM")
+            _kill_after(limit_s + KILL_WAIT_S, steps, all_started)
         if has_input:
             threading.Thread(target=_pass_input, args=[steps, all_started], daemon=True).start()
         # A step that is lost or refused ends the job, and the others may be saving meanwhile.
@@ -175,14 +198,21 @@ def _step_spec(
     workdir = Path(options.get("chdir", "")).absolute()
     if "/" not in (name := command[0]) and not shutil.which(name, path=variables.get("PATH")):
         command = [f"./{name}" if shutil.which(workdir / name) else name, *command[1:]]
-    kept = variables.keys() | group[0].variables.keys() | {"", "PATH", "CUDA_VISIBLE_DEVICES"}
+    kept = variables.keys() | group[0].variables.keys() | {"", "PATH", "TMPDIR", GPUS_VARIABLE}
     if unset := sorted(set(os.environ[EXPORTED_VARIABLE].split(",")) - kept):
         command = through_env([*(f"--unset={name}" for name in unset), "--"], command)
+    first = group[0].variables.items()
+    common = {
+        name: it for name, it in first if all(task.variables.get(name) == it for task in group)
+    }
     return StepSpec(
         tuple(command),
-        env=variables,
+        env=variables | common,
         workdir=str(workdir),
-        processes=tuple(task.variables for task in group),
+        processes=tuple(
+            {name: it for name, it in task.variables.items() if name not in common}
+            for task in group
+        ),
         input=has_input,
         claims=group[0].claims,
     )
@@ -193,10 +223,12 @@ def _pass_input(steps: list[Step], all_started: threading.Event) -> None:
     pass_input(steps)
 
 
-def _kill_after(delay_s: float, steps: list[Step], all_started: threading.Event) -> None:
+def _kill_after(
+    delay_s: float, steps: list[Step], all_started: threading.Event, signal: StepSignal = "SIGKILL"
+) -> None:
     def kill(step: Step) -> None:
         with suppress(StepLost):  # it has ended, or its reader is told
-            step.signal("SIGKILL")
+            step.signal(signal)
 
     def kill_all() -> None:
         time.sleep(delay_s)

@@ -39,12 +39,15 @@ class Streams:
     """
 
     def __init__(self, options: Options) -> None:
-        output, error = options.get("output"), options.get("error")
-        self._patterns = {"stdout": output, "stderr": error or output}
+        output, error = options.get("output", ""), options.get("error", "")
+        self._patterns = {
+            stream: {"none": os.devnull, "all": ""}.get(pattern.lower(), pattern)
+            for stream, pattern in (("stdout", output), ("stderr", error or output))
+        }
         runs = os.environ.get("HOCKET_EARLIER_RUNS") or int(os.environ["HOCKET_ATTEMPT"]) - 1
         is_first = not int(runs)  # a later one keeps what that wrote
         usual_mode = os.environ.get("SLURM_OPEN_MODE", "") if is_first else "append"
-        self._appends = options.get("open-mode", usual_mode)[:1] == "a"
+        self._appends = options.get("open-mode", usual_mode)[:1].lower() == "a"
         self._labels = "label" in options
         self._is_unbuffered = "unbuffered" in options
         self._has_complained = False

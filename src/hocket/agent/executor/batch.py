@@ -3,6 +3,7 @@
 An interactive job gets the same variables and commands, as it would from `salloc`.
 """
 
+import os
 import re
 import signal
 import sys
@@ -18,6 +19,7 @@ from hocket.agent.shim.batch_folder import (
     BatchOrders,
     NoticeOrders,
 )
+from hocket.model import hostlist
 from hocket.model.arrays import HIGHEST_INDEX, parse_array, split_id
 from hocket.model.batch import (
     EXPORTED_VARIABLE,
@@ -96,12 +98,20 @@ def batch_variables(
     Scripts set torchrun's variables themselves, and submitit refuses to if they are set already.
     """
     devices = usual["CUDA_VISIBLE_DEVICES"].split(",")[: batch.gpus]
-    spec, hosts = launch.spec, ",".join(peer.address for peer in launch.peers)
+    spec, hosts = launch.spec, hostlist.compress(peer.address for peer in launch.peers)
     array, index = split_id(launch.job)
     number = launch.job
     if index is not None:
         number = str(_FIRST_ELEMENT_NUMBER + int(array) % _MOST_ARRAYS * _ARRAY_STRIDE + index)
+    cores = launch.size.cores_of(spec, len(launch.slots)) or len(os.sched_getaffinity(0))
+    nodes = f"(x{len(launch.peers)})" if len(launch.peers) > 1 else ""
+    defaults = {
+        "TMPDIR": "/tmp",
+        "SLURM_CPUS_ON_NODE": cores,
+        "SLURM_JOB_CPUS_PER_NODE": f"{cores}{nodes}",
+    }
     variables = {
+        **{name: defaults[name] for name in defaults.keys() - spec.whole_env.keys()},
         **{name: value for name, value in usual.items() if name.startswith("HOCKET_")},
         PYTHON_VARIABLE: sys.executable,
         "HOCKET_EARLIER_RUNS": launch.earlier_runs,  # for srun, since scripts unset Slurm's
@@ -113,15 +123,15 @@ def batch_variables(
         **dict.fromkeys(["SLURM_JOB_ID", "SLURM_JOBID"], number),
         **dict.fromkeys(["SLURM_JOB_NODELIST", "SLURM_NODELIST"], hosts),
         **dict.fromkeys(["SLURM_JOB_NUM_NODES", "SLURM_NNODES"], len(launch.peers)),
-        **dict.fromkeys(["SLURM_PROCID", "SLURM_LOCALID"], 0),
+        **dict.fromkeys(["SLURM_PROCID", "SLURM_LOCALID", "SLURM_GTIDS"], 0),
         "SLURM_NODEID": launch.node_rank,
         "SLURMD_NODENAME": launch.peers[launch.node_rank].address,
         "SLURM_JOB_NAME": spec.name,
         "SLURM_JOB_USER": launch.user,
         "SLURM_JOB_ACCOUNT": spec.tenant,
-        "SLURM_JOB_GPUS": ",".join(devices),
-        "SLURM_GPUS_ON_NODE": len(devices),
-        "SLURM_MEM_PER_NODE": spec.memory_gib and round(spec.memory_gib * 1024),
+        "SLURM_CLUSTER_NAME": "hocket",
+        "SLURM_JOB_GPUS": ",".join(map(str, launch.accelerators[: batch.gpus])) or None,
+        "SLURM_GPUS_ON_NODE": len(devices) or None,
         "SLURM_RESTART_COUNT": launch.earlier_runs or None,
     }
     if index is not None and spec.array:

@@ -13,6 +13,7 @@ from typing import TypedDict
 
 SCRIPT_FILE, STEPS_FILE, REQUEUE_FILE, COMMANDS_FOLDER = "script", "steps", "requeue", "bin"
 REFUSALS_FILE = "refusals"
+TASK_GPUS_VARIABLE = "HOCKET_TASK_GPUS"  # from srun: which of the job's GPUs, counted from 0
 _MOST_REFUSAL_BYTES = 200
 
 
@@ -49,6 +50,16 @@ def with_commands(path: str, folder: Path) -> str:
     """A PATH that has the commands of this batch folder."""
     commands = str(folder / COMMANDS_FOLDER)
     return path if commands in path.split(os.pathsep) else os.pathsep.join([commands, path])
+
+
+def task_devices(variables: dict[str, str], of_the_job: dict[str, str]) -> dict[str, str]:
+    """The CUDA_VISIBLE_DEVICES of a task of srun, which cannot know another server's UUIDs."""
+    if TASK_GPUS_VARIABLE not in variables:
+        return {}
+    names = of_the_job.get("CUDA_VISIBLE_DEVICES", "").split(",")
+    by_place = {str(place): name for place, name in enumerate(names)}
+    own = map(by_place.get, variables[TASK_GPUS_VARIABLE].split(","))
+    return {"CUDA_VISIBLE_DEVICES": ",".join(filter(None, own))}
 
 
 def asks_for_requeue(batch: BatchOrders | None) -> bool:

@@ -11,7 +11,7 @@ import termios
 from pathlib import Path
 from typing import NoReturn
 
-from hocket.agent.shim.batch_folder import with_commands
+from hocket.agent.shim.batch_folder import task_devices, with_commands
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launcher import STEP_PREFIX, apply_umask, through_launcher
 from hocket.agent.shim.orders import CHANNEL, Json, Orders, owner_of
@@ -85,6 +85,7 @@ def fork_step(job: Orders, spec: Json, variables: dict[str, str], stdio: Stdio) 
     orders: Orders = {**job, "output_files": {}}
     variables = spec.get("env", {}) | variables
     variables |= prelude_variables(variables) if "BASH_ENV" in variables else {}
+    variables |= task_devices(variables, job["environment"])
     if job["batch"] and "PATH" in variables:  # which may name another server's commands
         variables["PATH"] = with_commands(variables["PATH"], Path(job["batch"]["folder"]))
     workdir = str(Path("/", job["workdir"], spec.get("workdir") or ""))

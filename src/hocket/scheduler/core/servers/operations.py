@@ -148,8 +148,10 @@ def set_priority_limit(state: State, command: commands.SetPriorityLimit) -> Done
 
 
 def set_members(state: State, command: commands.SetMembers) -> Done:
+    removed = sorted(set(state.ledger.members.get(command.tenant, ())) - set(command.users))
+    but = f", and no longer for {', '.join(removed)}" if removed and command.users else ""
     _set_for_tenant(state.ledger.members, command.tenant, command.users or None)
-    return Done(f"The tenant {command.tenant} is for {', '.join(command.users) or 'anyone'}.")
+    return Done(f"The tenant {command.tenant} is for {', '.join(command.users) or 'anyone'}{but}.")
 
 
 def set_shares(state: State, command: commands.SetShares) -> Done:

@@ -1,0 +1,86 @@
+"""Applies the table of options to what `sbatch` or `srun` was given."""
+
+import re
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Literal
+
+from hocket.model.errors import HocketError
+from hocket.slurm.options import Options, Syntax, cannot_honour, option_of
+from hocket.slurm.table import READ_BY_BOTH, SYNONYMS, TABLE, Treatment
+
+UNKNOWN = "\0"  # in a word, stands for text that the shell will put there
+
+_EXCLUSIVE = {"mem", "mem-per-cpu", "mem-per-gpu"}, {"cpus-per-task", "cpus-per-gpu"}
+_RIVALS = *_EXCLUSIVE, {"requeue", "no-requeue"}, {"gres", "gpus-per-node"}
+_ON = re.compile(r"|yes|0*[1-9][0-9]*", re.IGNORECASE)
+
+
+class Command:
+    def __init__(self, name: Literal["sbatch", "srun"]) -> None:
+        rows = [row for row in TABLE if getattr(row, name)]
+        self.syntax = Syntax(" ".join(row.form for row in rows), synonyms=SYNONYMS)
+        self.treatments: dict[str, Treatment] = {
+            option_of(row.form).name: getattr(row, name) for row in rows
+        }
+        self.variables = {
+            variable: option_of(row.form)
+            for row in rows
+            for variable in row.variables.split()
+            if variable.startswith(READ_BY_BOTH)
+            or variable.startswith("SBATCH_") == (name == "sbatch")
+        }
+
+    def parse(self, words: Sequence[str]) -> tuple[Options, list[str]]:
+        """The options, and the words after them. Refuses what the table refuses."""
+        options, others = self.syntax.parse(words)
+        for name, value in options.items():
+            self._check(name, value, f"--{name}")
+        return options, others
+
+    def from_variables(self, environment: Mapping[str, str]) -> Options:
+        options: Options = {}
+        for variable, option in self.variables.items():
+            if (value := environment.get(variable)) is None:
+                continue
+            if option.value != "required" and _ON.fullmatch(value):
+                value = ""
+            elif option.value == "none" or value in (
+                [""] if option.value == "required" else ["0", "no"]
+            ):
+                continue
+            self._check(option.name, value, variable)
+            options[option.name] = value
+        return options
+
+    def check_together(self, options: Options) -> None:
+        for group in _EXCLUSIVE:
+            if len(both := sorted(group & options.keys())) > 1:
+                raise HocketError(f"--{both[0]} and --{both[1]} are mutually exclusive")
+        for name in options:
+            if (needs := self.treatments[name].needs) and needs not in options:
+                raise cannot_honour(f"--{name} without --{needs}")
+
+    def notes(self, options: Options) -> Iterator[str]:
+        for name, value in options.items():
+            if (note := self.treatments[name].note) and value.lower() != "none":
+                yield f"--{name} does nothing, since {note}."
+
+    def _check(self, name: str, value: str, given_as: str) -> None:
+        treatment = self.treatments[name]
+        if treatment.kind == "refused":
+            raise cannot_honour(given_as, treatment.note)
+        if UNKNOWN not in value and not re.fullmatch(treatment.values, value, re.I | re.S):
+            raise cannot_honour(f"{given_as}={value}")
+
+
+SBATCH, SRUN = Command("sbatch"), Command("srun")
+
+
+def overridden(earlier: Options, later: Options) -> Options:
+    beaten = {name for rivals in _RIVALS if rivals & later.keys() for name in rivals}
+    return {name: value for name, value in earlier.items() if name not in beaten} | later
+
+
+def check_one_component(words: Sequence[str]) -> None:
+    if ":" in words:
+        raise cannot_honour("`:` between commands", "it has no heterogeneous jobs or steps")

@@ -1,0 +1,59 @@
+"""Looks at a script's `srun` commands as it is submitted, so that it does not wait only to fail."""
+
+import re
+from collections.abc import Callable
+from pathlib import PurePath
+
+from hocket.model.errors import HocketError
+from hocket.slurm.allocation import Allocation
+from hocket.slurm.commands import SRUN, UNKNOWN, check_one_component
+from hocket.slurm.shape import gpu_counts, node_range
+from hocket.slurm.shell import commands_of
+
+_NOT_A_SHELL = re.compile(r"#!(?!.*\b(ba|da|z|k)?sh\b)")
+_HAS_ITS_OWN_SRUN = re.compile(r"\b(function\s+srun\b|srun\s*\(\s*\)|alias\s+srun=)")
+_KNOWN_OPTION = re.compile(r"--[\w-]+=|-\w")
+
+
+def check_steps(
+    script: str, allocation: Allocation, has_image: bool, tell: Callable[[str], object]
+) -> None:
+    """Refuses a script that is sure to run a step that srun refuses, and warns if it only may."""
+    if "srun" not in script or _NOT_A_SHELL.match(script) or _HAS_ITS_OWN_SRUN.search(script):
+        return
+    for line, words, is_sure in commands_of(script):
+        if PurePath(words[0]).name != "srun":
+            continue
+        where = f"line {line} of the script"
+        if has_image:
+            raise HocketError(
+                f"{where}: there is no srun in a container; leave it out on one server, "
+                "or use `hocket submit --image IMAGE --accelerators N -- COMMAND`"
+            )
+        try:
+            _check(words[1:], allocation)
+        except HocketError as error:
+            why = str(error).replace(UNKNOWN, "...")
+            if is_sure and words[0] == "srun":
+                raise HocketError(f"{where}: srun: {why}") from None
+            tell(f"The job will fail if it reaches {where}: srun: {why}")
+
+
+def _check(words: list[str], allocation: Allocation) -> None:
+    if words[:1] in (["--help"], ["-h"], ["--usage"], ["--version"], ["-V"]):
+        return
+    # A word such as $OPTIONS may become any number of words, so nothing after it can be judged.
+    doubts = [
+        at for at, word in enumerate(words) if UNKNOWN in word and not _KNOWN_OPTION.match(word)
+    ]
+    options, command = SRUN.parse([*words[: doubts[0]], UNKNOWN] if doubts else words)
+    check_one_component(command)
+    if command[:1] == [UNKNOWN] or not command:  # later options may override these
+        return
+    known = {name: value for name, value in options.items() if UNKNOWN not in value}
+    nodes, has = (node_range(known) or (1, 1))[0], len(allocation.tasks)
+    if nodes > has and "ntasks" not in options:
+        raise HocketError(f"it asks for {nodes} nodes, and the job has {has}")
+    gpus = gpu_counts(known)
+    if (most := max(gpus.per_node, gpus.per_task)) > (has := allocation.gpus[0]):
+        raise HocketError(f"it asks for {most} GPUs on a node, and the job has {has}")

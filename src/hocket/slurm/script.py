@@ -1,0 +1,90 @@
+"""Reads a batch script and its #SBATCH lines, as `sbatch` does."""
+
+import os
+import re
+from collections.abc import Iterator
+from pathlib import Path
+
+from hocket.client.logins import NOT_TEXT
+from hocket.model.batch import MOST_SCRIPT_LETTERS
+from hocket.model.errors import HocketError
+from hocket.slurm.commands import SBATCH, overridden
+from hocket.slurm.options import Options, cannot_honour
+
+SUFFIXES = ".sbatch", ".slurm"
+
+_DIRECTIVE = re.compile(r"#SBATCH|#SLURM(?=\s+-)")
+_OF_ANOTHER_SCHEDULER = re.compile(r"#(PBS|BSUB)(?=\s+-)")
+_WORD = re.compile(r"""\s*((?:\\.?|"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|[^\s"'#\\])+)""")
+_QUOTING = re.compile(r"""\\(.?)|"((?:\\.|[^"\\])*)"|'((?:\\.|[^'\\])*)'""")
+
+
+def is_batch_script(path: Path) -> bool:
+    try:
+        return path.is_file() and (path.suffix in SUFFIXES or any(_directives(read_script(path))))
+    except OSError:
+        return False
+
+
+def read_script(source: Path | int) -> str:
+    """From a file or a descriptor. Bytes that are not UTF-8 are kept, to be refused later."""
+    is_own = isinstance(source, Path)
+    with open(
+        source, encoding="utf-8-sig", errors="surrogateescape", newline="", closefd=is_own
+    ) as file:
+        return file.read(2 * MOST_SCRIPT_LETTERS + 2).replace("\r\n", "\n")
+
+
+def check_text(script: str) -> None:
+    if len(script) > MOST_SCRIPT_LETTERS:
+        raise HocketError(f"a batch script may have {MOST_SCRIPT_LETTERS:,} letters at most")
+    if not script.strip():
+        raise HocketError("the script is empty")
+    if "\0" in script:
+        raise HocketError("this is a program, and not a script")
+    if found := NOT_TEXT.search(script):
+        line_number = script.count("\n", 0, found.start()) + 1
+        raise HocketError(f"line {line_number} of the script is not UTF-8; convert it with iconv")
+
+
+def options_of(script: str, given: Options) -> Options:
+    """The #SBATCH lines' options, overridden by the SBATCH_ variables, and then by those given."""
+    options: Options = {}
+    for line_number, line in _directives(script):
+        try:
+            found, others = SBATCH.parse(_words(line))
+            if others:
+                raise cannot_honour(repr(others[0]), "it is not an option")
+        except HocketError as error:
+            raise HocketError(f"line {line_number} of the script: {error}") from None
+        if "requeue" in found:
+            options.pop("no-requeue", None)
+        options |= found
+    outside = overridden(SBATCH.from_variables(os.environ), given)
+    if not (options or "ignore-pbs" in outside) and any(_directives(script, _OF_ANOTHER_SCHEDULER)):
+        raise cannot_honour("#PBS and #BSUB lines", "write #SBATCH lines, or give --ignore-pbs")
+    return overridden(options, outside)
+
+
+def _directives(script: str, start: re.Pattern[str] = _DIRECTIVE) -> Iterator[tuple[int, str]]:
+    """Those before the first command, with their lines' numbers."""
+    for line_number, line in enumerate(script.split("\n"), start=1):
+        if found := start.match(line):
+            yield line_number, line[found.end() :]
+        elif line.strip() and not line.lstrip().startswith("#"):
+            break
+
+
+def _words(line: str) -> list[str]:
+    """Unlike in a shell, # begins a comment even within a word, and \\ works within any quotes."""
+    words, end = [], 0
+    while found := _WORD.match(line, end):
+        words.append(_QUOTING.sub(_unquoted, found[1]))
+        end = found.end()
+    if line[end:].lstrip()[:1] not in ("", "#"):
+        raise HocketError("a quote is not closed")
+    return list(filter(None, words))
+
+
+def _unquoted(part: re.Match[str]) -> str:
+    return part[1] or re.sub(r"\\(.)", r"\1", part[2] or part[3] or "")
