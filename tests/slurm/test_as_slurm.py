@@ -70,7 +70,7 @@ def test_srun_keeps_the_job_s_tasks_whatever_nodes_it_names(client: Client) -> N
         ("--ntasks=2", "--exclusive -n1", 2),
         ("-N2 --ntasks=3", "--exact -N1 -n1", 3),
         ("--cpus-per-task=2", "--exact -n1 -c1", 2),
-        ("--exclusive", "--exclusive -n1", 4),
+        ("--exclusive", "--exclusive -n1 -c $SLURM_CPUS_ON_NODE", 1),
     ],
 )
 def test_exclusive_steps_keep_to_the_job_s_cpus(

@@ -121,6 +121,7 @@ def test_a_job_does_not_inherit_the_place_of_the_job_that_submits_it(
 ) -> None:
     for name in "SLURM_ARRAY_TASK_ID", "SLURM_NTASKS", "HOCKET_GATE", "HOCKET_SITE", "DATA":
         monkeypatch.setenv(name, "1")
+    monkeypatch.setenv("HOCKET_JOB", "1")
     monkeypatch.setenv("LATIN", "caf\udce9")
     assert job("-J x").whole_env["DATA"] == "1"
     assert not job("-J x").whole_env.keys() & {"SLURM_ARRAY_TASK_ID", "SLURM_NTASKS", "HOCKET_GATE"}

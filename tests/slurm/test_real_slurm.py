@@ -62,6 +62,7 @@ srun -N1 -n2 --gpu-bind=single:1
 srun -N1 -n2 --gpu-bind=per_task:2
 srun -N1 -n2 --gpu-bind=map_gpu:1,0
 srun -N1 -n2 --gpu-bind=mask_gpu:0x3,0x2
+SLURM_MPI_TYPE=pmi2 srun --mpi=none
 srun -N4
 """
 

@@ -126,7 +126,7 @@ def test_any_shell_has_srun(client: Client, first_line: str) -> None:
 def test_a_failed_task_fails_srun_and_is_shown_by_wait(client: Client) -> None:
     job = submit("""
         #SBATCH -N2
-        srun --mpi=pmix true
+        srun --mpi=${MPI-pmix} true
         srun -K sh -c '[ $SLURM_PROCID = 0 ] && exec sleep 600; echo no disk; exit 9'
         """)
     waited = shell(f"hocket wait {job}")

@@ -52,4 +52,6 @@ def script_fields(given: dict[str, Any], site: Path | None) -> dict[str, Any]:
         fields["batch"]["only_if_lost"] = False
     if "stoppable" in given and (notice := fields["batch"].pop("notice")):
         fields["warning_signal"] = notice["signal"]  # on which it saves
+        if notice["to_script"]:
+            fields["trainer"] = Path(command[0]).name
     return fields

@@ -72,7 +72,7 @@ def login_variables() -> dict[str, str]:
     if "PATH" in variables:
         variables["PATH"] = _JOBS_COMMANDS.sub("", variables["PATH"])
     for name, value in list(variables.items()):
-        if _OF_AN_ALLOCATION.fullmatch(name) or (is_in_a_job and _OF_A_RENDEZVOUS.fullmatch(name)):
+        if is_in_a_job and (_OF_AN_ALLOCATION.fullmatch(name) or _OF_A_RENDEZVOUS.fullmatch(name)):
             del variables[name]
         elif NOT_TEXT.search(name + value):
             complain(f"hocket: the variable {name!a} is not passed on, since it is not UTF-8")

@@ -37,10 +37,11 @@ class Command:
             self._check(name, value, f"--{name}")
         return options, others
 
-    def from_variables(self, environment: Mapping[str, str]) -> Options:
+    def from_variables(self, environment: Mapping[str, str], given: Options) -> Options:
+        """The options that the input variables stand for, apart from those that are `given`."""
         options: Options = {}
         for variable, option in self.variables.items():
-            if (value := environment.get(variable)) is None:
+            if option.name in given or (value := environment.get(variable)) is None:
                 continue
             if option.value != "required" and _ON.fullmatch(value):
                 value = ""

@@ -1,5 +1,6 @@
 """Looks at a script's `srun` commands as it is submitted, so that it does not wait only to fail."""
 
+import os
 import re
 from collections.abc import Callable
 from pathlib import PurePath
@@ -37,6 +38,10 @@ def check_steps(
             if is_sure and words[0] == "srun":
                 raise HocketError(f"{where}: srun: {why}") from None
             tell(f"The job will fail if it reaches {where}: srun: {why}")
+    try:
+        SRUN.from_variables(os.environ, {})
+    except HocketError as error:  # the script may yet unset it
+        tell(f"The job will fail if srun gets this variable of yours: {error}")
 
 
 def _check(words: list[str], allocation: Allocation) -> None:

@@ -1,7 +1,7 @@
 """Where the tasks of an `srun` go, and the variables that tell each of them so."""
 
 import os
-from collections import Counter
+from collections import ChainMap, Counter
 from contextlib import suppress
 from typing import BinaryIO, NamedTuple
 
@@ -42,7 +42,7 @@ class Task(NamedTuple):
     claims: tuple[str, ...] = ()  # the GPUs there whose locks its srun holds
 
     def pattern_values(self) -> dict[str, object]:
-        known = os.environ | self.variables
+        known = ChainMap(self.variables, os.environ)
         job = known["HOCKET_JOB"], known.get("SLURM_JOB_NAME", ""), known.get("SLURM_JOB_USER", "")
         step = {"s": known["SLURM_STEP_ID"], "J": f"{job[0]}.{known['SLURM_STEP_ID']}"}
         return file_patterns.values_of(*job, self.host, self.node_rank, self.rank) | step
@@ -53,7 +53,7 @@ def with_variables(given: Options) -> Options:
 
     A count that only repeats the job's is no request of the step's. `_inherited` applies those.
     """
-    found = SRUN.from_variables(os.environ)
+    found = SRUN.from_variables(os.environ, given)
     gpus = _widths()
     for name, job_has in ("gpus-per-node", max(gpus)), ("gpus", sum(gpus)):
         if name in found and max(gpu_counts({name: found[name]})) == job_has:
@@ -181,7 +181,7 @@ def _inherited(options: Options, nodes: int, job_nodes: int) -> Options:
 
     On fewer nodes it still has all the job's tasks, unless the job counted those by the node.
     """
-    job = SRUN.from_variables(os.environ)
+    job = SRUN.from_variables(os.environ, options)
     nodes = min(nodes, (node_range(job) or (nodes, nodes))[1])
     inherited: dict[str, str | None] = {"ntasks-per-gpu": job.get("ntasks-per-gpu")}
     if not options.keys() & _COUNT_TASKS:

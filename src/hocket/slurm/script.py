@@ -60,7 +60,7 @@ def options_of(script: str, given: Options) -> Options:
         if "requeue" in found:
             options.pop("no-requeue", None)
         options |= found
-    outside = overridden(SBATCH.from_variables(os.environ), given)
+    outside = overridden(SBATCH.from_variables(os.environ, given), given)
     if not (options or "ignore-pbs" in outside) and any(_directives(script, _OF_ANOTHER_SCHEDULER)):
         raise cannot_honour("#PBS and #BSUB lines", "write #SBATCH lines, or give --ignore-pbs")
     return overridden(options, outside)

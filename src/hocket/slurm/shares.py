@@ -15,6 +15,7 @@ from hocket.slurm.streams import say
 
 LOOK_AGAIN_S = 0.5
 MOST_OF_A_KIND = 1 << 12
+_FIRST_NODES = 32  # their bytes must not move: a running srun holds its locks across an upgrade
 
 Taken = dict[int, list[int]]  # by node rank, the GPUs' places among the job's
 
@@ -77,7 +78,14 @@ class Shares:
         return found[0]
 
     def _byte(self, node: int, kind: int, unit: int) -> int:
-        return 1 + (node * len(Share._fields) + kind) * MOST_OF_A_KIND + unit
+        """The kernel searches all of a file's locks for each new one, but merges neighbours.
+
+        So in a wide job, the bytes of one unit on all nodes lie side by side.
+        """
+        units, place = len(Share._fields) * MOST_OF_A_KIND, kind * MOST_OF_A_KIND + unit
+        if node < _FIRST_NODES:
+            return 1 + node * units + place
+        return 1 + _FIRST_NODES * units + place * len(self._wholes) + node
 
     def _lock(self, byte: int) -> bool:
         try:

@@ -44,17 +44,17 @@ def srun(arguments: Sequence[str]) -> int:
             "Hocket's srun works only inside a batch script or `hocket shell`; "
             "to start a job and watch it, use `hocket submit --follow -- COMMAND`"
         )
-    settings = umask_variable() | limit_variables()  # before it raises its own
     with Path(os.environ[STEPS_VARIABLE]).open("ab", buffering=0) as shared:
         with _failing_the_job():
             options, command = _read(arguments)
+            variables = _step_variables(options)  # before `Streams` raises its limits
             has_input = options.get("input", "all").lower() == "all"
             has_input &= not os.path.samestat(os.fstat(0), Path(os.devnull).stat())
             tasks, streams = lay_out(options, shared, has_input), Streams(options)
             for task in tasks:
                 streams.open(task.rank, task.pattern_values())
         try:
-            exit_code = _run(options, command, tasks, streams, has_input, settings)
+            exit_code = _run(options, command, tasks, streams, has_input, variables)
         finally:
             for task in tasks:
                 streams.finish(task.rank)
@@ -85,8 +85,20 @@ def _read(arguments: Sequence[str]) -> tuple[Options, list[str]]:
     options = with_variables(given)
     number(options, "wait", 0)
     time_limit_s(options.get("time", "0"))
-    exported(options.get("export", "ALL"), own_variables())
     return options, command
+
+
+def _step_variables(options: Options) -> dict[str, str]:
+    """What all tasks get from srun's own process: variables, the umask and the limits."""
+    slurms = {name: value for name, value in os.environ.items() if name.startswith("SLURM_")}
+    inherited, _, assigned = exported(options.get("export", "ALL"), own_variables())
+    kinds = {*(options.get("propagate") or "ALL").upper().split(",")}
+    limits = {
+        name: it
+        for name, it in limit_variables().items()
+        if kinds & {"ALL", name.rpartition("_")[2]}
+    }
+    return slurms | inherited | assigned | umask_variable() | limits
 
 
 def _run(
@@ -95,7 +107,7 @@ def _run(
     tasks: list[Task],
     streams: Streams,
     has_input: bool,
-    settings: dict[str, str],
+    variables: dict[str, str],
 ) -> int:
     """Returns the exit code of the first task to fail, whose end need not be heard of first."""
     # A step gives its input to one process, and Slurm gives it to every task.
@@ -110,7 +122,7 @@ def _run(
         before_closing.callback(all_started.wait)
 
         def start(group: list[Task]) -> Step:
-            spec = _step_spec(options, command, group, has_input, settings)
+            spec = _step_spec(options, command, group, has_input, variables)
             step = _start(group[0], spec, steps.received)
             tasks_of[step] = group
             steps.append(step)
@@ -189,12 +201,9 @@ def _step_spec(
     command: list[str],
     group: list[Task],
     has_input: bool,
-    settings: dict[str, str],
+    variables: dict[str, str],
 ) -> StepSpec:
     """A step's variables are laid over the job's, so any that the script unset are removed."""
-    slurms = {name: value for name, value in os.environ.items() if name.startswith("SLURM_")}
-    inherited, _, assigned = exported(options.get("export", "ALL"), own_variables())
-    variables = slurms | inherited | assigned | settings
     workdir = Path(options.get("chdir", "")).absolute()
     if "/" not in (name := command[0]) and not shutil.which(name, path=variables.get("PATH")):
         command = [f"./{name}" if shutil.which(workdir / name) else name, *command[1:]]
@@ -205,6 +214,7 @@ def _step_spec(
     common = {
         name: it for name, it in first if all(task.variables.get(name) == it for task in group)
     }
+    del common["SLURM_STEP_ID"]  # the shim reads it from the first process
     return StepSpec(
         tuple(command),
         env=variables | common,
