@@ -1,10 +1,8 @@
 """The lab and the jobs that every part shares."""
 
-import os
 import sysconfig
-import tempfile
 from collections.abc import Iterator
-from contextlib import chdir, contextmanager
+from contextlib import contextmanager
 from pathlib import Path
 
 from bench.lab import open_lab
@@ -12,14 +10,15 @@ from bench.torch import JOB_VARIABLES
 from hocket.client import Client
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.model.planning import Policy
-from hocket.slurm.batch import batch_job
+from hocket.model.spec import to_spec
+from hocket.slurm.batch import job_fields, options_of
 
 TRAIN = Path(__file__).with_name("train.py")
 SPINES = 2
 LINK_GBPS = 0.05
 WARM_UP_STEPS = 3
 SCRIPT = """#!/bin/bash
-#SBATCH --nodes={servers} --gpus-per-node={gpus} --ntasks-per-node=1
+#SBATCH --nodes={servers} --gpus-per-node={gpus} --ntasks-per-node=1 --output=/dev/null
 export {variables} PYTHONSAFEPATH=1
 head=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | head -n 1)
 srun {torchrun} --nnodes {servers} --nproc-per-node {gpus} \\
@@ -49,14 +48,12 @@ def unseen_lab(
 def submit(client: Client, servers: int, options: str) -> str:
     """Submits an ordinary batch script, which declares nothing."""
     pools = client.cluster().pools
-    with tempfile.TemporaryDirectory() as folder, chdir(folder):
-        (script := Path("train.sbatch")).write_text(
-            SCRIPT.format(
-                servers=servers,
-                gpus=pools[0].accelerators_per_server,
-                variables=" ".join(map("=".join, JOB_VARIABLES.items())),
-                torchrun=Path(sysconfig.get_path("scripts"), "torchrun"),
-                command=f"{TRAIN} {options}",
-            )
-        )
-        return client.submit(batch_job(script, pools, chdir="/", output=os.devnull)).job
+    script = SCRIPT.format(
+        servers=servers,
+        gpus=pools[0].accelerators_per_server,
+        variables=" ".join(map("=".join, JOB_VARIABLES.items())),
+        torchrun=Path(sysconfig.get_path("scripts"), "torchrun"),
+        command=f"{TRAIN} {options}",
+    )
+    fields = job_fields(script, ["train.sbatch"], options_of(script, {}), pools)
+    return client.submit(to_spec(fields)).job
