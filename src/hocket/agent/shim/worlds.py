@@ -61,6 +61,7 @@ class Worlds:
     def __init__(self, orders: Orders, is_gone: Callable[[int], bool]) -> None:
         """`is_gone` says whether the task of a node rank is known to have ended."""
         self.fault = ""  # why the task must fail
+        self.is_over = False  # the task is gone
         self._orders, self._is_gone = orders, is_gone
         self._node_rank, self._servers = orders["node_rank"], len(orders["peers"]) or 1
         self._watch = LauncherWatch()
@@ -93,7 +94,7 @@ class Worlds:
     def _keep_watch(self, strangers: Callable[[], Collection[int]]) -> None:
         children = Path(f"/proc/self/task/{os.getpid()}/children")  # of the main thread
         pause_s = WORKER_POLL_S
-        while not self.fault:
+        while not (self.fault or self.is_over):
             began_s = time.thread_time()
             with suppress(OSError, IndexError, KeyError):  # a process ended as it was read
                 pids = set(map(int, children.read_text().split())).difference(strangers())
