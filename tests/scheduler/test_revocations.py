@@ -9,6 +9,7 @@ import pytest
 
 from hocket.cli.main import run
 from hocket.model import api, routes
+from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands, snapshot
 from hocket.site.authenticator import read_revoked, revoke
 from hocket.site.authority import issue
@@ -38,6 +39,20 @@ def test_a_replica_with_an_old_disk_does_not_serve_the_revoked(tmp_path: Path) -
     served.site.revoked_file.unlink()
     with served.again() as served:
         assert (answer_to(served, BOB), answer_to(served, ALICE)) == (401, 200)
+
+
+def test_a_job_is_held_by_the_credentials_that_submitted_it(tmp_path: Path) -> None:
+    def submit() -> str:
+        return served.client("bob").submit(JobSpec(("train",))).job
+
+    with Served(tmp_path, 1) as served:
+        old = submit()
+        revoke(served.site, [BOB])
+        issue(served.site, [BOB])
+        new = submit()
+        eventually(lambda: served.store.truth.jobs[old].holds == ("revocation",))
+        assert served.store.truth.jobs[new].state == "queued"
+        assert served.store.truth.jobs[new].credentials.at_ms > read_revoked(served.site)[str(BOB)]
 
 
 def test_a_replica_serves_nobody_before_it_has_read_the_log(

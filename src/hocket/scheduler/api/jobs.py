@@ -35,7 +35,8 @@ async def submit(call: Call[api.Submission]) -> api.Acknowledgement:
     if spec.exclude:  # read here first, where the time counts against its user's share
         pools.excluded_names(spec.exclude)
     _check_checkpoint(spec)
-    command = commands.Submit(call.caller.name, key, spec, not call.is_operator, recipe_of(spec))
+    limited, issued_ms = not call.is_operator, call.credential.issued_ms
+    command = commands.Submit(call.caller.name, key, spec, limited, recipe_of(spec), issued_ms)
     result = await call.replica.write(command)
     assert isinstance(result, api.Acknowledgement)
     return result
@@ -83,7 +84,8 @@ async def release(call: Call[api.Input]) -> api.Done:
     job = await call.job()
     if call.is_operator:
         check_agents_have_called(call.replica)
-    return await call.change(commands.Release(job.id, call.caller.name, not call.is_operator))
+    by_user, issued_ms = not call.is_operator, call.credential.issued_ms
+    return await call.change(commands.Release(job.id, call.caller.name, by_user, issued_ms))
 
 
 def check_agents_have_called(replica: Replica) -> None:

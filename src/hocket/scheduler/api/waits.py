@@ -36,7 +36,7 @@ def of_array(job: JobDetail) -> Iterator[str]:
 
 def _what_ends_it(job: JobDetail) -> Iterator[str]:
     release = f"`hocket release {job.job}`"
-    if "restore" in job.holds:
+    if "restore" in job.holds or "revocation" in job.holds:
         yield f"An operator decides, with {release} or `hocket cancel {job.job}`."
     elif job.holds:
         who = "Only an operator can end the hold" if "operator" in job.holds else "The hold ends"

@@ -17,7 +17,14 @@ from hocket.scheduler.core.attempts import (
     stop_proposals,
     validator,
 )
-from hocket.scheduler.core.jobs import admission, agenda, forgotten_keys, job_control, updates
+from hocket.scheduler.core.jobs import (
+    admission,
+    agenda,
+    forgotten_keys,
+    job_control,
+    revocations,
+    updates,
+)
 from hocket.scheduler.core.servers import operations, power_orders, presence, replaced_machines
 from hocket.scheduler.core.state import commands, pools
 from hocket.scheduler.core.state.commands import Command, Entry, Refused, Result
@@ -91,7 +98,7 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.SetMaxDelay: operations.set_max_delay,
     commands.SetFairShare: operations.set_fair_share,
     commands.SetShares: operations.set_shares,
-    commands.Revoke: operations.revoke,
+    commands.Revoke: revocations.revoke,
     commands.HandOver: operations.hand_over,
     commands.Once: _once,
 }

@@ -26,9 +26,9 @@ from hocket.scheduler.core.attempts import (
     transitions,
     validator,
 )
-from hocket.scheduler.core.jobs import admission, dependencies, forgotten_keys, updates
+from hocket.scheduler.core.jobs import admission, dependencies, forgotten_keys, revocations, updates
 from hocket.scheduler.core.servers import operations, power_orders, presence, replaced_machines
-from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state import commands, credentials
 from hocket.scheduler.core.state.attempt import Attempt
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import Rules, unreplaced
@@ -48,6 +48,8 @@ FORMAT_5: Rules = {
     stop_proposals.propose: stops.stop_to_save,
     stop_proposals.is_too_late: lambda state, job: bool(job.stop_cause or job.latest.rows.gone),
     lifecycle.conclude_stop: stops.conclude_in_format_5,
+    credentials.is_revoked: lambda state, job: False,
+    revocations.review_jobs: lambda state, user: None,
     replaced_machines.doubt: lambda state: None,
     lifecycle.without_login: _without_login,
     presence.shows_a_start: lambda state, end: end.cause == "exited",

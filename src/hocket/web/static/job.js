@@ -10,7 +10,9 @@ import { card, empty, facts, heading, jobBadge, jobLink, jobTime, legend, table 
 
 const CIRCLES = 3;
 const LOG_BYTES = 32 * 1024;
-const HOLDERS = { user: "its user", operator: "an operator", restore: "a restore" };
+const HOLDERS = {
+  user: "its user", operator: "an operator", restore: "a restore", revocation: "a revocation",
+};
 const LOOP_PARTS = { compute: "compute", hold: "held for its turn", burst: "burst" };
 
 export async function jobPage({ id, node_rank: nodeRank = "0" }) {

@@ -5,6 +5,7 @@ A job is held for any of these, and is queued when none is left:
     a hold by its user       until the user or an operator releases it
     a hold by an operator    until an operator does
     a restore                until an operator does, since it may have run: see `restore`
+    a revocation             until an operator does: see `revocations`
     its `dependencies`       until those jobs have ended
     its array                until `arrays` lets it in
 
@@ -21,6 +22,7 @@ from hocket.model.planning import JobGone
 from hocket.scheduler.core.attempts import resources
 from hocket.scheduler.core.attempts.transitions import Event, move
 from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import introduce
 from hocket.scheduler.core.state.plans import without_plan
@@ -28,6 +30,7 @@ from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 CLOCK_SLACK_S = 10.0  # a restore is refused if the replicas' clocks differ by half of this
+REVOKED = "the credentials that submitted it were revoked"
 
 
 def hold(state: State, job: Job, why: Hold | None) -> Job:
@@ -40,6 +43,19 @@ def hold(state: State, job: Job, why: Hold | None) -> Job:
     return move(state, job, "hold", f"is held, because {job.reason or 'its array is'}")
 
 
+def hold_revoked(state: State, job: Job) -> None:
+    """An element is held for its array, which carries the hold."""
+    hold(state, job, None if job.is_element else "revocation")
+    if job.is_element and "revocation" not in (array := elements.array_of(state, job)).holds:
+        hold_revoked(state, array)
+    for element in elements.made(state, job, ["queued", "starting"]) if job.array else ():
+        if element.is_placed:
+            state.follow_up(element)
+        else:
+            hold(state, element, None)
+        state.changes.side_effects += 1
+
+
 def hold_cancelled(state: State, job: Job) -> None:
     doubt, job = state.why_it_may_run(job.id), without_plan(_with(job, "restore"))
     move(state, job, "hold", f"is cancelled, but held for now, because {doubt}")
@@ -47,6 +63,8 @@ def hold_cancelled(state: State, job: Job) -> None:
 
 def reconsider(state: State, job: Job, event: str | None = None) -> None:
     """Stores a held job that may have less to wait for, and queues it if that is nothing."""
+    if not job.is_element and is_revoked(state, job):
+        job = _with(job, "revocation")
     if not job.cancelled:
         job = replace(job, reason=why_held(state, job))
     if job.is_ready:
@@ -60,6 +78,9 @@ def reconsider(state: State, job: Job, event: str | None = None) -> None:
 
 
 def enqueue(state: State, job: Job, event: Event, sentence: str | None) -> None:
+    if is_revoked(state, job):
+        hold_revoked(state, job)
+        return
     job = resources.with_fewest_slots(state, job)
     job = replace(without_plan(job), reason="", revised=state.ledger.position)
     state.changes.facts += introduce(move(state, job, event, sentence), state.ledger)
@@ -101,6 +122,8 @@ def why_held(state: State, job: Job) -> str:
 
 
 def _why(state: State, job: Job, why: Hold) -> str:
+    if why == "revocation":
+        return REVOKED
     if why != "restore":
         return f"{job.user if why == 'user' else 'an operator'} put it on hold"
     if job.released_to is None and job.may_repeat:

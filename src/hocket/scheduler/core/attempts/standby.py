@@ -12,8 +12,9 @@ other job, each shim starts its processes only once all the shims are there: see
 """
 
 from hocket.model.messages import NOT_CHECKED_YET, Status
-from hocket.scheduler.core.attempts import orders, tasks
+from hocket.scheduler.core.attempts import holds, orders, tasks
 from hocket.scheduler.core.state.commands import AbortGang
+from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import Server, Task
@@ -48,6 +49,9 @@ def note_readiness(state: State, number: int, status: Status | None) -> None:
         phase = "placed" if state.row_of(task).phase == "ready" else "ready"
         job = state.jobs[task.job].with_row(task.node_rank, phase=phase)
         if job.state == "starting" and job.latest.rows.ready == job.latest.width:
+            if is_revoked(state, job):
+                tasks.withdraw(state, job, holds.REVOKED)
+                continue
             job = job.with_attempt(standby=False)
         orders.put_job(state, job)
 

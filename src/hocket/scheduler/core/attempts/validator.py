@@ -24,6 +24,7 @@ from hocket.scheduler.core.attempts import (
     checkpoints,
     earlier_servers,
     gang_ports,
+    holds,
     resources,
     stop_proposals,
     transitions,
@@ -31,6 +32,7 @@ from hocket.scheduler.core.attempts import (
 from hocket.scheduler.core.state import pools, recipes
 from hocket.scheduler.core.state.attempt import Attempt, Row, Rows
 from hocket.scheduler.core.state.commands import Decided
+from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import reintroduce
 from hocket.scheduler.core.state.plans import describe, put_plan
@@ -60,6 +62,8 @@ def carry_out(state: State, command: Decided) -> None:
     if job and command.seen is not None and command.seen < job.revised and job.state == "queued":
         return  # the facts that take this job back from the planner are on their way
     match command.decision, job:
+        case Start(), Job(state="queued", array=None) as job if is_revoked(state, job):
+            holds.hold_revoked(state, job)
         case Start() as start, Job(state="queued", array=None) as job:
             _start(state, job, start, command)
         case Replan() as replan, Job(is_placed=True, latest=Attempt(partly_released=False)) as job:

@@ -18,7 +18,8 @@ from hocket.scheduler.core.jobs import dependencies, forgotten_keys, pacing
 from hocket.scheduler.core.state import pools
 from hocket.scheduler.core.state.array_progress import Progress
 from hocket.scheduler.core.state.commands import Refused, Submit
-from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.credentials import is_revoked
+from hocket.scheduler.core.state.job import Issued, Job
 from hocket.scheduler.core.state.job_facts import introduce
 from hocket.scheduler.core.state.ledger import Account, Spent
 from hocket.scheduler.core.state.recipes import recipe_of
@@ -81,7 +82,10 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     recipe = command.recipe or recipe_of(spec)
     job = replace(job, recipe=recipe, spare_slots=spare_slots, queued_uptime_s=ledger.uptime_s)
     job = replace(job, may_repeat=forgotten_keys.may_repeat(ledger, key))
-    if spec.array or spec.dependency or spec.hold or job.may_repeat:
+    if command.issued_ms is not None:
+        role = "user" if command.limited else "operator"
+        job = replace(job, credentials=Issued(role, command.issued_ms))
+    if spec.array or spec.dependency or spec.hold or job.may_repeat or is_revoked(state, job):
         _begin_held(state, job)
     else:
         state.changes.facts += introduce(state.put_job(job), ledger)

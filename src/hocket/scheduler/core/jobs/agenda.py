@@ -6,7 +6,7 @@ for a while. Users take turns. Usually the entry that made the work also finishe
 """
 
 from hocket.scheduler.core.attempts import resources
-from hocket.scheduler.core.jobs import arrays, dependencies
+from hocket.scheduler.core.jobs import arrays, dependencies, revocations
 from hocket.scheduler.core.state.state import State
 
 STEPS_AN_ENTRY = 400  # each changes about one job
@@ -23,7 +23,9 @@ def work(state: State) -> None:
         if own:
             ledger.agenda[user] = own
         before = state.changes.side_effects
-        if job and not (job.is_finished or job.array):
+        if job and revocations.advance(state, job):
+            state.follow_up(job)
+        elif job and not (job.is_finished or job.array):
             resources.give_back_slots(state, job)
         elif job and (dependencies if job.is_finished else arrays).advance(state, job):
             state.follow_up(job)

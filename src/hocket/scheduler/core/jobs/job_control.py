@@ -12,7 +12,7 @@ from hocket.model.api import PENDING, STATES_NAMED, Done, Hold, JobState
 from hocket.model.messages import RELEASED_ATTEMPTS
 from hocket.scheduler.core.attempts import holds, lifecycle
 from hocket.scheduler.core.jobs import arrays, dependencies, forgotten_keys, pacing
-from hocket.scheduler.core.state import commands, elements
+from hocket.scheduler.core.state import commands, credentials, elements
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
@@ -80,6 +80,9 @@ def hold(state: State, command: commands.PutOnHold) -> Done:
 
 def release(state: State, command: commands.Release) -> Done:
     """An operator's release ends the hold of a restore if there is one, or else all holds."""
+    role, issued_ms = "user" if command.by_user else "operator", command.issued_ms
+    if issued_ms is not None and issued_ms <= credentials.revoked_ms(state, role, command.by):
+        raise Refused("unauthenticated", "these credentials have been revoked")
     job = elements.shown(state, command.job)
     if not command.by_user and job.array and (restored := _held_by_restore(state, job)):
         return _release_restored(state, restored, command.by)
@@ -108,6 +111,8 @@ def _end_holds(state: State, job: Job, command: commands.Release) -> None:
     left = tuple(why for why in job.holds if why != "user") if command.by_user else ()
     if left == job.holds:
         raise Refused("forbidden", f"only an operator may release job {job.id}: {job.reason}")
+    if "revocation" in job.holds and not command.by_user:
+        job = credentials.approved(state, job)
     job = replace(job, holds=left, queued_uptime_s=state.ledger.uptime_s)
     holds.reconsider(state, job, f"was released by {command.by}")
 

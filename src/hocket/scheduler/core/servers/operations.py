@@ -228,12 +228,6 @@ def set_max_delay(state: State, command: commands.SetMaxDelay) -> Done:
     )
 
 
-def revoke(state: State, command: commands.Revoke) -> None:
-    known = state.ledger.revoked_ms
-    if news := {name: ms for name, ms in command.revoked_ms.items() if ms > known.get(name, -1)}:
-        state.ledger.revoked_ms = known | news  # a new one, by which replicas see the change
-
-
 def hand_over(state: State, command: commands.HandOver) -> Done:
     if command.to != state.ledger.leader:
         state.ledger.successor = command.to

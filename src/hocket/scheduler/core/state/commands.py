@@ -73,6 +73,7 @@ class Submit(_Command, frozen=True):
     spec: JobSpec
     limited: bool = False  # true for anyone but an operator: the tenant's priority limit applies
     recipe: str = ""  # worked out by the replica that took the submission, to spare the others
+    issued_ms: int | None = None  # the date of the submitter's credentials
 
 
 class Cancel(_Command, frozen=True):
@@ -90,6 +91,7 @@ class Release(_Command, frozen=True):
     job: str
     by: str
     by_user: bool = False  # and not by an operator
+    issued_ms: int | None = None  # as in `Submit`
 
 
 class Update(_Command, frozen=True):

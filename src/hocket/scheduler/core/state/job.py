@@ -35,6 +35,13 @@ class Backoff(Struct, frozen=True, omit_defaults=True, gc=False):
 NO_BACKOFF = Backoff()
 
 
+class Issued(Struct, frozen=True, array_like=True, gc=False):
+    """Which of a person's credentials: the role, and when they were issued."""
+
+    role: str
+    at_ms: int
+
+
 class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     """A job as the scheduler knows it. Times named `uptime` are by `Ledger.uptime_s`."""
 
@@ -45,6 +52,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     size_bytes: int  # roughly what it costs a replica to remember
     submitted_s: float
     timing: bool  # it may be given turns; its user can switch that while it runs
+    credentials: Issued | None = None  # of its submission, if they are known
     recipe: str = ""  # shared by its user's jobs that run alike
     spare_slots: int = 0  # that it reserves only for their cores or memory
     state: JobState = "queued"
