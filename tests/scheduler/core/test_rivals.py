@@ -2,6 +2,7 @@
 
 import pytest
 
+from hocket.model.api import NewServer
 from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.servers.presence import desired
@@ -143,6 +144,15 @@ def test_nor_does_any_if_most_replicas_kept_their_revocations(site: Driver, wait
         site.do(commands.KeptRevocations(replica, 3, since_s))
     assert site.refusal(commands.Release(waiting, "admin")) == "conflict"
     site.do(commands.KeptRevocations(2, 3, 0))
+    assert site.refusal(commands.Release(waiting, "admin")) is None
+
+
+def test_a_server_that_the_backup_lacks_is_in_doubt_too(site: Driver, waiting: str) -> None:
+    restore_and_hear(site, "table")
+    site.do(commands.Unlisted((4,)), commands.AddServer(NewServer("later", rack=1)))
+    site.do(commands.Reported(4, 0, Status("boot", "", "host4", 9000, (), "its table")))
+    assert site.refusal(commands.Release(waiting, "admin")) == "conflict"
+    site.do(commands.TrustMachines())
     assert site.refusal(commands.Release(waiting, "admin")) is None
 
 
