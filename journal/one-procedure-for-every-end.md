@@ -27,6 +27,8 @@ declined, and 16 were cancelled before they trained.
 - **`train | python reader.py` took the reader for a second trainer** if it had a handler. It is frozen, and the stop is declined.
 - **A rank that parks on its peers' word may never answer its own shim,** if it is stuck in a collective with a server that has
   gone. It used up a grace of 10 minutes. At a forced end its earlier word now counts after 5 s.
+- **At a time limit, a trainer finished between the survey and the freeze,** and its script was killed as if it had none. The hold is
+  now undone if the trainer has gone. One that drops its handler while it is held gets no signal.
 - **Leaving out every trap outside bash broke `srun sh task.sh`** in jobs that are not stoppable. There a shell with such a trap
   gets the plain warning, unless its own tree has something that could save and exit with 0.
 - **A program that starts steps by itself is a driver,** and is frozen. Its steps then blocked on their output, which is now dropped

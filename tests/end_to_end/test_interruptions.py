@@ -37,7 +37,7 @@ WRAPPERS = {
     "trap": f"trap 'rm -f scratch' EXIT INT TERM; {TRAIN} && {PUBLISH}",
     "timeout": f"timeout 1h {TRAIN} && {PUBLISH}",
     "python": f"""exec python -c "import os; exit(bool(os.system('exec {TRAIN}') or os.system('{PUBLISH}')))" """,  # noqa: E501
-    "torchrun": f"{ALONE} torchrun train.py && {PUBLISH}",
+    "torchrun": f"{ALONE} HOCKET_SEPARATE_WORLDS=1 torchrun train.py && {PUBLISH}",
     "srun": f"srun {TRAIN} && {PUBLISH}",
     "srun of a script": f"srun -K bash task.sh && {PUBLISH}",
     "leftover": f"(trap '' TERM; exec sleep 600) & {TRAIN} && {PUBLISH}",

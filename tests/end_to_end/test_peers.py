@@ -174,6 +174,7 @@ def test_a_silent_shim_costs_only_a_wrapped_trainer_its_warning(
         client.cancel(job.id)
         job.await_no_processes(1)
     assert (job.end().state, bool(job.saves), job.has_published) == ("cancelled", is_warned, False)
+    assert ("got no signal" in job.end().reason) != is_warned
 
 
 def test_a_fenced_server_is_not_waited_for(lab: Lab, client: Client, tmp_path: Path) -> None:

@@ -79,6 +79,16 @@ def test_at_its_time_limit_a_trainer_that_is_starting_is_awaited(start):
     assert job.has("kept/weights")
 
 
+def test_one_that_drops_its_handler_while_it_is_held_is_left_to_finish(start, tmp_path):
+    last = "signal.signal(15, signal.SIG_DFL); open('dropped', 'w'); time.sleep(1); train.save()"
+    job = start(python(f"import signal, time, train; train.main(); {last}") + "; publish")
+    assert job.propose() == ""
+    (tmp_path / "finish").touch()
+    eventually(lambda: job.has("dropped"))
+    job.order(stop=True, save=True)
+    assert job.end().checkpoint_changed
+
+
 def test_one_that_never_comes_is_shown(start):
     end = start("touch ready; sleep 600", time_limit_s=0.1, save_limit_s=0.3).end()
     assert end.save == "too_late" and "none of its processes handles SIGTERM" in end.fault

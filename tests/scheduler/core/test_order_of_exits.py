@@ -3,6 +3,7 @@
 from itertools import combinations_with_replacement, permutations
 
 import pytest
+from msgspec.structs import replace
 
 from hocket.model.batch import Batch
 from hocket.model.messages import Exit
@@ -106,12 +107,12 @@ def test_lack_of_memory_keeps_the_blame_after_a_silence_too() -> None:
     assert site.state.jobs[job].exit_code == 137
 
 
-def fail_beside_a_silent_server(site: Driver) -> str:
+def fail_beside_a_silent_server(site: Driver, unreached=None) -> str:
     script = Batch("#!/bin/sh\n", only_if_lost=True)
     spec = JobSpec(("script",), 24, process_per="job", batch=script, restarts=3)
     job = site.run(spec, 0, 1, 2)
     site.do(commands.Detached(0, (2,)))
-    site.report(0, job, CRASH)
+    site.report(0, job, replace(CRASH, unreached=unreached))
     return job
 
 
@@ -140,8 +141,8 @@ def test_but_it_runs_again_if_that_was(site: Driver, end: Exit | None, is_last: 
     assert site.state_of(job) == "queued"
 
 
-def after_a_long_silence(site: Driver) -> Job:
-    job = fail_beside_a_silent_server(site)
+def after_a_long_silence(site: Driver, unreached=None) -> Job:
+    job = fail_beside_a_silent_server(site, unreached)
     site.report(1, job, TOLD)
     site.wait(30)
     site.report(2, job, TOLD)
@@ -152,14 +153,12 @@ def test_or_if_that_was_away_for_long_enough_to_have_caused_the_crash(site: Driv
     assert after_a_long_silence(site).state == "queued"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log has the same for both")
 def test_but_not_if_only_its_agent_was_away(site: Driver) -> None:
-    assert after_a_long_silence(site).state == "failed"
+    assert after_a_long_silence(site, unreached=()).state == "failed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an agent's restart")
 def test_a_script_runs_again_if_a_short_cut_made_it_crash(site: Driver) -> None:
-    job = fail_beside_a_silent_server(site)
+    job = fail_beside_a_silent_server(site, unreached=(2,))
     site.report(1, job, TOLD)
     site.wait(10)
     site.report(2, job, TOLD)

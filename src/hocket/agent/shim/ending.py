@@ -114,9 +114,7 @@ class Ending:
             self.waiting.until(is_settled, left_s)
             why = "the scheduler did not confirm the stop in time; try again"
         if not must_end():
-            self._held = None
-            self._freezer.thaw_all()
-            self._trainers.unpark()
+            self._let_go()
             stop_orders.tell(answered=stop, declined=why)
 
     def end(self, must_save: bool, has_ended_well: bool = False) -> Saved:
@@ -128,8 +126,7 @@ class Ending:
             peers.end_job(must_save)
             waiting.meanwhile = lambda: self._keep_in_touch(must_save)
         if not (survey := self._held):
-            if not self._trainers.is_forcing:
-                self._ask(force=True)
+            self._ask(force=True)
             survey = self._hold()
         if self._hold_fault == _NOT_PARKED and not self._ask_fault:  # it has only just registered
             self._ask(force=True)
@@ -162,23 +159,28 @@ class Ending:
             is_requeued = asks_for_requeue(self._orders["batch"])
             return bool(children.failure) or not children.workers() or is_requeued
 
-        def may_go_on() -> bool:
+        def may_go_on(survey: Survey) -> bool:
             """A script goes on after an srun whose tasks finish unsignalled on other servers."""
-            survey = self._survey()
             is_due = SAVE in orders_so_far() or self._peers.must_save or self._steps.news.is_bad
             is_ready = not survey.missing_trainer() and (survey.trainers or is_due)
-            for_traps_s = min(self._orders["grace_s"], limit_s / 2) if survey.trapped else 0.0
             is_cut_short = orders_so_far() - {SAVE} or self._peers.ended_by is not None
-            return (
-                bool(survey.members and (is_ready or is_cut_short))
-                or self.waiting.left_s <= for_traps_s
-            )
+            for_traps_s = min(self._orders["grace_s"], limit_s / 2) if survey.trapped else 0.0
+            is_late = self.waiting.left_s <= for_traps_s
+            return is_late or bool(survey.members and (is_ready or is_cut_short))
 
-        while self.waiting.until(lambda: has_ended() or may_go_on()) and not has_ended():
+        while self.waiting.until(lambda: has_ended() or may_go_on(self._survey())):
+            if has_ended():
+                return False
             self._ask(force=True)
-            if not (self._ask_fault and self.waiting.left_s) or self._survey().asked:
-                break  # or else its training has ended by itself
-        return not has_ended()
+            if may_go_on(self._hold()):
+                break
+            self._let_go()  # its training has just ended by itself
+        return True
+
+    def _let_go(self) -> None:
+        self._held = None
+        self._freezer.thaw_all()
+        self._trainers.unpark()
 
     def _survey(self) -> Survey:
         children = self._children

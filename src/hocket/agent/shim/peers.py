@@ -34,6 +34,7 @@ from hocket.agent.timeouts import (
     STEP_CONNECTION_S,
 )
 
+MOST_UNREACHED = 32  # as in `model.messages.Exit`
 _MESSENGER = (pkgutil.get_data(__name__, "messenger.py") or b"").decode()
 _READ_BYTES = 1 << 20
 
@@ -84,6 +85,7 @@ class Peers:
         self._known_to: dict[int, Roll] = {}  # what each neighbour is known to have heard
         self._calling: set[int] = set()
         self._closed: set[int] = set()  # whose port has refused
+        self._silent: set[int] = set()  # that have let a call go unanswered
         self._lock = threading.Lock()
         self._line: socket.socket | None = None  # to the messenger, which leaves when it closes
         self._unfinished = b""
@@ -128,7 +130,7 @@ class Peers:
         """It falls silent. A neighbour that still waits keeps asking, and so learns of this."""
         self._learn(Roll(there=everyone(self._servers)))
         self.recall_messenger()
-        self._again_s, self._known_to = 0.0, {}
+        self._again_s, self._known_to, self._silent = 0.0, {}, set()
 
     def note_never_begun(self) -> None:
         """So that no shim which comes late begins alone."""
@@ -164,14 +166,15 @@ class Peers:
     def take_leave(self, within_s: float) -> list[int]:
         """Once the task is gone. A shim that does not hear this needs the scheduler's word.
 
-        Returns the neighbours that have not answered since the task began to end.
+        Returns the neighbours that did not answer when the task began to end.
         """
         self._learn(Roll(gone=1 << self._own))
         until_s, self._again_s = time.monotonic() + within_s, 0.0
         while self.are_there and not self.spread() and time.monotonic() < until_s:
             time.sleep(ENDING_POLL_S)
         self.recall_messenger()
-        return sorted(self._roll.neighbours(self._own, self._servers) - self._known_to.keys())
+        unheard = self._roll.neighbours(self._own, self._servers) - self._known_to.keys()
+        return sorted(self._silent | unheard)[:MOST_UNREACHED]
 
     def collected(self, pid: int) -> None:
         if pid == self.messenger:
@@ -205,6 +208,8 @@ class Peers:
         self._calling.discard(rank)
         if answer == "closed":
             self._closed.add(rank)
+        elif answer == "silent" and rank not in self._known_to:
+            self._silent.add(rank)
         elif answer == "another job" and self.are_there:
             self._learn(Roll(gone=1 << rank))
         elif isinstance(answer, dict):

@@ -54,7 +54,7 @@ class Trainers:
     def __init__(self) -> None:
         self.has_news = False
         self._ask = self._last_ask = 0
-        self.is_forcing, self._asked_s = False, 0.0
+        self._is_forcing, self._asked_s = False, 0.0
         self._trainers: dict[socket.socket, _Trainer] = {}
         self._lock = threading.Lock()
         self._listener, self._is_closed = socket.socket(socket.AF_UNIX), False
@@ -89,7 +89,7 @@ class Trainers:
         """
         if not (self._ask and (said := self.registered().get(pid))):
             return None
-        is_stuck = self.is_forcing and time.monotonic() > self._asked_s + PEERS_WAIT_S
+        is_stuck = self._is_forcing and time.monotonic() > self._asked_s + PEERS_WAIT_S
         return said if said.ask == self._ask or (is_stuck and said.state == "parked") else None
 
     def ask(self, force: bool) -> None:
@@ -102,14 +102,14 @@ class Trainers:
 
     def _tell_all(self, ask: int, force: bool) -> None:
         with self._lock:
-            self._ask, self.is_forcing = ask, force
+            self._ask, self._is_forcing = ask, force
             for connection in self._trainers:
                 self._tell(connection)
 
     def _tell(self, connection: socket.socket) -> None:
         with suppress(OSError):  # it has gone, or reads nothing
             connection.send(
-                json.dumps({"ask": self._ask, "force": self.is_forcing}).encode() + b"\n"
+                json.dumps({"ask": self._ask, "force": self._is_forcing}).encode() + b"\n"
             )
 
     def _serve(self, listener: socket.socket) -> None:

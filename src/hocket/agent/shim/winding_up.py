@@ -35,10 +35,17 @@ class WindingUp:
         reporters = list(dict.fromkeys(map(self._reporter_of, trainers)))
         below = (each for it in trainers if it.role == "shell" for each in it.below())
         relayed = [it for it in below if it.role == "unknown" and it.process.handles(self._number)]
-        self._send(trainers, self._number)
-        self._send([it for it in trainers if it.process.is_paused], signal.SIGCONT)
-        is_restarted = partial(self._has_restarted, trainers)
-        if not self._waiting.until(lambda: _have_left(reporters + relayed) or is_restarted()):
+        untold = list(trainers)
+
+        def is_over() -> bool:
+            """One that has just dropped its handler is finishing, and would die of the signal."""
+            due = [it for it in untold if (now := it.process.now()) and now.handles(self._number)]
+            self._send(due, self._number)
+            self._send([it for it in due if it.process.is_paused], signal.SIGCONT)
+            untold[:] = [it for it in untold if it not in due]
+            return _have_left(reporters + relayed) or self._has_restarted(trainers)
+
+        if not self._waiting.until(is_over):
             return False, ""
         if not _have_left(reporters):
             return True, "its launcher started it again, as after a failure"

@@ -120,6 +120,8 @@ def end_attempt(state: State, job: Job) -> None:
     job = _settle(state, job)
     if (end := ending(state, job)) == "succeed":
         job = replace(job.with_attempt(outcome=NO_OUTCOME), reason="")
+    elif end in ("fail", "cancel"):
+        job = replace(job, reason=job.reason + _what_was_left_out(state, job))
     job = replace(job, latest=job.latest.closed())
     bad_servers.acquit(state, job)
     state.changes.facts.append(_gone(state, job))
@@ -142,6 +144,14 @@ def end_attempt(state: State, job: Job) -> None:
             _requeue(state, job, "is queued again, with a new time limit")
         case "requeue":
             _requeue(state, job, "is queued again")
+
+
+def _what_was_left_out(state: State, job: Job) -> str:
+    """An end that cannot be declined skips what is unsafe. A failed save has its own record."""
+    for row in job.latest.rows:
+        if row.exit and row.exit.fault and row.exit.save not in ("failed", "too_late"):
+            return f"; on {state.server_name(row.server)}, {row.exit.fault}"
+    return ""
 
 
 def _settle(state: State, job: Job) -> Job:

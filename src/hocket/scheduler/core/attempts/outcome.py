@@ -78,7 +78,13 @@ class Evidence:
         return left_s is not None and task.row.gone_s >= self.attempt.placed_uptime_s + left_s
 
     def silent_at_the_crash(self) -> Row | None:
-        """A server that was away as another's task crashed, and for long enough to be the cause."""
+        """A server that was away as another's task crashed, and may be the cause.
+
+        The other shims say whether it was cut off, or only its agent was away. If none has
+        asked, the length of its silence decides.
+        """
+        askers = [task for task in self.tasks if task.exit.unreached is not None]
+        unreached = {rank for task in askers for rank in task.exit.unreached or ()}
         crashes = sorted((task.row.gone_s, task.node_rank) for task in self.claiming["crash"])[:2]
         for node_rank in sorted(self._node_ranks):
             row = self.attempt.rows[node_rank]
@@ -86,7 +92,11 @@ class Evidence:
             if not row.silence or heard_s is None or row.silence.since_s > crashes[0][0]:
                 continue
             since_s, until_s = row.silence.since_s, row.silence.until_s
-            if until_s is None or (until_s >= heard_s and until_s - since_s > BRIEF_SILENCE_S):
+            if until_s is None:
+                return row
+            was_asked = any(task.node_rank != node_rank for task in askers)
+            was_cut = node_rank in unreached if was_asked else until_s - since_s > BRIEF_SILENCE_S
+            if until_s >= heard_s and was_cut:
                 return row
         return None
 
