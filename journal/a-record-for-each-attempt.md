@@ -49,7 +49,9 @@ reading every row. That needs a change to the protocol.
 When a report is heard is still a fact in its row: it says whether a crash fell before the limit, or within a silence.
 Counting a silence that ended just before the crash would restart more cut-off scripts, but would also run more scripts
 again after their own failure. Correcting failure times by the replicas' measure of each clock would let one replica's
-wrong clock move the blame. We did neither: both need evidence from the shims.
+wrong clock move the blame. We did neither. The shims now keep one clock, and a failing shim says which peers it
+could not reach. A server counts as cut off only if it was both silent and unreached, however briefly. A cut that is over
+before the crash still goes unseen.
 
 Rows are dropped when the attempt is over, but for a byte each that says whether the task ran. A missing log is judged by
 that byte. It had been judged by a count of reported starts, so a task that was lost before its start was heard showed a

@@ -30,6 +30,8 @@ EXITS = [
     replace(OK, save="no_trainer"),
     Exit("exited", 3, rank=0, failed_s=1.0),
     Exit("exited", 5, rank=8, failed_s=2.0),
+    Exit("exited", 7, rank=1, failed_s=4.0, unreached=(1,)),
+    Exit("exited", 9, rank=2, failed_s=5.0, unreached=()),
     Exit("exited", 125, "its container failed"),
     Exit("exited", 137, rank=9, failed_s=3.0, out_of_memory_gib=4.0),
     Exit("exited", 143, cut_short="told"),
@@ -102,6 +104,7 @@ ANY_EXIT = st.sampled_from(EXITS) | st.builds(
     failed_s=st.sampled_from([0.0, 1.0, 2.0]),
     out_of_memory_gib=st.sampled_from([None, None, 0.0, 4.0]),
     cut_short=st.sampled_from([None, "told", "step_refused", "step_lost"]),
+    unreached=st.sampled_from([None, (), (1,), (0, 5)]),
     lost_peer=st.integers(0, 5),
     ended_by=st.none() | st.integers(0, 5),
     save=st.sampled_from([None, None, "in_time", "failed", "too_late"]),
@@ -149,3 +152,10 @@ def test_a_task_whose_start_was_never_reported_may_still_have_a_log(site, end, p
     assert site.state.jobs[job].latest.progress(1) == progress
     site.report(0, job, Exit("unstarted"))
     assert list(map(site.state.jobs[job].latest.progress, (0, 1))) == ["never ran", progress]
+
+
+def test_the_reason_says_what_a_forced_end_left_out(site):
+    site.do(commands.Cancel(job := site.run(JobSpec(("train",), 16), 0, 1), "alice"))
+    for server in 1, 0:
+        site.report(server, job, Exit("exited", 143, cut_short="told", fault="a trap was not run"))
+    assert site.state.jobs[job].reason.endswith("; on server0, a trap was not run")
