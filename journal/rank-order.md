@@ -52,3 +52,19 @@ sockets' counters to at least 0.98.
 
 Each server has a UTS namespace, and its address as its host name. A name such as `server3` would need its
 own `/etc/hosts`, and so a mount namespace, which would hide the job's private `/dev/shm`.
+
+## In real bytes
+
+`bench/run mesh` now launches batch scripts with srun, torchrun and c10d. Second runs were placed in orders such
+as 1 2 4 6 0 3 7 5. The machine had 32 cores, and was busy with other work.
+
+| seed | load, at start and end | `matrix_right` | `placed_gain` | `timed_gain` |
+| --- | --- | --- | --- | --- |
+| 0 | 11, 21 | 0.98 | 1.55 | 1.05 |
+| 1, planner not yet compiled | 26, 44 | 0.98 | 1.46 | 1.00 |
+| 2, planner not yet compiled | 84, 118 | 0.98 | **1.10** | 1.02 |
+| 2 | 94, 125 | 0.98 | 1.53 | 1.01 |
+
+In the miss, both HSDP jobs were placed in ascending order, as best-fit does while the planner compiles. That is
+the likely cause, though the replica's log was not kept. With plain commands, the previous release had a `timed_gain` of 1.05 on seed 0. In the run of seed 0
+above, three of the six jobs collided from their start and were never timed. That was not looked into.
