@@ -11,7 +11,17 @@ shim called every other, which for 16,384 servers is 268 million TLS handshakes 
 
 Only the last was built. The sets merge by union, so lost, repeated and late messages need no rule. In a model in which news only
 flows from the caller, all agree after 2 rounds for 2 servers, 10 for 64, 16 for 1,024 and 22 for 16,384. With a tenth of 500 servers
-silent, or nine tenths gone, the rest hear of each other within 20. A message is at most 12 KiB at that size. Nothing wider than a lab has been run.
+silent, or nine tenths gone, the rest hear of each other within 20. A message is at most 12 KiB at that size. The widest real job had 20 servers.
+
+These are three runs of each in a lab, one version after the other, on 32 cores with a load of about 150. They are only rough.
+
+| seconds | before | now |
+| --- | --- | --- |
+| a stop, on 1 server | 0.20 to 0.27 | 0.11 to 0.12 |
+| a stop, on 20 | 0.73 to 0.91 | 0.83 to 1.77 |
+| from a cancellation that only one of 20 agents hears, until all have saved | 0.97 to 1.09 | 0.48 to 0.53 |
+
+A stop on 20 servers may be slower because it is now proposed first, and then agreed again.
 
 ## Which rank failed first
 
