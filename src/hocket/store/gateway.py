@@ -1,6 +1,5 @@
 """Calls to one etcd member, through its JSON gateway."""
 
-import asyncio
 import ssl
 from typing import TypeVar
 
@@ -9,6 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from hocket.model.errors import HocketError
+from hocket.store.patience import own_timeout
 
 T = TypeVar("T")
 
@@ -51,7 +51,7 @@ class Gateway:
         """Makes one call. It asks a member with no leader to refuse at once, instead of waiting."""
         try:
             async with (
-                asyncio.timeout(deadline_s),
+                own_timeout(deadline_s),
                 self.session.post(
                     f"{endpoint}/v3/{path}",
                     data=msgspec.json.encode(request),

@@ -19,6 +19,7 @@ from hocket.store.client import Delete, Range, Store, StoreReplaced
 from hocket.store.gateway import Gateway, OutcomeUnknown
 from hocket.store.layout import MARK_KEY, SOURCE_KEY
 from hocket.store.managed import maintenance
+from hocket.store.managed.peers import Supervisors
 from hocket.store.managed.process import run_tool
 from hocket.store.managed.rules import (
     Order,
@@ -33,12 +34,10 @@ from hocket.store.managed.rules import (
     most_have_data,
 )
 from hocket.store.managed.seed import check_backup, digest_of
-from hocket.store.patience import PatientSupervisors, giving_up_after
+from hocket.store.patience import own_timeout
 from hocket.store.programs import find_programs
 from hocket.store.timeouts import (
     BOOTSTRAPPING_S,
-    HEALTH_S,
-    HELD_UP_S,
     HUNG_S,
     MOST_CLOCK_ERROR_S,
     ONE_OFF_DEADLINE_S,
@@ -82,7 +81,7 @@ async def operate(site: Site, replica: int | None = None) -> AsyncIterator["Oper
 class Operator:
     def __init__(self, site: Site, me: int, gateway: Gateway) -> None:
         self._site, self._me, self._gateway = site, me, gateway
-        self._peers = PatientSupervisors(gateway.session, site)
+        self._peers = Supervisors(gateway.session, site, own_timeout)
 
     async def members(self) -> list[MemberView]:
         return await asyncio.gather(*map(self._member, range(len(self._site.store_urls))))
@@ -230,11 +229,9 @@ class Operator:
     async def _member(self, number: int) -> MemberView:
         member = MemberView(number, "silent", "its etcd does not answer, or knows of no leader")
         with contextlib.suppress(OutcomeUnknown):
-            async with giving_up_after(HEALTH_S):
-                url = self._site.store_urls[number]
-                health = await maintenance.ask_health(self._gateway, url, HELD_UP_S)
-                note = "; ".join(health.errors)
-                member = MemberView(number, "voter", note, health.raft_index, health.db_size)
+            health = await maintenance.ask_health(self._gateway, self._site.store_urls[number])
+            note = "; ".join(health.errors)
+            member = MemberView(number, "voter", note, health.raft_index, health.db_size)
         if self._site.store_endpoints:
             if member.state == "voter" and not await self._applies(self._site.store_urls[number]):
                 member.state, member.note = "failed", _STALLED

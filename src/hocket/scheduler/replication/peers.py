@@ -179,8 +179,11 @@ class Peers:
             for peer in self.others
         )
 
+    def heard_s(self, peer: int) -> float:
+        return self._heard_s.get(peer, -math.inf)
+
     def _hears(self, peer: int) -> bool:
-        return now_s() - self._heard_s.get(peer, -math.inf) < PEER_SILENT_S
+        return now_s() - self.heard_s(peer) < PEER_SILENT_S
 
 
 Answer = TypeVar("Answer")

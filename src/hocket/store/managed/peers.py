@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
+from contextlib import AbstractAsyncContextManager
 from http import HTTPStatus
 from pathlib import Path
 from typing import BinaryIO
@@ -23,6 +25,8 @@ from hocket.store.timeouts import (
     SUPERVISOR_S,
 )
 
+Timeout = Callable[[float], AbstractAsyncContextManager[object]]
+
 log = logging.getLogger(__name__)
 
 
@@ -43,10 +47,10 @@ ORDER = Decoder[Order](SUPERVISORS, "the order", Order)
 
 class Supervisors:
     def __init__(
-        self, session: aiohttp.ClientSession, site: Site, report_s: float = SUPERVISOR_S
+        self, session: aiohttp.ClientSession, site: Site, timeout: Timeout = asyncio.timeout
     ) -> None:
         self._session = session
-        self._report_s = report_s
+        self._timeout = timeout
         self._urls = [f"https://{r.host}:{r.supervisor_port}" for r in site.replicas]
         self._of_another_release: set[int] = set()  # members, each of which is logged once
         self._asking: dict[int, asyncio.Task[SupervisorReport | None]] = {}  # by member
@@ -102,7 +106,7 @@ class Supervisors:
         url = f"{self._urls[member]}/report"
         try:
             async with (
-                asyncio.timeout(self._report_s),
+                self._timeout(SUPERVISOR_S),
                 self._session.get(url, raise_for_status=True) as answer,
             ):
                 return REPORT.decode(await answer.read())

@@ -1,0 +1,28 @@
+"""A leader that is only slow, as under a flood, is given longer than one that is silent."""
+
+import asyncio
+from unittest.mock import Mock
+
+import pytest
+
+from hocket.scheduler.replication.leadership import Leadership
+from hocket.scheduler.replication.peers import Greeting, Peers
+from hocket.scheduler.timeouts import now_s
+from tests.scheduler.core.driver import FOUR_SERVERS, Driver
+
+
+@pytest.mark.parametrize(
+    ("is_heard", "still_s", "stands"), [(False, 1.6, True), (True, 1.6, False), (True, 3.6, True)]
+)
+def test_when_a_follower_stands(
+    is_heard: bool, still_s: float, stands: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def reason() -> str | None:
+        monkeypatch.setattr(asyncio.get_running_loop(), "time", lambda: 100.0)
+        follower, peers = Mock(state=Driver().state), Peers(1, 3, Mock())
+        follower.advanced_s = now_s() - still_s
+        if is_heard:
+            peers.greeted(0, Greeting(1, (1, 2), (1, 2), {}))
+        return Leadership(FOUR_SERVERS, Mock(), follower, peers, Mock())._reason_to_stand()
+
+    assert bool(asyncio.run(reason())) == stands
