@@ -24,3 +24,31 @@ def test_sound_disks_serve_without_waiting_for_a_copy_of_the_store(tmp_path: Pat
             assert not copy.called
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize("late_one_is_ahead", [False, True])
+def test_a_seed_is_made_while_the_last_replica_is_awaited(
+    tmp_path: Path, late_one_is_ahead: bool
+) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path) as members:
+            await members.write(1)
+            old = members.copy_disk(1)
+            await members.kill(0)
+            await members.write(2)
+            await members.kill(1, 2)
+            members.swap_disk(1, old)
+            early, late = (0, 2) if late_one_is_ahead else (2, 0)
+            with patch.object(seed, "seed_from_member", wraps=seed.seed_from_member) as making:
+                await members.start(early, 1)
+                await members.until(lambda _: making.called)
+                await members.start(late)
+                assert await members.written() == [1, 2]
+            by_the_furthest = [
+                call
+                for call in making.call_args_list
+                if call.args[0].is_relative_to(members.disk(2))
+            ]
+            assert len(by_the_furthest) == 1
+
+    asyncio.run(story())

@@ -38,23 +38,24 @@ def whole_number(message: Fields, number: int) -> int:
 
 def encode(message: Fields) -> bytes:
     return b"".join(
-        _varint(number * 8) + _varint(value)
+        varint(number * 8) + varint(value)
         if isinstance(value, int)
-        else _varint(number * 8 + 2) + _varint(len(value)) + value
+        else varint(number * 8 + 2) + varint(len(value)) + value
         for number, value in message.items()
     )
 
 
 def read_varint(message: bytes, at: int) -> tuple[int, int]:
-    value = 0
-    for place in range(10):
-        value |= (message[at + place] & 0x7F) << (7 * place)
-        if message[at + place] < 0x80:
-            return value, at + place + 1
+    if (value := message[at]) < 0x80:
+        return value, at + 1
+    for shift in range(7, 70, 7):
+        value += (digit := message[at := at + 1]) - 1 << shift  # which clears the last top bit
+        if digit < 0x80:
+            return value, at + 1
     raise IndexError("a number is longer than 64 bits")
 
 
-def _varint(value: int) -> bytes:
+def varint(value: int) -> bytes:
     digits = bytearray()
     while value >= 0x80:
         digits.append(value & 0x7F | 0x80)

@@ -278,6 +278,17 @@ def is_under_way(proposal: BootstrapProposal, view: View) -> bool:
     return all(_pledge(view[member]) == proposal.name for member in proposal.present)
 
 
+def likely_generation(me: int, view: View, promised: BootstrapProposal | None) -> int | None:
+    """That for which this member's disk may soon be asked for a seed; see `seed_making`."""
+    if not isinstance(mine := view[me], Stopped):
+        return None
+    if promised and is_under_way(promised, view):
+        return promised.generation + 1 if promised.is_next_in_line(me) else None
+    so_far = _propose(view)
+    is_chosen = so_far.is_whole_if_intact and so_far.furthest == me
+    return so_far.generation if is_chosen and not (mine.promise or _orders(view)) else None
+
+
 def awaits_followers(mine: Status | None, view: View, relayed: Collection[int]) -> bool:
     """Whether others are still fetching this member's seed, which may take any time."""
     return isinstance(mine, Running) and any(

@@ -12,8 +12,9 @@ import shutil
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping
 from functools import partial
+from io import BufferedReader
 from pathlib import Path
-from typing import BinaryIO, TypeVar
+from typing import TypeVar
 
 from hocket.model.errors import HocketError
 from hocket.model.formats import FormatMismatch
@@ -38,7 +39,7 @@ _LONE = {
     "quota-backend-bytes": 2**33,
 }
 _DEADLINE = "300s"
-_KEYS_A_READ = 512
+_FIRST_KEYS_A_READ, _MOST_KEYS_A_READ, _BYTES_A_READ = 512, 4096, 2**25
 _NO_FAULT_OF_THE_DATA = (
     *("read-only file", "by a signal", "timed out", "deadline exceeded"),
     *("out of memory", "allocate memory", "too many open files", "temporarily unavailable"),
@@ -48,20 +49,19 @@ _NO_FAULT_OF_THE_DATA = (
 
 async def seed_from_nothing(scratch: Path, generation: int) -> None:
     await with_lone_etcd(scratch, None, partial(_save, generation, None, False))
+    _add_digest(scratch / SEED)
 
 
 async def seed_from_backup(scratch: Path, backup: Path, generation: int) -> None:
     with backup.open("rb") as file:
         source = await asyncio.to_thread(digest_of, file)
     await with_lone_etcd(scratch, backup, partial(_save, generation, None, True, source=source))
-    await _check_seed(scratch, generation)
+    await _finish_seed(scratch, generation)
 
 
-def digest_of(backup: BinaryIO) -> bytes:
+def digest_of(backup: BufferedReader) -> bytes:
     """Leaves the file at its beginning."""
-    digest = hashlib.sha256()
-    while chunk := backup.read(2**20):
-        digest.update(chunk)
+    digest = hashlib.file_digest(backup, "sha256")
     backup.seek(0)
     return digest.hexdigest().encode()
 
@@ -74,16 +74,17 @@ async def seed_from_member(
     save = partial(_save, generation, life.generation if life.marked else None, is_restore)
     with _blaming_the_data(scratch):
         before, was_full = await with_lone_etcd(scratch, member, save)
-        values = await _check_seed(scratch, generation)
+        values = await _finish_seed(scratch, generation)
     values.pop(RESTORED_KEY, None)
-    contents.check_applied(values | before, [] if was_full else logged)
+    appends = wal.guards_with(values.get(HEAD_KEY, b""), [] if was_full else logged)
+    contents.check_applied(values | before, appends)
 
 
 async def seed_from_remains(scratch: Path, member: Path, generation: int) -> None:
     """From a damaged member's database alone, which is a moment behind its log."""
     save = partial(_save, generation, None, True)
     await with_lone_etcd(scratch, member / DATABASE, save, bare=True)
-    if HEAD_KEY not in await _check_seed(scratch, generation):
+    if HEAD_KEY not in await _finish_seed(scratch, generation):
         raise Damaged("its database is empty")
 
 
@@ -127,7 +128,8 @@ async def unpack(snapshot: Path, folder: Path, options: Mapping[str, object]) ->
     await run_tool(find_programs().etcdctl, "snapshot", "restore", snapshot, *settings, cwd=folder)
 
 
-async def _check_seed(scratch: Path, generation: int) -> Values:
+async def _finish_seed(scratch: Path, generation: int) -> Values:
+    await asyncio.to_thread(_add_digest, scratch / SEED)
     values = await check_backup(scratch, scratch / SEED, "the store's log")
     contents.check_mark(values, generation)
     return values
@@ -175,7 +177,7 @@ async def _died_under(working: asyncio.Task[T], lone: Etcd) -> bool:
     return not lone.is_alive()
 
 
-def _copy_member(member: Path, target: Path) -> list[wal.Guards]:
+def _copy_member(member: Path, target: Path) -> list[bytes]:
     source, target = member / DATA / "member", target / DATA / "member"
     (target / "snap").mkdir(parents=True)
     for file in (source / "snap").glob("*"):
@@ -197,15 +199,21 @@ async def _save(
     before = dict(await read(folder, contents.PREFIX + b"-", "--prefix"))
     contents.check_mark(before, former_generation)
     was_full = bool((await etcdctl(folder, "alarm", "disarm")).strip())
-    await etcdctl(folder, "defrag")  # which builds the database's tree anew, from its keys alone
     restored = b"%d" % time.time() if is_restore else before.get(RESTORED_KEY)
     if restored and is_restore:
         await etcdctl(folder, "put", SOURCE_KEY, source)
         await etcdctl(folder, "put", RESTORED_KEY, restored)
         await asyncio.sleep(1)  # so that the stamp is earlier than all that follows
     await etcdctl(folder, "put", MARK_KEY, contents.mark(generation, restored))
-    await etcdctl(folder, "snapshot", "save", folder.parent / SEED)
+    await etcdctl(folder, "defrag")  # which builds the database's tree anew, from its keys alone
+    (folder / DATABASE).rename(folder.parent / SEED)
     return before, was_full
+
+
+def _add_digest(database: Path) -> None:
+    """Makes a stopped etcd's database into a snapshot, much faster than `snapshot save` would."""
+    with database.open("r+b") as file:
+        file.write(hashlib.file_digest(file, "sha256").digest())
 
 
 async def _inspect(what: str, folder: Path) -> Values:
@@ -218,11 +226,14 @@ async def _inspect(what: str, folder: Path) -> Values:
 
 
 async def read_range(folder: Path, first: bytes, end: bytes) -> AsyncIterator[tuple[bytes, bytes]]:
+    count = _FIRST_KEYS_A_READ
     while first:
-        items = await read(folder, first, end, f"--limit={_KEYS_A_READ + 1}")
-        for item in items[:_KEYS_A_READ]:
+        items = await read(folder, first, end, f"--limit={count + 1}")
+        for item in items[:count]:
             yield item
-        first = items[-1][0] if len(items) > _KEYS_A_READ else b""
+        first = items[-1][0] if len(items) > count else b""
+        size_bytes = 1 + sum(len(value) for _, value in items)
+        count = min(1 + count * _BYTES_A_READ // size_bytes, _MOST_KEYS_A_READ)
 
 
 async def read(folder: Path, *keys: bytes | str) -> list[tuple[bytes, bytes]]:

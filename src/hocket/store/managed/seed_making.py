@@ -2,8 +2,8 @@
 
 Damage to a database shows only once a seed has been made of it and read back. So that disks are not
 tried in turn, the member that is next in line makes its own seed meanwhile, for the generation that
-would follow. That seed is made and checked like any other, and is used only if it is the very one
-that the member is later asked for.
+would follow. And while a majority waits for the rest, its furthest member begins. Such a seed is
+checked like any other, and is used only if it is the very one that the member is later asked for.
 """
 
 import asyncio
@@ -35,6 +35,8 @@ class SeedMaking:
 
     async def begin_ahead(self, recipe: Recipe) -> None:
         """Does nothing if room is short, since a member whose disk fills up counts as missing."""
+        if self._ahead and self._ahead[0] == recipe:
+            return
         await self.drop()
         if await asyncio.to_thread(_has_room, recipe.member):
             scratch = await asyncio.to_thread(self._disk.new_scratch)

@@ -76,7 +76,6 @@ class Supervisor:
         self._etcd: Etcd | None = None
         self._life: Life | None = None
         self._promised: BootstrapProposal | None = None
-        self._stood_by_for: BootstrapProposal | None = None
         self._order: Order | None = None  # given, and not yet taken up
         self._ordered_s = math.inf  # when a restore was ordered or last under way
         self._known_then: dict[int, int] = {}  # the members' generations, when it was ordered
@@ -339,14 +338,9 @@ class Supervisor:
                 await self._bootstrap(how)
 
     async def _stand_by(self, view: View) -> None:
-        """Begins a seed for the generation that will follow if the chosen disk proves damaged."""
-        proposal = self._promised
-        if not (proposal and isinstance(self.status, Stopped)) or proposal is self._stood_by_for:
-            return
-        if rules.is_under_way(proposal, view) and proposal.is_next_in_line(self._me):
-            self._stood_by_for = proposal
-            if recipe := self._recipe(proposal.generation + 1, is_restore=False):
-                await self._making.begin_ahead(recipe)
+        generation = rules.likely_generation(self._me, view, self._promised)
+        if generation and (recipe := self._recipe(generation, is_restore=False)):
+            await self._making.begin_ahead(recipe)
 
     async def _strand_no_learner(self, view: View) -> None:
         """Only etcd's leader feeds a learner, so the lead goes to a member that reaches all."""

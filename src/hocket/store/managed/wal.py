@@ -30,6 +30,7 @@ from msgspec import Struct
 
 from hocket.store.layout import Damaged
 from hocket.store.managed import protobuf
+from hocket.store.managed.protobuf import varint
 
 Guards = dict[bytes, bytes | None]  # of a transaction: each key's value, or that it is absent
 
@@ -37,9 +38,14 @@ FILE_BYTES = 64_000_000
 _SECTOR_BYTES = 512
 _PAGE_BYTES = 4096  # or the file system's block, if that is less
 _ENTRIES_KEPT = 20_000  # several times as many as etcd applies between its snapshots
-_GUARD_BYTES = 300  # a request begins with its guards
+_GUARD_BYTES = 340  # an entry begins with its numbers, and then its request's guards
 _FRAME_START = re.compile(rb"\0\0\0[\0\x81-\x87]\x08([\x02\x03])\x10")
 _TWO_WRITES = re.compile(rb"\x02\x03+\x02")  # a write is some entries and then a state
+# Every record is matched against these, which is several times faster than decoding it.
+_NUMBER = rb"[\x80-\xff]{0,9}[\0-\x7f]"
+_RECORD = re.compile(rb"\x08[\0-\x7f]\x10%s(?:\x1a%s)?" % (_NUMBER, _NUMBER))
+_ENTRY = re.compile(rb"\x08[\0-\x02]\x10(?!\0|[\x80-\xff]{4}[\x10-\xff])%s\x18" % _NUMBER)
+_STATE = re.compile(rb"\x08(?!\0)%s\x10%s\x18%s" % (_NUMBER, _NUMBER, _NUMBER))
 
 
 class _Kind(enum.IntEnum):
@@ -91,16 +97,15 @@ def last_entry(folder: Path) -> tuple[int, int]:
 
 def verified_end(folder: Path) -> End:
     """The end of the log, whether or not it is known to be committed."""
-    snapshot = entry = (0, 0)
-    doubt = ""
+    snapshot, entry, doubt = (0, 0), b"", ""
     for kind, data in _verified(folder):
         if kind == _Kind.ENTRY:
-            entry = _numbers(data, 2, 3)
+            entry = data
         elif kind == _Kind.SNAPSHOT:
             snapshot = max(snapshot, _numbers(data, 2, 1))
         elif kind == _Kind.DOUBT:
             doubt = data.decode()
-    return End(*max(snapshot, entry), doubt)
+    return End(*max(snapshot, _numbers(entry, 2, 3)), doubt)
 
 
 def commit_index(folder: Path) -> int:
@@ -109,14 +114,14 @@ def commit_index(folder: Path) -> int:
     return max((_numbers(state, 1, 3)[1] for state in states), default=0)
 
 
-def copy_committed(source: Path, target: Path) -> list[Guards]:
+def copy_committed(source: Path, target: Path) -> list[bytes]:
     """Copy a log for `etcd --force-new-cluster`, with every entry marked as committed.
 
     etcd would drop what lies past the commit index, which is saved lazily and so may be short of
     acknowledged writes. The copy also gets a new member's identity, because the old member may
     have been a learner, or removed, and could then not lead the new cluster.
 
-    Returns the guards of the latest transactions, back to when the store was last full.
+    Returns how each of the latest requests begins.
     """
     requests: deque[tuple[int, bytes]] = deque(maxlen=_ENTRIES_KEPT)  # with their indexes
 
@@ -129,10 +134,11 @@ def copy_committed(source: Path, target: Path) -> list[Guards]:
                 snapshot = max(snapshot, _numbers(data, 2, 1))
                 yield kind, data
             elif kind == _Kind.ENTRY:
-                entry, last = protobuf.decode(data), _numbers(data, 2, 3)
+                entry = protobuf.decode(data[:_GUARD_BYTES])
+                last = protobuf.whole_number(entry, 2), protobuf.whole_number(entry, 3)
                 while requests and requests[-1][0] >= last[1]:  # a later leader wrote over it
                     requests.pop()
-                requests.append((last[1], protobuf.text(entry, 4)[:_GUARD_BYTES]))
+                requests.append((last[1], protobuf.text(entry, 4)))
                 yield kind, data
         term, index = max(snapshot, last)
         yield _Kind.STATE, protobuf.encode({1: term, 2: 0, 3: index})
@@ -142,20 +148,21 @@ def copy_committed(source: Path, target: Path) -> list[Guards]:
         checksum = 0
         for kind, data in records():
             checksum = google_crc32c.extend(checksum, data)
-            record = protobuf.encode({1: kind, 2: checksum, 3: data})
+            record = b"\x08%c\x10%s\x1a%s%s" % (kind, varint(checksum), varint(len(data)), data)
             padding = -len(record) % 8
             length = len(record) | ((0x80 | padding) << 56 if padding else 0)
             file.write(length.to_bytes(8, "little") + record + bytes(padding))
-    return _guards([request for _, request in requests])
+    return [request for _, request in requests]
 
 
-def _guards(requests: list[bytes]) -> list[Guards]:
+def guards_with(value: bytes, requests: list[bytes]) -> list[Guards]:
+    """The guards of the transactions that name a value, back to when the store was last full."""
     transaction, alarm = b"\x32", b"\x52"  # how each begins
     found: list[Guards] = []
     for request in requests:
         if request.startswith(alarm):
             found.clear()
-        elif request.startswith(transaction):
+        elif request.startswith(transaction) and value in request:
             found.append(guards := {})
             with contextlib.suppress(IndexError):
                 for one in protobuf.repeated(next(protobuf.repeated(request, 6)), 1):
@@ -189,15 +196,10 @@ def _is_in_place(record: _Record, count: int) -> bool:
     """The checksum does not cover a record's kind, so its place and its shape must fit that."""
     if count <= 2:
         return record.kind == (_Kind.CHECKSUM if count == 1 else _Kind.METADATA)
-    try:
-        shape = protobuf.decode(record.data)
-    except IndexError:
-        return False
-    first, second = (protobuf.whole_number(shape, number) for number in (1, 2))
     if record.kind == _Kind.ENTRY:
-        return first <= 2 and 0 < second < 2**32
+        return bool(_ENTRY.match(record.data))
     if record.kind == _Kind.STATE:
-        return first > 0 and 4 not in shape
+        return bool(_STATE.fullmatch(record.data))
     return record.kind == _Kind.SNAPSHOT
 
 
@@ -258,15 +260,11 @@ def _records(path: Path) -> Iterator[_Record]:
     checksum, end, size = 0, 0, path.stat().st_size
     with path.open("rb") as file:
         while 0 < (length := int.from_bytes(file.read(8), "little") % 2**56) <= size:
-            try:
-                fields = protobuf.decode(file.read(length + -length % 8)[:length])
-            except IndexError:
+            frame = file.read(length + -length % 8)
+            if not (found := _RECORD.match(frame, 0, length)):
                 return
-            kind, expected, data = fields.get(1), fields.get(2), fields.get(3, b"")
-            if not (
-                isinstance(kind, int) and isinstance(expected, int) and isinstance(data, bytes)
-            ):
-                return
+            kind, expected = frame[1], protobuf.read_varint(frame, 3)[0]
+            data = frame[found.end() : length]
             checksum = expected if kind == _Kind.CHECKSUM else google_crc32c.extend(checksum, data)
             if checksum != expected:
                 return
