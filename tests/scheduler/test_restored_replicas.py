@@ -143,3 +143,27 @@ def test_the_commands_advice_settles_it_too(
     assert run([*submit, "true"]) == os.EX_TEMPFAIL
     key = capsys.readouterr().err.split()[-1]
     assert run([*submit, "--key", key, "true"]) == 0
+
+
+def test_a_replica_that_is_new_since_the_restore_leaves_the_machines_to_the_operator(
+    restored: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(jobs, "RECONNECTING_S", 0.0)
+    for server in range(4):
+        restored.agent(server)
+    assert restored.store.truth.ledger.machines_in_doubt_since_s == 0
+    assert run(["trust-machines", f"--site={restored.site.folder}"]) == 0
+    assert restored.store.truth.ledger.machines_in_doubt_since_s is None
+
+
+def test_one_that_kept_its_revocations_ends_the_doubt_itself(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    served = Served(tmp_path, replicas=1)
+    served.store.restored_s = int(time.time()) - 10
+    kept = service.Authenticator(served.site)
+    kept.since_s = 0
+    monkeypatch.setattr(service, "Authenticator", lambda _: kept)
+    with served:
+        eventually(lambda: served.store.truth.ledger.witnesses)
+    assert served.store.truth.ledger.machines_in_doubt_since_s is None
