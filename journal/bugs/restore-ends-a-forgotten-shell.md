@@ -1,12 +1,14 @@
-# A restore ends a shell that began after the backup (open)
+# A restore ended a shell that began after the backup
 
 **How it showed.** The client of `hocket shell` exited with 255 at the restore, and its command was ended two minutes later,
 though forgotten jobs are to be left to finish. An independent tester of the operator's tools found it.
 
 **The cause.** A replica passes a step's requests on only for a job that the log has. The shim then takes its client for gone.
 
-**The fix.** None was built. The request would have to name the server and the job's key, which only the forgotten entries had, so
-the API would change. And a forgotten job's owner could then be checked only by its shim.
+**The fix.** We had thought that the request must name the server and the job's key, which would change the API. But a registering agent already
+reports each job's user and first server, for quotas and ports. So a replica sends the request there with no key, the agent adds the key, and the shim checks the
+user as ever. While a server has yet to report, the answer is `unavailable`, which the client waits out.
 
-**The test.** `tests/scheduler/core/test_restores.py`: `test_the_shell_of_a_forgotten_job_can_still_be_reached`, which is expected
-to fail.
+**What is left.** A `hocket exec` on another of the job's servers still ends, since no agent reports its node rank. So does a shell on a server that the backup lacks.
+
+**The tests.** `test_the_shell_of_a_forgotten_job_can_still_be_reached` in `tests/scheduler/core/test_restores.py`, and `tests/end_to_end/test_forgotten_shell.py`.

@@ -2,6 +2,8 @@
 
 import re
 import signal
+import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 from urllib.request import urlopen
@@ -109,3 +111,17 @@ def test_the_example_alerts_use_metrics_that_exist(lab: Lab) -> None:
     with urlopen(f"{url}/metrics", context=context) as answer:
         served = set(re.findall(r"^hocket_\w+", answer.read().decode(), re.MULTILINE))
     assert set(re.findall(r"hocket_\w+", alerts)) <= served
+
+
+def test_a_shell_that_began_after_the_backup_outlives_the_restore(
+    lab, hocket, tmp_path: Path
+) -> None:
+    hocket.run(f"store backup {tmp_path}/backup")
+    script = f"touch {tmp_path}/begun; read word; echo got $word; exit 7"
+    words = "shell", f"--site={lab.site.folder}", "--", "sh", "-c", script
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    with subprocess.Popen([sys.executable, "-m", "hocket", *words], text=True, **pipes) as shell:
+        eventually((tmp_path / "begun").exists)
+        hocket.run(f"store restore {tmp_path}/backup --yes")
+        output, errors = shell.communicate("this\n")
+    assert (output, shell.returncode) == ("got this\n", 7), errors

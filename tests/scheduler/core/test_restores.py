@@ -288,11 +288,17 @@ def test_so_is_a_gang_that_had_started_in_part_and_may_have_been_withdrawn(site:
     assert site.state_of(job) == "held"
 
 
-@pytest.mark.xfail(strict=True, raises=commands.Refused, reason="the log lacks its owner and key")
 def test_the_shell_of_a_forgotten_job_can_still_be_reached(site: Driver) -> None:
-    restore(site, "999")
+    site.do(commands.Restored(RESTORED_S))
+    task, holdings = TaskStatus("999", 1), (Holding("999", "default", "bob", 8),)
+    register(site, 1, task, holdings=holdings, meeting=Meeting(0, 9300, follows=True))
+    register(site, 0, task, holdings=holdings, meeting=Meeting(0, 9300))
     call = Mock(path={"job": "999"}, input=Mock(attempt=1, node_rank=0))
-    assert steps._find(call, site.state)[1] == 0
+    call.caller.name = "bob"
+    assert steps._find(call, site.state).server == 0
+    call.caller.name = "alice"
+    with pytest.raises(commands.Refused):
+        steps._find(call, site.state)
 
 
 def test_but_not_a_script_that_reaches_its_limit_after_the_restore(site: Driver) -> None:

@@ -23,7 +23,9 @@ OpenSocket = Callable[[int, int, int], Awaitable[socket.socket]]  # in the netwo
 
 
 async def ask_shim(shim: ShimHandle | None, ask: AskStep) -> bytes:
-    request = ShimRequest(ask.verb, ask.step, Raw(ask.body), ask.job, ask.key, ask.user)
+    """A request for a job that a restore has forgotten has no key."""
+    _, key = shim.submission if shim and not ask.key else (ask.user, ask.key)
+    request = ShimRequest(ask.verb, ask.step, Raw(ask.body), ask.job, key, ask.user)
     return await _send(shim, request)
 
 

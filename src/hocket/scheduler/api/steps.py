@@ -1,5 +1,7 @@
 """The routes about steps. A replica checks who asks, and passes each request on to the shim."""
 
+from typing import NamedTuple
+
 import msgspec
 
 from hocket.model import routes, steps
@@ -12,6 +14,12 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 handlers = Handlers()
+
+
+class _Task(NamedTuple):
+    job: str
+    server: int
+    key: str = ""  # of its submission; empty if a restore has forgotten that
 
 
 @handlers.of(routes.START_STEP)
@@ -48,17 +56,19 @@ async def _pass_on(call: Call[steps.Where], verb: StepVerb, gives: type[Answer])
     What an old state allows in error, the agent and the shim refuse.
     """
     try:
-        job, number = _find(call, call.replica.state)
+        task = _find(call, call.replica.state)
     except Refused:
-        job, number = _find(call, await call.replica.read())
+        task = await _find_afresh(call)
     try:
         step = msgspec.convert(call.path["step"], steps.StepName)
     except msgspec.ValidationError:
         raise Refused("malformed", "a step's name is up to 32 letters, digits, _ and -") from None
     body = msgspec.json.encode(call.input)
-    question = AskStep(0, job.id, job.attempt, job.user, job.key, verb, step, body)
-    if (reply := await call.replica.ask_step(number, question)) is None:
-        name = call.replica.state.server_name(number)
+    question = AskStep(
+        0, task.job, call.input.attempt, call.caller.name, task.key, verb, step, body
+    )
+    if (reply := await call.replica.ask_step(task.server, question)) is None:
+        name = call.replica.state.server_name(task.server)
         raise Refused("unavailable" if verb == "read" else "unknown", f"{name} does not answer")
     if isinstance(answer := steps.decode_reply(reply.line, gives), Problem):
         raise Refused(answer.code, answer.message)
@@ -72,8 +82,45 @@ def _own(call: Call[steps.Where], job: Job) -> Job:
     return job
 
 
-def _find(call: Call[steps.Where], state: State) -> tuple[Job, int]:
-    """The job, and the server on which the step runs."""
+async def _find_afresh(call: Call[steps.Where]) -> _Task:
+    """After a restore the task may be on a server that has yet to report, so its client waits."""
+    state = await call.replica.read()
+    try:
+        return _find(call, state)
+    except Refused as refusal:
+        job = state.jobs.get(call.path["job"])
+        may_be_forgotten = refusal.problem.code != "forbidden" and (
+            job is None or "restore" in job.holds
+        )
+        is_settled = call.replica.restored_s == state.ledger.restored_s and not state.unheard
+        if may_be_forgotten and not is_settled:
+            raise Refused(
+                "unavailable", "not every server has reported since the restore"
+            ) from None
+        raise
+
+
+def _find(call: Call[steps.Where], state: State) -> _Task:
+    try:
+        return _find_known(call, state)
+    except Refused:
+        if task := _find_forgotten(call, state):
+            return task
+        raise
+
+
+def _find_forgotten(call: Call[steps.Where], state: State) -> _Task | None:
+    """The job's first task, if only its agent knows of it. The shim checks the user too."""
+    wanted = call.path["job"], call.caller.name
+    for number in state.orphans if call.input.node_rank == 0 else ():
+        server = state.servers[number]
+        is_first = not server.orphans_meeting or server.orphans_meeting.server == number
+        if is_first and any((each.job, each.user) == wanted for each in server.holdings):
+            return _Task(call.path["job"], number)
+    return None
+
+
+def _find_known(call: Call[steps.Where], state: State) -> _Task:
     job, where = _own(call, state.job(call.path["job"])), call.input
     if where.attempt != job.attempt:
         raise Refused("conflict", f"attempt {where.attempt} of job {job.id} is not running")
@@ -85,4 +132,4 @@ def _find(call: Call[steps.Where], state: State) -> tuple[Job, int]:
     number = job.placement.servers[where.node_rank]
     if state.servers[number].task_of(job.id) is None:
         raise Refused("conflict", f"job {job.id} has ended on {state.server_name(number)}")
-    return job, number
+    return _Task(job.id, number, job.key)
