@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import FINISHED, JobState
 from hocket.model.arrays import element_id, split_id
+from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
@@ -44,6 +45,13 @@ def find(state: State, job_id: str) -> Job:
 
 def array_of(state: State, element: Job) -> Job:
     return state.jobs[split_id(element.id)[0]]
+
+
+def spec_to_run(state: State, job: Job) -> JobSpec:
+    """An element's login is kept only by its array."""
+    if job.is_element and (login_env := array_of(state, job).spec.login_env):
+        return replace(job.spec, login_env=login_env)
+    return job.spec
 
 
 def made(state: State, array: Job, states: Iterable[JobState]) -> list[Job]:
