@@ -38,6 +38,7 @@ from tests.faults.records import (
     Stepped,
     SwitchedOff,
     Training,
+    Unparked,
     Verdict,
     Window,
     WindowKind,
@@ -46,7 +47,7 @@ from tests.faults.records import (
 Item = TypeVar("Item")
 Label = TypeVar("Label", bound=Hashable)
 
-_Sign = Started | Looped | Lingered | Signalled | Saved | Finished | Exited
+_Sign = Started | Looped | Lingered | Signalled | Saved | Unparked | Finished | Exited
 
 
 @dataclass
@@ -58,6 +59,7 @@ class Process:
     signalled_s: float | None = None
     has_saved: bool = False
     finished_s: float | None = None  # of a trainer
+    parked: list[tuple[float, float]] = field(default_factory=list)  # from when until when
 
     def __str__(self) -> str:
         it = self.started
@@ -218,6 +220,8 @@ def _processes(signs: list[_Sign]) -> list[Process]:
                 process.signalled_s = process.signalled_s or sign.at_s
             case Saved():
                 process.has_saved = True
+            case Unparked():
+                process.parked.append((sign.since_s, sign.at_s))
             case Finished():
                 process.finished_s = sign.at_s
             case Exited():

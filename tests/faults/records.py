@@ -52,6 +52,10 @@ class Training(Struct, frozen=True, omit_defaults=True):
     leftover: Literal["daemon", "hopping", "paused"] = "daemon"  # the kind of a trainer's orphan
     limit_s: float | None = None
     requeues: bool = False  # at that time limit
+    parks: bool = False  # its trainers, two at most, save through `hocket.gate.stops`
+    # Why its last server must decline each stop: the save fails, the trainer objects, or a subshell
+    # reads its output.
+    declines: Literal["save", "objection", "reader"] | None = None
 
 
 class Order(Struct, frozen=True, omit_defaults=True):
@@ -219,6 +223,14 @@ class Saved(Record, frozen=True):
 
     process: str
     at_s: float
+
+
+class Unparked(Record, frozen=True):
+    """A trainer goes on, after a stop for which it had saved or tried to."""
+
+    process: str
+    at_s: float
+    since_s: float
 
 
 class Finished(Record, frozen=True):

@@ -185,6 +185,13 @@ class Saboteur:
             expect("all to leave", lambda: not any(map(processes.is_alive, left)), SHUTDOWN_S)
         self.cut_power(servers)
 
+    def stop_jobs_unit(self, servers: Collection[int]) -> None:
+        """What `hocket-jobs.service` does in a shutdown, once the agent has stopped."""
+        shims = [each for each in self._on_servers(servers) if _is_shim(each)]
+        processes.send_signal(shims, signal.SIGTERM)
+        with suppress(Missed):
+            expect("the shims", lambda: not any(map(processes.is_alive, shims)), SHUTDOWN_S)
+
     def kill_shims(self, server: int) -> None:
         self.note("kill job", servers=[server], detail="shims")
         processes.kill([each for each in self._on_servers([server]) if _is_shim(each)])

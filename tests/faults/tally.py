@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Sequence
 
+from tests.faults.checkers.declines import stops_shown
 from tests.faults.checkers.progress import failover_s, until_a_new_job_runs_s
 from tests.faults.history import History
 
@@ -21,6 +22,12 @@ def tally(histories: Sequence[History]) -> dict[str, object]:
         "power_offs": sum(len(history.power_offs) for history in histories),
         "signalled_to_save": sum(bool(p.signalled_s) for h in histories for p in h.processes),
         "stops": sum(len(history.told_to_save) for history in histories),
+        "stop_outcomes": Counter(
+            each
+            for h in histories
+            for key in h.acknowledged
+            for each in stops_shown(h, key).values()
+        ),
         "timed_jobs": len(timed),
         "plan_changes": sum(len(versions) - 1 for versions in timed),
         "elements": sum("_" in key for history in histories for key in history.acknowledged),

@@ -17,6 +17,7 @@ from tests.faults.records import (
     Fault,
     Finished,
     Lingered,
+    Looped,
     Order,
     Record,
     Saved,
@@ -25,6 +26,7 @@ from tests.faults.records import (
     Signalled,
     Started,
     Training,
+    Unparked,
     Verdict,
     Window,
 )
@@ -73,6 +75,8 @@ ENDING = Window("ending", 100.0, 101.0)
 SUCCEEDED, FAILED = shown(100.5, "succeeded"), shown(100.5, "failed", servers=(0, 1))
 OUT_OF_TIME = shown(100.5, "failed", reason="it reached its time limit")
 MONITORED = [aside("monitored", 2.0), aside("monitored", 13.0)]
+DECLINING = [submit(parks=True, declines="objection"), *BEGUN, REQUEUE]
+PARKED = [Looped("a", 4.0, 1), Unparked("a", 40.0, since_s=4.5)]
 
 # The checker, some words of what it must say (or none, if it must say nothing), and the history.
 CASES: list[tuple[str, str, list[Line]]] = [
@@ -87,6 +91,14 @@ CASES: list[tuple[str, str, list[Line]]] = [
     ("publishing", "published half", [PLAIN, *TRAINED, aside("published", 4.0)]),
     ("saves", "", [PLAIN, *HALF_TRAINED, stop("saved")]),
     ("saves", "did not save", [PLAIN, *BEGUN, *left("a", 5.0), stop("saved")]),
+    ("declines", "", [*DECLINING, *PARKED, stop("declined"), ENDING, SUCCEEDED]),
+    ("declines", "is shown as saved", [*DECLINING, stop("saved")]),
+    ("declines", "did not succeed", [*DECLINING, stop("declined"), ENDING]),
+    ("declines", "was started", [*DECLINING, AGAIN]),
+    ("declines", "was signalled", [*DECLINING, Signalled("a", 5.0)]),
+    ("declines", "stayed parked", [*DECLINING, Unparked("a", 50.0, since_s=4.5)]),
+    ("P12", "", [*DECLINING, *PARKED, Looped("a", 41.0, 1)]),
+    ("P12", "stood still", [*DECLINING, *PARKED, Looped("a", 45.0, 1)]),
     ("sound saves", "", [PLAIN, *BEGUN, *left("a", 5.0), stop("killed")]),
     ("sound saves", "", [PLAIN, *TRAINED, stop("failed")]),
     ("sound saves", "shown as failed", [PLAIN, *HALF_TRAINED, stop("failed")]),

@@ -8,6 +8,7 @@ depends on the machine's speed. The other parts write down that they ran, and ju
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -16,7 +17,8 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
 
-from tests.faults.probe import LINGER_EVERY_S, Probe
+from hocket.gate.stops import Stops
+from tests.faults.probe import HUNG_UP, LINGER_EVERY_S, Probe
 
 HOP_EVERY_S = 0.05
 
@@ -31,11 +33,14 @@ class Trainer(Probe):
     def _goes_on(self, end_s: float) -> bool:
         if self._training.get("follows") and self._word.exists():
             self._leave()
-        if Path(self._records, self._training["until"]).exists():
+        if self._may_finish():
             self._is_leaving = True
             self._write("Finished")
             self._save()
         return True
+
+    def _may_finish(self) -> bool:
+        return Path(self._records, self._training["until"]).exists()
 
     def _warned(self, number: int, _: object) -> None:
         self._write("Signalled")
@@ -59,6 +64,61 @@ class Trainer(Probe):
             self._write("Lingered")
             os.kill(os.getpid(), signal.SIGSTOP)
         super()._linger()
+
+
+class ParkingTrainer(Trainer):
+    """It saves and parks when it is asked. A signal ends it, as if it had no handler."""
+
+    def _loop(self) -> None:
+        ranks = self._order.get("servers", 1)
+        self._peer = self._meet() if ranks > 1 else None
+        self._declines = self._rank == ranks - 1 and self._training.get("declines")
+        self._stops = Stops(self._any_of)
+        if self._declines == "objection":
+            self._stops.set_objection("it keeps state outside its checkpoint; name that")
+        try:
+            super()._loop()
+        except (ConnectionError, IndexError):
+            self._exit(HUNG_UP)
+
+    def _meet(self) -> socket.socket:
+        path = f"peer-{self._key}.{self._attempt}"
+        if self._rank == 0:
+            return socket.create_server(path, family=socket.AF_UNIX).accept()[0]
+        while (peer := socket.socket(socket.AF_UNIX)).connect_ex(path):
+            time.sleep(HOP_EVERY_S)
+        return peer
+
+    def _any_of(self, flag: bool) -> bool:
+        if not self._peer:
+            return flag
+        self._peer.send(bytes([flag]))
+        return bool(self._peer.recv(1)[0]) or flag
+
+    def _may_finish(self) -> bool:
+        return self._any_of(super()._may_finish())
+
+    def _goes_on(self, end_s: float) -> bool:
+        self._saving_s = 0.0
+        self._stops.save_if_asked(self._save_and_stay)
+        if self._saving_s:
+            self._write("Unparked", since_s=self._saving_s)
+        return super()._goes_on(end_s)
+
+    def _save_and_stay(self) -> None:
+        self._saving_s = time.monotonic()
+        time.sleep(self._order.get("save_s", 0.0))
+        file = "/dev/full" if self._declines == "save" else f"checkpoint-{self._key}"
+        Path(self._records, file).write_text(self._name)
+        self._write("Saved")
+
+    def _warned(self, number: int, _: object) -> None:
+        self._write("Signalled")
+        self._exit(128 + number)
+
+
+def train(records: str, order: dict[str, Any]) -> None:
+    (ParkingTrainer if order["training"].get("parks") else Trainer)(records, order).run()
 
 
 def note(what: str, records: str, _: dict[str, Any]) -> None:
@@ -93,7 +153,7 @@ def command(part: str, records: str, order: str) -> tuple[str, ...]:
 
 
 PARTS: dict[str, Callable[[str, dict[str, Any]], None]] = {
-    "train": lambda records, order: Trainer(records, order).run(),
+    "train": train,
     "evaluate": partial(note, "evaluated"),
     "publish": partial(note, "published"),
     "monitor": monitor,

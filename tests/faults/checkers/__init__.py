@@ -4,6 +4,7 @@ from collections.abc import Callable, Container, Iterator
 
 from tests.faults.checkers import (
     answers,
+    declines,
     fine_print,
     hangs,
     jobs,
@@ -39,6 +40,7 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "steps": steps.steps_belong_to_their_attempts,
     "shares": sharing.usage_is_charged_once,
     "saves": stops.saves_are_real,
+    "declines": declines.declined_stops_harm_nothing,
     "sound saves": trainings.sound_saves_count,
     "successes": trainings.success_is_whole,
     "publishing": trainings.nothing_is_published_early,

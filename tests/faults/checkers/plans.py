@@ -192,10 +192,11 @@ def holds_are_bounded(history: History) -> Iterator[str]:
 
 
 def stalls(history: History, process: Process) -> Iterator[tuple[float, float]]:
-    """Long times between loops, other than those for which the process itself was paused."""
+    """Long times between loops, other than those for which the process was paused or parked."""
     signs_s = [process.started.at_s, *(loop.at_s for loop in process.loops)]
     for from_s, to_s in pairwise(signs_s + ([process.exited.at_s] if process.exited else [])):
-        if to_s - from_s > STALL_S and not history.struck(
+        parked_s = sum(end - start for start, end in process.parked if from_s < start < to_s)
+        if to_s - from_s - parked_s > STALL_S and not history.struck(
             [process.started.server], from_s, to_s, {"pause job"}
         ):
             yield from_s, to_s

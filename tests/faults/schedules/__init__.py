@@ -10,6 +10,7 @@ from functools import partial
 from tests.faults.schedules import (
     agents,
     bad_disks,
+    declines,
     fencing,
     fine_print,
     fleet,
@@ -139,11 +140,14 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "shutdown-last": partial(trainings.shutdowns, rank=-1),
     "shutdown-at-the-end": partial(trainings.shutdowns, rank=-1, at_the_end=True),
     "shutdown-on-a-word": partial(trainings.on_a_peers_word, strike="shutdown"),
+    "bare-shutdown": partial(trainings.on_a_peers_word, strike="bare shutdown"),
     "cancel-on-a-word": partial(trainings.on_a_peers_word, strike="cancellation"),
     "requeue-and-failover": partial(trainings.stops, strike="failover"),
     "requeue-and-late-agent": partial(trainings.stops, strike="late agent"),
     "requeue-and-shutdown": partial(trainings.stops, strike="shutdown"),
     "requeue-at-the-end": partial(trainings.stops, strike="finish"),
+    "declined-stops": declines.under_faults,
+    "parked-in-outage": declines.without_a_scheduler,
     "limits-in-outage": partial(trainings.limits, strike="outage"),
     "limits-and-shutdown": partial(trainings.limits, strike="shutdown"),
     "leftovers-and-agents": partial(trainings.leftovers, strike="agents"),
@@ -200,7 +204,7 @@ SHARING_RESTORED = {"array-and-restore": {"P1", "P9", "P10", "P15", "shares"}}
 TRAINING = [
     name
     for name, play in SCHEDULES.items()
-    if getattr(play, "func", play).__module__ == trainings.__name__
+    if getattr(play, "func", play).__module__ in (trainings.__name__, declines.__name__)
 ]
 
 # They leave their replicas with site folders of their own.

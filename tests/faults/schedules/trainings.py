@@ -67,7 +67,7 @@ class Trainings:
 
 
 @contextmanager
-def _trainings(scene: Scene) -> Iterator[Trainings]:
+def trainings_of(scene: Scene) -> Iterator[Trainings]:
     """All may finish in the end, and P1 says so if one then does not end."""
     trainings = Trainings(scene)
     try:
@@ -84,7 +84,7 @@ SAVING = Order(stoppable=True, names_checkpoint=True, save_s=SAVE_S)
 
 def shutdowns(scene: Scene, rank: Literal[0, -1], at_the_end: bool = False) -> None:
     """One server of each training is shut down: its first, where a script runs, or its last."""
-    with _trainings(scene) as trainings:
+    with trainings_of(scene) as trainings:
         for shape in SHAPES:
             order = Order(restarts=scene.draws.choice([0, 1, 1]))
             trainings.add(shape, order, follows=shape[2], monitor=scene.draws.random() < 0.3)
@@ -97,15 +97,23 @@ def shutdowns(scene: Scene, rank: Literal[0, -1], at_the_end: bool = False) -> N
         _reboot(scene, servers, finish_meanwhile if at_the_end else lambda: None)
 
 
-def on_a_peers_word(scene: Scene, strike: Literal["shutdown", "cancellation"]) -> None:
-    """Each server runs `train && publish`. Only one is told, and the other trainer follows it."""
-    with _trainings(scene) as trainings:
+def on_a_peers_word(
+    scene: Scene, strike: Literal["shutdown", "bare shutdown", "cancellation"]
+) -> None:
+    """Each server runs `train && publish`. Only one is told, and the other trainer follows it.
+
+    A bare shutdown skips `hocket-jobs.service`, which only trainers that park can do without.
+    """
+    is_bare = strike == "bare shutdown"
+    with trainings_of(scene) as trainings:
         for wrapper in "&&", "python":
             for order in Order(restarts=1), replace(SAVING, save_s=0.0, restarts=1):
-                trainings.add((wrapper, 2, False), order, follows=True)
+                trainings.add((wrapper, 2, False), order, follows=True, parks=is_bare)
         servers = {scene.draws.choice(gang).server for gang in trainings.all_starts()}
-        if strike == "shutdown":
-            _reboot(scene, servers)
+        if strike != "cancellation":
+            _reboot(
+                scene, servers, partial(scene.faults.stop_jobs_unit, () if is_bare else servers)
+            )
             return
         scene.faults.hold(lambda _: True, servers)
         for job in trainings.jobs:
@@ -118,7 +126,7 @@ def on_a_peers_word(scene: Scene, strike: Literal["shutdown", "cancellation"]) -
 
 def stops(scene: Scene, strike: Literal["failover", "late agent", "shutdown", "finish"]) -> None:
     """Every training is requeued. One writes no checkpoint, and others have a deaf monitor."""
-    with _trainings(scene) as trainings:
+    with trainings_of(scene) as trainings:
         for shape in SHAPES:
             follows = shape[2] or strike != "shutdown"  # `on_a_peers_word` has the other case
             trainings.add(shape, SAVING, follows=follows, monitor=scene.draws.random() < 0.5)
@@ -147,7 +155,7 @@ def stops(scene: Scene, strike: Literal["failover", "late agent", "shutdown", "f
 
 def limits(scene: Scene, strike: Literal["outage", "shutdown"]) -> None:
     """Trainings reach their limits. Those that asked to be requeued, and save, must go on."""
-    with _trainings(scene) as trainings:
+    with trainings_of(scene) as trainings:
         add = partial(trainings.add, limit_s=LIMIT_S)
         going_on = [
             add(shape, SAVING, requeues=True, monitor=scene.draws.random() < 0.5, follows=shape[2])
@@ -173,7 +181,7 @@ def limits(scene: Scene, strike: Literal["outage", "shutdown"]) -> None:
 def leftovers(scene: Scene, strike: Literal["agents", "shims"]) -> None:
     """Trainings finish or are cancelled, and leave processes behind. The queue overflows."""
     rig, faults = scene.rig, scene.faults
-    with _trainings(scene) as trainings:
+    with trainings_of(scene) as trainings:
         kinds = scene.draws.sample(["daemon", "hopping", "paused"] * 2, len(SHAPES))
         for shape, kind in zip(SHAPES, kinds, strict=True):
             trainings.add(shape, Order(orphan=True, restarts=1), leftover=kind, monitor=True)
