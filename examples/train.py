@@ -5,13 +5,14 @@
     hocket submit --accelerators 16 -- python examples/train.py   # under Hocket
 
 It runs on processors alone, and downloads nothing. The one line for Hocket is `take_turns`. With
-`--checkpoint FILE` it also saves when it is signalled, so it can be submitted as `--stoppable`.
+`--checkpoint FILE` it also saves when Hocket asks, so it can be submitted as `--stoppable`.
 """
 
 import argparse
 import os
 import time
 from contextlib import nullcontext
+from functools import partial
 from pathlib import Path
 from pydoc_data.topics import topics
 
@@ -20,7 +21,7 @@ from torch import distributed, nn
 from torch.nn.parallel import DistributedDataParallel
 
 from hocket.gate.pytorch import take_turns
-from hocket.gate.pytorch_saving import save_signal
+from hocket.gate.pytorch_saving import pytorch_stops
 
 LETTERS = 128
 CONTEXT = 16
@@ -62,8 +63,8 @@ def train(steps: int, batch: int, accumulate: int, width: int, checkpoint: Path 
     model = take_turns(DistributedDataParallel(build_model(width)))
 
     optimizer = torch.optim.Adam(model.parameters(), lr=2e-3)
-    time_to_save = save_signal() if checkpoint else bool
     done = load(checkpoint, model, optimizer) if checkpoint and checkpoint.exists() else 0
+    stops = pytorch_stops() if checkpoint else None
     for step in range(done + 1, steps + 1):
         began_s = time.perf_counter()
         torch.manual_seed(step * distributed.get_world_size() + distributed.get_rank())
@@ -77,9 +78,10 @@ def train(steps: int, batch: int, accumulate: int, width: int, checkpoint: Path 
         if distributed.get_rank() == 0:
             step_ms = (time.perf_counter() - began_s) * 1000
             print(f"step {step} loss {loss.item():.6f} ms {step_ms:.1f}")
-        if checkpoint and (time_to_save() or step == steps):
-            save(checkpoint, step, model, optimizer)
-            break
+        if checkpoint and stops:
+            stops.save_if_asked(partial(save, checkpoint, step, model, optimizer))
+    if checkpoint and done < steps:
+        save(checkpoint, steps, model, optimizer)
 
 
 def main() -> None:
@@ -88,7 +90,7 @@ def main() -> None:
     parser.add_argument("--batch", type=int, default=512, help="samples in each backward pass")
     parser.add_argument("--accumulate", type=int, default=8, help="backward passes in each step")
     parser.add_argument("--width", type=int, default=576, help="of the hidden layers")
-    parser.add_argument("--checkpoint", type=Path, help="save here when signalled, and resume")
+    parser.add_argument("--checkpoint", type=Path, help="save here when asked, and resume")
     options = parser.parse_args()
     if "RANK" in os.environ:
         distributed.init_process_group("gloo")
