@@ -1,6 +1,7 @@
 """Jobs that are moved in the lab, through the command line."""
 
 import re
+import shutil
 import sys
 from collections.abc import Iterator
 from pathlib import Path
@@ -137,3 +138,26 @@ def test_a_job_that_cannot_show_a_save_is_told_so_or_refused(hocket: Terminal) -
     ):
         refused = hocket.attempt(f"submit --stoppable {options} -- true")
         assert refused.returncode and why in refused.stderr
+
+
+def test_a_job_that_declines_says_why_in_advance_and_is_cured_by_an_update(
+    hocket: Terminal, tmp_path: Path
+) -> None:
+    shutil.copytree(Path(__file__).parents[2] / "bench/stops", tmp_path, dirs_exist_ok=True)
+    (tmp_path / "run").mkdir()
+    options = f"--stoppable --checkpoint run --workdir {tmp_path} --env SAVE_S=0"
+    job = hocket.run(f"submit {options} -- {sys.executable} driver.py relay")
+
+    def outcome_of_a_requeue() -> str:
+        hocket.run(f"requeue {job}")
+        eventually(lambda: hocket.json(f"status {job}")["stops"][-1]["took_s"] is not None)
+        return hocket.json(f"status {job}")["stops"][-1]["outcome"]
+
+    eventually((tmp_path / "training-0").exists)
+    eventually(lambda: "--trainer" in hocket.json(f"status {job}")["objection"])
+    assert all("--trainer" in hocket.run(f"{view} {job}") for view in ("status", "why"))
+    assert outcome_of_a_requeue() == "declined"
+    hocket.run(f"update {job} --trainer ./train.py")
+    eventually(lambda: not hocket.json(f"status {job}")["objection"])
+    assert outcome_of_a_requeue() == "saved" and not (tmp_path / "published").exists()
+    hocket.run(f"cancel {job}")
