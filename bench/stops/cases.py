@@ -62,4 +62,6 @@ def why_it_may_publish(case: Case, library: bool) -> str:
         return "it publishes any checkpoint that appears"
     if not library and case.script == "train itself":
         return "a trainer with a handler of its own publishes by itself"
+    if not library and case.event == "silent cancel" and "; publish" in case.script:
+        return "it publishes after any crash, and so after the death of a peer"
     return ""

@@ -9,7 +9,7 @@ from bench.stops.trials import run_trials
 EXPECTED = {
     (Case("train && publish", "stop", servers=2), True): "saved",
     (Case("train && publish", "late cancel", servers=2), False): "saved",
-    (Case("train | (cat; publish)", "stop", servers=2), True): "declined",
+    (Case('trap exit TERM; echo "$(train)" >published', "stop"), True): "declined",
     (Case("train | (cat; publish)", "shutdown", servers=2), True): "saved",
     (Case("train full && publish", "stop"), True): "declined",
     (Case("train itself", "stop"), True): "saved",

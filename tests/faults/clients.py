@@ -163,7 +163,7 @@ def _as_training(spec: JobSpec, training: Training, srun: bool, given: tuple[str
     commands = [line["train"], line["publish"]]
     if training.declines == "reader":
         is_last, train = "[ $NODE_RANK = $((GROUP_WORLD_SIZE - 1)) ]", line["train"]
-        commands[0] = f"if {is_last}; then {train} | (cat; :); else {train}; fi"
+        commands[0] = f"if {is_last}; then {train} | while read; do :; done; else {train}; fi"
     if srun:
         commands[:1] = map(_srun, [line["train"], *[line["evaluate"]] * (training.wrapper == ";")])
     work = line["wrap"] if training.wrapper == "python" else f" {training.wrapper} ".join(commands)

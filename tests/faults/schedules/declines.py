@@ -100,7 +100,7 @@ def _lose_the_leader(scene: Scene, _: list[int]) -> None:
 
 
 def _pause_the_leader(scene: Scene, _: list[int]) -> None:
-    scene.faults.pause_replica(scene.rig.leader())
+    scene.faults.pause_replica(scene.rig.leader(), "scheduler")
 
 
 def _lose_every_replica(scene: Scene, _: list[int]) -> None:
