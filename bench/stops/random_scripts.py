@@ -21,7 +21,7 @@ _AROUND = [
     "time {}; publish",
     "{} & wait $!; publish",
     "{} & wait -n; publish",
-    "(until [ -e finish ]; do sleep 0.01; done) & {}; publish",
+    "(until [ -e finished-0 ]; do sleep 0.01; done) & {}; publish",
     "{} 2>&1 | tee log; publish",
     "{} | grep -v warning | gzip >log.gz; publish",
     "{} | (cat; publish)",

@@ -38,6 +38,7 @@ Verdict = Literal[
     "declined",  # and it then trained to its end
     "no save",
     "no copy",
+    "endless trap",  # it saved, and is shown as killed because a trap of its own never ended
     "shown wrongly",  # the stop's outcome says otherwise than the files
     "harmed",  # by a stop that it declined
     "hung",
@@ -149,6 +150,8 @@ class Trial:
             return "declined" if self._can_finish() else "harmed"
         has_copy = COPY not in self._case.script or (self._folder / "kept").exists()
         has_saved = self._each_rank_has("run/")
+        if has_saved and outcome == "killed" and "trap did not end" in job.stops[0].fault:
+            return "endless trap"
         if outcome and has_copy and has_saved != (outcome == "saved"):
             return "shown wrongly"
         return ("saved" if has_copy else "no copy") if has_saved else "no save"

@@ -69,13 +69,17 @@ class Trainer(Probe):
 class ParkingTrainer(Trainer):
     """It saves and parks when it is asked. A signal ends it, as if it had no handler."""
 
-    def _loop(self) -> None:
+    def _announce(self) -> None:
+        """It registers before it has a handler, or it could be taken for one that saves on that."""
+        super()._announce()
         ranks = self._order.get("servers", 1)
         self._peer = self._meet() if ranks > 1 else None
         self._declines = self._rank == ranks - 1 and self._training.get("declines")
         self._stops = Stops(self._any_of)
         if self._declines == "objection":
             self._stops.set_objection("it keeps state outside its checkpoint; name that")
+
+    def _loop(self) -> None:
         try:
             super()._loop()
         except (ConnectionError, IndexError):

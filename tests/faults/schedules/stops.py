@@ -48,15 +48,26 @@ def lose_power(scene: Scene, server: int) -> None:
 
 
 def half_signalled(scene: Scene) -> None:
-    """One server hears of the stop only long after the others, which must wait for it."""
+    """One server hears of the stop only long after the others, which must wait for it.
+
+    If that takes so long that the stop is declined, the job is moved again.
+    """
     job, starts = scene.run(STOPPABLE)
     scene.faults.hold(lambda _: True, [min(start.server for start in starts)])
     with _stops_allowed(scene):
         _move(scene, starts)
         scene.wait(TIMEOUTS_S)
         scene.flood()
-        scene.until(job, "stopping")
+        seen = scene.until(job, "running")
+        expect(
+            "a stop that is only proposed",
+            lambda: seen.stops and seen.attempt == starts[0].attempt,
+            0,
+        )
         scene.faults.release()
+        if expect("the stop's outcome", partial(_outcome, scene, job)) == "declined":
+            expect("the server to be back", lambda: not scene.rig.ailing())
+            _move(scene, starts)
         _await_second_attempt(scene, job)
 
 
@@ -140,6 +151,11 @@ def failed_saves(scene: Scene) -> None:
                 scene.until(job, "running", "queued")
                 scene.cancel(job)
             scene.until(urgent, "succeeded")
+
+
+def _outcome(scene: Scene, job: Job) -> api.StopOutcome | None:
+    stops = seen.stops if (seen := scene.load.look(job)) else ()
+    return stops[-1].outcome if stops and stops[-1].took_s is not None else None
 
 
 def _ended_as(stop: api.JobStop, outcome: str) -> bool:
