@@ -200,7 +200,11 @@ def _has_an_outcome(job: JobDetail) -> bool:
 
 
 def _told(job: JobDetail) -> str:
-    return f"{job.stops[0].outcome} {job.stops[0].fault}" if job.stops else job.reason
+    return (
+        f"{job.stops[0].outcome} {job.stops[0].fault}"
+        if job.stops
+        else "; ".join(event.what for event in job.history[-2:])
+    )
 
 
 def _until(look: Callable, limit_s: float = DEADLINE_S):

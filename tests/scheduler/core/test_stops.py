@@ -392,3 +392,12 @@ def test_but_not_the_time_for_which_its_server_was_dead(site: Driver) -> None:
     site.do(commands.Requeue(job, "alice"))
     site.fence(0)
     assert site.state.jobs[job].time_left_s == 3600 - 1000 + STOPPABLE.save_limit_s
+
+
+def test_the_history_says_once_what_a_cancellation_left_out(site: Driver) -> None:
+    job = site.run(STOPPABLE, 0, 1)
+    site.do(commands.Cancel(job, "alice"))
+    for server in 0, 1:
+        site.report(server, job, Exit("exited", 137, cut_short="told", fault="a trap was not run"))
+    (told,) = (event.what for event in site.state.jobs[job].history if "trap" in event.what)
+    assert told == "did not end attempt 1 cleanly: on server0, a trap was not run"

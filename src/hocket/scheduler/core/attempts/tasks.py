@@ -61,6 +61,7 @@ def gone(state: State, task: Task, end: Exit, loss: float = 0.0) -> None:
     job = job.with_attempt(loss=loss) if loss else job
     if end.code and not job.stop_cause:
         job = _with_a_silent_peer(state, job)
+    job = _note_unsafe_end(state, job, task, end)
     job = judge(state, _note_lost_output(state, job, task, end), task.node_rank)
     if job.latest.rows.gone < job.latest.width:
         orders.put_job(state, job)
@@ -118,6 +119,20 @@ def _with_a_silent_peer(state: State, job: Job) -> Job:
             job = job.with_row(node_rank, silence=_silence(state, job, row.server))
             return job.with_attempt(witnesses=(*job.latest.witnesses, node_rank))
     return job
+
+
+def _note_unsafe_end(state: State, job: Job, task: Task, end: Exit) -> Job:
+    """What an end that could not be declined has left out, once for each attempt.
+
+    The fault of a save that failed is in the stop's record instead.
+    """
+    if not end.fault or end.save in ("failed", "too_late"):
+        return job
+    opening = f"did not end attempt {task.attempt} cleanly"
+    if any(event.what.startswith(opening) for event in job.history):
+        return job
+    name = state.server_name(state.row_of(task).server)
+    return orders.put_job(state, job, f"{opening}: on {name}, {end.fault}")
 
 
 def _note_lost_output(state: State, job: Job, task: Task, end: Exit) -> Job:
