@@ -124,14 +124,12 @@ class Launch(Struct, frozen=True, gc=False):
     spare_slots: int = 0  # the last of `slots`, which it holds only for their cores or memory
     standby: bool = False  # do not start it yet, but list it in `Status.ready` while it could be
     proposed_stop: int = 0  # the number of a stop to prepare for; never with `stop` or `save`
-    hold: bool = False  # with `save`: only hold its wrappers, until every server has
     gang_port: int = 0  # where a job of several servers meets, on the first
     taken_ports: tuple[int, ...] = ()  # on this server, where other such jobs may still meet
     lost_peers: tuple[int, ...] = ()  # the node ranks whose servers were fenced or rebooted
     all_held: bool = False  # it is ending, and each of its tasks is held or gone
     awaits_peers: bool = False  # its processes start once every server has started its task
     withdrawn: int = 0  # earlier attempts that never ran
-    finished_peers: tuple[int, ...] = ()  # the node ranks whose tasks have finished, while it runs
 
     @property
     def earlier_runs(self) -> int:

@@ -193,6 +193,8 @@ class Host:
         agent.validate()
         for launch in agent.launches:
             process = self.processes.get(TaskId(launch.job, launch.attempt))
+            if process and launch.save and launch.all_held and not process.saving:
+                self._let_save(TaskId(launch.job, launch.attempt))
             if process and not process.ending:
                 assert process.asked in (0, launch.proposed_stop), "P13: a task stays parked"
 
@@ -208,7 +210,7 @@ class Host:
                 self.loop.call_later(self._random.expovariate(5.0), self._answer, name, stop)
             case events.CallOffStop():
                 process.asked, process.answer = 0, None
-            case events.StopTask(name, hold=True):
+            case events.StopTask(name, save=True) if process.launch.peers[1:]:
                 self.loop.call_later(self._random.expovariate(5.0), self._hold, agent, name)
             case events.StopTask(name, _, save=True):
                 self._let_save(name)

@@ -132,7 +132,7 @@ class GiveUpOnPeers(Struct, frozen=True):
 
 
 class PassOverPeers(Struct, frozen=True):
-    """The shim is not to wait for an answer from the launch's settled and finished peers."""
+    """The shim is not to wait for an answer from the launch's settled peers."""
 
     launch: Launch
 
@@ -170,7 +170,6 @@ class StopTask(Struct, frozen=True):
     task: TaskId
     why: str
     save: bool = False  # give it time to write a checkpoint
-    hold: bool = False  # but for now only hold its wrappers
 
 
 class ForgetTask(Struct, frozen=True):

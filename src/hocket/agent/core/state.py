@@ -87,12 +87,10 @@ class _Task:
     planned: bool = True  # false until this boot has applied a plan to it
     called_off: bool = False
     settled_peers: tuple[int, ...] = ()  # of which its shim has been told
-    finished_peers: tuple[int, ...] = ()  # likewise
     may_await_peers: bool = True  # until this boot has let it begin
     stopping: bool = False
     stalled_s: float = 0.0
     saving: bool = False  # it was stopped with time to save, which a plain stop cuts short
-    holding: bool = False  # and so far it was told only to hold its wrappers
     held: bool = False
     adopted: bool = False  # until this boot has told its shim of the trainer and the proposed stop
     trainer: str | None = None  # of which its shim has been told
@@ -335,9 +333,8 @@ class AgentState:
         if spared and not launch and task.may_await_peers and task.meeting:
             task.may_await_peers = False
             yield GiveUpOnPeers(name)
-        told = task.settled_peers, task.finished_peers
-        if launch and (news := (launch.settled_peers, launch.finished_peers)) != told:
-            task.settled_peers, task.finished_peers = news
+        if launch and launch.settled_peers != task.settled_peers:
+            task.settled_peers = launch.settled_peers
             yield PassOverPeers(launch)
         least_version = task.version + 1 if task.planned else task.version
         if launch and launch.version >= least_version:
@@ -346,12 +343,11 @@ class AgentState:
         unwanted = (launch.stop or launch.save) if launch else not spared
         if not (unwanted or task.stopping):
             yield from self._propose(name, task, launch)
-        save, hold = (launch.save, launch.save and launch.hold) if launch else (False, False)
-        goes_further = (task.saving and not save) or (task.holding and not hold)
-        if unwanted and (not task.stopping or goes_further):
-            task.stopping, task.saving, task.holding = True, save, hold
+        save = bool(launch and launch.save)
+        if unwanted and (not task.stopping or (task.saving and not save)):
+            task.stopping, task.saving = True, save
             why = "the scheduler says so" if launch else "it is an orphan"
-            yield StopTask(name, why, save, hold)
+            yield StopTask(name, why, save)
 
     def _propose(self, name: TaskId, task: _Task, launch: Launch | None) -> Iterator[Instruction]:
         """Passes on the trainer's name and the proposed stop, where they have changed."""

@@ -23,7 +23,6 @@ class Orders(NamedTuple):
     stop: bool
     command_ended: bool  # it runs once, so the other tasks are to end too
     save: bool
-    hold: bool
     all_held: bool
     has_lost_peers: bool
 
@@ -38,7 +37,6 @@ def orders_of(job: Job) -> Orders:
         stop=job.state == "stopping",
         command_ended=job.spec.runs_once and rows[0].phase == "gone",
         save=save,
-        hold=save and awaits_a_hold,
         all_held=bool(rows.held) and not awaits_a_hold,
         has_lost_peers=bool(attempt.lost_peers),
     )

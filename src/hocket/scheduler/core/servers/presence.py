@@ -100,30 +100,12 @@ def _launch(state: State, task: Task) -> Launch:
         flows_seen=cluster.flows_seen,
         proposed_stop=orders.proposed_stop,
         save=orders.save,
-        hold=orders.hold,
         spare_slots=job.spare_slots,
         standby=orders.standby or standby.awaits_its_peers(job, task.node_rank),
         lost_peers=attempt.lost_peers,
         all_held=orders.all_held,
-        finished_peers=_finished_peers(job),
         awaits_peers=standby.processes_must_wait(job, task.node_rank),
         size=ServerSize.of(cluster.pool(spec.pool)),
-    )
-
-
-def _finished_peers(job: Job) -> tuple[int, ...]:
-    """Any other end of a task would have stopped the job, unless a restore has forgotten it."""
-    if not _outlasts_a_task(job):
-        return ()
-    rows, lost = enumerate(job.latest.rows), set(job.latest.lost_peers)
-    return tuple(node_rank for node_rank, row in rows if row.exit and node_rank not in lost)
-
-
-def _outlasts_a_task(job: Job) -> bool:
-    return (
-        bool(job.latest.rows.gone)
-        and job.state in ("starting", "running")
-        and not job.spec.runs_once
     )
 
 
@@ -131,8 +113,6 @@ def lacks_a_gone_peer(state: State, launch: Launch) -> bool:
     """`Changes` leaves this out, or a wide job's end would cost a message per pair of tasks."""
     if (job := state.jobs.get(launch.job)) is None:
         return False
-    if _outlasts_a_task(job):
-        return len(launch.finished_peers) + len(launch.lost_peers) < job.latest.rows.gone
     return len(launch.lost_peers) < len(job.latest.lost_peers)
 
 
