@@ -191,6 +191,9 @@ class Host:
                     self.disk.pop(name, None)
                     self._table.pop(name, None)
         agent.validate()
+        self._follow_launches(agent)
+
+    def _follow_launches(self, agent: AgentState) -> None:
         for launch in agent.launches:
             process = self.processes.get(TaskId(launch.job, launch.attempt))
             if process and launch.save and launch.all_held and not process.saving:
