@@ -14,4 +14,4 @@ the tests named here were run.
 | `--signal=@N` is never sent if N is at least the limit. | Mended. | [Its page](bugs/notice-never-sent.md); `test_a_notice_that_is_due_before_the_start_still_comes` in `tests/slurm/test_scripts.py` |
 | `hocket exec 1 df -h` prints our help, and exits with 0. | Mended: it is refused, and asks for `--`. | [Its page](bugs/exec-takes-the-command-s-options.md); `test_a_mistake_gets_one_line` in `tests/cli/test_mistakes.py` |
 | A container fails if its working folder has `..` in it, or is a read-only volume. | Mended. | [Its page](bugs/container-folder-mounted-twice.md), which names two tests |
-| A stop breaks a job with the Hugging Face Trainer's `enable_jit_checkpoint`. | No bug of ours: its processes do not agree on a step. The review's case, with one agent a second late, passed when it was run once more, but short steps can still break it. | [The recipe](../docs/stops.md#the-hugging-face-trainer) says not to use it, and `SaveOnSignal` refuses it. |
+| A stop breaks a job with the Hugging Face Trainer's `enable_jit_checkpoint`. | No bug of ours: its processes do not agree on a step. The review's case, with one agent a second late, passed when it was run once more, but short steps can still break it. | [The recipe](../docs/frameworks.md) says not to use it, and `SaveOnSignal` refuses it. |

@@ -5,7 +5,7 @@ at its last step or after it. The next attempt trained again from the best check
 then succeeded with other weights. Without such state the weights were the same, and only time was lost.
 
 **The cause.** As it ends, the Trainer deletes every checkpoint but the best. That includes the last, which says that training is over.
-The best is an ordinary checkpoint, without the [state outside it](../../docs/stops.md#state-outside-the-checkpoint).
+The best is an ordinary checkpoint, without the [state outside it](../../docs/frameworks.md).
 
 **The fix.** None yet. The callback could keep the Trainer from deleting the last, at the cost of one more checkpoint on disk.
 `save_total_limit=2` avoids it.

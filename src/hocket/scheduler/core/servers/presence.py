@@ -20,7 +20,6 @@ from hocket.scheduler.core.attempts import (
 )
 from hocket.scheduler.core.attempts.orders import orders_of
 from hocket.scheduler.core.state.commands import Detached, Fence, Refused, Reported, Unintelligible
-from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.plans import own_part
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import Server, Task
