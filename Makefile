@@ -25,7 +25,7 @@ demo: setup network-tools
 	$(BIN)/hocket demo
 
 SLURM_CLIENTS := submitit==1.5.4 hydra-core==1.3.8 hydra-submitit-launcher==1.2.0
-FRAMEWORKS := accelerate==1.16.0 lightning==2.6.6 transformers==5.27.1
+FRAMEWORKS := accelerate==1.16.0 datasets==5.3.0 lightning==2.6.6 peft==0.22.0 tensorboard==2.22.0 transformers==5.27.1
 
 # Only the small build for processors will do: the usual one is several gigabytes.
 .venv/torch: .venv/ready

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 PACKAGES = "torch", "accelerate", "lightning", "transformers", "submitit", "hydra"
+PACKAGES += "datasets", "peft", "tensorboard"
 PROGRAMS = (
     "chromium",
     "nft",

@@ -41,6 +41,7 @@ IN_NAMESPACES = {
     "torch",
 }
 PACKAGES = {"mesh": ["torch"], "torch": ["torch"], "gpu": ["torch", "torchvision"]}
+PACKAGES["framework_checks"] = ["datasets", "peft"]
 
 
 # Run apart, since they take minutes each.

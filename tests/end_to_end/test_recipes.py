@@ -1,4 +1,4 @@
-"""The recipes in docs/stops.md, with the real frameworks, stopped at random moments."""
+"""The recipes in the manual, with the real frameworks, stopped at random moments."""
 
 import random
 import re
@@ -18,7 +18,7 @@ from tests.waiting import eventually
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(900)]
 
-PAGE = Path(__file__).parents[2] / "docs/stops.md"
+PAGES = [Path(__file__).parents[2] / "docs" / name for name in ("frameworks.md", "stops.md")]
 TOY = Path(__file__).with_name("toy_training.py")
 TORCHRUN = f"bash -c '{SCRIPTS}/torchrun train.py 2>&1 | tee -a log'"
 PYTHON = f"{SCRIPTS}/python train.py"
@@ -37,7 +37,7 @@ def client(namespaces: None, tmp_path: Path) -> Iterator[Client]:
 
 
 def submit(client: Client, folder: Path, recipe: str, command: str, moments: list[str]) -> str:
-    section = PAGE.read_text().partition(f"### {recipe}\n")[2]
+    section = "".join(page.read_text() for page in PAGES).partition(f"### {recipe}\n")[2]
     code = re.findall(r"```python\n(.*?)```", section, re.DOTALL)[0]
     model = "lightning_model()" if recipe == "Lightning" else "Model()"
     folder.mkdir()
@@ -57,7 +57,7 @@ def submit(client: Client, folder: Path, recipe: str, command: str, moments: lis
     return client.submit(spec).job
 
 
-def stop_at(client: Client, job: str, moment: Path) -> None:
+def stop_at(client: Client, job: str, moment: Path, outcomes=("saved",)) -> None:
     def has_come() -> bool:
         state = client.status(job).state
         assert state not in FINISHED, logs(client, job)
@@ -67,7 +67,7 @@ def stop_at(client: Client, job: str, moment: Path) -> None:
     client.requeue(job)
     eventually(lambda: client.status(job).stops[-1].took_s is not None)
     stop = client.status(job).stops[-1]
-    assert stop.outcome == "saved", f"at {moment.name}: {stop.cost}\n{stop.output}"
+    assert stop.outcome in outcomes, f"at {moment.name}: {stop.cost}\n{stop.output}"
 
 
 @pytest.mark.parametrize(
@@ -85,13 +85,14 @@ def test_a_stopped_job_ends_like_one_that_was_never_stopped(
 ) -> None:
     import torch
 
-    # Step 1 waits for the stop at the start. One at an epoch's end may take a step more.
+    # A stop at an epoch's end may take a step more.
     steps = random.randint(2, STEPS_AN_EPOCH), random.randint(STEPS_AN_EPOCH + 2, STEPS - 2)
     moments = [*(f"step-{step}" for step in steps), f"validation-{STEPS}"]
     print("The moments are", moments)
     stopped, whole = tmp_path / "stopped", tmp_path / "whole"
     job = submit(client, stopped, recipe, command, ["step-1", *moments])
-    for moment in "train.py", *moments:
+    stop_at(client, job, stopped / "train.py", ("declined",))  # nothing can save while it starts
+    for moment in "step-1", *moments:
         stop_at(client, job, stopped / moment)
     for each in job, submit(client, whole, recipe, command, []):
         assert client.wait(each).state == "succeeded", logs(client, each)

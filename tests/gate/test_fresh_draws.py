@@ -1,16 +1,15 @@
 """The callbacks must not make data repeat itself that would be fresh without them."""
 
 import random
-import signal
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import pytest
 
+from tests.gate.in_process import Events, attempts_in_process  # noqa: F401
 from tests.gate.test_huggingface_draws import SAMPLES, WORKERS, Augmented
 from tests.gate.test_huggingface_draws import train as train_with_trainer
-from tests.gate.test_lightning_saving import handler_restored  # noqa: F401
 from tests.installed import needs
 
 pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore")]
@@ -23,7 +22,7 @@ def train_twice(folder: Path, stop_at: int = 0) -> list[float]:
 
     from hocket.gate.huggingface_saving import SaveOnSignal
 
-    seen: list[float] = []
+    seen = Events([stop_at])
 
     class Model(torch.nn.Module):  # type: ignore[misc]
         def __init__(self) -> None:
@@ -32,14 +31,14 @@ def train_twice(folder: Path, stop_at: int = 0) -> list[float]:
 
         def forward(self, x: Any, labels: Any) -> Any:
             seen.append(x.item())
-            if len(seen) == stop_at:
-                signal.raise_signal(signal.SIGTERM)
             return {"loss": (self.weight - x).square().mean()}
 
     def new_trainer() -> Any:
         options = {"per_device_train_batch_size": 1, "use_cpu": True, "disable_tqdm": True}
         arguments = TrainingArguments(folder, max_steps=SAMPLES, **options)
-        return Trainer(Model(), arguments, None, Augmented(), callbacks=[SaveOnSignal(["seen"])])
+        return Trainer(
+            Model(), arguments, None, Augmented(), callbacks=[SaveOnSignal(harmless=["seen"])]
+        )
 
     trainer = new_trainer()
     trainer.train()
@@ -62,7 +61,7 @@ def test_a_trainer_that_trains_again_draws_anew(tmp_path: Path) -> None:
 def test_the_trainer_refuses_workers_that_may_hold_a_state(tmp_path: Path, is_stream: bool) -> None:
     options: Any = {**WORKERS, "dataloader_persistent_workers": True}
     with pytest.raises(ValueError, match="persistent_workers"):
-        train_with_trainer(tmp_path, range(0), is_stream=is_stream, **options)
+        train_with_trainer(tmp_path, range(2, 3), is_stream=is_stream, **options)
 
 
 def fit_in_persistent_workers(folder: Path, dataset: Any) -> list[float]:
@@ -99,7 +98,7 @@ def fit_in_persistent_workers(folder: Path, dataset: Any) -> list[float]:
 
 
 @needs("lightning")
-def test_lightning_refuses_a_stream_whose_workers_may_hold_its_place(tmp_path: Path) -> None:
+def test_under_lightning_persistent_workers_keep_a_stream_s_place(tmp_path: Path) -> None:
     import torch
 
     class GoesOn(torch.utils.data.IterableDataset):  # type: ignore[misc]
@@ -109,8 +108,7 @@ def test_lightning_refuses_a_stream_whose_workers_may_hold_its_place(tmp_path: P
             self.place += SAMPLES
             return iter(range(self.place - SAMPLES, self.place))
 
-    with pytest.raises(ValueError, match="persistent_workers"):
-        fit_in_persistent_workers(tmp_path, GoesOn())
+    assert len(set(fit_in_persistent_workers(tmp_path, GoesOn()))) == 2 * SAMPLES
 
 
 class HasOwnGenerator:
@@ -125,6 +123,5 @@ class HasOwnGenerator:
 
 
 @needs("lightning")
-def test_lightning_refuses_workers_that_may_hold_a_dataset_s_own_generator(tmp_path: Path) -> None:
-    with pytest.raises(ValueError, match="persistent_workers"):
-        fit_in_persistent_workers(tmp_path, HasOwnGenerator())
+def test_under_lightning_persistent_workers_keep_a_dataset_s_own_generator(tmp_path: Path) -> None:
+    assert len(set(fit_in_persistent_workers(tmp_path, HasOwnGenerator()))) == 2 * SAMPLES

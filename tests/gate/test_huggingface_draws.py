@@ -2,7 +2,6 @@
 
 import pickle
 import random
-import signal
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -10,7 +9,7 @@ from typing import Any
 
 import pytest
 
-from tests.gate.test_lightning_saving import handler_restored  # noqa: F401
+from tests.gate.in_process import Events, attempts_in_process  # noqa: F401
 from tests.installed import needs
 
 pytestmark = [needs("transformers"), pytest.mark.slow, pytest.mark.filterwarnings("ignore")]
@@ -41,7 +40,7 @@ def train(
 
     from hocket.gate.huggingface_saving import SaveOnSignal, last_checkpoint
 
-    seen: list[float] = []
+    seen = Events([3 * step for step in signals_at])
 
     class Model(torch.nn.Module):  # type: ignore[misc]
         def __init__(self) -> None:
@@ -50,9 +49,8 @@ def train(
 
         def forward(self, x: Any, labels: Any) -> Any:
             if self.training:
-                seen.extend([x.item(), labels.item(), torch.rand(()).item()])
-                if len(seen) // 3 in signals_at:
-                    signal.raise_signal(signal.SIGTERM)
+                for each in x, labels, torch.rand(()):
+                    seen.append(each.item())
             return {"loss": (self.weight - x).square().mean()}
 
     class Stream(torch.utils.data.IterableDataset):  # type: ignore[misc]
@@ -67,7 +65,7 @@ def train(
         arguments = TrainingArguments(folder, max_steps=STEPS, eval_strategy="epoch", **options)
         data, held_out = Stream() if is_stream else Augmented(), [{"x": 0.0, "labels": 0.0}]
         trainer = Trainer(
-            Model(), arguments, collate, data, held_out, callbacks=[SaveOnSignal(["seen"])]
+            Model(), arguments, collate, data, held_out, callbacks=[SaveOnSignal(harmless=["seen"])]
         )
         if loader:
             trainer.get_train_dataloader = partial(loader, data, collate_fn=collate)
@@ -144,8 +142,6 @@ def test_a_stop_changes_nothing_that_evaluation_s_workers_draw(tmp_path: Path) -
         def forward(self, x: Any, labels: Any) -> Any:
             if not self.training:
                 seen.append(x.item())
-                if len(seen) == stop_at:
-                    signal.raise_signal(signal.SIGTERM)
             return {"loss": (self.weight - x).square().mean()}
 
     class OwnLoader(Trainer):  # type: ignore[misc]
@@ -156,13 +152,13 @@ def test_a_stop_changes_nothing_that_evaluation_s_workers_draw(tmp_path: Path) -
     options |= {"eval_strategy": "epoch", "dataloader_persistent_workers": True, **WORKERS}
     runs: list[list[float]] = []
     for stop_at in 0, SAMPLES:
-        seen: list[float] = []
+        seen = Events([stop_at])
         runs.append(seen)
         for _ in range(2):
             arguments = TrainingArguments(folder := tmp_path / str(stop_at), **options)
             data = Augmented()
             trainer = OwnLoader(
-                Model(), arguments, None, data, data, callbacks=[SaveOnSignal(["seen"])]
+                Model(), arguments, None, data, data, callbacks=[SaveOnSignal(harmless=["seen"])]
             )
             with suppress(SystemExit):
                 trainer.train(resume_from_checkpoint=last_checkpoint(folder))

@@ -1,13 +1,12 @@
 """The Hugging Face Trainer's callback in one process, stopped at every moment of a run."""
 
-import signal
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from tests.gate.test_lightning_saving import handler_restored  # noqa: F401
+from tests.gate.in_process import Events, attempts_in_process  # noqa: F401
 from tests.installed import needs
 
 pytestmark = [needs("transformers"), pytest.mark.slow, pytest.mark.filterwarnings("ignore")]
@@ -26,7 +25,7 @@ def train(
 
     from hocket.gate.huggingface_saving import SaveOnSignal, last_checkpoint
 
-    events: list[object] = []
+    events = Events(signals_at)
 
     class Model(torch.nn.Module):  # type: ignore[misc]
         def __init__(self) -> None:
@@ -35,8 +34,6 @@ def train(
 
         def forward(self, x: Any, labels: Any) -> Any:
             events.append((self.training, x.tolist(), self.weight.item()))
-            if len(events) in signals_at:
-                signal.raise_signal(signal.SIGTERM)
             aim = x if self.training else 0.58  # which it passes at step 6
             return {"loss": (self.weight - aim).square().mean()}
 
@@ -49,7 +46,10 @@ def train(
     usual |= {"disable_tqdm": True, "num_train_epochs": 3, "save_total_limit": 2}
     for _ in range(50):
         arguments = TrainingArguments(folder, **{"lr_scheduler_type": "constant"} | usual | options)
-        callbacks = [SaveOnSignal(["events"]), *[EarlyStoppingCallback(patience)] * bool(patience)]
+        callbacks = [
+            SaveOnSignal(harmless=["events"]),
+            *[EarlyStoppingCallback(patience)] * bool(patience),
+        ]
         model, data = Model(), Stream() if is_stream else rows
         trainer = Trainer(
             model, arguments, train_dataset=data, eval_dataset=rows, callbacks=callbacks

@@ -1,6 +1,5 @@
-"""Under Lightning a stop keeps the attributes that a run has changed, or refuses by name."""
+"""Under Lightning a stop keeps the attributes that are named, and refuses others by name."""
 
-import signal
 from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -10,8 +9,7 @@ from typing import Any
 
 import pytest
 
-from tests.gate.test_lightning_saving import handler_restored  # noqa: F401
-from tests.gate.test_lightning_settings import seed_forgotten  # noqa: F401
+from tests.gate.in_process import Events, attempts_in_process  # noqa: F401
 from tests.installed import needs
 
 pytestmark = [needs("lightning"), pytest.mark.slow, pytest.mark.filterwarnings("ignore")]
@@ -28,18 +26,17 @@ class Schedule:
 
 
 class Data:
-    strength, transform, file = 1, None, None
+    strength, transform = 1, None
 
     def __len__(self) -> int:
         return SAMPLES
 
     def __getitem__(self, at: int) -> int:
-        self.file = self.file or object()
         return at * self.strength
 
 
 def train(
-    path: Path, signals_at: range, hooks: dict[str, Hook], *trusted: str, **options: Any
+    path: Path, signals_at: range, hooks: dict[str, Hook], *harmless: str, keep=(), **options: Any
 ) -> list[str]:
     """What each step finds. The `hooks` are given the model."""
     import lightning
@@ -48,7 +45,7 @@ def train(
 
     from hocket.gate.lightning_saving import SaveOnSignal
 
-    found: list[str] = []
+    found = Events(signals_at)
 
     class Model(lightning.LightningModule):  # type: ignore[misc]
         def __init__(self) -> None:
@@ -65,8 +62,6 @@ def train(
             own = self.scale, self.losses, self.shadow, self.counts, self.table, self.kept
             parts = self.hparams, self.settings, self.dropout, self.dropout.training, self.tally.sum
             found.append(repr((batch, self.linear.bias.item(), own, parts)))
-            if len(found) in signals_at:
-                signal.raise_signal(signal.SIGTERM)
             return self.linear(self.dropout(torch.ones(1) * batch * self.scale)).square().sum()
 
         def configure_optimizers(self) -> Any:
@@ -79,7 +74,9 @@ def train(
             self.sum += 1
 
     class Module(lightning.LightningDataModule):  # type: ignore[misc]
-        first, data = 0, Data()
+        def __init__(self) -> None:
+            super().__init__()
+            self.first, self.data = 0, Data()
 
         def train_dataloader(self) -> Any:
             return torch.utils.data.DataLoader(self.data, sampler=range(self.first, self.first + 3))
@@ -89,8 +86,8 @@ def train(
     options |= {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
     while True:
         lightning.seed_everything(0)
-        Model.tally, Module.data = Tally(), Data()
-        callbacks = [Model.tally, SaveOnSignal(path, [*trusted, "found"])]
+        Model.tally = Tally()
+        callbacks = [Model.tally, SaveOnSignal(path, harmless=[*harmless, "found"], keep=keep)]
         trainer = lightning.Trainer(callbacks=callbacks, max_epochs=EPOCHS, **options)
         try:
             trainer.fit(Model(), Module(), ckpt_path=path if path.exists() else None)
@@ -125,55 +122,18 @@ def at_epoch_end(model: Any) -> None:
     model.trainer.datamodule.first += 1
 
 
-@pytest.mark.parametrize("reloads", [0, 1])
-def test_a_stop_keeps_plain_attributes(tmp_path: Path, reloads: int) -> None:
+def test_a_stop_keeps_plain_attributes(tmp_path: Path) -> None:
     hooks: dict[str, Hook] = {
         "on_train_batch_end": after_step,
         "on_train_epoch_start": at_epoch_start,
         "on_train_epoch_end": at_epoch_end,
     }
-    options = {"reload_dataloaders_every_n_epochs": reloads}
+    names = "losses shadow counts table kept scale began dropout.p dropout.training _hparams.rate"
+    keep = [f"model.{name}" for name in (*names.split(), "settings.schedule.rate")]
+    options = {"keep": [*keep, "Tally.sum", "datamodule.first", "train_dataset.strength"]}
     expected = train(tmp_path / "whole", range(0), hooks, **options)
     for name, moments in ("once", IN_SECOND_EPOCH), ("often", EVERY_STEP):
         assert train(tmp_path / name, moments, hooks, **options) == expected
-
-
-def test_a_view_of_the_weights_stays_one_and_a_sum_with_a_gradient_is_kept(tmp_path: Path) -> None:
-    def set_up(model: Any) -> None:
-        model.kept, model.sum = [model.linear.bias.data], 0
-
-    def add(model: Any) -> None:
-        model.sum = model.sum + model.linear.bias * 2
-        model.scale = round(model.sum.item(), 3)
-
-    hooks: dict[str, Hook] = {"on_fit_start": set_up, "on_train_batch_end": add}
-    expected = train(tmp_path / "whole", range(0), hooks)
-    assert train(tmp_path / "stopped", IN_SECOND_EPOCH, hooks) == expected
-
-
-def test_a_stop_keeps_a_collection_of_metrics(tmp_path: Path) -> None:
-    from torchmetrics import (  # type: ignore[import-not-found, unused-ignore]
-        MeanMetric,
-        MetricCollection,
-        SumMetric,
-    )
-
-    def set_up(model: Any) -> None:
-        model.metrics = MetricCollection([MeanMetric(), SumMetric()])
-
-    def measure(model: Any) -> None:
-        model.metrics.update(model.global_step)
-        model.kept = model.metrics.compute()
-
-    hooks: dict[str, Hook] = {"on_fit_start": set_up, "on_train_batch_end": measure}
-    expected = train(tmp_path / "whole", range(0), hooks)
-    assert train(tmp_path / "stopped", IN_SECOND_EPOCH, hooks) == expected
-
-
-def test_what_each_attempt_sets_up_is_not_saved(tmp_path: Path) -> None:
-    attempts = iter(["first attempt", "second attempt"])
-    hooks: dict[str, Hook] = {"on_train_start": lambda own: setattr(own, "kept", next(attempts))}
-    assert "second attempt" in train(tmp_path / "last", IN_SECOND_EPOCH, hooks)[-1]
 
 
 def replace_part(model: Any) -> None:
@@ -186,24 +146,15 @@ def replace_transform(model: Any) -> None:
 
 @pytest.mark.parametrize(
     ("hook", "name"),
-    [(replace_part, "model.dropout"), (replace_transform, "datasets[0].transform")],
+    [(replace_part, "model.dropout"), (replace_transform, "datamodule.data.transform")],
 )
 def test_no_run_goes_on_without_an_object_that_it_had(
     tmp_path: Path, hook: Hook, name: str
 ) -> None:
     path, hooks = tmp_path / "last", {"on_train_epoch_end": hook}
-    with pytest.raises(ValueError, match="could not save") as refusal:
+    with pytest.raises(ValueError, match=name):
         train(path, IN_SECOND_EPOCH, hooks)
-    assert f"trusted={[name]}" in str(refusal.value)
-    assert len(train(path, range(0), hooks, name)) == SAMPLES * EPOCHS - IN_SECOND_EPOCH[0]
-
-
-def test_a_stop_keeps_what_a_hook_changed_elsewhere(tmp_path: Path) -> None:
-    elsewhere: dict[str, int] = {}
-    hooks: dict[str, Hook] = {
-        "on_fit_start": lambda model: elsewhere.update(scale=1),  # as a new process would find it
-        "on_train_epoch_end": lambda model: elsewhere.update(scale=2),
-        "on_train_batch_start": lambda model: setattr(model, "scale", elsewhere["scale"]),
-    }
-    expected = train(tmp_path / "whole", range(0), hooks)
-    assert train(tmp_path / "stopped", IN_SECOND_EPOCH, hooks) == expected
+    assert (
+        len(train(path, range(0), hooks, name, "Tally.sum"))
+        == SAMPLES * EPOCHS - IN_SECOND_EPOCH[0]
+    )

@@ -1,20 +1,20 @@
 """A stop changes neither what an epoch's start sets up, nor what its data draws."""
 
 import random
-import signal
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from tests.gate.test_lightning_saving import handler_restored  # noqa: F401
-from tests.gate.test_lightning_settings import Stream, seed_forgotten  # noqa: F401
+from tests.gate.in_process import Events, attempts_in_process  # noqa: F401
+from tests.gate.test_lightning_settings import Stream
 from tests.installed import needs
 
 pytestmark = [needs("lightning"), pytest.mark.slow, pytest.mark.filterwarnings("ignore")]
 
 SAMPLES, EPOCHS = 5, 3
+KEPT = "model.scale", "model.shift", "model.bias.requires_grad"
 
 
 class Augmented:
@@ -79,13 +79,13 @@ def loaders_of(case: str) -> tuple[Any, Any]:
     return training.get(case, [DataLoader(plain)]), validation
 
 
-def train(path: Path, signals_at: range, case: str, *trusted: str) -> list[object]:  # noqa: C901
+def train(path: Path, signals_at: range, case: str, *harmless: str) -> list[object]:  # noqa: C901
     import lightning
     import torch
 
     from hocket.gate.lightning_saving import SaveOnSignal
 
-    events: list[object] = []
+    events = Events(signals_at)
 
     class Model(lightning.LightningModule):  # type: ignore[misc]
         scale, shift = 1.0, 0.0
@@ -108,8 +108,6 @@ def train(path: Path, signals_at: range, case: str, *trusted: str) -> list[objec
 
         def training_step(self, batch: Any) -> Any:
             events.append((str(batch), self.weight.item(), self.bias.item()))
-            if len(events) in signals_at:
-                signal.raise_signal(signal.SIGTERM)
             noise = torch.rand(()) + random.random() + self.shift
             return (self.weight * self.scale * self.decay + self.bias - noise).square()
 
@@ -136,7 +134,10 @@ def train(path: Path, signals_at: range, case: str, *trusted: str) -> list[objec
     quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
     while True:
         lightning.seed_everything(0)
-        callbacks = [counter := Counter(), SaveOnSignal(path, [*trusted, "events"])]
+        callbacks = [
+            counter := Counter(),
+            SaveOnSignal(path, harmless=[*harmless, "events"], keep=KEPT),
+        ]
         trainer = lightning.Trainer(callbacks=callbacks, max_epochs=EPOCHS, **quiet)
         model, (training, validation) = Model(), loaders_of(case)
         try:
@@ -167,17 +168,19 @@ def test_a_stop_keeps_state_that_is_outside_the_checkpoint(tmp_path: Path, case:
 
 @pytest.mark.parametrize(
     ("case", "named"),
-    [("workers with a state", "Resumable's workers"), ("some with a state", "a state, or none")],
+    [("workers with a state", "train_dataloader"), ("some with a state", "train_dataloaders")],
 )
-def test_loaders_that_a_stop_would_change_are_refused_at_the_start(
+def test_loaders_that_a_stop_would_change_are_refused(
     tmp_path: Path, case: str, named: str
 ) -> None:
     with pytest.raises(ValueError, match=named):
-        train(tmp_path / "last", range(0), case)
+        train(tmp_path / "last", range(2, 3), case)
 
 
-def test_a_loader_whose_workers_are_trusted_finds_its_own_place(tmp_path: Path) -> None:
-    run: Any = train(tmp_path / "last", range(7, 8), "workers with a state", "train_dataloader")
+def test_a_loader_whose_workers_are_called_harmless_finds_its_own_place(tmp_path: Path) -> None:
+    run: Any = train(
+        tmp_path / "last", range(7, 8), "workers with a state", "train_dataloader", "replay"
+    )
     samples = [int(batch.removeprefix("[tensor([")[0]) for batch, *_ in run[:-2]]
     assert samples == [*range(SAMPLES)] * EPOCHS
 

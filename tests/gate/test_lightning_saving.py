@@ -1,23 +1,15 @@
 """Lightning's callback in one process, stopped at every step of a run in turn."""
 
-import signal
-from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import pytest
 
+from tests.gate.in_process import Events, attempts_in_process  # noqa: F401
 from tests.installed import needs
 
 pytestmark = [needs("lightning"), pytest.mark.slow, pytest.mark.filterwarnings("ignore")]
-
-
-@pytest.fixture(autouse=True)
-def handler_restored() -> Iterator[None]:
-    before = signal.getsignal(signal.SIGTERM)
-    yield
-    signal.signal(signal.SIGTERM, before)
 
 
 def train(path: Path, signal_at: int | None, samples: int, **options: Any) -> list[object]:
@@ -28,12 +20,7 @@ def train(path: Path, signal_at: int | None, samples: int, **options: Any) -> li
 
     from hocket.gate.lightning_saving import SaveOnSignal
 
-    events: list[object] = []
-
-    def note(event: object) -> None:
-        events.append(event)
-        if len(events) == signal_at:
-            signal.raise_signal(signal.SIGTERM)
+    events = Events([signal_at])
 
     class Model(lightning.LightningModule):  # type: ignore[misc]
         def __init__(self) -> None:
@@ -41,11 +28,11 @@ def train(path: Path, signal_at: int | None, samples: int, **options: Any) -> li
             self.weight = torch.nn.Parameter(torch.ones(()))
 
         def training_step(self, batch: Any) -> Any:
-            note((int(batch), self.weight.item()))
+            events.append((int(batch), self.weight.item()))
             return (self.weight * batch - 1).square().sum()
 
         def validation_step(self, batch: Any) -> None:
-            note("validation")
+            events.append("validation")
             self.trainer.should_stop |= self.current_epoch == 2  # as EarlyStopping does
 
         def configure_optimizers(self) -> Any:
@@ -56,7 +43,7 @@ def train(path: Path, signal_at: int | None, samples: int, **options: Any) -> li
         sampler = DistributedSampler(range(samples), num_replicas=1, rank=0)
         loaders = DataLoader(range(samples), sampler=sampler, num_workers=1), DataLoader([0])
         trainer = lightning.Trainer(
-            barebones=True, callbacks=[SaveOnSignal(path, ["events"])], **options
+            barebones=True, callbacks=[SaveOnSignal(path, harmless=["events"])], **options
         )
         with suppress(SystemExit):
             trainer.fit(Model(), *loaders, ckpt_path=path if path.exists() else None)

@@ -1,7 +1,6 @@
 """Lightning's callback with the settings that once made a stopped run end differently."""
 
 import random
-import signal
 import threading
 from collections.abc import Iterator
 from pathlib import Path
@@ -9,7 +8,7 @@ from typing import Any
 
 import pytest
 
-from tests.gate.test_lightning_saving import handler_restored  # noqa: F401
+from tests.gate.in_process import Events, attempts_in_process  # noqa: F401
 from tests.installed import needs
 from tests.waiting import DEADLINE_S
 
@@ -70,7 +69,8 @@ def loader_of(order: str) -> Any:
         "counting": {"sampler": Counting()},
         "lazy": {"sampler": Lazy()},
     }
-    return Stream() if order == "stream" else DataLoader(range(SAMPLES), **options[order])
+    rows = range(1 << 30 if order == "lazy" else SAMPLES)
+    return Stream() if order == "stream" else DataLoader(rows, **options[order])
 
 
 def train(
@@ -84,12 +84,10 @@ def train(
 
     from hocket.gate.lightning_saving import SaveOnSignal
 
-    events: list[object] = []
+    events = Events(signals_at)
 
     def note(*event: object) -> None:
         events.append(event)
-        if len(events) in signals_at:
-            signal.raise_signal(signal.SIGTERM)
 
     class Model(lightning.LightningModule):  # type: ignore[misc]
         def __init__(self) -> None:
@@ -123,7 +121,7 @@ def train(
     while True:
         lightning.seed_everything(0)
         trainer = lightning.Trainer(
-            callbacks=[SaveOnSignal(path, ["events"])], max_epochs=3, **options
+            callbacks=[SaveOnSignal(path, harmless=["events"])], max_epochs=3, **options
         )
         workers = order == "shuffled"
         validation = DataLoader([0], num_workers=int(workers), persistent_workers=workers)
@@ -135,12 +133,6 @@ def train(
             continue
         finally:
             validation._iterator = None  # or its workers would wait for the garbage collector
-
-
-@pytest.fixture(autouse=True)
-def seed_forgotten(monkeypatch: pytest.MonkeyPatch) -> None:
-    for name in "PL_GLOBAL_SEED", "PL_SEED_WORKERS":
-        monkeypatch.setenv(name, "0")
 
 
 def assert_no_stop_matters(folder: Path, **settings: Any) -> None:
@@ -173,14 +165,14 @@ def test_a_stop_keeps_the_order_of_samples(tmp_path: Path, order: str) -> None:
 @pytest.mark.parametrize(
     ("settings", "named"),
     [
-        ({"order": "counting"}, "sampler Counting"),
-        ({"order": "lazy"}, "sampler Lazy"),
+        ({"order": "counting"}, "Counting"),
+        ({"order": "lazy"}, "Lazy"),
         ({"reload_dataloaders_every_n_epochs": 2}, "reload_dataloaders_every_n_epochs"),
     ],
 )
 def test_what_cannot_be_repeated_is_refused(tmp_path: Path, settings: Any, named: str) -> None:
     with pytest.raises(ValueError, match=named):
-        train(tmp_path / "last", range(0), **settings)
+        train(tmp_path / "last", range(2, 3), **settings)
 
 
 def test_an_asynchronous_save_is_waited_for(tmp_path: Path) -> None:

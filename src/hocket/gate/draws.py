@@ -7,9 +7,6 @@ from typing import Any, NamedTuple
 
 import torch
 
-from hocket.gate import generators as own_generators
-from hocket.gate.holders import Survey
-
 
 class DataDraws:
     """States of the global generators that only an epoch's data draws from.
@@ -73,19 +70,13 @@ class SeededBatches(_StandIn):
     """Stands in for a loader's dataset, and draws anew for each batch that it loads and collates.
 
     What it draws depends on its key and the batch's place and indices, and not on other batches.
-    That goes for the dataset's and the collator's own generators too, with their first states.
     """
 
-    _firsts: dict[str, float]
-    _own: Any  # the generators, by name, once a batch has been loaded
-
     def __init__(self, dataset: Any, collate: Any) -> None:
-        vars(self).update(_real=dataset, _collate=collate, _key=None, _own=None)
-        found = self._find_generators().items()
-        vars(self).update(_firsts={name: own_generators.peek(each) for name, each in found})
+        vars(self).update(_real=dataset, _collate=collate, _key=None)
 
     def set_key(self, key: object) -> None:
-        vars(self).update(_key=key, _own=None)
+        vars(self).update(_key=key)
 
     def __len__(self) -> int:
         return len(self._real)
@@ -93,40 +84,20 @@ class SeededBatches(_StandIn):
     def __getitem__(self, index: Any) -> Any:
         return self._real[index]
 
-    def __getitems__(self, indices: Any) -> "_Collated":
-        """Loading may make a generator that is yet to be seeded, and is then done again."""
-        if self._own is not None:
-            return self._load(indices, self._own)
-        batch = self._load(indices, known := self._find_generators())
-        vars(self).update(_own=(own := self._find_generators()))
-        return batch if own == known else self._load(indices, own)
-
     def parts(self) -> tuple[Any, Any]:
         return self._real, self._collate
 
-    def _find_generators(self) -> dict[str, Any]:
-        survey = Survey(None)
-        for name, part in zip(("dataset", "collator"), self.parts(), strict=True):
-            survey.add(name, part, is_data=True)
-        things = {name: holder.thing for name, holder in survey.holders().items()}
-        return {name: it for name, it in things.items() if own_generators.is_generator(it)}
-
-    def _load(self, indices: Any, own: dict[str, Any]) -> "_Collated":
+    def __getitems__(self, indices: Any) -> "_Collated":
         """It leaves the generators as they were, since a callback may load beside the model."""
         before = get_draws([torch.default_generator])
-        own_before = [(each, own_generators.state_of(each)) for each in own.values()]
         key = self._key, getattr(indices, "place", None), list(indices)
         _seed(*_seeds_of(key))
-        for name, each in own.items():
-            own_generators.seed(each, _seeds_of((key, name, self._firsts.get(name)))[2])
         try:
             if fetch := getattr(self._real, "__getitems__", None):
                 return _Collated(self._collate(fetch(getattr(indices, "given", indices))))
             return _Collated(self._collate([self._real[at] for at in indices]))
         finally:
             set_draws([torch.default_generator], before)
-            for each, state in own_before:
-                own_generators.set_state(each, state)
 
 
 class _Collated(NamedTuple):
@@ -158,19 +129,24 @@ def _seed(torch_seed: int, python_seed: int, numpy_seed: int) -> None:
         numpy.random.seed(numpy_seed)
 
 
-def renew_workers(loaders: list[Any], is_training: bool = True) -> None:
-    """Persistent workers keep generators from epoch to epoch, which no checkpoint can hold.
+def has_persistent_workers(loader: Any) -> bool:
+    """They keep generators, and perhaps a place, from epoch to epoch, which no checkpoint holds."""
+    return bool(getattr(loader, "persistent_workers", False)) and not hasattr(
+        loader, "load_state_dict"
+    )
 
-    They may also keep a dataset's place or own generator, and new ones would repeat its data.
-    """
-    for loader in loaders:
-        if getattr(loader, "persistent_workers", False) and not hasattr(loader, "load_state_dict"):
-            if is_training:
-                raise ValueError(
-                    "SaveOnSignal cannot save what a loader's workers keep between epochs; "
-                    "turn `persistent_workers` off, or use a loader with a state"
-                )
-            vars(loader).update(persistent_workers=False, _iterator=None)
+
+def samplers_of(loader: Any) -> list[Any]:
+    """From the one that the loader iterates, down to the one that the user gave."""
+    found: list[Any] = []
+    holder = loader
+    while True:
+        wrapped = getattr(getattr(holder, "dataset", None), "_sampler", None)  # by Lightning
+        inner = getattr(holder, "batch_sampler", None), getattr(holder, "sampler", None), wrapped
+        holder = next((it for it in inner if it is not None), None)
+        if holder is None or any(holder is it for it in found):
+            return found
+        found.append(holder)
 
 
 def get_draws(generators: list[Any]) -> dict[str, Any]:

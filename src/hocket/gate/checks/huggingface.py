@@ -1,0 +1,87 @@
+"""What is watched under the Hugging Face Trainer, and what its checkpoint is known to restore."""
+
+from dataclasses import fields
+from pathlib import Path
+from typing import Any
+
+from hocket.gate.checks.data import sample_rows
+from hocket.gate.checks.parts import Parts
+from hocket.gate.checks.snapshot import Snapshot, bookkeeping_of
+from hocket.gate.checks.watch import Names, Objections, Watch, by_class
+from hocket.gate.draws import SeededBatches, has_persistent_workers, samplers_of
+
+_OF_THE_TRAINER = """control callback_handler optimizer _tr_loss _total_loss_scalar current_flos
+    _globalstep_last_logged _initial_global_step _signature_columns _memory_tracker gather_function
+    current_gradient_accumulation_steps _eval_dataloaders _mixed_mesh_grads _gen_kwargs
+    push_in_progress _load_rng_state _maybe_log_save_evaluate _run_epoch get_batch_samples
+    _finalize_training"""
+_AS_IT_LOADS = "changes as the data is loaded; draw from the global generators, and count nothing"
+
+
+class TrainerWatch(Watch):
+    def __init__(self, names: Names, trainer: Any, prepared: Any, saved: dict[str, Any]) -> None:
+        folder = str(Path(trainer.args.output_dir).resolve())
+        super().__init__(names, model := trainer.model, folder, saved)
+        self._trainer, snapshot = trainer, self.snapshot
+        self._loader = loader = getattr(prepared, "base_dataloader", prepared)
+        self._data = getattr(loader, "dataset", loader), getattr(loader, "collate_fn", None)
+        if isinstance(self._data[0], SeededBatches):
+            self._data = self._data[0].parts()
+        callbacks = by_class(trainer.callback_handler.callbacks)
+        has_adapters = hasattr(model, "peft_config")  # and then only they are saved
+        snapshot.leave_out_weights(model, lambda tensor: tensor.requires_grad or not has_adapters)
+        snapshot.excuse(trainer, _OF_THE_TRAINER.split())
+        snapshot.excuse(trainer.state, (it.name for it in fields(trainer.state)))
+        for part in model.modules():
+            snapshot.excuse(part, ["training"])  # which each step sets
+        for each in callbacks.values():
+            is_exported = any(it.__name__ == "ExportableState" for it in type(each).__mro__)
+            exported = each.state().get("attributes", ()) if is_exported else ()
+            snapshot.excuse(each, [*bookkeeping_of(type(each)), *exported])
+        samplers = samplers_of(loader)
+        for each in *samplers, trainer.train_dataset:
+            if hasattr(each, "set_epoch") and hasattr(prepared, "set_epoch"):
+                is_reseeded = type(each).__name__ == "SeedableRandomSampler"
+                snapshot.excuse(each, ["epoch", "_epoch", *["generator"] * is_reseeded])
+        named = "args", "train_dataset", "eval_dataset", "data_collator"
+        roots = {"model": model, **{it: getattr(trainer, it) for it in named}, **callbacks}
+        roots |= {
+            "trainer": trainer,
+            "train_dataloader": self._data,
+            "sampler": samplers[-1] if samplers else None,
+        }
+        optimizer = getattr(trainer.optimizer, "optimizer", trainer.optimizer)
+        self.add_training(roots, [optimizer], [trainer.lr_scheduler])
+        snapshot.add(self._options)
+        if has_persistent_workers(loader):
+            why = "keeps state that no checkpoint holds; turn it off"
+            self.lasting["dataloader_persistent_workers"] = why
+        self.note_epoch_hooks(it.on_epoch_begin for it in callbacks.values())
+        for name, each in callbacks.items():
+            self.guard_first_hook(name, each, "on_train_begin", self._in_checkpoint)
+
+    def datasets(self) -> dict[str, Any]:
+        held_out = self._trainer.eval_dataset
+        named = held_out.items() if isinstance(held_out, dict) else [("dataset", held_out)]
+        return {"train_dataset": self._data[0]} | {f"eval_{name}": it for name, it in named}
+
+    def sample_data(self) -> Objections:
+        """A resumed epoch does not load its earlier batches, so what loading changes is lost."""
+        if not (getattr(self._loader, "num_workers", 0) or self._names.keep):
+            self._rows, _ = sample_rows(self.datasets(), self._data[1])
+            return {}  # since such a change would be among the `objections`
+        loaded = Snapshot(self.harmless)  # and not what is kept, since the loader reads ahead
+        loaded.leave_out([self._trainer, self.model])
+        roots = {"train_dataset": self._data[0], "data_collator": self._trainer.data_collator}
+        self._rows, changed = sample_rows(self.datasets(), self._data[1], loaded, roots)
+        return dict.fromkeys(set(changed) - self.harmless, _AS_IT_LOADS)
+
+    def _options(self) -> Parts:
+        trainer = self._trainer
+        callbacks = str([*map(id, trainer.callback_handler.callbacks)])
+        return {"trainer.callbacks": callbacks, "trainer.optimizer": id(trainer.optimizer)}
+
+    def _in_checkpoint(self) -> Parts:
+        inner = [(it.param_groups, list(it.state.values())) for it in self.optimizers]
+        others = vars(self._trainer.state), self._trainer.lr_scheduler.state_dict()
+        return {"all": [*self.model.parameters(), *self.model.buffers(), inner, others]}

@@ -1,0 +1,118 @@
+"""Saves and restores what the script names in `keep`, and readings of the clock."""
+
+import io
+import pickle
+import time
+from collections import deque
+from collections.abc import Collection
+from types import FunctionType
+from typing import Any
+
+import torch
+
+from hocket.gate.checks.snapshot import Place
+
+_MISSING = object()
+_CLOCKS = {it.__name__: it for it in (time.time, time.monotonic, time.perf_counter)}
+
+
+class Kept:
+    def __init__(self, names: Collection[str], places: dict[str, Place], model: Any) -> None:
+        if unknown := sorted(set(names) - places.keys()):
+            raise ValueError(f"SaveOnSignal cannot find {unknown} of `keep`; try `model.NAME`")
+        self._places, self._model = {name: places[name] for name in names}, model
+        self._first = {name: _get(place) for name, place in self._places.items()}
+
+    def state(self) -> dict[str, Any]:
+        """Raises `ValueError` for what cannot be saved."""
+        shared = {id(it) for it in (*self._model.modules(), *self._model.parameters())}
+
+        class Pickler(pickle.Pickler):
+            def persistent_id(self, it: Any) -> None:
+                if id(it) in shared:
+                    raise TypeError("it refers to the model")
+
+        state = {}
+        for name, place in self._places.items():
+            if (value := _get(place)) is not _MISSING:
+                is_in_place = value is self._first[name]
+                has_state = is_in_place and hasattr(type(value), "load_state_dict")
+                try:
+                    Pickler(buffer := io.BytesIO()).dump(value.state_dict() if has_state else value)
+                except Exception as error:
+                    raise ValueError(f"{name} of `keep` cannot be saved: {error}") from error
+                state[name] = is_in_place, buffer.getvalue()
+        return state
+
+    def restore(self, state: dict[str, Any]) -> None:
+        for name in self._places.keys() & state.keys():
+            is_in_place, pickled = state[name]
+            place, value = self._places[name], pickle.loads(pickled)
+            if not (is_in_place and _fill(_get(place), value)):
+                _set(place, value)
+
+
+class Clocks:
+    """An attribute that holds a reading of the clock goes on as if the stop had taken no time."""
+
+    def __init__(self) -> None:
+        self._began = {clock: read() for clock, read in _CLOCKS.items()}
+        self._others: set[str] = set()  # once held another number, so a match would be chance
+
+    def among(self, changes: dict[str, Place], words: set[str]) -> dict[str, tuple[str, float]]:
+        """Each one's clock, and its age in seconds. The clock must be among `words`."""
+        found = {}
+        for name, place in changes.items():
+            if name not in self._others and type(value := _get(place)) is float and value:
+                for clock, read in _CLOCKS.items():
+                    if clock in words and self._began[clock] <= value <= read():
+                        found[name] = clock, read() - value
+                self._others |= {name} - found.keys()
+        return found
+
+    def restore(self, ages: dict[str, tuple[str, float]], places: dict[str, Place]) -> None:
+        for name, (clock, age_s) in ages.items():
+            _set(places[name], value := _CLOCKS[clock]() - age_s)
+            self._began[clock] = min(self._began[clock], value)
+
+
+def _resolve(place: Place) -> Place:
+    owner, key = place
+    if str(key)[:1] == "=":
+        key = key.rpartition(".")[2]
+        if isinstance(owner, FunctionType):
+            cells = dict(zip(owner.__code__.co_freevars, owner.__closure__ or (), strict=True))
+            return (cells[key], "cell_contents") if key in cells else (owner.__globals__, key)
+    return owner, key
+
+
+def _get(place: Place) -> Any:
+    owner, key = _resolve(place)
+    return (
+        owner.get(key, _MISSING) if isinstance(owner, dict) else getattr(owner, str(key), _MISSING)
+    )
+
+
+def _set(place: Place, value: Any) -> None:
+    owner, key = _resolve(place)
+    owner.update({key: value}) if isinstance(owner, dict) else setattr(owner, key, value)
+
+
+def _fill(old: Any, new: Any) -> bool:
+    """Changes `old` in place if it can, since others may refer to it."""
+    if hasattr(type(old), "load_state_dict"):
+        old.load_state_dict(new)
+    elif isinstance(old, (list, deque, dict, set)):
+        old.clear()
+        old.update(new) if isinstance(old, (dict, set)) else old.extend(new)
+    elif isinstance(old, torch.Tensor):
+        old.data.copy_(new)
+    elif hasattr(old, "bit_generator"):
+        old.bit_generator.state = new.bit_generator.state
+    elif hasattr(old, "__setstate__") and len(reduced := new.__reduce_ex__(2)) > 2:
+        old.__setstate__(reduced[2])
+    elif hasattr(old, "__dict__") and not hasattr(old, "__slots__"):
+        vars(old).update(vars(new))
+    else:
+        return False
+    return True

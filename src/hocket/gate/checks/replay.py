@@ -1,0 +1,101 @@
+"""The check after a stop: the run takes a step past its checkpoint, which the next must repeat.
+
+The weights, generators, rates and batch that go into the step are always compared. What comes out
+is compared only where arithmetic repeats: in full precision, on the same kind of processor.
+"""
+
+import json
+import math
+import random
+import zlib
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import torch
+
+from hocket.gate.checks.fingerprints import fingerprint, hardware, is_alike
+from hocket.gate.checks.snapshot import saved_buffers
+from hocket.gate.draws import get_draws
+
+_TOLERANCE = 1e-4  # threads and ranks may add in another order
+
+
+class Replay:
+    def __init__(self, file: Path, token: str, model: Any, optimizers: list[Any]) -> None:
+        """`token` is in the checkpoint too, so that the record of another is never compared."""
+        self._file, self._model, self._optimizers = file, model, optimizers
+        self._found: dict[str, Any] = {"token": token, "hardware": hardware(), "inputs": {}}
+        self.expected: dict[str, Any] | None = None
+        self._urandom = vars(random)["_urandom"]
+        with suppress(OSError, ValueError):
+            if (record := json.loads(file.read_text()))["token"] == token:
+                self.expected = record
+
+    def begin(self, batch: Any, is_first_rank: bool, is_repeatable: bool) -> None:
+        """Only the first rank's buffers are saved. Data may be random beyond any seed."""
+        model, groups = self._model, [it for each in self._optimizers for it in each.param_groups]
+        buffers = saved_buffers(model) if is_first_rank else []
+        self._found["inputs"] = {
+            "weights": fingerprint([*model.parameters(), *buffers]),
+            "random generators": fingerprint(_generators(self._model)),
+            "learning rates": fingerprint([[it.get("lr", 0)] for it in groups]),
+        } | ({"data": fingerprint(batch)} if is_repeatable else {})
+        self._found["is_repeatable"] = is_repeatable
+        vars(random)["_urandom"] = self._draw_entropy
+
+    def end(self, is_mixed_precision: bool) -> bool:
+        """Whether the results of this rank's step can be compared."""
+        vars(random)["_urandom"], found = self._urandom, self._found
+        weights = list(self._model.parameters())
+        is_plain = all(
+            it.is_cpu and it.element_size() >= 4 and type(it.data) is torch.Tensor for it in weights
+        )
+        if is_plain and not is_mixed_precision and found.get("is_repeatable"):
+            groups = (group for each in self._optimizers for group in each.param_groups)
+            trained = (it for group in groups for it in group["params"])
+            gradients = [it.grad.to_dense() for it in trained if it.grad is not None]
+            sizes = [
+                sum(it.detach().abs().sum().item() for it in each) for each in (weights, gradients)
+            ]
+            # A logger's thread may draw from Python's generator, and so change what the step draws.
+            found |= {
+                "sizes": sizes,
+                "after": _generators(self._model),
+                "python": hash(random.getstate()[1]),
+            }
+        old = self.expected or {}
+        return "sizes" in old and all(old[it] == found.get(it) for it in ("hardware", "python"))
+
+    def write(self) -> None:
+        with suppress(OSError):  # the checkpoint is whole without it
+            self._file.parent.mkdir(parents=True, exist_ok=True)
+            self._file.write_text(json.dumps(self._found))
+
+    def differences(self, with_results: bool) -> list[str]:
+        if (old := self.expected) is None:
+            return []
+        new, is_same = self._found, old["hardware"] == self._found["hardware"]
+        shared = sorted(old["inputs"].keys() & new["inputs"].keys())
+        names = [it for it in shared if not is_alike(old["inputs"][it], new["inputs"][it], is_same)]
+        if with_results and not names:
+            pairs = zip(old["sizes"], new["sizes"], strict=True)
+            is_far = any(
+                math.isfinite(a) and not math.isclose(a, b, rel_tol=_TOLERANCE, abs_tol=1e-9)
+                for a, b in pairs
+            )
+            return ["results"] * (is_far or old["after"] != new["after"])
+        return names
+
+    def _draw_entropy(self, size: int) -> Any:
+        """A generator that is made with no seed gets here, and then no step repeats."""
+        self._found["is_repeatable"] = False
+        return self._urandom(size)
+
+
+def _generators(model: Any) -> str:
+    gpus = sorted({it.device.index for it in model.parameters() if it.is_cuda})
+    of_gpu = [torch.cuda.get_rng_state(index).tolist() for index in gpus[:1]]
+    copy = torch.default_generator.clone_state()
+    next_draw = torch.randint(1 << 20, [1], device="cpu", generator=copy).item()
+    return str(zlib.crc32(repr((of_gpu, next_draw, get_draws([])["numpy"])).encode()))

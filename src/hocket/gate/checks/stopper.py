@@ -1,0 +1,183 @@
+"""What both callbacks do about a stop: check, save, take one more step to record it, and park."""
+
+import sys
+import time
+import traceback
+import uuid
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import torch
+from torch import distributed
+
+from hocket.gate.checks.replay import Replay
+from hocket.gate.checks.watch import CHANGED, Objections, Watch, explain
+from hocket.gate.pytorch_saving import pytorch_stops
+from hocket.gate.stops import Ask
+
+Save = Callable[[dict[str, Any]], None]
+
+# What changes within an epoch, such as a list of outputs, is often reset at the epoch's end.
+PATIENCE_S = 10.0
+_SHARE_FOR_CHECKS = 0.01  # of the time, at most, for those between epochs
+
+
+class Stopper:
+    def __init__(
+        self, watch: Watch, replay_folder: Callable[[], Path], flush: Callable[[], None]
+    ) -> None:
+        self._watch, self._replay_folder, self._flush = watch, replay_folder, flush
+        self._stops = pytorch_stops()
+        self.standing: Objections = {}  # as of the last check
+        self._steps, self._next_check_step, self._next_check_s = 0, 1, 0.0
+        self._patient_until_s: float | None = None
+        self._ask: Ask | None = None  # until it is answered
+        self._replay: Replay | None = None
+        self._has_ended = False
+        self._is_saved = False  # and is yet to park
+
+    def resume(self, saved: dict[str, Any], folder: Path) -> None:
+        self._watch.begin(saved)
+        if saved.get("token") and "replay" not in self._watch.harmless:
+            self._begin_replay(folder, saved["token"])
+
+    def between_steps(self, is_between_epochs: bool, save: Save) -> None:
+        """Every rank calls it, wherever a checkpoint could be made."""
+        if self._replay is not None:
+            return
+        self._steps += 1
+        self._ask = self._stops.asked() or self._ask
+        if self._ask:
+            self._answer(self._ask.force, is_between_epochs, save)
+        elif self._is_check_due(is_between_epochs):
+            objections = self._check()
+            if not (objections and self._may_pass(objections, is_between_epochs)):
+                self._announce(objections)
+
+    def begin_step(self, batch: Any) -> None:
+        if self._replay is not None:
+            is_repeatable = self._watch.is_data_repeatable() and "data" not in self._watch.harmless
+            self._replay.begin(batch, not _rank(), is_repeatable)
+
+    def end_step(self, is_mixed_precision: bool = True) -> None:
+        replay, self._replay = self._replay, None
+        if replay is None:
+            return
+        with_results = not _any_rank(not replay.end(is_mixed_precision))
+        if self._is_saved:
+            self._is_saved = False
+            replay.write()
+            self._park()
+        elif names := replay.differences(with_results):
+            raise ValueError(
+                f"the step after the checkpoint has other {' and '.join(names)} than before the "
+                "stop, so some state was lost. Name it in SaveOnSignal's `keep` and start again. "
+                "If you changed the script on purpose, pass harmless=['replay']"
+            )
+
+    def end_epoch(self) -> None:
+        """If no step followed the save, it parks before the epoch's end can write anything."""
+        if self._is_saved:
+            self.end_step()
+
+    def save_last(self, save: Save) -> None:
+        """A finished training is always saved, and marked if a later attempt must refuse it."""
+        self.standing = self._watch.objections()
+        if not self._has_ended:
+            self._watch.sample_data()
+        self._has_ended = True
+        save(self._watch.state(self.standing))
+
+    def finish(self) -> None:
+        self._watch.finish(self.standing)
+        if self._stops.asked() or self._ask:
+            self._flush()
+            self._park(explain(self.standing))
+        self.close()
+
+    def close(self) -> None:
+        self._watch.remove_guards()
+        self._stops.close()
+
+    def _answer(self, is_forced: bool, is_between_epochs: bool, save: Save) -> None:
+        objections = self._check() or self._watch.sample_data()
+        is_unsafe = _any_rank(bool(objections))
+        if is_unsafe and not is_forced:
+            if _any_rank(not self._may_pass(objections, is_between_epochs)):
+                self._announce(objections)
+                self._park(explain(objections))
+            return
+        failure, token = (
+            objections and f"the checkpoint is incomplete: {explain(objections)}",
+            uuid.uuid4().hex,
+        )
+        try:
+            save(self._watch.state(objections) | {"token": token})
+            self._flush()
+        except Exception as error:
+            traceback.print_exc()
+            failure = f"the save failed with {error!r}; see the job's log"
+        if _any_rank(bool(failure)) or "replay" in self._watch.harmless:
+            self._park(failure or "")
+        else:
+            self._is_saved = True
+            self._begin_replay(self._replay_folder(), token)
+
+    def _park(self, failure: str = "") -> None:
+        self._ask = self._patient_until_s = None
+        self._stops.park(failure)
+
+    def _is_check_due(self, is_between_epochs: bool) -> bool:
+        """All ranks check at the same steps, or each would wait for every other in turn."""
+        now_s = time.monotonic()
+        if self._steps >= self._next_check_step:
+            self._next_check_step = 4 * self._steps
+            return True
+        if self._patient_until_s is not None:
+            return is_between_epochs or now_s > self._patient_until_s
+        return is_between_epochs and now_s > self._next_check_s
+
+    def _check(self) -> Objections:
+        began_s = time.monotonic()
+        objections = self._watch.objections()
+        self._next_check_s = began_s + (time.monotonic() - began_s) / _SHARE_FOR_CHECKS
+        return objections
+
+    def _may_pass(self, objections: Objections, is_between_epochs: bool) -> bool:
+        self._patient_until_s = self._patient_until_s or time.monotonic() + PATIENCE_S
+        is_late = is_between_epochs or time.monotonic() > self._patient_until_s
+        return not is_late and set(objections.values()) <= {CHANGED}
+
+    def _announce(self, objections: Objections) -> None:
+        if objections.keys() - self.standing.keys():
+            print(f"hocket: this job cannot be moved now: {explain(objections)}", file=sys.stderr)
+        self.standing, self._patient_until_s = objections, None
+        self._stops.set_objection(explain(objections))
+
+    def _begin_replay(self, folder: Path, token: str) -> None:
+        file = folder / f"hocket_replay_{_rank()}.json"
+        self._replay = Replay(file, token, self._watch.model, self._watch.optimizers)
+
+
+def _rank() -> int:
+    return int(distributed.get_rank()) if distributed.is_initialized() else 0
+
+
+def _any_rank(flag: bool) -> bool:
+    if not distributed.is_initialized():
+        return flag
+    flags = torch.tensor([int(flag)], device=distributed.distributed_c10d._get_object_coll_device())
+    distributed.all_reduce(flags, distributed.ReduceOp.MAX)
+    return bool(flags)
+
+
+def together(action: Callable[[], object]) -> None:
+    """Ends in a barrier. If it fails on one rank it raises on all, so that none waits for ever."""
+    try:
+        action()
+    except Exception:
+        _any_rank(True)
+        raise
+    if _any_rank(False):
+        raise OSError("another rank could not save")

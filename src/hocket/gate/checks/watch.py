@@ -1,0 +1,236 @@
+"""Watches one training, and says why a later attempt could not resume it exactly."""
+
+import decimal
+import sys
+from collections.abc import Callable, Collection, Iterable
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+import torch
+from torch.nn.modules.lazy import LazyModuleMixin
+
+from hocket.gate.checks import data
+from hocket.gate.checks.fingerprints import hardware, is_alike
+from hocket.gate.checks.kept import Clocks, Kept
+from hocket.gate.checks.packages import CACHES, is_of_library
+from hocket.gate.checks.parts import Parts
+from hocket.gate.checks.snapshot import Snapshot, saved_by
+
+Objections = dict[str, str]  # the cause and the cure, by the name that `harmless` would take
+
+CHANGED = "changed outside the checkpoint, or cannot be compared"
+FIRST_HOOK = "changes what the checkpoint holds, and runs in every attempt; do that before training"
+of_finished_trainings: dict[str, Objections] = {}  # in this process, by their checkpoints
+
+
+@dataclass(frozen=True)
+class Names:
+    trusted: Collection[str]
+    keep: Collection[str]
+    harmless: Collection[str]
+
+    def __post_init__(self) -> None:
+        if any(isinstance(it, str) for it in vars(self).values()):
+            raise TypeError("SaveOnSignal takes lists of names, such as `keep=['model.best']`")
+        data.note_unseeded_numpy()  # now, since the Trainer is about to seed it
+
+
+class Watch:
+    def __init__(self, names: Names, model: Any, checkpoint: str, saved: dict[str, Any]) -> None:
+        """`saved` is the `state` in the checkpoint that this attempt has loaded, or empty."""
+        self.harmless = {*names.harmless, *names.trusted}
+        self.model, self._names, self._checkpoint = model, names, checkpoint
+        self.snapshot = Snapshot({*self.harmless, *names.keep}, saved.get("clocks", ()))
+        self.optimizers: list[Any] = []
+        self.lasting: Objections = {}
+        self._guards = ExitStack()
+        self._clocks, self._ages = Clocks(), dict[str, Any]()
+        self._rows: dict[str, Any] = {}
+        for earlier in of_finished_trainings.values():
+            self.lasting |= earlier
+        if checkpoint in of_finished_trainings:
+            self.lasting["second training"] = "shares the first's checkpoint; give each its own"
+        data.note_unseeded_numpy()
+        for cause in data.unseeded_splits:
+            self.lasting["data"] = f"would be split anew, as {cause} with no seed; seed it first"
+
+    def objections(self) -> Objections:
+        changes = self.snapshot.changes()
+        self._ages = self._clocks.among(changes, self.snapshot.words)
+        found = dict.fromkeys(changes.keys() - self._ages.keys(), CHANGED) | self.lasting
+        try:
+            self._kept.state()
+        except ValueError as error:
+            found["keep"] = str(error)
+        return self._without_harmless(found)
+
+    def sample_data(self) -> Objections:
+        """Notes some rows of each dataset."""
+        raise NotImplementedError
+
+    def is_data_repeatable(self) -> bool:
+        return all(rows is not None for name, rows in self._rows.items() if "train" in name)
+
+    def state(self, objections: Objections) -> dict[str, Any]:
+        """It holds only plain values, so that PyTorch loads it with `weights_only`."""
+        kept = {}
+        with suppress(ValueError):  # which is an objection
+            kept = self._kept.state()
+        return {
+            "unsaved": objections,
+            "kept": kept,
+            "clocks": self._ages,
+            "rows": self._rows,
+            "hardware": hardware(),
+        }
+
+    def begin(self, saved: dict[str, Any]) -> None:
+        """Call it when the first hooks have run. It raises if this attempt must not go on."""
+        self._kept = Kept(self._names.keep, self.snapshot.places, self.model)
+        unsaved = saved.get("unsaved", {}) | _unsaved_by_release_0_2(saved, self.model)
+        unsaved |= {name: why for name, why in self.lasting.items() if saved and why == FIRST_HOOK}
+        if unsaved := self._without_harmless(unsaved):
+            raise ValueError(
+                f"{self._checkpoint} cannot be resumed exactly, because of "
+                f"{', '.join(sorted(unsaved))}. Delete it to start again, "
+                f"or go on all the same by passing harmless={sorted(unsaved)}"
+            )
+        self._kept.restore(saved.get("kept", {}))
+        self._clocks.restore(saved.get("clocks", {}), self.snapshot.places)
+        if saved.get("rows"):
+            self.sample_data()
+        is_same = saved.get("hardware") == hardware()
+        for name, rows in saved.get("rows", {}).items():
+            now = "data" not in self.harmless and self._rows.get(name)
+            if rows and now and not is_alike(rows, now, is_same):
+                raise ValueError(
+                    f"{name} has other rows than when {self._checkpoint} was saved. Seed the split "
+                    "and start again, or go on with these rows by passing harmless=['data']"
+                )
+
+    def _without_harmless(self, found: Objections) -> Objections:
+        starts = tuple(f"{name}." for name in self.harmless)
+        return {name: why for name, why in found.items() if not f"{name}.".startswith(starts)}
+
+    def finish(self, objections: Objections) -> None:
+        of_finished_trainings[self._checkpoint] = objections
+
+    def add_training(self, roots: Parts, optimizers: list[Any], schedulers: list[Any]) -> None:
+        """The values of weights, optimizers and schedulers are saved, but not their structure."""
+        self.optimizers, snapshot = optimizers, self.snapshot
+        for name, part in self.model.named_modules(prefix="model"):
+            if isinstance(part, LazyModuleMixin) and is_of_library(type(part)):
+                snapshot.leave_out([part])  # which its first step turns into a plain layer
+                snapshot.add(partial(_trained, name, part))
+            snapshot.excuse(part, saved_by(part, "get_extra_state", "set_extra_state"))
+            hooks = filter(is_of_library, part._forward_pre_hooks.values())  # such as `weight_norm`
+            snapshot.excuse(part, (getattr(it, "name", "") for it in hooks))
+        for each in optimizers:
+            snapshot.excuse(each, ["state", "param_groups", "defaults"])
+        for each in schedulers:
+            snapshot.leave_out([each])
+            snapshot.add(partial(_functions_of, each))
+        roots = roots | numbered("optimizer", optimizers)
+        for each in self.model, *optimizers:
+            snapshot.excuse(each, saved_by(each, "state_dict", "load_state_dict"))
+        snapshot.add(lambda: roots | {"optimizer.params": _members(optimizers)} | _settings())
+
+    def guard_first_hook(
+        self, name: str, owner: Any, hook: str, saved: Callable[[], Parts]
+    ) -> None:
+        """Every attempt runs it, so it must leave what is in the checkpoint alone."""
+        usual, own = getattr(owner, hook), {hook: vars(owner)[hook]} if hook in vars(owner) else {}
+
+        def remove() -> None:
+            if vars(owner).get(hook) is guarded:
+                vars(owner).pop(hook), vars(owner).update(own)
+
+        def guarded(*arguments: object, **more: object) -> Any:
+            remove()
+            (inside := Snapshot()).add(saved)
+            result = usual(*arguments, **more)
+            if inside.changes():
+                self.lasting[f"{name}.{hook}"] = FIRST_HOOK
+            return result
+
+        if not is_of_library(usual) or own:
+            vars(owner)[hook] = guarded
+            self._guards.callback(remove)
+
+    def remove_guards(self) -> None:
+        self._guards.close()
+
+    def note_epoch_hooks(self, hooks: Iterable[Any]) -> None:
+        if self._names.trusted and not all(map(is_of_library, hooks)):
+            why = (
+                "relied on an epoch's start being repeated; move its names to `keep` or `harmless`"
+            )
+            self.lasting["trusted"] = why
+
+
+def explain(objections: Objections) -> str:
+    """One line of causes and cures."""
+    causes = [f"{name} {why}" for name, why in objections.items() if why != CHANGED][:3]
+    if names := sorted((name for name, why in objections.items() if why == CHANGED), key=len):
+        listed = ", ".join(names[:8]) + f" and {len(names) - 8} more" * (len(names) > 8)
+        cure = (
+            "name each in SaveOnSignal's `keep` to save it, or in `harmless` if no result uses it"
+        )
+        causes.append(f"{listed} {CHANGED}; {cure}")
+    return ". ".join(causes)
+
+
+def numbered(name: str, things: Iterable[Any]) -> Parts:
+    return {name + f"_{at}" * bool(at): it for at, it in enumerate(things)}
+
+
+def by_class(things: list[Any]) -> Parts:
+    found: Parts = {}
+    for name in dict.fromkeys(type(it).__name__ for it in things):
+        found |= numbered(name, (it for it in things if type(it).__name__ == name))
+    return found
+
+
+def _functions_of(scheduler: Any) -> Parts:
+    own = {key: it for key, it in vars(scheduler).items() if callable(it) or key == "lr_lambdas"}
+    return {f"scheduler.{key}": it for key, it in own.items()} | {"scheduler": type(scheduler)}
+
+
+def _trained(name: str, part: Any) -> Parts:
+    return {name: str([part.training, *(it.requires_grad for it in part.parameters())])}
+
+
+def _members(optimizers: list[Any]) -> int:
+    return hash(
+        tuple(tuple(map(id, it["params"])) for each in optimizers for it in each.param_groups)
+    )
+
+
+def _settings() -> Parts:
+    modules = vars(torch.nn.modules.module) | vars(sys.modules["torch.optim.optimizer"])
+    hooks = [
+        len(it)
+        for key, it in modules.items()
+        if key.startswith("_global") and key.endswith("hooks")
+    ]
+    return {
+        "torch.global_hooks": sum(hooks),
+        "torch.default_dtype": torch.get_default_dtype(),
+        "torch.deterministic_algorithms": torch.are_deterministic_algorithms_enabled(),
+        "torch.matmul_precision": getattr(torch.backends.cuda.matmul, "fp32_precision", None),
+        "decimal.context": (context := decimal.getcontext()).prec,
+        "decimal.rounding": context.rounding,
+    }
+
+
+def _unsaved_by_release_0_2(saved: dict[str, Any], model: Any) -> Objections:
+    """That release saved attributes unasked, which this one does not restore."""
+    caches = " ".join(CACHES.values()).split()
+    names = [f"{owner}.{key}" for owner, key in saved.get("attributes", ()) if key not in caches]
+    trained = saved.get("is_trained", {})
+    for name, it in model.named_parameters():
+        names += [f"model.{name}.requires_grad"] * (trained.get(name) == (not it.requires_grad))
+    names += ["model.hooks"] * bool(saved.get("hooks"))
+    return dict.fromkeys([*names, *saved.get("lost", ())], CHANGED)

@@ -1,0 +1,225 @@
+"""What both callbacks do when a stop is forced, called off or fails, and on other hardware."""
+
+import pytest
+
+from tests.gate.attempts import judge, run
+from tests.gate.corpus import read, script
+from tests.installed import needs
+
+pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
+
+both = pytest.mark.parametrize("framework", ["Lightning", "Trainer"])
+COUNT = "def in_step(model):\n model.count = getattr(model, 'count', 0) + 1\n return model.count\n"
+
+
+@both
+def test_it_objects_before_any_stop_is_asked(tmp_path, framework):
+    job = run(tmp_path, script("habits", framework, COUNT))
+    step, objection = job.objections[0]
+    assert step == 3 and "model.count" in objection and "`keep`" in objection
+    assert objection in (tmp_path / "output").read_text()
+
+
+@both
+def test_a_forced_end_saves_a_checkpoint_that_is_refused_by_name(tmp_path, framework):
+    job = run(tmp_path, script("habits", framework, COUNT), [4], force=True)
+    assert job.attempts == 2 and "harmless=['model.count']" in job.error
+    assert "incomplete: model.count" in job.declines[0]
+    job = run(tmp_path, script("habits", framework, COUNT + "harmless.append('model.count')"))
+    assert (job.error, job.steps) == ("", 5)
+
+
+@both
+def test_a_forced_end_of_a_sound_run_changes_nothing(tmp_path, framework):
+    text = script("habits", framework, COUNT + "keep.append('model.count')")
+    assert judge(tmp_path, text, [[3, 5, 9]], force=True) == ("exact", "")
+
+
+@both
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_stops_that_are_called_off_change_nothing(tmp_path, framework, ranks):
+    text = script("everyday", framework)
+    job = run(tmp_path / "asked", text, [2, 6, 12], ranks=ranks, calls_off=True)
+    assert (job.error, job.attempts) == ("", 1)
+    assert job.results == run(tmp_path / "whole", text, ranks=ranks).results
+
+
+FULL_DISK = """
+def save(*given, usual=torch.save, **more):
+    if os.environ["RANK"] == "0" and not more and not (folder / "was full").exists():
+        (folder / "was full").touch()
+        raise OSError("No space left on device")
+    usual(*given, **more)
+if os.environ["CRASHES"] == "True": torch.save = save
+"""
+
+
+@both
+def test_a_save_that_fails_on_one_rank_declines_the_stop(tmp_path, framework):
+    verdict, why = judge(tmp_path, script("everyday", framework, FULL_DISK), [[2, 5]], ranks=2)
+    assert verdict == "declined" and "No space" in why
+
+
+# Each attempt stands for other hardware, on which the data and the step are rounded otherwise.
+OTHER_HARDWARE = """
+import os
+torch.set_num_threads(attempt := int(os.environ["HOCKET_ATTEMPT"]))
+def augment(data): return 1 + attempt * 2e-3
+def in_step(model): return attempt * 0.1
+"""
+SOUND = {
+    "other hardware": OTHER_HARDWARE,
+    "data with no seed": "def augment(data): return random.Random().random()",
+    "a step with no seed": "def in_step(model): return numpy.random.default_rng().random()",
+}
+
+
+@both
+@pytest.mark.parametrize("habit", SOUND)
+def test_the_replay_passes_a_sound_job_that_does_not_repeat(tmp_path, framework, habit):
+    job = run(tmp_path, script("habits", framework, SOUND[habit]), [4])
+    assert (job.error, job.declines, job.attempts, job.steps) == ("", [], 2, 9)
+
+
+@both
+def test_other_data_is_noticed_on_other_hardware(tmp_path, framework):
+    habit = OTHER_HARDWARE + "data.order = numpy.roll(data.order, attempt)"
+    assert (
+        "train_dataset has other rows"
+        in run(tmp_path, script("habits", framework, habit), [4]).error
+    )
+
+
+@both
+@pytest.mark.parametrize(
+    ("habit", "message"),
+    [
+        ("keep.append('modle.count')", "cannot find ['modle.count']"),
+        ("named['keep'] = 'model.count'", "takes lists of names"),
+    ],
+)
+def test_a_wrong_name_is_refused_at_the_start(tmp_path, framework, habit, message):
+    job = run(tmp_path, script("habits", framework, habit))
+    assert message in job.error and not job.steps
+
+
+@both
+def test_what_is_named_but_cannot_be_saved_declines_the_stop(tmp_path, framework):
+    habit = "def set_up(model): model.rest = (at for at in [1])\nkeep.append('model.rest')"
+    verdict, why = judge(tmp_path, script("habits", framework, habit), [[2]])
+    assert verdict == "declined" and "model.rest of `keep` cannot be saved" in why
+
+
+@pytest.mark.parametrize(
+    ("habit", "name"),
+    [
+        ("callbacks = [stock.StochasticWeightAveraging(0.1)]", "StochasticWeightAveraging"),
+        ("callbacks = [stock.ModelPruning('l1_unstructured')]", "ModelPruning"),
+    ],
+)
+def test_a_callback_that_cannot_resume_declines_the_stop(tmp_path, habit, name):
+    text = script("habits", "Lightning", "import lightning.pytorch.callbacks as stock\n" + habit)
+    verdict, why = judge(tmp_path, text, [[2]])
+    assert verdict == "declined" and name in why
+
+
+def test_a_step_that_draws_its_own_batches_declines_the_stop(tmp_path):
+    own = "dataloader_iter):\n        batch, at, _ = next(dataloader_iter)"
+    verdict, why = judge(tmp_path, script("habits", "Lightning", "", [("batch, at):", own)]), [[2]])
+    assert verdict == "declined" and "dataloader_iter" in why
+
+
+@pytest.mark.parametrize("name", ["LearningRateFinder", "BatchSizeFinder"])
+def test_a_finder_is_refused_at_the_start(tmp_path, name):
+    habit = f"""
+from lightning.pytorch.callbacks import {name}
+class Idle({name}):
+    def setup(self, *unused, **more): pass
+    on_fit_start = setup
+callbacks = [Idle()]
+"""
+    assert f"{name}; search first" in run(tmp_path, script("habits", "Lightning", habit)).error
+
+
+def test_a_stream_that_cannot_be_rewound_loses_no_batch(tmp_path):
+    habit = """
+class Piped(torch.utils.data.IterableDataset):
+    def __iter__(self, rows=iter(range(6))):
+        return ({"x": torch.tensor([row]).float(), "labels": 0.0} for row in rows)
+data = Piped()
+"""
+    text = script("habits", "Lightning", habit, [("max_epochs=3", "max_epochs=1")])
+    assert run(tmp_path, text, [2]).steps == 6
+
+
+def test_a_module_that_changes_its_weights_by_hand_is_stopped_at_once(tmp_path):
+    case = read("habits")["Lightning"]["weights changed by hand"]
+    run(tmp_path, script("habits", "Lightning", **case), [2])
+    assert (tmp_path / "0").read_text() == ".."  # the second attempt ended the first epoch
+
+
+@both
+def test_attributes_that_release_0_2_saved_are_refused_by_name(tmp_path, framework):
+    habit = """
+for file in *folder.glob("last"), *folder.glob("checkpoint-4/hocket_0_of_1.pt"):
+    saved = torch.load(file)
+    saved.get("hocket_progress", [saved])[0]["attributes"] = {("model", "best"): [("plain", 1)]}
+    torch.save(saved, file)
+"""
+    assert "harmless=['model.best']" in run(tmp_path, script("habits", framework, habit), [4]).error
+
+
+OPEN = {
+    "a file that only the end reads": """
+(scratch := folder / "scratch").write_text("")
+def in_step(model): return 0 * scratch.write_text(scratch.read_text() + ".")
+def after(model): return scratch.read_text()
+""",
+    "a library's hidden variable": """
+import csv
+def at_epoch_end(model): csv.field_size_limit(csv.field_size_limit() + 1)
+def after(model): return csv.field_size_limit()
+""",
+}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only running to the end shows it")
+@pytest.mark.parametrize("habit", OPEN)
+def test_state_that_no_reference_leads_to_is_not_lost(tmp_path, habit):
+    assert judge(tmp_path, script("habits", "Lightning", OPEN[habit]), [[4]])[0] != "wrong"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like lost state")
+def test_the_replay_passes_a_step_that_depends_on_the_clock(tmp_path):
+    habit = "import time\nbegan = (folder / 'train.py').stat().st_mtime\n"
+    habit += "def in_step(model): return 1e3 * (time.time() - began)"
+    assert not run(tmp_path, script("habits", "Lightning", habit), [4]).error
+
+
+def test_names_last_where_the_trainer_restores_callbacks(tmp_path):
+    habit = COUNT + "keep.append('model.count')\n"
+    habit += "options = {'restore_callback_states_from_checkpoint': True}"
+    assert judge(tmp_path, script("habits", "Trainer", habit), [[2, 5]]) == ("exact", "")
+
+
+def test_the_trainer_s_own_checkpoints_have_what_is_kept(tmp_path):
+    habit = f"""{COUNT}
+import os
+keep.append("model.count"), options.update(save_steps=2)
+def at_epoch_end(model): model.count == 3 and os.environ["HOCKET_ATTEMPT"] == "1" and crash()
+"""
+    job = run(tmp_path / "cut", text := script("habits", "Trainer", habit))
+    assert (job.steps, job.results) == (10, run(tmp_path / "whole", text, crashes=False).results)
+
+
+@pytest.mark.parametrize(
+    ("case", "steps"),
+    [("one checkpoint", "9"), ("two checkpoints", "69"), ("all checkpoints", "369")],
+)
+def test_a_second_save_of_a_step_costs_no_checkpoint_and_no_export(tmp_path, case, steps):
+    habit = read("habits")["Trainer"][f"an export, with {case}"]["code"]
+    habit += "import os\nos.path.getmtime = lambda path: 0.0"  # so they are ordered by name
+    run(tmp_path, script("habits", "Trainer", habit), [3])
+    found = sorted(tmp_path.glob("*checkpoint-*"))
+    assert [it.name for it in found] == [f"checkpoint-{step}" for step in steps]
+    assert all((it / "export/model").exists() for it in found)
