@@ -19,6 +19,7 @@ RULES = (
     "scheduler/core/",
     "scheduler/telemetry/representative.py",
     "scheduler/telemetry/trends.py",
+    "scheduler/upgrade/",
     "scheduler/transport/rate_limiter.py",
 )
 
