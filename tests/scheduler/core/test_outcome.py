@@ -159,3 +159,10 @@ def test_the_reason_says_what_a_forced_end_left_out(site):
     for server in 1, 0:
         site.report(server, job, Exit("exited", 143, cut_short="told", fault="a trap was not run"))
     assert site.state.jobs[job].reason.endswith("; on server0, a trap was not run")
+
+
+@pytest.mark.parametrize("kind", ["stoppable", "stoppable script"])
+def test_a_stop_makes_no_success_of_work_that_another_server_cut_short(kind):
+    ends = OK, Exit("exited", 143, cut_short="told", ended_by=0)
+    job, *_ = fate(before_the_exits(kind, "requeued", 2), ends, (0, 1))
+    assert (job.state, job.restarts_used, job.stops[0].outcome) == ("queued", 0, "failed")

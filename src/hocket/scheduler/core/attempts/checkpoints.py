@@ -107,10 +107,21 @@ def _outcome_of(task: EndedTask) -> StopOutcome:
     return "finished" if is_decided_elsewhere else "failed"
 
 
+def _badness(task: EndedTask) -> tuple[int, bool, int]:
+    outcome = _outcome_of(task)
+    return (
+        _WORSE.index(outcome),
+        (outcome, task.verdict) == ("finished", "stopped"),
+        -task.node_rank,
+    )
+
+
 def _judged(state: State, job: Job, tasks: list[EndedTask]) -> Job:
     """The job with its stop's outcome, which is that of its worst task."""
-    worst = max(tasks, key=lambda task: (_WORSE.index(_outcome_of(task)), -task.node_rank))
+    worst = max(tasks, key=_badness)
     outcome, end = _outcome_of(worst), worst.exit
+    if worst.verdict == "stopped" and job.stop_cause == "checkpoint":
+        outcome = "failed"  # even if another server ended it, since that one showed no cause
     fault = (end.fault if end.save else end.detail) if outcome in UNSAVED else ""
     fault = fault and f"on {state.server_name(worst.row.server)}, {fault}"
     ends = [task.exit for task in tasks]
