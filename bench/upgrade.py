@@ -1,6 +1,6 @@
 """Differential replay: earlier releases write new random logs, which this one must read alike.
 
-It needs the repository's history. With --keep, the logs are saved in that folder.
+It needs the repository's history. With --keep, the tests' stored data is saved in that folder.
 """
 
 import argparse
@@ -23,12 +23,12 @@ def check_out(commit: str, folder: str, *paths: str) -> None:
     subprocess.run(["tar", "-x"], input=archive, cwd=folder, check=True)
 
 
-def write_logs(version: int, file: Path, seed: int, count: int) -> None:
+def write(writer: str, version: int, file: Path, *arguments: int) -> None:
     with tempfile.TemporaryDirectory() as checkout:
         check_out(RELEASES[version], checkout, "src", "tests")
         check_out(RELEASES[5], checkout, "tests/scheduler/stored_logs.py")
-        shutil.copy(Path(replay.__file__).with_name("writer.py"), checkout)
-        command = sys.executable, "writer.py", file.resolve(), str(seed), str(count)
+        shutil.copy(Path(replay.__file__).with_name(writer), checkout)
+        command = sys.executable, writer, file.resolve(), *map(str, arguments)
         subprocess.run(command, cwd=checkout, env=os.environ | {"PYTHONPATH": "src"}, check=True)
 
 
@@ -38,10 +38,12 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--keep", type=Path)
     given, failures = parser.parse_args(), 0
+    if given.keep:
+        write("pair_writer.py", 5, given.keep / "format-5.pairs.xz")
     with tempfile.TemporaryDirectory() as scratch:
         for version in RELEASES:
             file = Path(given.keep or scratch, f"format-{version}.histories.xz")
-            write_logs(version, file, given.seed, given.logs)
+            write("writer.py", version, file, given.seed, given.logs)
             for history in replay.read(file):
                 try:
                     replay.check(history)

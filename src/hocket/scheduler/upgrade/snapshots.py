@@ -31,11 +31,14 @@ _BACKOFF = {
     "avoid_until_s": "avoid_until_s",
 }
 _NOT_FOUND = Exit("lost", detail="its agent came back without it")
+_FINISHED = Exit("exited", 0)
+_SHUT_DOWN = Exit("lost", cut_short="told")
+_ENDED_BY_A_PEER = Exit("exited", 0, cut_short="told", ended_by=0)
 _EXITS_IN_A_STOP: dict[StopOutcome, Exit] = {
     "saved": Exit("exited", 0, save="no_trainer"),
     "failed": Exit("exited", 1, save="failed"),
     "killed": Exit("exited", 137, save="too_late"),
-    "lost": Exit("lost"),
+    "lost": _SHUT_DOWN,
     "unstarted": Exit("unstarted"),
 }
 
@@ -78,7 +81,8 @@ class _MigratingDecoder(Decoder[Part]):
             for task in tasks:
                 self._tasks.setdefault(task.job, {})[task.node_rank] = task
         if "jobs" in part:
-            return Jobs([_job(old, self._tasks.pop(old["id"], {})) for old in part["jobs"]])
+            olds = part["jobs"]
+            return Jobs([_job(old, self._tasks.pop(old["id"], {}), data[0]) for old in olds])
         return super().decode(STATE.encode(part))
 
 
@@ -87,7 +91,7 @@ def _as(kind: type[T], record: Record) -> T:
     return msgpack.decode(msgpack.encode(record), type=kind)
 
 
-def _job(old: Record, tasks: Mapping[int, _Task]) -> Job:
+def _job(old: Record, tasks: Mapping[int, _Task], version: int) -> Job:
     spec = msgpack.decode(old["spec"]) if isinstance(old["spec"], bytes) else old["spec"]
     new = old | {"spec": migrate_spec(spec)}
     if backoff := {name: old[former] for former, name in _BACKOFF.items() if old.get(former)}:
@@ -106,7 +110,7 @@ def _job(old: Record, tasks: Mapping[int, _Task]) -> Job:
     cause, started = old.get("stop_cause"), old.get("started_tasks", 0)
     if cause:
         job = noting(job, cause=cause, exit_code=old.get("exit_code"), suspect=old.get("suspect"))
-    return _placed(job, tasks, started) if job.is_placed else _over(job, started)
+    return _placed(job, tasks, started, version) if job.is_placed else _over(job, started)
 
 
 def _over(job: Job, started: int) -> Job:
@@ -117,7 +121,7 @@ def _over(job: Job, started: int) -> Job:
     return without_notes(job.with_attempt(ran=bytes([TASK_PROGRESS.index(progress)]) * width))
 
 
-def _placed(job: Job, tasks: Mapping[int, _Task], started: int) -> Job:
+def _placed(job: Job, tasks: Mapping[int, _Task], started: int, version: int) -> Job:
     if job.stops and job.stops[-1].took_s is None:
         job = noting(replace(job, stops=job.stops[:-1]), open_stop=job.stops[-1])
     rows, started_and_gone = [], started - sum(task.started for task in tasks.values())
@@ -125,7 +129,7 @@ def _placed(job: Job, tasks: Mapping[int, _Task], started: int) -> Job:
         if task := tasks.get(node_rank):
             rows.append(Row(server, task.phase, task.started, task.stalled))
         else:
-            end, gone_s = _exit(job, node_rank), job.latest.stopped_uptime_s
+            end, gone_s = _exit(job, node_rank, version), job.latest.stopped_uptime_s
             row = Row(server, "gone", started_and_gone > 0, exit=end, gone_s=gone_s)
             rows.append(replace(row, forgotten=end is _NOT_FOUND))
             started_and_gone -= 1
@@ -137,7 +141,7 @@ def _placed(job: Job, tasks: Mapping[int, _Task], started: int) -> Job:
     return stopping(job, job.stop_cause, job.reason) if job.stop_cause else with_command_noted(job)
 
 
-def _exit(job: Job, node_rank: int) -> Exit:
+def _exit(job: Job, node_rank: int, version: int) -> Exit:
     old, outcome = notes(job), job.latest.outcome
     if node_rank in old.lost_peers:
         runs_on = old.forgotten_task is not None and not outcome.cause
@@ -150,12 +154,34 @@ def _exit(job: Job, node_rank: int) -> Exit:
     if old.open_stop and (end := _EXITS_IN_A_STOP.get(old.open_stop.outcome)):
         if old.open_stop.outcome == "saved" and old.had_trainers:
             end = replace(end, save="in_time")
+        if outcome.cause == "time_limit" and end.save:
+            end = replace(end, cause="time_limit", code=outcome.exit_code)
         end = replace(end, fault=as_line(old.open_stop.fault), output=old.open_stop.output)
         return replace(end, checkpoint_changed=old.checkpoint_changed, ran_s=old.counted_s)
     if outcome.cause == "time_limit" and not old.open_stop:
         return Exit("time_limit", outcome.exit_code)
-    is_suspect = outcome.suspect in (None, job.placement.servers[node_rank])
-    if outcome.cause == "failure" and outcome.exit_code and is_suspect:
+    if outcome.cause == "failure" and (end := _failure(job, node_rank)):
+        return end
+    is_unfinished_command = version == 5 and job.spec.runs_once and node_rank == 0 and outcome.cause
+    return _ENDED_BY_A_PEER if is_unfinished_command else _FINISHED
+
+
+def _failure(job: Job, node_rank: int) -> Exit | None:
+    """The exit for which the job is failing, if it may have been this task's."""
+    old, outcome, servers = notes(job), job.latest.outcome, job.placement.servers
+    if outcome.suspect not in (None, servers[node_rank]):
+        return None
+    if outcome.exit_code:
         rank, failed_s = old.failed or (None, 0.0)
-        return Exit("exited", outcome.exit_code, rank=rank, failed_s=failed_s)
-    return Exit("exited", 0)
+        end = Exit("exited", outcome.exit_code, rank=rank, failed_s=failed_s)
+        return replace(end, out_of_memory_gib=0.0 if "ran out of memory" in job.reason else None)
+    if " could not be started" in job.reason and outcome.suspect is not None:
+        return Exit("spawn_failed", detail=as_line(job.reason.partition(" (")[2][:-1]))
+    if " was lost" not in job.reason:
+        was_refused = old.early_outcome == "unstarted"
+        end = replace(_FINISHED, cut_short="step_refused" if was_refused else "told")
+        return _ENDED_BY_A_PEER if old.awaits_cause else end
+    lost = job.backoff.avoid[-1] if job.backoff.avoid else None
+    if job.reason.startswith("its step on ") and lost in servers:
+        return replace(_FINISHED, cut_short="step_lost", lost_peer=servers.index(lost))
+    return _SHUT_DOWN if lost == servers[node_rank] else None

@@ -138,8 +138,8 @@ class Evidence:
     def _claim(self, task: EndedTask) -> Claim:
         end, claim = task.exit, CLAIMS[task.verdict]
         saved_at_limit = end.save and not self.job.restored and self.is_past_limit(task)
-        is_limit = end.cause == "time_limit" or (saved_at_limit and not self.attempt.orders)
-        if is_limit and claim != "requeue":
+        is_unasked = saved_at_limit and not self.attempt.order("checkpoint")
+        if (end.cause == "time_limit" or is_unasked) and claim != "requeue":
             return "limit"
         if claim == "crash" and end.cut_short and end.rank is None:
             return "told"

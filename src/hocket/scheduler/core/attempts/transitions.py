@@ -32,7 +32,7 @@ from hocket.scheduler.core.attempts import orders
 from hocket.scheduler.core.attempts.outcome import Evidence
 from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.scheduler.core.state import elements
-from hocket.scheduler.core.state.attempt import StopCause, StopOrder
+from hocket.scheduler.core.state.attempt import Outcome, StopCause, StopOrder
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
@@ -199,6 +199,8 @@ def judge(state: State, job: Job, *ended: int) -> Job:
         return judge(state, job.with_attempt(orders=(order,)), *ended)
     if not (outcome.cause or is_over):
         outcome = attempt.outcome  # an order to stop is never taken back
+    elif attempt.order("failure") and _is_the_same_crash(outcome, attempt.outcome):
+        outcome = attempt.outcome  # it was declared with more detail than its rows have
     job = job.with_attempt(outcome=outcome, witnesses=() if is_over else evidence.witnesses())
     if not outcome.cause or (outcome.cause, outcome.reason) == (attempt.outcome.cause, job.reason):
         return job
@@ -212,6 +214,11 @@ def judge(state: State, job: Job, *ended: int) -> Job:
     doing = "is told to save a checkpoint" if is_saving else "is stopping"
     job = replace(job, reason=outcome.reason)
     return move(state, job, "stop", f"{doing}, because {outcome.reason}")
+
+
+def _is_the_same_crash(*outcomes: Outcome) -> bool:
+    crashes = {(each.cause, each.exit_code, each.failed_rank) for each in outcomes}
+    return len(crashes) == 1 and bool(outcomes[0].exit_code)
 
 
 def _is_past_declining(job: Job) -> bool:
