@@ -11,4 +11,4 @@ showed it, tokens included, and the scheduler kept it for a week.
 | The agent's disk | Deleting the record later leaves it after a crash | The record is written without the environment |
 
 It costs room in the queue: each variable counts 120 bytes and its text, so a login of 80 variables makes a job about ten times larger.
-Storing each distinct login once would win that back, and has not been built.
+That made the queue refuse an array of 10,000, so an array now keeps one copy for all its elements. Doing so for separate jobs has not been built.

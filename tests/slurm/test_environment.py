@@ -30,7 +30,7 @@ def test_a_shell_has_the_environment(client: Client) -> None:
     assert printed("NCCL_DEBUG=INFO hocket shell -- printenv NCCL_DEBUG </dev/null") == "INFO"
 
 
-@pytest.mark.parametrize("what", ["sh job", "-e TOKEN sh job", "job.sbatch"])
+@pytest.mark.parametrize("what", ["sh job", "-e TOKEN sh job", "job.sbatch", "--array 1 sh job"])
 def test_a_secret_reaches_the_job_but_neither_the_api_nor_an_agent_s_disk(
     lab: Lab, client: Client, what: str
 ) -> None:

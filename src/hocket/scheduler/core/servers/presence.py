@@ -19,6 +19,7 @@ from hocket.scheduler.core.attempts import (
     tasks,
 )
 from hocket.scheduler.core.attempts.orders import orders_of
+from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import Detached, Fence, Refused, Reported, Unintelligible
 from hocket.scheduler.core.state.plans import own_part
 from hocket.scheduler.core.state.replaceable import replaceable
@@ -77,7 +78,8 @@ def why_a_rival(server: Server, status: Status | None, issued_ms: int) -> str:
 def _launch(state: State, task: Task) -> Launch:
     job, cluster = state.jobs[task.job], state.ledger.cluster
     steered = cluster.routing == "probed"
-    spec = replace(job.spec, time_limit_s=job.time_left_s) if job.limit_used_s else job.spec
+    spec = elements.spec_to_run(state, job)
+    spec = replace(spec, time_limit_s=job.time_left_s) if job.limit_used_s else spec
     attempt, row, orders = job.latest, state.row_of(task), orders_of(job)
     return Launch(
         job=job.id,

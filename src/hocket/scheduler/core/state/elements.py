@@ -15,6 +15,7 @@ from hocket.model.api import FINISHED, JobState
 from hocket.model.arrays import element_id, split_id
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 
@@ -45,6 +46,11 @@ def find(state: State, job_id: str) -> Job:
 
 def array_of(state: State, element: Job) -> Job:
     return state.jobs[split_id(element.id)[0]]
+
+
+@replaceable
+def element_spec(state: State, array: Job) -> JobSpec:
+    return array.spec.without_secrets()
 
 
 def spec_to_run(state: State, job: Job) -> JobSpec:
@@ -95,7 +101,7 @@ def _unmade(state: State, job_id: str) -> Job | None:
         return None
     job = replace(array, id=job_id, array=None, state="held", reason="", history=())
     job = replace(job, holds=(), awaits=(), unmet="", as_submitted=None)
-    job = replace(job, may_repeat=False)
+    job = replace(job, may_repeat=False, stored_spec=element_spec(state, array))
     if index in array.array.unmade:
         return job
     if (dropped := array.array.dropped) and index in dropped.indices:
