@@ -26,6 +26,11 @@ def test_the_python_client_sends_its_folder_and_environment(
     assert Path("model").read_text() == f"{sys.prefix}INFO"
 
 
+def test_a_program_that_only_the_agent_s_path_has_is_found(client: Client) -> None:
+    job = client.submit(JobSpec(("hocket-emulate", "--help"), login_env={"PATH": "/nowhere"})).job
+    assert client.wait(job, DEADLINE_S).state == "succeeded"
+
+
 def test_a_shell_has_the_environment(client: Client) -> None:
     assert printed("NCCL_DEBUG=INFO hocket shell -- printenv NCCL_DEBUG </dev/null") == "INFO"
 
