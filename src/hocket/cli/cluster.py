@@ -81,6 +81,7 @@ def usage(site: SiteFolder = None, as_json: AsJson = False) -> None:
             for row in used.rows
         ],
     )
+    note("Time lost to the network is counted only for jobs whose loops were measured.")
     if used.quotas:
         typer.echo()
         print_table(["tenant", "quota"], sorted(used.quotas.items()))
@@ -135,15 +136,16 @@ def token(
 def _summary(view: ClusterView) -> dict[str, object]:
     goodput = view.goodput
     losses = {
+        "not measured": goodput.not_measured,
         "idle": goodput.idle,
         "collisions": goodput.collisions,
         "held for turns": goodput.holds,
         "unavailable": goodput.unavailable,
     }
     return {
-        "Goodput": words.percent(goodput.training),
+        "Goodput": f"{words.percent(goodput.training)} seen to train",
         "The rest": ", ".join(f"{words.percent(share)} {name}" for name, share in losses.items()),
-        "Accelerators": f"{view.busy_accelerators:,} busy of {view.accelerators:,}",
+        "Accelerators": f"{view.busy_accelerators:,} held by jobs, of {view.accelerators:,}",
         "Servers": _counts(view.servers),
         "Jobs": _counts(view.jobs),
         "Hung": view.hung_jobs and words.count(view.hung_jobs, "running job"),

@@ -38,8 +38,11 @@ def _show_links(links: Sequence[LinkView], as_json: bool) -> None:
     if as_json:
         print_json(links)
     else:
-        print_table(
-            ["link", "state", "capacity", "jobs", "take-turns", "mean", "peak"], map(_row, links)
+        header = ["link", "state", "capacity", "jobs", "take-turns", "est-mean", "est-peak"]
+        print_table(header, map(_row, links))
+        note(
+            "Links are not measured. State and capacity are as configured, and loads are estimated "
+            "from jobs' loops. A ? stands for jobs whose rate is not known."
         )
 
 
@@ -53,7 +56,7 @@ def _show_circle(circle: Circle, as_json: bool) -> None:
     span_ms = max((arc.turns.period_ms for arc in circle.arcs if arc.turns), default=0)
     typer.echo()
     print_table(
-        ["job", "name", "sends", "loop", "burst", "period", "turns"],
+        ["job", "name", "est-rate", "planned-loop", "planned-burst", "period", "turns"],
         [[arc.job, arc.name, *_arc_cells(arc), _strip(arc, span_ms)] for arc in circle.arcs],
     )
     if span_ms:
@@ -63,7 +66,7 @@ def _show_circle(circle: Circle, as_json: bool) -> None:
 def _row(link: LinkView) -> list[object]:
     state = "down" if not link.gbps else "degraded" if link.gbps < link.built_gbps else "up"
     load = [
-        f"{gbps / link.gbps:.0%}" if link.gbps else None
+        f"{gbps / link.gbps:.0%}{'+?' if link.unknown_jobs else ''}" if link.gbps else None
         for gbps in (link.mean_gbps, link.peak_gbps)
     ]
     return [

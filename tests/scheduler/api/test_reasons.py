@@ -25,6 +25,7 @@ def told(
     now: Circumstances = NOW,
     tasks: tuple[TaskView, ...] = TASKS,
     overloaded: tuple[str, ...] = (),
+    measured_loss: float | None = None,
     **changes: object,
 ) -> str:
     job = JobDetail(
@@ -57,7 +58,7 @@ def told(
         measured=None,
         history=[],
     )
-    why = Why(replace(job, **changes), explanation, [0, 1], [], None, (), overloaded)
+    why = Why(replace(job, **changes), explanation, [0, 1], [], measured_loss, (), overloaded)
     if isinstance(explanation, Running) and explanation.neighbours:
         why = replace(why, shared_links=SHARED)
     return " ".join(explain(why, now))
@@ -108,7 +109,7 @@ def test_a_job_is_told_if_its_quota_could_never_hold_it(quota: int, never: bool)
 )
 def test_what_timing_saves_or_costs_is_told(free_loss: float, expected: str) -> None:
     words = told("running", Running({2: ("9", "10")}, free_loss=free_loss, planned_loss=0.09))
-    assert "It shares rack1>spine0 with jobs 9 and 10." in words
+    assert "It may share rack1>spine0 with jobs 9 and 10." in words
     assert expected in words
 
 
@@ -121,7 +122,9 @@ def test_a_job_is_said_to_be_alone_only_by_a_planner_that_would_know() -> None:
 
 def test_a_job_that_overloads_a_link_by_itself_is_told_that() -> None:
     words = told("running", Running({}), Plan(), overloaded=("rack0>spine1",))
-    assert "It overloads rack0>spine1 by itself." in words and "competes with no" not in words
+    assert (
+        "estimated to overload rack0>spine1 by itself." in words and "competes with no" not in words
+    )
 
 
 def test_a_gang_that_has_broken_up_is_not_told_to_ask_again() -> None:
@@ -142,8 +145,16 @@ def test_what_is_known_is_told_with_its_source() -> None:
     words = told("running", known, Plan())
     assert "a loop of 400 ms, as measured" in words
     assert "Its traffic, as remembered from earlier jobs of its recipe: rings." in words
-    assert "more than its links carry, which costs it 30.0%" in words
+    assert "its links cost it an estimated 30.0%" in words
     assert "If the guess" in told("running", replace(known, traffic_source="guess"), Plan())
+
+
+@pytest.mark.parametrize("plan", [Plan(), TIMED])
+def test_an_estimated_loss_gives_way_to_a_measured_one(plan: Plan) -> None:
+    known = Running({2: ("9",)}, 0.051, 0.3, 0.07, "measured", True, "rings", "measured")
+    before, after = (told("running", known, plan, measured_loss=loss) for loss in (None, 0.001))
+    assert "estimated 5.1%" in before and "estimated 7.0%" in before and "It shares" in before
+    assert "lost 0.1%" in after and "5.1%" not in after and "7.0%" not in after
 
 
 def test_a_backoff_an_avoided_server_and_a_kept_room_are_told() -> None:

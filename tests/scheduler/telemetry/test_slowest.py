@@ -11,13 +11,14 @@ from hocket.model.messages import Measurement
 from hocket.scheduler.telemetry.slowest import MOST_LOOPS_KEPT, MOST_WAITING, Merger
 
 SLOWEST_MS, BURST_MS = 300.0, 100.0
+LOOP_MS = SLOWEST_MS + BURST_MS
 
 
 def measured(node_rank: int, first: int, computes_ms: list[float]) -> Measurement:
     """A server that is ready early waits for the slowest inside its burst."""
     loops = [
-        Loop(number, 1, 0, compute_ms, 0, SLOWEST_MS - compute_ms + BURST_MS, 0, 0, 7)
-        for number, compute_ms in enumerate(computes_ms, first)
+        Loop(number, 1, number * LOOP_MS + own_ms, own_ms, 0, LOOP_MS - own_ms, 0, 0, 7)
+        for number, own_ms in enumerate(computes_ms, first)
     ]
     return replace(summarise(TaskId("1", 1), loops), node_rank=node_rank)
 
@@ -50,6 +51,21 @@ def test_a_server_is_named_only_if_it_is_always_the_slowest(
     for node_rank, own_ms in enumerate(computes_ms):
         merger.add(measured(node_rank, 1, own_ms))
     assert merger.stragglers.find() == named
+
+
+def test_a_server_that_leaves_a_slow_burst_first_and_then_waits_is_not_named() -> None:
+    merger = Merger(servers=3)
+    for node_rank, own_ms in enumerate([200, 290, 200]):
+        merger.add(replace(measured(node_rank, 1, [own_ms] * 40), last_burst_s=1.8e9))
+    assert merger.stragglers.find() is None
+
+
+@pytest.mark.parametrize(("burst_ms", "named"), [(120, (1, 0.25)), (900, None)])
+def test_nor_is_one_that_is_late_by_less_than_the_bursts_have_slowed(burst_ms, named) -> None:
+    stragglers = Merger(servers=3).stragglers
+    for each_ms in [100] * 40 + [burst_ms] * 40:
+        stragglers.add(1, 50, 200, each_ms)
+    assert stragglers.find() == named
 
 
 @pytest.mark.parametrize("gated", [True, False])

@@ -5,9 +5,13 @@ from unittest.mock import Mock
 
 import pytest
 
+from hocket.model.api import Goodput
+from hocket.model.job import Report
+from hocket.model.messages import Measurement
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
-from hocket.scheduler.telemetry.trends import INTERVAL_S, TrendRecorder
+from hocket.scheduler.telemetry.loops import LoopTelemetry
+from hocket.scheduler.telemetry.trends import INTERVAL_S, TrendRecorder, goodput
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.simulation.nodes import Node
 from tests.scheduler.simulation.world import CLUSTER, World
@@ -17,7 +21,7 @@ DAY_S = 86_400
 
 def test_it_keeps_means_for_a_day_and_leaves_out_what_it_did_not_see() -> None:
     site = Driver()
-    telemetry = Mock(colliding={"1": 4.0}, holding={})
+    telemetry = Mock(looping=Mock(accelerators={"1": 16}, colliding={"1": 4.0}, holding={}))
     recorder = TrendRecorder(Mock(state=site.state), Mock(), telemetry)
     site.run(JobSpec(("train",), 16), 0, 1)
     for _ in range(2):
@@ -34,6 +38,26 @@ def test_it_keeps_means_for_a_day_and_leaves_out_what_it_did_not_see() -> None:
     intervals = recorder.view().intervals
     assert len(intervals) == DAY_S // (2 * INTERVAL_S)
     assert intervals[-1].to_s - intervals[0].from_s == pytest.approx(DAY_S, abs=2 * INTERVAL_S)
+
+
+def test_a_job_counts_as_training_only_while_it_is_seen_to_loop() -> None:
+    site = Driver()
+    telemetry = LoopTelemetry(Mock(state=site.state), Mock(), Mock())
+    job = site.run(JobSpec(("train",), 8), 0)
+    loops = [Measurement(job, 1, 1, Report(10, 300, 1, 100, 100, 0), 1.0)]
+    training, unseen = Goodput(0.25, 0, 0, 0.75, 0, 0), Goodput(0, 0, 0, 0.75, 0, 0.25)
+
+    def after(seconds: float) -> Goodput:
+        site.wait(seconds)
+        telemetry.changed(site.state.changes)
+        return goodput(site.state, telemetry)
+
+    assert after(1) == unseen
+    for seconds, expected in [(20, training)] * 4 + [(60, unseen), (1, training)]:
+        telemetry.from_agent(0, loops)
+        assert after(seconds) == expected
+    site.say(0, job, stalled_s=100.0)
+    assert site.state.hung and after(1) == unseen
 
 
 def test_it_outlasts_a_restart_of_each_replica_in_turn() -> None:

@@ -143,6 +143,7 @@ async def why(call: Call[api.Input]) -> api.Why:
         measured_loss=replica.telemetry.loss(job.id) if job.is_placed else job.latest.loss or None,
         overloaded_alone=tuple(cluster.link_name(n) for n, jobs in overloaded.items() if not jobs),
         estimated_start_s=estimated_s,
+        slowed_bursts_ms=replica.telemetry.slowed_bursts_ms(job.id),
     )
     ledger, policy = replica.state.ledger, call.services.policy
     counters = replica.state.counters.of_pool[answer.job.pool]
@@ -285,7 +286,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
 
 
 def _straggler(replica: Replica, job: Job) -> api.Straggler | None:
-    if (found := replica.telemetry.straggler(job.id)) is None:
+    if job.is_hung or (found := replica.telemetry.straggler(job.id)) is None:
         return None
     node_rank, slower_by = found
     server = job.placement.servers[node_rank]

@@ -109,6 +109,7 @@ def _link(cluster: Cluster, number: int, gbps: float, loads: list[Load]) -> api.
         take_turns=_take_turns([job.plan.turns for job, _ in loads]),
         peak_gbps=sum(gbps for _, gbps in loads),
         mean_gbps=sum(gbps * job.profile.comm_fraction for job, gbps in loads if job.profile),
+        unknown_jobs=sum(not job.profile for job, _ in loads),
     )
 
 

@@ -79,14 +79,15 @@ class Metrics(Collector):
             ("hung_jobs", "Running jobs that have stopped looping", view.hung_jobs),
             ("restored_jobs", "Jobs that a restore holds", len(replica.state.held_by_restore)),
             ("servers_set_aside", "Servers that keep failing jobs", len(replica.state.set_aside)),
-            ("clock_error_seconds", "The worst clock error of any server", worst_clock_ms / 1000),
+            ("clock_error_seconds", "The worst clock error that is seen", worst_clock_ms / 1000),
         ):
             yield GaugeMetricFamily(f"hocket_{name}", meaning, value=value)
         servers = {state: view.servers.get(state, 0) for state in get_args(ServerState)}
         jobs = {str(state): count for state, count in view.jobs.items()}
         yield _by("state", "servers", "Servers", servers)
         yield _by("state", "jobs", "Jobs that are remembered", jobs)
-        yield _by("use", "accelerator_time_ratio", "Goodput and the rest", asdict(view.goodput))
+        meaning = "Shares of accelerator time; only jobs that are seen to loop count as training"
+        yield _by("use", "accelerator_time_ratio", meaning, asdict(view.goodput))
         yield from self._by_tenant
         for name, meaning in _OF_A_POOL.items():
             by_pool = {pool.name: getattr(pool, name) for pool in view.pools}

@@ -60,18 +60,32 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
         yield _place(why)
         if len(why.racks) > 1:
             yield from _network(why, cluster)
-        if slow := job.straggler:
-            yield (
-                f"In nearly every loop the others wait for {slow.server_name}, whose compute takes "
-                f"{words.percent(slow.slower_by)} longer. Either it is slow, or it has more to do."
-            )
+        yield from _slowdowns(why)
         if job.state == "starting" or any(task.silent for task in job.tasks):
             yield _awaited(job)
     yield from _spare_slots(job)
     if why.measured_loss is not None:
         lost = words.percent(why.measured_loss)
-        yield f"As measured, it has lost {lost} of its time to the network."
+        yield (
+            f"As measured, it has lost {lost} of its time to waits for its turn, and to bursts "
+            "that took longer than planned."
+        )
     yield from _stops(job)
+
+
+def _slowdowns(why: Why) -> Iterator[str]:
+    if why.slowed_bursts_ms:
+        now, best = map(words.ms, why.slowed_bursts_ms)
+        yield (
+            f"As measured, its bursts take {now}, where they once took {best}. The cause is "
+            "not known: it may be other traffic, a slow link, or that it sends more."
+        )
+    if slow := why.job.straggler:
+        yield (
+            f"In nearly every loop the others wait for {slow.server_name}, whose compute takes "
+            f"{words.percent(slow.slower_by)} longer. It may be slow, have more to do, or wait "
+            "for something between bursts, such as its data."
+        )
 
 
 def _spare_slots(job: JobDetail) -> Iterator[str]:
@@ -183,7 +197,7 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
             when = f"in {words.duration(left_s)}" if left_s >= 1 else "as it waits"
             return (
                 f"{opening} for a better place. It would fit now, but there the cluster would "
-                f"lose time worth {words.percent(loss or 0)} of the job's own. "
+                f"lose time worth an estimated {words.percent(loss or 0)} of the job's own. "
                 f"It stops being choosy {when}."
             )
         case Waiting("quota") if job.accelerators > cluster.quotas.get(job.tenant, math.inf):
@@ -223,7 +237,7 @@ def _place(why: Why) -> str:
     servers = words.listing([task.server_name for task in job.tasks])
     opening = f"Job {job.job} is {job.state} on {servers}"
     if len(job.tasks) == 1:
-        return f"{opening}. It fits in one server, so it sends nothing over the network."
+        return f"{opening}. It fits in one server, so it needs no spine link."
     if len(why.racks) == 1:
         return f"{opening}. These are all in rack {why.racks[0]}, so it needs no spine link."
     pinned = (
@@ -244,7 +258,7 @@ def _network(why: Why, cluster: Circumstances) -> Iterator[str]:
         yield "The planner did not answer in time, so ask again for whom it shares links with."
     else:
         yield _knowledge(why.job, why.explanation)
-        yield _company(why)
+        yield _company(why, why.explanation)
         yield _timing(why, why.explanation, cluster)
 
 
@@ -263,39 +277,45 @@ def _knowledge(job: JobDetail, expected: Running) -> str:
     return f"{loop} {traffic} {spines}"
 
 
-def _company(why: Why) -> str:
+def _company(why: Why, expected: Running) -> str:
     if not why.shared_links:
         if why.overloaded_alone:
-            return f"It overloads {words.listing(why.overloaded_alone, LINKS_NAMED)} by itself."
-        return "It competes with no other job for a link."
+            where = words.listing(why.overloaded_alone, LINKS_NAMED)
+            return f"It is estimated to overload {where} by itself."
+        return "As far as is known, it competes with no other job for a link."
     links = [link.name for link in why.shared_links]
     jobs = sorted({job for link in why.shared_links for job in link.jobs}, key=id_order)
     where = words.listing(links) if len(links) <= LINKS_NAMED else words.count(len(links), "link")
-    return f"It shares {where} with job{'s' * (len(jobs) > 1)} {words.listing(jobs, most=12)}."
+    is_known = expected.spines_known and expected.traffic_source != "guess"
+    shares = "shares" if is_known else "may share"
+    return f"It {shares} {where} with job{'s' * (len(jobs) > 1)} {words.listing(jobs, most=12)}."
 
 
 def _timing(why: Why, expected: Running, cluster: Circumstances) -> str:
     job = why.job
-    sentences = [_taking_turns(job, expected) if job.plan.turns else _running_free(why, cluster)]
+    sentences = [_taking_turns(why, expected) if job.plan.turns else _running_free(why, cluster)]
     if expected.profile_source == "guess":  # for all that is known, it sends nothing
         return sentences[0]
     if job.plan.turns and (seen := job.measured) and seen.free_loops == seen.loops:
         sentences.append(
             "But its latest loops ran free: its gate takes turns only while they are seen to pay."
         )
+    if why.measured_loss is not None:  # which is told instead of the estimates
+        return " ".join(sentences)
     if not job.plan.turns and expected.planned_loss > TOO_SMALL_TO_TELL:
-        sentences.append(f"Collisions should cost it {words.percent(expected.planned_loss)}.")
+        sentences.append(f"Collisions cost it an estimated {words.percent(expected.planned_loss)}.")
     if expected.own_loss > TOO_SMALL_TO_TELL:
         cost = words.percent(expected.own_loss)
         sentences.append(
-            f"If the guess at its flows is right, even alone they cost it {cost}."
+            f"If the guess at its flows is right, even alone they cost it an estimated {cost}."
             if expected.traffic_source == "guess"
-            else f"Even alone it sends more than its links carry, which costs it {cost}."
+            else f"Even alone, the limits of its links cost it an estimated {cost}."
         )
     return " ".join(sentences)
 
 
-def _taking_turns(job: JobDetail, expected: Running) -> str:
+def _taking_turns(why: Why, expected: Running) -> str:
+    job = why.job
     assert job.plan.turns
     text = f"It takes turns: one burst every {words.ms(job.plan.turns.period_ms)}"
     text += f", where its own loop is {words.ms(job.profile.iteration_ms)}." if job.profile else "."
@@ -303,13 +323,15 @@ def _taking_turns(job: JobDetail, expected: Running) -> str:
         text += " It has no gate and is never held, but it falls in behind its timed neighbours."
     saved = expected.free_loss - expected.planned_loss
     balance = (
-        f"so timing saves it {words.percent(saved)}"
+        f"timing saves it {words.percent(saved)}"
         if saved >= 0
-        else f"so it gives up {words.percent(-saved)} for its neighbours to gain more"
+        else f"it gives up {words.percent(-saved)} for its neighbours to gain more"
     )
+    if why.measured_loss is None:
+        text += f" That costs it an estimated {words.percent(expected.planned_loss)} of its time."
     return (
-        f"{text} That should cost it {words.percent(expected.planned_loss)} of its time. Running "
-        f"free, collisions would cost it {words.percent(expected.free_loss)}, {balance}."
+        f"{text} The planner estimates that running free would cost it "
+        f"{words.percent(expected.free_loss)} in collisions, and that {balance}."
     )
 
 
@@ -328,7 +350,7 @@ def _running_free(why: Why, cluster: Circumstances) -> str:
         cause = "the planner has not seen it meet them on a link"
         cause += ", or they are of another pool" * cluster.has_pools
     else:
-        cause = "taking turns with these neighbours would not pay"
+        cause = "the planner has found no turns with these neighbours that it expects to pay"
     return f"It runs free, because {cause}."
 
 

@@ -21,9 +21,10 @@ MOST_WAITING = PINGS_A_FULL_REPORT + 1
 MOST_LOOPS_KEPT = (MOST_WAITING + 2) * MAX_LOOPS
 
 # A loop's columns: its longest compute and shortest burst, how many servers have reported it, which
-# of them was slowest, and the sum of their computes.
-_COMPUTE, _BURST, _HEARD, _SLOWEST, _TOTAL = range(_WIDTH := 5)
-_UNHEARD = array("d", (-1.0, math.inf, 0, 0, 0.0))
+# of them was slowest, the sum of their computes, when the slowest was ready for the burst, and the
+# sum of those times for all.
+_COMPUTE, _BURST, _HEARD, _SLOWEST, _TOTAL, _READY, _ALL_READY = range(_WIDTH := 7)
+_UNHEARD = array("d", (-1.0, math.inf, 0, 0, 0.0, 0.0, 0.0))
 
 
 class _Loops:
@@ -41,17 +42,24 @@ class _Loops:
     def add(self, measurement: Measurement, servers: int, stragglers: Stragglers) -> None:
         self._cover(measurement.first_loop, measurement.last_loop + 1)
         rows, at = self._rows, (measurement.first_loop - self._first) * _WIDTH
+        now_ms, hold_ms = _first_compute_began_ms(measurement), measurement.report.hold_ms
         for compute_ms, burst_ms in zip(measurement.compute_ms, measurement.burst_ms, strict=True):
+            ready_ms = now_ms + compute_ms
+            now_ms = ready_ms + hold_ms + burst_ms
             if compute_ms > rows[at + _COMPUTE]:
                 rows[at + _COMPUTE], rows[at + _SLOWEST] = compute_ms, measurement.node_rank
+                rows[at + _READY] = ready_ms
             if burst_ms < rows[at + _BURST]:
                 rows[at + _BURST] = burst_ms
             rows[at + _TOTAL] += compute_ms
+            rows[at + _ALL_READY] += ready_ms
             rows[at + _HEARD] += 1
             if rows[at + _HEARD] == servers:
                 longest_ms = rows[at + _COMPUTE]
                 others_ms = (rows[at + _TOTAL] - longest_ms) / (servers - 1)
-                stragglers.add(int(rows[at + _SLOWEST]), longest_ms, others_ms)
+                late_ms = (servers * rows[at + _READY] - rows[at + _ALL_READY]) / (servers - 1)
+                delay_ms = min(longest_ms - others_ms, late_ms)
+                stragglers.add(int(rows[at + _SLOWEST]), delay_ms, others_ms, rows[at + _BURST])
             at += _WIDTH
 
     def heard(self, number: int) -> float:
@@ -79,6 +87,13 @@ class _Loops:
         if first < self._first:
             self._first, self._rows = first, _UNHEARD * (self._first - first) + self._rows
         self._rows += _UNHEARD * (stop - self._first - len(self))
+
+
+def _first_compute_began_ms(measurement: Measurement) -> float:
+    """Worked back from the last burst, as if every hold had been the mean one."""
+    holds_ms = measurement.report.loops * measurement.report.hold_ms
+    before_ms = sum(measurement.compute_ms) + holds_ms + sum(measurement.burst_ms[:-1])
+    return 1000 * measurement.last_burst_s - before_ms
 
 
 @dataclass(slots=True)

@@ -1,5 +1,11 @@
-"""Names the server that is nearly always the last of its job to be ready for the burst."""
+"""Names the server that is nearly always the last of its job to be ready for the burst.
 
+A longer compute alone does not show that. A server that leaves a slow burst first waits for the
+others in its next collective, and its gate counts that as compute. So it must also be ready later
+by the clock, and by more than the job's bursts have slowed. See journal/say-what-is-known.md.
+"""
+
+import math
 from array import array
 from collections import Counter
 from statistics import median
@@ -7,31 +13,37 @@ from statistics import median
 LOOPS = 40
 LEAST_SHARE = 0.9  # of those loops
 LEAST_EXCESS = 0.03  # of its compute over the other servers'
+SMOOTHING = 0.1  # the weight of the latest loop in the mean burst
 
 
 class Stragglers:
     """Finds the straggler of one attempt, from the loops that every server has reported."""
 
-    __slots__ = ("_excesses", "_node_ranks")
+    __slots__ = ("_delays_ms", "_node_ranks", "_others_ms", "best_burst_ms", "burst_ms")
 
     def __init__(self) -> None:
-        self._node_ranks, self._excesses = array("i"), array("d")  # of the latest loops
+        self._node_ranks = array("i")  # this and the next two: of the latest loops
+        self._delays_ms, self._others_ms = array("d"), array("d")
+        self.burst_ms, self.best_burst_ms = 0.0, math.inf  # the recent mean, and its lowest ever
 
-    def add(self, node_rank: int, longest_ms: float, others_ms: float) -> None:
-        """A loop's slowest node rank, its compute, and the mean of the others'."""
+    def add(self, node_rank: int, delay_ms: float, others_ms: float, burst_ms: float) -> None:
+        """A loop's slowest node rank, its delay, the others' mean compute, the shortest burst."""
+        self.burst_ms += (SMOOTHING if self._node_ranks else 1) * (burst_ms - self.burst_ms)
         self._node_ranks.append(node_rank)
-        self._excesses.append(longest_ms / others_ms - 1 if others_ms else 0.0)
+        self._delays_ms.append(delay_ms)
+        self._others_ms.append(others_ms)
+        if len(self._node_ranks) >= LOOPS // 2:  # by then an unusual first burst has faded
+            self.best_burst_ms = min(self.best_burst_ms, self.burst_ms)
         if len(self._node_ranks) > LOOPS:
-            del self._node_ranks[0], self._excesses[0]
+            del self._node_ranks[0], self._delays_ms[0], self._others_ms[0]
 
     def find(self) -> tuple[int, float] | None:
-        """The straggler's node rank, and by what share its compute is longer.
-
-        None if there is none.
-        """
+        """The straggler's node rank, and by what share its compute is longer, if there is one."""
         for node_rank, times in Counter(self._node_ranks).most_common(1):
-            loops = zip(self._node_ranks, self._excesses, strict=True)
-            excess = median(excess for slowest, excess in loops if slowest == node_rank)
-            if times >= LEAST_SHARE * LOOPS and excess >= LEAST_EXCESS:
+            loops = zip(self._node_ranks, self._delays_ms, strict=True)
+            delay_ms = median(delay_ms for slowest, delay_ms in loops if slowest == node_rank)
+            excess = delay_ms / (median(self._others_ms) or math.inf)
+            is_its_own = delay_ms > self.burst_ms - self.best_burst_ms
+            if times >= LEAST_SHARE * LOOPS and excess >= LEAST_EXCESS and is_its_own:
                 return node_rank, excess
         return None

@@ -20,8 +20,10 @@ INTERVALS_KEPT = 288
 
 def goodput(state: State, telemetry: LoopTelemetry) -> Goodput:
     busy, idle = state.counters.busy_slots_of_rack.total(), state.counters.free_slots
-    collisions, holds = sum(telemetry.colliding.values()), sum(telemetry.holding.values())
-    parts = busy - collisions - holds, collisions, holds, idle, state.accelerators - busy - idle
+    looping, unavailable = telemetry.looping, state.accelerators - busy - idle
+    collisions, holds = sum(looping.colliding.values()), sum(looping.holding.values())
+    seen = sum(looping.accelerators.values())
+    parts = seen - collisions - holds, collisions, holds, idle, unavailable, busy - seen
     return Goodput(*(part / max(1, state.accelerators) for part in parts))
 
 

@@ -105,7 +105,7 @@ function overTime(label, samples, kinds, rule) {
 }
 
 function loopCard({ profile }, samples) {
-  const rule = profile && { at: profile.iteration_ms, label: "unhindered" };
+  const rule = profile && { at: profile.iteration_ms, label: "as planned" };
   return card("Loop times", legend(LOOP_PARTS),
     overTime("Loop times", samples, Object.keys(LOOP_PARTS), rule));
 }

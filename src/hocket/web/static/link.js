@@ -14,13 +14,13 @@ export async function linkPage({ id }) {
   const { link, arcs } = await get(`links/${id}`);
   const built = link.gbps < link.built_gbps ? `, built for ${format.rate(link.built_gbps)}` : "";
   const title = heading(format.linkName(link.name), verdict(link), format.rate(link.gbps) + built);
-  if (arcs.length === 0) return [title, card("The circle", null, empty("No job sends here."))];
+  if (arcs.length === 0) return [title, card("The circle", null, empty("No job is known to send here."))];
   const layout = layOut(arcs);
   return [
     title,
     h("div.columns.narrow-first",
       card("The circle", legend(RING_LEGEND), circle(layout)),
-      card("The same, unrolled", "what the jobs ask of the link",
+      card("The same, unrolled", "at the jobs' estimated rates",
         h("h3", "Planned"), demand(layout, "planned", link, "These jobs run free."),
         h("h3", "Measured"), demand(layout, "measured", link, "No loops are reported yet."))),
     card("Jobs", null, table(COLUMNS, arcs)),
@@ -73,11 +73,11 @@ function demand({ spanMs, rings }, which, link, otherwise) {
 
 const COLUMNS = {
   Job: jobLabel,
-  "Sends#": (arc) => format.rate(arc.gbps),
-  "Own loop#": ({ profile }) => profile && format.ms(profile.iteration_ms),
+  "Estimated rate#": (arc) => format.rate(arc.gbps),
+  "Planned loop#": ({ profile }) => profile && format.ms(profile.iteration_ms),
   "Period#": ({ turns }) => (turns ? format.ms(turns.period_ms) : "runs free"),
   "Measured loop#": ({ measured }) => measured && format.ms(measuredLoopMs(measured)),
-  "Own burst#": ({ profile }) => profile && format.ms(burstMs(profile)),
+  "Planned burst#": ({ profile }) => profile && format.ms(burstMs(profile)),
   "Measured burst#": ({ measured }) => measured && format.ms(measured.burst_ms),
   "Shift#": ({ turns }) => turns && format.ms(turns.shift_ms),
   "Drift#": ({ turns, measured }) => turns && measured && format.ms(measured.drift_ms),

@@ -44,7 +44,7 @@ function sharesCard({ rows, half_life_s: halfLifeS }) {
     User: (row) => row.user || "all",
     "Share#": (row) => format.percent(row.share),
     "Recent usage#": (row) => format.percent(row.usage),
-    "Accelerators in use#": (row) => format.number(row.held_accelerators),
+    "Accelerators held#": (row) => format.number(row.held_accelerators),
   }, rows), h("p.caption", "A tenant's percentages are of its pool, and a user's are of their tenant."));
 }
 
@@ -54,11 +54,11 @@ function usageCard({ rows, quotas, priority_limits: limits }) {
     Tenant: ({ tenant }) => h("a.quiet", { href: jobsHref({ tenant }) }, tenant),
     User: ({ tenant, user }) => h("a.quiet", { href: jobsHref({ tenant, user }) }, user),
     "Accelerator-hours#": (row) => format.number(row.accelerator_hours, 2),
-    "Lost to the network#": (row) =>
+    "Measured loss to the network#": (row) =>
       `${format.number(row.lost_accelerator_hours, 2)} (${format.percent(lostShare(row))})`,
     "Stops#": (row) => format.number(row.stops),
     "Spent saving#": (row) => format.number(row.stop_accelerator_hours, 2),
-    "Accelerators in use#": (row) => format.number(row.held_accelerators),
+    "Accelerators held#": (row) => format.number(row.held_accelerators),
     "Tenant's quota#": (row) => (Object.hasOwn(quotas, row.tenant) ? quotas[row.tenant] : null),
     "Priority limit#": (row) => (Object.hasOwn(limits, row.tenant) ? limits[row.tenant] : 0),
   }, rows));

@@ -16,6 +16,7 @@ const SHARES = {
   training: "training",
   collisions: "lost to collisions",
   holds: "held for a turn",
+  not_measured: "not measured",
   idle: "idle",
   unavailable: "out of service",
 };
@@ -44,8 +45,8 @@ function goodputCard(goodput) {
     h("div.split", shares.map(([kind, , share]) => h("span", { class: kind, "--share": share }))),
     h("ul.legend", shares.slice(1).map(([kind, label, share]) =>
       h("li", swatch(kind), h("b", format.percent(share)), label))),
-    h("p.caption", "The accelerators that jobs hold, less the time that their loops are seen to ",
-      "lose to the network. A job that is loading, hung or not measured counts as training."));
+    h("p.caption", "The accelerators of jobs that are seen to loop, less the time that they are ",
+      "seen to lose to the network. Any other job, or one that is hung, is not measured."));
 }
 
 function clusterCard(cluster) {
@@ -55,7 +56,7 @@ function clusterCard(cluster) {
     h("div.figures", facts({
       "Jobs running": format.number(cluster.jobs.running ?? 0),
       "Jobs queued": format.number(cluster.jobs.queued ?? 0),
-      "Accelerators in use": outOf(cluster.busy_accelerators, cluster.accelerators),
+      "Accelerators held": outOf(cluster.busy_accelerators, cluster.accelerators),
       "Servers up": outOf(cluster.servers.up ?? 0, servers),
     })),
     cluster.hung_jobs > 0 && h("p.warning", h("a", { href: "#/jobs?state=running" },
@@ -67,7 +68,7 @@ function poolsCard({ pools }) {
     Pool: (pool) => pool.name,
     "Each server": (pool) => `${pool.accelerators_per_server} × ${pool.accelerator || "accelerator"}`,
     "Servers up#": (pool) => `${format.number(pool.servers_up)} of ${format.number(pool.servers)}`,
-    "Accelerators in use#": (pool) => format.number(pool.busy_accelerators),
+    "Accelerators held#": (pool) => format.number(pool.busy_accelerators),
     "Free#": (pool) => format.number(pool.free_accelerators),
     "Jobs queued#": (pool) => format.number(pool.queued_jobs),
   }, pools));
@@ -84,10 +85,10 @@ async function turnsCard(links, cluster) {
   return card("Who takes turns with whom", legend(RING_LEGEND),
     chosen.length > 0
       ? await gallery(chosen.slice(0, CIRCLES).map((link) => link.link))
-      : empty("No link is fought over just now."),
+      : empty("No link is known to be fought over just now."),
     chosen.length > 0 && h("p.caption",
       `Jobs take turns on ${format.count(turns.length, "link")} `,
-      `and collide on ${format.number(collides.length)}. `,
+      `and are estimated to collide on ${format.number(collides.length)}. `,
       "Each circle is one of the busiest, with a ring for each job."),
     !cluster.timing && h("p.warning", "Timing is switched off for the whole cluster."));
 }

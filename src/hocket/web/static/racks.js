@@ -8,19 +8,20 @@ const SLACK = 1.02; // learned rates are no more exact than this
 const LARGE_TILES_UP_TO = 16;
 
 export const CONTENTION = {
-  unused: "unused",
-  roomy: "room for all",
+  unused: "no known job",
+  not_measured: "load not known",
+  roomy: "likely room for all",
   turns: "jobs take turns",
   partly: "some take turns",
-  collides: "jobs collide",
-  overloaded: "one job overloads it",
+  collides: "jobs likely collide",
+  overloaded: "one job likely overloads it",
   down: "down",
 };
 
 export function contention(link) {
   if (link.gbps === 0) return "down";
   if (link.jobs.length === 0) return "unused";
-  if (link.peak_gbps <= link.gbps * SLACK) return "roomy";
+  if (link.peak_gbps <= link.gbps * SLACK) return link.unknown_jobs ? "not_measured" : "roomy";
   if (link.jobs.length === 1) return "overloaded";
   return { all: "turns", some: "partly", none: "collides" }[link.take_turns];
 }
@@ -33,9 +34,10 @@ export function rackMap(cluster, links) {
     h("div.racks", { class: size, "--spines": cluster.spines },
       cluster.racks.map((rack, index) => tile(rack, linksOf[index]))),
     h("p.caption",
-      "The bar is the share of a rack's accelerators in use. ",
+      "The bar is the share of a rack's accelerators that jobs hold. ",
       "Below it, a column for each spine: the link up, and under that the link down. ",
-      "The deeper the red, the more that its jobs ask beyond what it carries."));
+      "The deeper the red, the more that its jobs ask beyond what it carries. ",
+      "Links are not measured: capacities are as configured, and loads are estimates."));
 }
 
 function tile(rack, links) {
@@ -44,7 +46,7 @@ function tile(rack, links) {
   return h("div.rack",
     h("a.name", { href: `#/servers?rack=${rack.rack}` },
       `rack${rack.rack}`, out > 0 && h("span.out", `${out} out`)),
-    h("div.fill", { "--share": busy, title: `${format.percent(busy, 0)} in use` }),
+    h("div.fill", { "--share": busy, title: `${format.percent(busy, 0)} held` }),
     h("div.links", links.map(cell)));
 }
 
