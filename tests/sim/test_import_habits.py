@@ -132,3 +132,39 @@ def test_what_is_imported_can_be_simulated(tmp_path, monkeypatch, capsys):
     assert run(["import", "log", "--cluster", "site.toml", "--out", "other"]) == 1
     assert "a simulated link cannot be down" in capsys.readouterr().err
     assert not (tmp_path / "other").exists()
+
+
+@pytest.mark.parametrize(
+    ("title", "cell"),
+    [("RunTimeMinutes", "90"), ("durationMs", "5400000"), ("duration (hh:mm)", "1:30")],
+)
+def test_a_unit_is_found_however_the_header_writes_it(read, title, cell):
+    log = read(f"submit,{title},min_gpus,gpus\n0,{cell},1,8\n", run_s=title)
+    assert log.jobs == [LoggedJob(0, 5400, 8)]
+
+
+def test_of_two_columns_that_could_be_meant_neither_is_guessed(read):
+    text = "run,submit_time,duration,gpus\n1,0,500,8\n"
+    with pytest.raises(BadFile, match="run and duration could each be run_s"):
+        read(text)
+    assert read(text, run_s="duration").jobs == [LoggedJob(0, 500, 8)]
+
+
+def test_a_row_that_was_cut_short_is_not_taken_for_a_smaller_job(read):
+    rows = "".join(f"{n}|0|0|0|10:00|gres/gpu=16|name\n" for n in range(3))
+    log = read(SACCT.replace("\n", "|JobName\n") + rows.removesuffix("6|name\n"))
+    assert [job.accelerators for job in log.jobs] == [16, 16] and list(log.unreadable) == [4]
+
+
+def test_the_parts_of_a_checkpointed_job_do_not_count_beside_their_summary(read):
+    rows = (0, 100, 1), (0, 40, 2), (90, 60, 3)
+    log = read("".join("1 0 {} {} 8 -1 -1 8 -1 -1 {} 1 1 1 1 1 -1 -1\n".format(*it) for it in rows))
+    assert [job.run_s for job in log.jobs] == [100] and log.skipped.total() == 2
+
+
+def test_an_import_replaces_an_earlier_one_but_never_a_sites_cluster_file(tmp_path):
+    (tmp_path / "log").write_text(CLEAN)
+    (tmp_path / "cluster.toml").write_text(CLUSTER)
+    for out, code in (tmp_path, 1), (tmp_path / "out", 0), (tmp_path / "out", 0):
+        assert run(["import", str(tmp_path / "log"), "--out", str(out)]) == code
+    assert (tmp_path / "cluster.toml").read_text() == CLUSTER

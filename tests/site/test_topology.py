@@ -56,3 +56,9 @@ def test_each_form_gives_the_same_racks(read, text):
 def test_nothing_is_dropped_in_silence(read, line, told):
     with pytest.raises(BadFile, match=f"topology.conf:3: .*{told}"):
         read(LEAVES + line)
+
+
+def test_a_rack_under_no_spine_is_told_of(tmp_path):
+    (path := tmp_path / "topology.conf").write_text(LEAVES + TOP + "SwitchName=lone Nodes=n5\n")
+    (note,) = import_topology(path, 800).notes
+    assert "No switch is above lone" in note

@@ -68,6 +68,8 @@ def import_topology(path: Path, link_gbps: float, spines: int | None = None) -> 
             " its first. Hocket models one network, so --link-gbps and --server-gbps should each be"
             " the sum over all rails."
         )
+    if cut_off := [rack for rack in racks if not any(rack in below for below in parents)]:
+        notes.append(f"No switch is above {listing(cut_off)}, so all links there are down.")
     if unused := [name for name in children if name not in used]:
         notes.append(f"Left out {len(unused):,} of {len(children):,} switches: {listing(unused)}.")
     if len({switches[name].link_speed for name in racks}) > 1:

@@ -39,6 +39,8 @@ def limit_s(text: str, unit_s: float = 1.0) -> float | None:
 
 def _span_s(text: str, unit_s: float) -> float:
     """A number of units, or Slurm's [HOURS:]MINUTES:SECONDS or DAYS-HOURS[:MINUTES[:SECONDS]]."""
+    if unit_s == 3600 and re.fullmatch(r"\d+:\d+", text):  # HOURS:MINUTES
+        text += ":00"
     if found := _CLOCK.fullmatch(text) or _WITH_DAYS.fullmatch(text):
         parts = zip(reversed(found.groups("0")), (1, 60, 3600, 86_400), strict=False)
         return sum(float(part) * part_s for part, part_s in parts)

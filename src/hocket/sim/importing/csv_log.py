@@ -8,6 +8,7 @@ from itertools import chain, takewhile
 from pathlib import Path
 from typing import NamedTuple
 
+from hocket.model.words import listing
 from hocket.sim.importing import cells
 from hocket.sim.importing.rows import Log, LoggedJob, Run, collect
 from hocket.site.files import BadFile
@@ -30,7 +31,7 @@ _UNITS_S = {
     **dict.fromkeys(["ms", "millis", "milliseconds"], 0.001),
     **dict.fromkeys(["s", "sec", "secs", "seconds"], 1.0),
     **dict.fromkeys(["min", "mins", "minutes", "timelimitraw"], 60.0),  # the last is Slurm's
-    **dict.fromkeys(["h", "hr", "hrs", "hour", "hours"], 3600.0),
+    **dict.fromkeys(["h", "hh", "hr", "hrs", "hour", "hours"], 3600.0),
     **dict.fromkeys(["day", "days"], 86_400.0),
 }
 # Numbers that all lie in one of these ranges are likelier to be dates than seconds.
@@ -43,10 +44,12 @@ class Header(NamedTuple):
     titles: list[str]
     places: dict[str, int]  # of each field's column
     missing: dict[str, str]  # the title that was looked for, by field
+    rivals: dict[str, list[str]]  # by required field, the titles that fit it if several do
 
     def unit_s(self, field: str) -> float | None:
         """The unit that the field's title names."""
-        words = _words(self.titles[self.places[field]]) if field.endswith("_s") else []
+        title = self.titles[self.places[field]] if field.endswith("_s") else ""
+        words = _words(title) + _words(re.sub(r"(?<=[a-z])(?=[A-Z])", " ", title))
         return next((_UNITS_S[word] for word in reversed(words) if word in _UNITS_S), None)
 
 
@@ -65,13 +68,18 @@ def _header(number: int, line: str, delimiter: str, given: Mapping[str, str]) ->
     with suppress(ValueError):
         titles = _cells(line, delimiter)
     plain = ["".join(word for word in _words(title) if word not in _UNITS_S) for title in titles]
-    places = {}
+    whole = ["".join(_words(title)) for title in titles]
+    places, rivals = {}, {}
     for field, usual in CSV_COLUMNS.items():
-        wanted, among = ((given[field].strip(),), titles) if field in given else (usual, plain)
-        if found := [among.index(title) for title in wanted if title in among]:
+        wanted, among = [*usual], plain if field.endswith("_s") else whole
+        if field in given or field in titles:
+            wanted, among = [given.get(field, field).strip()], titles
+        if found := [place for name in wanted for place, it in enumerate(among) if it == name]:
             places[field] = found[0]
+        if len(found) > 1 and field in _REQUIRED:
+            rivals[field] = [titles[place] for place in found]
     missing = {each: given.get(each, each) for each in [*given, *_REQUIRED] if each not in places}
-    return Header(number, delimiter, titles, places, missing)
+    return Header(number, delimiter, titles, places, missing, rivals)
 
 
 def _words(title: str) -> list[str]:
@@ -82,6 +90,9 @@ def read_csv(path: Path, lines: Sequence[str], header: Header) -> Log:
     for field, title in header.missing.items():
         advice = f"name one of its columns with --column {field}=HEADER"
         raise BadFile(f"{path}:{header.line}: there is no column {title}; {advice}")
+    for field, titles in header.rivals.items():
+        advice = f"choose with --column {field}=HEADER"
+        raise BadFile(f"{path}:{header.line}: {listing(titles)} could each be {field}; {advice}")
     units_s = {field: header.unit_s(field) or 1.0 for field in header.places}
 
     def read(text: str) -> Run | str:

@@ -43,6 +43,8 @@ def _rows(path: Path, lines: Sequence[str]) -> Iterator[tuple[int, dict[str, str
             if (extra := len(row) - len(header)) > 0 and "JobName" in header:  # it may hold "|"
                 name = slice(header.index("JobName"), header.index("JobName") + extra + 1)
                 row[name] = ["|".join(row[name])]
+            elif extra < 0:  # the file was cut short, perhaps in the middle of this cell
+                row.pop()
             yield number, dict(zip(header, row, strict=False))
     if not header:
         raise refusal(1, min(_REQUIRED.difference(lines[0].split("|"))))

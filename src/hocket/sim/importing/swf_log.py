@@ -28,6 +28,8 @@ def _run(row: dict[str, str], ends_s: dict[str, float]) -> Run | str:
     def name(kind: str, place: int) -> str:
         return "" if value(place) is None else kind + row[f"field {place}"]
 
+    if row.get("field 11") in ("2", "3", "4"):
+        return "parts of a job that has a row of its own"
     if (submit_s := value(2, cells.moment_s)) is None:
         return "with no time of submission"
     run_s, wait_s = value(4, cells.span_s) or 0.0, value(3, cells.span_s)
