@@ -22,7 +22,7 @@ straggler has. So durations alone cannot tell them apart.
 The last two are used together. The times come from each report's last burst, so no message changed.
 A server whose clock is behind can go unnamed, but a wrong clock alone names nobody.
 
-With real DDP on four servers, no server was named with the slow link (two runs) or a flapping one
+With real DDP on four servers, no server was named with the slow link (three runs) or a flapping one
 (one run), and `why` said that bursts took 1,096 ms where they once took 106. A server at half speed
 was still named. Each of the two tests was tried alone only on made-up reports.
 

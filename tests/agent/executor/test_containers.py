@@ -1,6 +1,7 @@
 """Jobs with an image, under a real Podman and a real Apptainer."""
 
 import subprocess
+import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -67,7 +68,7 @@ def server(site: Site, scheduler: Scheduler, runtime: str) -> Iterator[Server]:
     if runtime == "podman":
         use_podman(site)
     else:  # unpacked, since users may not open /dev/fuse on every machine
-        use_runtime(site, f"{APPTAINER.parent}/{runtime} --unsquash")
+        use_runtime(site, f"{APPTAINER.parent / runtime} --unsquash")
     with shared_server(site) as agent:
         agent.start(scheduler, devices_option(agent), single_user=False)
         yield Server(agent)
@@ -312,3 +313,31 @@ def test_a_working_folder_may_be_a_volume_of_the_site(site: Site, scheduler: Sch
         scheduler.desire(Server(agent).job("1", "pwd; ! touch new 2>&-", workdir=str(data)))
         assert scheduler.exit_of("1").is_success, scheduler.log("1")
         assert scheduler.log("1") == f"{data}\n"
+
+
+@pytest.fixture
+def configured_apptainer():
+    """Its own apptainer.conf has a small /dev, and the site mounts the server's /tmp elsewhere."""
+    with tempfile.TemporaryDirectory() as folder:
+        (settings := Path(folder, "apptainer.conf")).write_text("mount dev = minimal\n")
+        (program := Path(folder, "apptainer")).write_text(f"""#!/bin/sh
+            [ "$1" != buildcfg ] || exec echo APPTAINER_CONF_FILE={settings}
+            PATH=$PATH:{APPTAINER.parent} exec {APPTAINER} --config {settings} "$@"
+        """)
+        for path in program, program.parent:
+            path.chmod(0o755)
+        yield f"{program} --bind=/tmp:/mnt"
+
+
+class TestASitesOwnApptainer:
+    @pytest.fixture
+    def runtime(self, configured_apptainer):
+        return configured_apptainer
+
+    def test_a_job_still_has_its_gate_its_devices_and_a_tmp(self, server, scheduler):
+        script = "[ -w $HOCKET_GATE ] && echo gate; touch /tmp/a && echo tmp; ls /dev >dev"
+        scheduler.desire(server.job("1", script))
+        assert scheduler.exit_of("1").is_success, scheduler.exit_of("1").detail
+        assert scheduler.log("1").split() == ["gate", "tmp"]
+        seen = (server.home / "dev").read_text().split()
+        assert set(seen) >= {file.name for file in Path("/dev").glob("[!.]*")}

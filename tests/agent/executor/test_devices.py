@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.agent.executor.devices import LAB_VARIABLE, find_devices
+from hocket.model.errors import HocketError
 from tests.agent.fake_nvidia import STAND_INS, uuid
 from tests.agent.launches import launch
 
@@ -143,3 +144,36 @@ def test_a_lab_leaves_the_machines_gpus_alone(nvidia, gpu_agent, scheduler, monk
     gpu_agent.start(scheduler)
     scheduler.desire(launch("1", "echo $CUDA_VISIBLE_DEVICES", slots=(1,)))
     assert scheduler.exit_of("1").is_success and scheduler.log("1") == "1\n"
+
+
+def test_no_job_starts_while_the_driver_is_unloaded(nvidia, find):
+    nvidia.has(0, 1)
+    devices = find()
+    assert check(devices, 2) == ""
+    shutil.rmtree(nvidia.driver)  # its device files stay
+    with pytest.raises(OSError, match="driver"):
+        devices.grant([0])
+    nvidia.has(0, 1)
+    assert devices.missing() == ""
+
+
+@pytest.mark.parametrize("left", [b"", bytes(40)])
+def test_a_record_that_a_power_cut_emptied_is_made_anew(nvidia, find, tmp_path, left):
+    nvidia.has(0, 1)
+    (tmp_path / "gpus").write_bytes(left)
+    assert check(devices := find(), 2) == "" and names(devices, 1) == [uuid(1)]
+
+
+def test_a_gpu_for_the_display_gets_no_slot_even_if_another_is_lost(nvidia, find):
+    display = {"product_name": "NVIDIA DGX Display"}
+    nvidia.has(1, 2, 3, 0, last_gpu=display)
+    assert check(devices := find(hides=True), 3) == ""
+    assert devices.grant([0, 1, 2]).hidden == [STAND_INS[0].stat().st_rdev]
+    nvidia.has(1, None, 3, 0, last_gpu=display)
+    assert "it has 2 GPUs" in check(devices, 3, is_idle=True)
+
+
+@pytest.mark.parametrize("lists", [["nvidia[0-1]", "nvidia[2-3]"], ["card[0-1,1-2]"]])
+def test_lists_that_would_give_two_slots_one_device_are_refused(nvidia, find, lists):
+    with pytest.raises(HocketError, match="--devices"):
+        find(patterns=[f"{nvidia.dev}/{each}" for each in lists])

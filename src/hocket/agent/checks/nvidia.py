@@ -58,6 +58,7 @@ class Gpu(NamedTuple):
     uuid: str
     bus: str  # as the kernel writes it: 0000:19:00.0
     file: str  # its name in /dev
+    model: str = ""
 
 
 async def survey(timeout_s: float) -> dict[Gpu, str]:
@@ -85,7 +86,8 @@ def parse(output: str) -> dict[Gpu, str]:
     for index, element in enumerate(elements):
         fields, bus = dict(_fields(element)), element.get("id", "")
         file = f"nvidia{fields.get('minor_number', '')}"
-        gpu = Gpu(fields.get("uuid", ""), bus.lower().lstrip("0").zfill(12), file)
+        uuid, model = fields.get("uuid", ""), fields.get("product_name", "")
+        gpu = Gpu(uuid, bus.lower().lstrip("0").zfill(12), file, model)
         fault = next(_faults(fields), "")
         gpus[gpu] = fault and f"GPU {index} ({bus}) {fault}"
     return gpus

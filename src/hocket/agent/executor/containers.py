@@ -56,16 +56,20 @@ _START = {
             --network=host --pid=host --ipc=host --uts=host --no-healthcheck \\
             --workdir=/ --entrypoint=/bin/sh "$@" -- "$image" -c "$pause" "$shared"
     """,
-    # Apptainer brings in the server's /dev unless it is told to contain the job, and would mount a
-    # second one with nodev. It would also share the server's /tmp and /var/tmp. It looks for
-    # its helpers, such as mksquashfs, on the PATH.
+    # Apptainer brings in the server's /dev unless options or settings say otherwise, and would mount
+    # a second one with nodev. It would also share the server's /tmp and /var/tmp. It looks
+    # for its helpers, such as mksquashfs, on the PATH.
     "apptainer": """
         export APPTAINER_CACHEDIR="$folder/cache" PATH="$PATH:$(dirname "$(realpath "$program")")"
         [ -d "$HOME/.apptainer" ] || export APPTAINER_CONFIGDIR="$folder/settings"
         case $options in *" -"[cC]" "* | *" --contain"* | *" --compat "*) dev=/dev; esac
+        settings=$("$program" buildcfg | sed -n 's/^APPTAINER_CONF_FILE=//p')
+        ! grep -Eqs '^\\s*mount dev\\s*=\\s*minimal' "$settings" || dev=/dev
         set -- $(mounts --bind=%s:%s $dev) "$@"
         for path in /tmp /var/tmp; do
-            case $options in *[\\ =,:]"$path"[\\ :,]*) continue; esac  # the site mounts it
+            case $options in  # the site mounts something there
+                *[\\ =,]"$path"[\\ ,]* | *:"$path"[\\ :,]*) continue
+            esac
             [ "$path" != "$workdir" ] || continue
             mkdir -p "$folder$path" && set -- --bind="$folder$path:$path" "$@"
         done

@@ -6,8 +6,10 @@ their UUIDs. See journal/a-slot-is-one-gpu.md.
 
 import json
 import logging
+import re
 import shutil
 import stat
+from collections import Counter
 from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -99,13 +101,14 @@ class NvidiaGpus(ListedDevices):
         super().__init__({}, hides)
         self._record, self._listed = record, listed
         self._gpus: list[Gpu] = []  # all of the server's, the slots' first
-        with suppress(FileNotFoundError):
+        self._driver_lists_gpus = False  # in /proc, which a sandbox may not show
+        with suppress(FileNotFoundError, ValueError):  # a power cut may empty it, and ends all jobs
             self._gpus = [Gpu(*fields) for fields in json.loads(record.read_bytes())]
 
     async def check(self, slots: int, timeout_s: float, is_idle: Callable[[], bool]) -> str:
         try:
             faults = await nvidia.survey(timeout_s)  # which also makes the GPUs' device files
-            if len(usable := self._usable(faults)) < slots:
+            if len(usable := self._usable(faults, slots)) < slots:
                 return nvidia.wrong_count(len(usable), slots)
             if not self._gpus or is_idle():
                 self._assign(list(dict.fromkeys([*usable, *faults])))
@@ -113,7 +116,7 @@ class NvidiaGpus(ListedDevices):
             return str(error)
         if not (DEV / "nvidia-uvm").exists():  # CUDA cannot make it from inside a container
             await run_program(["nvidia-modprobe", "--unified-memory", "-c", "0"], timeout_s)
-        self._slots = slots
+        self._slots, self._driver_lists_gpus = slots, bool(_buses_of_the_driver())
         self._files = {
             slot: [DEV / gpu.file, *(self._listed.get(slot, ()) if slot < slots else ())]
             for slot, gpu in enumerate(self._gpus)
@@ -126,8 +129,10 @@ class NvidiaGpus(ListedDevices):
         return "; ".join(filter(None, problems)) or next(new, "")
 
     def missing(self) -> str:
+        if not (buses := _buses_of_the_driver()) and self._driver_lists_gpus:
+            return "NVIDIA's driver is not loaded"
         for slot, gpu in enumerate(self._gpus[: self._slots]):
-            if _is_off_the_bus(gpu):
+            if _reads_as_all_ones(gpu) or (buses and gpu.bus not in buses):
                 return f"{gpu.uuid} of slot {slot} has fallen off the bus at {gpu.bus}"
         return super().missing()
 
@@ -135,11 +140,17 @@ class NvidiaGpus(ListedDevices):
         """Numbers where they cannot be wrong, since DeepSpeed's launcher takes no UUIDs."""
         return slots if len(slots) == len(self._gpus) else [self._gpus[slot].uuid for slot in slots]
 
-    def _usable(self, gpus: Collection[Gpu]) -> list[Gpu]:
-        """Those of `--devices`. Otherwise all: by device file if they are hidden, else by bus."""
+    def _usable(self, gpus: Collection[Gpu], slots: int) -> list[Gpu]:
+        """Those of `--devices`. Otherwise all: by device file if they are hidden, else by bus.
+
+        Of more GPUs than slots, only the commonest model counts: another may drive a display.
+        """
         if self._listed:
             by_file = {DEV / gpu.file: gpu for gpu in gpus}
             return [by_file[it] for files in self._listed.values() for it in files if it in by_file]
+        if max(len(gpus), len(self._gpus)) > slots:
+            ((model, _),) = Counter(gpu.model for gpu in gpus).most_common(1)
+            gpus = [gpu for gpu in gpus if gpu.model == model]
         return sorted(gpus, key=lambda gpu: (len(gpu.file), gpu.file)) if self._hides else [*gpus]
 
     def _assign(self, gpus: list[Gpu]) -> None:
@@ -164,9 +175,20 @@ def find_devices(patterns: Sequence[str] | None, record: Path, hides: bool) -> D
                 files.setdefault(slot, []).append(path.with_name(name))
     except ValueError as error:
         raise HocketError(f"--devices takes lists such as /dev/nvidia[0-7]: {error}") from None
+    _check_lists(files)
     if any(pattern.startswith(f"{DEV}/nvidia") for pattern in patterns):
         return NvidiaGpus(record, hides, files)
     return ListedDevices(files, hides) if files else Devices()
+
+
+def _check_lists(files: dict[int, list[Path]]) -> None:
+    slot_of: dict[Path, int] = {}
+    for slot, its in files.items():
+        if sum(bool(re.fullmatch(r"nvidia\d+", file.name)) for file in its) > 1:
+            raise HocketError(f"--devices gives slot {slot} two GPUs; name them all in one list")
+        for file in its:
+            if slot_of.setdefault(file, slot) != slot:
+                raise HocketError(f"--devices gives {file} to slots {slot_of[file]} and {slot}")
 
 
 def _has_nvidia() -> bool:
@@ -179,13 +201,14 @@ def _has_nvidia() -> bool:
     return any([shutil.which(nvidia.PROGRAM), DRIVER.exists(), *DEV.glob("nvidia[0-9]*"), *on_bus])
 
 
-def _is_off_the_bus(gpu: Gpu) -> bool:
-    """The driver has dropped it, or its PCI registers read as all ones."""
+def _buses_of_the_driver() -> set[str]:
+    return {folder.name for folder in DRIVER.glob("gpus/*")}
+
+
+def _reads_as_all_ones(gpu: Gpu) -> bool:
     with suppress(OSError), (PCI_DEVICES / gpu.bus / "config").open("rb", buffering=0) as registers:
-        if registers.read(8) == b"\xff" * 8:
-            return True
-    known = {folder.name for folder in DRIVER.glob("gpus/*")}  # a sandbox may show none
-    return bool(known) and gpu.bus not in known
+        return registers.read(8) == b"\xff" * 8
+    return False
 
 
 def _device_number(file: Path) -> int | None:
