@@ -21,3 +21,7 @@ invariant that a held array has none, so they are held with it, as by `hocket ho
 
 **A trade.** A job on one server has no standby, so its order may be on its way to an agent that is
 away for hours. It is withdrawn. If it had in fact begun, unreported, that attempt is ended.
+
+**Cost.** With 100,000 queued jobs of one user, in one run on a busy machine, listing them took the
+entry 48 ms of processor time. That grows with the user's jobs, up to the limits of the queue and
+the history. 499 further entries held them, at a median of 4 ms and at most 12.
