@@ -56,7 +56,7 @@ _START = {
             --network=host --pid=host --ipc=host --uts=host --no-healthcheck \\
             --workdir=/ --entrypoint=/bin/sh "$@" -- "$image" -c "$pause" "$shared"
     """,
-    # Apptainer brings in the server's /dev unless options or settings say otherwise, and would mount
+    # Apptainer brings in the server's /dev unless the site says otherwise, and would mount
     # a second one with nodev. It would also share the server's /tmp and /var/tmp. It looks
     # for its helpers, such as mksquashfs, on the PATH.
     "apptainer": """
