@@ -152,7 +152,7 @@ def test_a_stop_is_shown_with_its_reason(page: Page, lab: Lab) -> None:
         for other in "3", "2":
             client.cancel(other)
         script = "trap 'echo the disk is full; exit 1' TERM; while :; do sleep 0.1; done"
-        job = client.submit(JobSpec(("sh", "-c", script), stoppable=True)).job
+        job = client.submit(JobSpec(("sh", "-c", script), stoppable=True, trainer="sh")).job
         eventually(lambda: client.status(job).state == "running")
         (task,) = client.status(job).tasks
     assert run(["drain", task.server_name, "--move", *site]) == 0
