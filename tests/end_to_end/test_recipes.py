@@ -57,7 +57,7 @@ def submit(client: Client, folder: Path, recipe: str, command: str, moments: lis
     return client.submit(spec).job
 
 
-def stop_at(client: Client, job: str, moment: Path, outcomes=("saved",)) -> None:
+def stop_at(client: Client, job: str, moment: Path, outcomes: str = "saved") -> None:
     def has_come() -> bool:
         state = client.status(job).state
         assert state not in FINISHED, logs(client, job)
@@ -67,7 +67,7 @@ def stop_at(client: Client, job: str, moment: Path, outcomes=("saved",)) -> None
     client.requeue(job)
     eventually(lambda: client.status(job).stops[-1].took_s is not None)
     stop = client.status(job).stops[-1]
-    assert stop.outcome in outcomes, f"at {moment.name}: {stop.cost}\n{stop.output}"
+    assert stop.outcome in outcomes.split(), f"at {moment.name}: {stop.cost}\n{stop.output}"
 
 
 @pytest.mark.parametrize(
@@ -91,9 +91,13 @@ def test_a_stopped_job_ends_like_one_that_was_never_stopped(
     print("The moments are", moments)
     stopped, whole = tmp_path / "stopped", tmp_path / "whole"
     job = submit(client, stopped, recipe, command, ["step-1", *moments])
-    stop_at(client, job, stopped / "train.py", ("declined",))  # nothing can save while it starts
-    for moment in "step-1", *moments:
+    stop_at(client, job, stopped / "train.py", "declined")  # nothing can save while it starts
+    for moment in "step-1", *moments[:-1]:
         stop_at(client, job, stopped / moment)
+    is_past_its_loop = recipe in ("torchrun", "Accelerate")  # and so calls `save_if_asked` no more
+    stop_at(
+        client, job, stopped / moments[-1], "declined finished" if is_past_its_loop else "saved"
+    )
     for each in job, submit(client, whole, recipe, command, []):
         assert client.wait(each).state == "succeeded", logs(client, each)
 
