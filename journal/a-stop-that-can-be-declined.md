@@ -14,6 +14,11 @@ the job's will orders the stop, and a task that finishes counts as prepared. The
 **A late answer.** A shim goes back to work by itself once the proposal lapses. So the last answer, if it comes after
 that, declines the stop, and does not wait for the watchdog to say so.
 
+**`hocket stops off` during a proposal.** At first the proposal went on, so a job that was still running when the
+operator got an answer could be stopped up to a save limit later. The simulation's check had been moved to the moment of
+the proposal, which hid that. Judged again until the stop is ordered, 9 of 60 seeds failed. The switch now calls off the
+planner's proposals, and those seeds pass. Each is recorded as declined, so that no late answer counts for the next one.
+
 **A parked job makes no loops.** It does not count as hung during a proposal, and is not restarted for a hang within ten
 minutes of a decline.
 

@@ -34,6 +34,20 @@ With 140,000 jobs and 100,000 servers, the snapshot of format 5 loads in 4.0 s, 
 
 The store's own files still know that format 1 had no checksums or marks, since the store may not import the scheduler.
 
+## Gangs that are half ended
+
+Random logs showed that old entries replay alike, but not that the next exit then leads to a sound end. So we ended a gang
+of two with 4,714 pairs of exits, upgrading between the two, and required the state and restarts that one release or the
+other gives alone. Dozens of kinds of pair failed, for three reasons:
+
+- The exit made up for a snapshot was a clean one unless the server was fenced or had an exit code. So a `--requeue`
+  script whose server had shut down took the blame for its next crash, and lost its restart.
+- That clean exit also made an unfinished script count as finished, so that during a stop it could succeed half done.
+- A migrated failure is a stop order, and any order kept a save at the time limit from counting as one.
+
+None fails now. The migration reads the old reason's words, which are frozen, since nothing else records a lost step.
+A crash keeps the reason that its user was told, because the made-up row lacks its detail.
+
 ## Backups
 
 A backup was a copy of etcd's database, entries included. Asking the leader for a snapshot would need a leader, and a move of the replicas takes its backup with none. So the command replays its copy, and puts a snapshot in place of the log.

@@ -319,6 +319,13 @@ def test_a_planted_bug_in_declines_is_caught(plant, monkeypatch) -> None:
             simulate(seed, stops=True, decline_chance=0.25)
 
 
+def test_a_stop_that_outlasts_the_switch_is_caught(monkeypatch) -> None:
+    monkeypatch.setattr(stop_proposals, "call_off_the_planners", lambda state: None)
+    with pytest.raises(AssertionError, match="switched off"):
+        for seed in range(24, 200):
+            simulate(seed, stops=True, decline_chance=0.25)
+
+
 def test_promises_hold_while_stops_are_declined() -> None:
     runs = [simulate(seed, stops=True, decline_chance=0.25) for seed in range(4)]
     assert sum(run.counts["declined stops"] for run in runs) > 0

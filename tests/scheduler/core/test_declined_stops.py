@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from hocket.model.api import StopSettings
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import PROPOSAL_SLACK_S, Exit
 from hocket.model.planning import JobStopping, RoomKept, Stop, StopCalledOff, StoppableChanged
@@ -141,6 +142,26 @@ def test_a_task_that_finishes_leaves_the_choice_to_the_others(site, why, state):
     site.report(1, job := asked(site), OK)
     site.say(0, job, answered_stop=1, declined=why)
     assert site.state_of(job) == state
+
+
+def test_the_planner_completes_no_stop_once_stops_are_switched_off(site):
+    site.say(0, job := asked(site), answered_stop=1)
+    site.do(commands.SetStops(StopSettings(on=False)))
+    site.say(1, job, answered_stop=1)
+    assert (site.state_of(job), orders(site)) == ("running", {(0, False, False)})
+    assert "switched stops off" in site.state.jobs[job].stops[0].cost
+
+
+@pytest.mark.parametrize("by", ["requeue", "drain"])
+def test_but_a_stop_that_a_person_wants_goes_on(site, by):
+    if by == "requeue":
+        site.do(commands.Requeue(job := site.run(STOPPABLE, 0, 1), "alice"))
+    else:
+        job = asked(site)
+        site.do(commands.Drain(0, "fan"), commands.MoveJobs(0))
+    site.do(commands.SetStops(StopSettings(on=False)))
+    site.agree(job)
+    assert site.state_of(job) == "stopping"
 
 
 def test_a_restore_drops_a_proposed_stop(site):

@@ -47,7 +47,7 @@ class Checks:
         self._harmed: set[tuple[str, int]] = set()  # attempts that have a reason to fail
         self._stopped: set[tuple[str, int]] = set()  # attempts that were told to save
         self.prepared: set[tuple[int, str, int]] = set()  # a server, a job and a stop's number
-        self._asked = set()  # jobs, each with the number of a stop
+        self._requeued = set()  # jobs that a person has asked to stop, until that is settled
         self._withdrawn: set[tuple[str, int]] = set()  # attempts, of which no task may ever start
         self._unheard: set[tuple[str, int]] = set()  # attempts that have a reason to be withdrawn
         self._completed: set[tuple[str, int, int]] = set()  # tasks that did all their work
@@ -92,10 +92,12 @@ class Checks:
             is_told = job.stop_cause == "checkpoint" and job.attempt == attempt
             if proposal or (is_told and (job_id, attempt) not in self._stopped):
                 assert job.spec.stoppable, "P13: a job was stopped without its user's leave"
-                stop = job_id, job.next_stop - (not job.is_placed)
-                is_allowed = self.truth.ledger.stops or isinstance(command, Requeue)
-                assert is_allowed or stop in self._asked, "P13: stops were switched off"
-                self._asked.add(stop)
+                if isinstance(command, Requeue) and command.job == job_id and not proposals[job_id]:
+                    self._requeued.add(job_id)
+                is_allowed = self.truth.ledger.stops or job_id in self._requeued
+                assert is_allowed, "P13: stops were switched off"
+            if not proposal:
+                self._requeued.discard(job_id)
             if proposals[job_id] and not proposal:
                 self._check_answers(job, attempt, proposals[job_id].number, is_told)
             if is_told:

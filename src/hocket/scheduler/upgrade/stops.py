@@ -47,7 +47,7 @@ def stop(state: State, job: Job, cause: StopCause, reason: str) -> Job:
     )
 
 
-def stop_to_save(state: State, job: Job, reason: str) -> Job:
+def stop_to_save(state: State, job: Job, reason: str, by_planner: bool = False) -> Job:
     """At once: no job could decline."""
     return stop(state, _open(state, job, reason), "checkpoint", reason)
 

@@ -5,6 +5,7 @@ The stop is proposed, and the job stays `running`. `model.messages` has the agen
     every task prepares or finishes          the stop is ordered, and never taken back
     a task crashes, is lost, or must end     likewise, so that a stop never uses up a restart
     a task declines, is silent, or is late   it is called off, and recorded as `declined`
+    stops are switched off                   likewise, if only the planner wants it
     a cancellation or a restore comes        it is dropped
 
 A declined stop costs the job no restart and no charge. The planner then leaves the attempt alone
@@ -37,12 +38,12 @@ def is_too_late(state: State, job: Job) -> bool:
 
 
 @replaceable
-def propose(state: State, job: Job, reason: str) -> None:
+def propose(state: State, job: Job, reason: str, by_planner: bool = False) -> None:
     """A job that is still on standby has nothing to lose, and is not asked."""
     if job.latest.standby:
         transitions.stop(state, job, "checkpoint", reason)
         return
-    proposal = ProposedStop(job.next_stop, reason, state.ledger.uptime_s)
+    proposal = ProposedStop(job.next_stop, reason, state.ledger.uptime_s, by_planner)
     orders.put_job(
         state, job.with_attempt(proposal=proposal), f"is asked to stop, because {reason}"
     )
@@ -112,6 +113,12 @@ def _lateness(state: State, job: Job) -> str:
 def call_off_overdue(state: State, command: CallOffStop) -> None:
     if (job := state.jobs.get(command.job)) and (fault := why_overdue(state, job)):
         _call_off(state, job, fault)
+
+
+def call_off_the_planners(state: State) -> None:
+    for job in map(state.jobs.__getitem__, sorted(state.asked_to_stop)):
+        if job.latest.proposal and job.latest.proposal.by_planner:
+            _call_off(state, job, "an operator switched stops off")
 
 
 def _call_off(state: State, job: Job, fault: str) -> None:

@@ -184,7 +184,8 @@ def _stop(state: State, job: Job, stop: Stop) -> None:
         _give_up_room(state, stop.for_job)
     else:
         other = f"job {stop.for_job}" if stop.for_job else "another job"
-        stop_proposals.propose(state, job, _STOP_REASONS[stop.reason].format(other=other))
+        reason = _STOP_REASONS[stop.reason].format(other=other)
+        stop_proposals.propose(state, job, reason, by_planner=True)
 
 
 def _keep_room(state: State, job: Job, servers: tuple[int, ...]) -> None:

@@ -56,6 +56,8 @@ def move_jobs(state: State, command: commands.MoveJobs) -> Done:
         would_lose_work = has_failed_to_save and state.ledger.failed_save(job)
         if job.is_stoppable and not (stop_proposals.is_too_late(state, job) or would_lose_work):
             stop_proposals.propose(state, job, f"{name} is being drained")
+        elif proposal := job.latest.proposal:
+            state.put_job(job.with_attempt(proposal=replace(proposal, by_planner=False)))
     staying = [job.id for job in jobs if not state.jobs[job.id].is_ending]
     leaving = words.count(len(jobs) - len(staying), "job")
     staying += server.orphans if server.restored else ()
@@ -203,6 +205,8 @@ def set_stops(state: State, command: commands.SetStops) -> Done:
     if on not in (None, ledger.stops):
         ledger.stops = bool(on)
         ledger.generation += 1
+    if not ledger.stops:
+        stop_proposals.call_off_the_planners(state)
     if min_run_s not in (None, ledger.cluster.min_run_s):
         ledger.cluster = replace(ledger.cluster, min_run_s=min_run_s)
         ledger.generation += 1

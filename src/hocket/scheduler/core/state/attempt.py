@@ -123,6 +123,7 @@ class ProposedStop(Struct, frozen=True, array_like=True, gc=False):
     number: int
     reason: str
     uptime_s: float
+    by_planner: bool = False  # and no person wants it too
 
 
 class StopOrder(Struct, frozen=True, array_like=True, gc=False):
