@@ -22,7 +22,8 @@ The reader found every line that begins with `srun`.
 
 ## Beside a real Slurm
 
-`python -m tests.slurm.comparison` ran on generated combinations of options, after 84 chosen lines and 176 steps. These differences were kept:
+After 84 chosen lines and 176 steps, `python -m tests.slurm.comparison` tried generated combinations of options. Of 120 new ones, 110 agreed in
+nodes, variables and the sums of cores and GPUs. Hocket refused none that Slurm took. These differences were kept:
 
 - With `-N2 -n4`, Slurm put 3 and 1 tasks on idle nodes. Its split depends on what is free, and Hocket's servers are whole, so Hocket gives 2 and 2.
   Without `--nodes` both fill nodes in turn.
