@@ -28,8 +28,9 @@ def count(cases: dict[str, tuple[Case, bool]], at_once: int, quiet: tuple[str, .
     verdicts = Counter({"wrong": 0})
     with tempfile.TemporaryDirectory() as folder:
         results = run_trials(list(cases.values()), Path(folder), at_once)
-        for (name, (case, library)), (verdict, detail) in zip(cases.items(), results, strict=True):
-            excuse = why_it_may_publish(case, library) if verdict == "published" else ""
+        for (name, (case, library)), result in zip(cases.items(), results, strict=True):
+            verdict, detail, later = result
+            excuse = why_it_may_publish(case, library, later) if verdict == "published" else ""
             is_early = verdict == "no save" and case.after_s is not None
             verdicts["not training yet" if is_early else verdict] += 1
             verdicts["wrong"] += verdict in WRONG and not excuse

@@ -54,11 +54,11 @@ CASES = [
 ]
 
 
-def why_it_may_publish(case: Case, library: bool) -> str:
+def why_it_may_publish(case: Case, library: bool, in_next_attempt: bool) -> str:
     """Empty unless no scheduler could prevent it. docs/stops.md has the reasons."""
     if case.event == "bare shutdown":
         return "the system ends the trainer before Hocket knows"
-    if library and case.script == _WATCHES_THE_CHECKPOINT:
+    if (library or in_next_attempt) and case.script == _WATCHES_THE_CHECKPOINT:
         return "it publishes any checkpoint that appears"
     if not library and case.script == "train itself":
         return "a trainer with a handler of its own publishes by itself"

@@ -21,6 +21,7 @@ from hocket.model.api import JobDetail
 DEADLINE_S = 120.0
 LATE_S = 2.0
 FINISH_S = 20.0  # for a script to end by itself, once its trainer may
+PUBLISH = "touch published-in-${HOCKET_ATTEMPT-} published"
 COPY = "cp run/0 kept"  # a script that has this has not saved until it has made the copy
 
 Event = Literal[
@@ -62,6 +63,7 @@ class Case(NamedTuple):
 class Result(NamedTuple):
     verdict: Verdict
     detail: str  # what Hocket says of it
+    published_later: bool  # not in the attempt that was ended, but in the next
 
 
 class Trial:
@@ -69,7 +71,7 @@ class Trial:
         self._lab, self._client, self._folder, self._case = lab, client, folder, case
         self._limit_s = 20.0 if "gloo" in case.script else 6.0
         script = re.sub(r"\btrain\b(?!\.)", "python train.py", case.script)
-        self._command = "bash", "-c", re.sub(r"\bpublish\b", "touch published", script)
+        self._command = "bash", "-c", re.sub(r"\bpublish\b", PUBLISH, script)
         self._variables = {
             "PATH": os.pathsep.join([str(Path(sys.executable).parent), os.defpath]),
             "WITH_LIBRARY": "1" * library,
@@ -89,7 +91,9 @@ class Trial:
         self._client.cancel(self._job)
         if not _until(lambda: self._status(lambda job: job.finished_s)):
             verdict = "hung"
-        return Result("published" if self._has_published_early() else verdict, detail)
+        marks = [file.name for file in self._folder.glob("published-in-*")]
+        verdict = "published" if self._has_published_early() else verdict
+        return Result(verdict, detail, published_later=marks == ["published-in-2"])
 
     def _spec(self) -> JobSpec:
         return JobSpec(
@@ -185,7 +189,7 @@ class Trial:
                 return False
 
     def _has_published_early(self) -> bool:
-        return (self._folder / "published").exists() and not (self._folder / "finish").exists()
+        return any(self._folder.glob("published*")) and not (self._folder / "finish").exists()
 
     def _each_rank_has(self, prefix: str) -> bool:
         ranks = range(self._case.servers)

@@ -5,6 +5,8 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
@@ -180,3 +182,36 @@ def test_several_processes_must_say_how_they_agree(monkeypatch):
     monkeypatch.setenv("WORLD_SIZE", "2")
     with pytest.raises(ValueError, match="needs `any_of`"):
         Stops()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the others wait at a barrier that the library cannot see",
+)
+def test_they_train_on_though_a_save_raises_before_a_barrier_of_its_own(shim):
+    agreeing, own_barrier, flags = threading.Barrier(2), threading.Barrier(2), {}
+
+    def rank(number):
+        def any_of(flag):
+            flags[number] = flag
+            agreeing.wait()
+            result = any(flags.values())
+            agreeing.wait()
+            return result
+
+        def save():
+            if number == 0:
+                raise OSError("the disk is full")
+            own_barrier.wait(timeout=0.1)  # a framework waits for 10 or 30 minutes
+
+        stops = Stops(any_of)
+        if agreeing.wait() == 0:
+            shim.ask()
+        agreeing.wait()
+        stops.save_if_asked(save)
+        stops.close()
+
+    with ThreadPoolExecutor(2) as threads:
+        list(threads.map(rank, range(2)))
+    assert not own_barrier.broken
