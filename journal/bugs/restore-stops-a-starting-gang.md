@@ -1,6 +1,6 @@
 # A restore stops a starting gang, or a script, if no agent remembers one of its tasks
 
-**This is open.** It is what [an earlier fix](restore-kills-a-save.md) left, for a bug that an independent tester of the operator's tools found.
+**The gang is mended, and the script is open.** It is what [an earlier fix](restore-kills-a-save.md) left, for a bug that an independent tester of the operator's tools found.
 
 **How it shows.** The backup has a gang as `starting`, or a job of several servers whose command runs once. Since then one task has ended well, or left for a
 save, while another still writes. If the first one's agent has forgotten that, the restore stops the job, and the other has only its grace period. An agent forgets
@@ -13,7 +13,9 @@ after 16 more such ends, or with its disk. The job then fails or is held, and ne
 | of a starting gang ran, and ended well | the others left alone | it never began, as when the scheduler was lost just after the backup | a stop: the other shims wait for it for ever |
 | of a script left for a save | the script left to save | its server was lost in mid-training | a stop: the script may go on to its next command |
 
-An order to save would spare the second case, but would have its twin write over a sound checkpoint with a server missing. To tell the first pair apart, a
-shim would have to report whether its processes have begun. That is new machinery, for a backup that is taken in the moment of a start.
+An order to save would spare the second case, but would have its twin write over a sound checkpoint with a server missing.
 
-**The tests.** The last four in `tests/scheduler/core/test_restores.py`. Two are expected to fail, and the other two are their twins.
+**The fix for the gang.** We had thought that a shim must report whether its processes have begun. But the scheduler need not know. It orders no stop, and the agent tells the
+shim to give up on its peers, as it does for a job that was forgotten whole. A shim whose processes have begun ignores that.
+
+**The tests.** The last four in `tests/scheduler/core/test_restores.py`. That of the script is expected to fail.

@@ -4,7 +4,10 @@ from typing import Any
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
+from hocket.agent.core.events import GiveUpOnPeers, LetBegin, TaskId, TaskStarted
+from hocket.agent.core.state import AgentState
 from hocket.model.api import NewServer
 from hocket.model.batch import Batch
 from hocket.model.messages import Exit, Holding, Launch, Meeting, Status, TaskStatus
@@ -310,7 +313,7 @@ def test_but_not_a_script_that_reaches_its_limit_after_the_restore(site: Driver)
     assert site.state_of(job) == "failed"
 
 
-ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the two tests below")
+ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the last test")
 SCRIPT = JobSpec(("script",), 16, process_per="job", stoppable=True, checkpoint="/ckpt")
 
 
@@ -322,7 +325,6 @@ def lose_task_1(site: Driver, job: str) -> Launch:
     return desired(site.state, 0).launches[0]
 
 
-@ALIKE
 def test_a_gang_that_was_starting_is_spared_if_one_task_has_since_ended_well(site: Driver) -> None:
     site.place(job := site.submit(JobSpec(("train",), 16)), 0, 1)
     assert not lose_task_1(site, job).stop
@@ -336,7 +338,15 @@ def test_so_is_a_script_that_saves_if_its_other_server_has_left_for_that(site: D
 
 def test_but_a_gang_does_not_wait_for_ever_for_a_task_that_never_began(site: Driver) -> None:
     site.place(job := site.submit(JobSpec(("train",), 16)), 0, 1)
-    assert lose_task_1(site, job).stop
+    agent, task = AgentState("boot", "host0", 9000), TaskId(job, 1)
+    site.ready(job, 0, 1)
+    agent.handle(replace(desired(site.state, 0), incarnation=agent.incarnation))
+    agent.handle(TaskStarted(task))
+    lose_task_1(site, job)
+    told = agent.handle(replace(desired(site.state, 0), incarnation=agent.incarnation))
+    assert GiveUpOnPeers(task) in told and LetBegin(task) not in told
+    site.report(0, job, Exit("unstarted"), boot="again")
+    assert site.state_of(job) == "held"
 
 
 def test_and_a_script_neither_goes_on_nor_saves_once_its_other_server_is_lost(site: Driver) -> None:

@@ -126,7 +126,7 @@ class LetBegin(Struct, frozen=True):
 
 
 class GiveUpOnPeers(Struct, frozen=True):
-    """A restore has forgotten the job, so nobody will start the tasks that it still lacks."""
+    """A restore has forgotten the job or a task, so nobody will start any that it still lacks."""
 
     task: TaskId
 

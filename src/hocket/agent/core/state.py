@@ -330,7 +330,8 @@ class AgentState:
         if launch and task.may_await_peers and launch.peers[1:] and not launch.awaits_peers:
             task.may_await_peers = False
             yield LetBegin(name)
-        if spared and not launch and task.may_await_peers and task.meeting:
+        may_wait_in_vain = launch.lost_peers and not launch.stop if launch else spared
+        if may_wait_in_vain and task.may_await_peers and task.meeting:
             task.may_await_peers = False
             yield GiveUpOnPeers(name)
         if launch and launch.settled_peers != task.settled_peers:

@@ -32,6 +32,7 @@ from hocket.scheduler.core.state import commands, credentials, elements
 from hocket.scheduler.core.state.attempt import Attempt
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import Rules, unreplaced
+from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.sizes import STRING_BYTES, login_bytes
 from hocket.scheduler.core.state.state import HISTORY_EVENTS, State
 from hocket.scheduler.upgrade import exits, stops
@@ -48,7 +49,13 @@ def _size_in_format_5(state: State, spec: JobSpec) -> int:
     return unreplaced(admission.size_of)(state, spec) + unshared_bytes
 
 
+def _not_found(state: State, task: Task, was_unheard: bool) -> None:
+    is_running = state.jobs[task.job].state == "running"
+    unreplaced(tasks.not_found)(state, task, was_unheard and is_running)
+
+
 FORMAT_5: Rules = {
+    tasks.not_found: _not_found,
     admission.size_of: _size_in_format_5,
     transitions.judge: exits.judge_in_format_5,
     transitions.stop: stops.stop,

@@ -74,10 +74,12 @@ def not_found(state: State, task: Task, was_unheard: bool) -> None:
     """Its server's new agent knows nothing of it.
 
     So it is if the task ended between a backup and its restore, and the others may then be saving
-    or finishing. They are left alone, and it counts as lost only once they have all gone.
+    or finishing. They are left alone, and it counts as lost only once they have all gone. If it
+    never began, their shims find that out and give up.
     """
     job = state.jobs[task.job]
-    if was_unheard and job.state == "running" and job.latest.width > 1 and not job.spec.runs_once:
+    may_have_run = job.state in ("starting", "running")
+    if was_unheard and may_have_run and job.latest.width > 1 and not job.spec.runs_once:
         name = state.server_name(state.row_of(task).server)
         event = f"cannot succeed, since a restore forgot how task {task.node_rank} on {name} ended"
         is_first = not job.latest.lost_peers
