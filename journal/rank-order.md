@@ -8,7 +8,7 @@ planned on servers 2, 1, 3 ran on 1, 2, 3. The planner then priced and timed flo
 ## Steering it
 
 In torch 2.13 the address is `--local-addr`, else `PET_LOCAL_ADDR`, else the host's full name. Only that of
-rank 0 is ever connected to: it becomes `MASTER_ADDR`. Only the last option was built.
+rank 0 is ever connected to: it becomes `MASTER_ADDR`. The last two options were built.
 
 | option | judgement |
 | --- | --- |
@@ -16,18 +16,19 @@ rank 0 is ever connected to: it becomes `MASTER_ADDR`. Only the last option was 
 | `HEAD` on the first server, and `HEAD~00001` and so on elsewhere | It worked in one trial, but is unsound. Those names resolve nowhere. Any rendezvous without the first server, such as `srun torchrun --standalone check.py`, gets one as `MASTER_ADDR`. |
 | A plugin for torchrun, or `sitecustomize`, that changes the sort | It would also cover `--local-addr` and IPv6. But it patches private classes, and rests on a `PYTHONPATH` that scripts and images replace. |
 | IPv4 in octal, with more or fewer leading zeros | They sort before the plain form, so the usual `MASTER_ADDR` would be odd, and a library that reads it as decimal would reach another host. |
-| **Spellings of the IPv4-mapped IPv6 address** | Each is a standard literal for the server's own address. It needs no resolver, so containers do not matter. |
+| Spellings of the IPv4-mapped IPv6 address, such as `::FFfF:10.0.0.7` | There are 41,872, and up to 5,457 servers the first keeps its plain address. Any other rank 0 gets colons in `MASTER_ADDR`, and an independent check saw `tcp://$MASTER_ADDR:$MASTER_PORT` fail so. That would hit every job of 16,384 servers. It also needs IPv6 sockets. |
+| **Hexadecimal IPv4, such as `0X00a.0.0.7`** | POSIX defines it for `inet_addr`, and so for `getaddrinfo`. It needs no resolver and no IPv6, fits in a URL, and cannot be misread as decimal. |
 
-The zero groups have four lengths, `::` has several places, and `ffff` has 16 cases. That gives 41,872
-prefixes. 5,456 begin with a colon, and so sort after a plain IPv4 address. Up to 5,457 servers the first
-one therefore keeps its plain address, and a job that is one world sees nothing unusual.
+The first byte has 120 spellings within the 63 letters that Python allows, and the other three, as one number,
+have 165. That orders 19,800 servers. Above 120, their first bytes must be equal. Servers whose names
+already sort as planned keep those.
 
 - **Sites reached by name:** the name is looked up. Debian maps a server's own name to 127.0.1.1, so in that
   case the source address of its route to a neighbour is used. Tested with a stand-in resolver only.
-- **What it costs:** a one-server world on any server but a step's first gets a `MASTER_ADDR` with colons.
-  `env://` works, and is tested. A hand-made `tcp://$MASTER_ADDR:$MASTER_PORT` does not.
-- **Not steered:** a job's own `--local-addr`, servers without IPv4, and kernels without IPv6 sockets. Only torch 2.13
-  was run; one without `--local-addr` ignores the variable.
+- **What it costs:** these spellings sort before any plain address, so the first server's is odd too. Unsteered, torchrun
+  gives a host name there, so programs already resolve it. torch 2.1.2 and 2.13 (`tcp://`, Gloo), Accelerate, JAX and ZeroMQ
+  connected. grpcio did not, until it was given `GRPC_DNS_RESOLVER=native`. Other resolvers than glibc's were not tried.
+- **Not steered:** a job's own `--local-addr`, and servers without IPv4. A torch without `--local-addr` ignores the variable.
 
 ## Planning for what cannot be steered
 
@@ -67,4 +68,7 @@ as 1 2 4 6 0 3 7 5. The machine had 32 cores, and was busy with other work.
 
 In the miss, both HSDP jobs were placed in ascending order, as best-fit does while the planner compiles. That is
 the likely cause, though the replica's log was not kept. With plain commands, the previous release had a `timed_gain` of 1.05 on seed 0. In the run of seed 0
-above, three of the six jobs collided from their start and were never timed. That was not looked into.
+above, three of the six jobs collided from their start and were never timed. A repeat at a load of 140 showed why. Their loops were 549, 562 and
+585 ms, and their free steps 588, 611 and 632 ms. Turns need one period for all, which is the longest loop and a margin,
+or about 612 ms. That gains nothing on their mean of 610 ms, so the planner was right to leave them free. In that repeat the
+other three soon ran free too, and `timed_gain` was 1.00.

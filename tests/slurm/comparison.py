@@ -112,7 +112,7 @@ def _tasks(line, step):
     variables = job_variables(line) | dict(each.split("=", 1) for each in assignments.split())
     with (
         patch.dict(os.environ, variables, clear=True),
-        patch("hocket.slurm.layout.rendezvous_variables", return_value={}),  # it looks names up
+        patch("hocket.slurm.layout.Rendezvous.variables", return_value={}),  # it looks names up
         tempfile.TemporaryFile() as shared,
     ):
         try:

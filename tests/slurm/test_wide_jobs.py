@@ -30,7 +30,7 @@ def test_a_request_does_not_name_every_server(tmp_path) -> None:
     }
     with (
         patch.dict(os.environ, variables, clear=True),
-        patch("hocket.slurm.layout.rendezvous_variables", return_value={}),  # it looks names up
+        patch("hocket.slurm.layout.Rendezvous.variables", return_value={}),  # it looks names up
         (tmp_path / "steps").open("ab", buffering=0) as shared,
     ):
         tasks = layout.lay_out({}, shared, False)

@@ -11,7 +11,7 @@ from hocket.client.logins import given_by_hocket
 from hocket.model import file_patterns, hostlist
 from hocket.model.batch import GPUS_VARIABLE, TORCHRUN_VARIABLE
 from hocket.model.errors import HocketError
-from hocket.model.rendezvous import rendezvous_variables
+from hocket.model.rendezvous import Rendezvous
 from hocket.slurm.binding import gpus_of_task, hosts_in, listed_hosts, nodes_by_rank
 from hocket.slurm.commands import SRUN, overridden
 from hocket.slurm.options import Options, number
@@ -94,13 +94,13 @@ def lay_out(options: Options, shared: BinaryIO, has_input: bool) -> list[Task]:
         ranks[node_id].append(rank)
     shared.write(b".")  # so its size counts the steps
     common = _variables(options, shape, step_hosts, shared.tell() - 1)
-    widths = _widths()
+    widths, rendezvous = _widths(), Rendezvous(step_hosts)
     tasks: list[Task] = []
     for node_id, node in enumerate(taken):
         most = 0 if wants_no_gpus(asked) else shape.gpus or widths[node]
         places = taken[node][:most] or range(most)
         claims = tuple(f"{os.environ['HOCKET_SERVER']}-{place}" for place in taken[node])
-        of_node = common | (_for_torchrun(step_hosts, node_id) if len(taken) > 1 else {})
+        of_node = common | (_for_torchrun(rendezvous.variables(node_id)) if len(taken) > 1 else {})
         of_node |= {
             "SLURM_NODEID": str(node_id),
             "SLURMD_NODENAME": hosts[node],
@@ -243,9 +243,8 @@ def _take(
     return taken or shares.wait_for(candidates, needs)
 
 
-def _for_torchrun(hosts: list[str], node_id: int) -> dict[str, str]:
-    """Default options for torchrun's c10d rendezvous, on one of a step's `hosts`."""
-    defaults = rendezvous_variables(hosts, node_id)
+def _for_torchrun(defaults: dict[str, str]) -> dict[str, str]:
+    """Those of these default options that the script has not set itself."""
     given = given_by_hocket()
     defaults = {
         name: it for name, it in defaults.items() if name in given or name not in os.environ
