@@ -39,6 +39,12 @@ def compress(names: Iterable[str]) -> str:
     return ",".join(parts)
 
 
+def in_order(names: Iterable[str]) -> list[str]:
+    """With n9 before n10."""
+    parts = sorted(map(_stem_and_number, names), key=lambda it: (it[0], len(it[1]), it[1]))
+    return list(map("".join, parts))
+
+
 def _stem_and_number(name: str) -> tuple[str, str]:
     """Only a number at the end counts, since JAX's reader of these lists expects no more."""
     cut = max(len(name.rstrip("0123456789")), len(name) - 18)

@@ -24,12 +24,14 @@ def scancel(arguments: Sequence[str]) -> int:
 
 
 def scontrol(arguments: Sequence[str]) -> int:
-    match arguments:
+    match [part for word in arguments for part in word.split("=", 1)]:
         case ["show", "hostname" | "hostnames", *lists]:
             for each in lists or [os.environ.get("SLURM_JOB_NODELIST", "")]:
                 print(*hosts_in(each), sep="\n")
         case ["show", "hostlist", hosts]:
             print(hostlist.compress(hosts_in(hosts)))
+        case ["show", "hostlistsorted", hosts]:
+            print(hostlist.compress(hostlist.in_order(hosts_in(hosts))))
         case ["requeue", job] if job_ids([job]) == [os.environ.get("HOCKET_JOB")]:
             if REQUEUE_VARIABLE not in os.environ:
                 raise HocketError("only a batch job without --no-requeue can requeue itself")

@@ -13,6 +13,9 @@ from hocket.slurm.shell import commands_of
 
 _NOT_A_SHELL = re.compile(r"#!(?!.*\b(ba|da|z|k)?sh\b)")
 _HAS_ITS_OWN_SRUN = re.compile(r"\b(function\s+srun\b|srun\s*\(\s*\)|alias\s+srun=)")
+_MISSING_COMMAND = re.compile(
+    r"(squeue|sinfo|sstat|salloc|sattach|sacctmgr|scontrol (update|show (job|node|partition))) "
+)
 _KNOWN_OPTION = re.compile(r"--[\w-]+=|-\w")
 
 
@@ -20,12 +23,14 @@ def check_steps(
     script: str, allocation: Allocation, has_image: bool, tell: Callable[[str], object]
 ) -> None:
     """Refuses a script that is sure to run a step that srun refuses, and warns if it only may."""
-    if "srun" not in script or _NOT_A_SHELL.match(script) or _HAS_ITS_OWN_SRUN.search(script):
+    if _NOT_A_SHELL.match(script) or _HAS_ITS_OWN_SRUN.search(script):
         return
     for line, words, is_sure in commands_of(script):
+        where = f"line {line} of the script"
+        if missing := _MISSING_COMMAND.match(" ".join([*words[:3], ""])):
+            tell(f"Hocket has no `{missing[1]}`, so {where} will fail; see docs/slurm.md.")
         if PurePath(words[0]).name != "srun":
             continue
-        where = f"line {line} of the script"
         if has_image:
             raise HocketError(
                 f"{where}: there is no srun in a container; leave it out on one server, "
@@ -39,7 +44,7 @@ def check_steps(
                 raise HocketError(f"{where}: srun: {why}") from None
             tell(f"The job will fail if it reaches {where}: srun: {why}")
     try:
-        SRUN.from_variables(os.environ, {})
+        SRUN.from_variables(os.environ if "srun" in script else {}, {})
     except HocketError as error:  # the script may yet unset it
         tell(f"The job will fail if srun gets this variable of yours: {error}")
 

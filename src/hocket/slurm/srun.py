@@ -45,7 +45,7 @@ def srun(arguments: Sequence[str]) -> int:
             "to start a job and watch it, use `hocket submit --follow -- COMMAND`"
         )
     with Path(os.environ[STEPS_VARIABLE]).open("ab", buffering=0) as shared:
-        with _failing_the_job():
+        with failing_the_job():
             options, command = _read(arguments)
             variables = _step_variables(options)  # before `Streams` raises its limits
             has_input = options.get("input", "all").lower() == "all"
@@ -63,7 +63,7 @@ def srun(arguments: Sequence[str]) -> int:
 
 
 @contextmanager
-def _failing_the_job() -> Iterator[None]:
+def failing_the_job() -> Iterator[None]:
     """Notes a refusal for the shim, since the script may go on and exit with 0."""
     try:
         yield

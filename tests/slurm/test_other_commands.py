@@ -1,0 +1,40 @@
+"""Commands that scripts run beside srun."""
+
+import os
+from pathlib import Path
+
+from hocket.slurm.batch import job_fields
+from hocket.slurm.control import scontrol
+from tests.slurm.comparison import POOL
+from tests.slurm.test_scripts import output, submit
+
+BROADCASTS = """
+#SBATCH -N2 --ntasks-per-node=2 --gpus-per-task=1
+sbcast data copy && sbcast data data
+sbcast data other || echo kept $(cat other)
+sbcast -pf data other
+"""
+
+
+def test_sbcast_copies_a_file_whole_and_replaces_another_only_by_force(client) -> None:
+    Path("data").write_bytes(data := os.urandom(3_000_000))
+    Path("data").chmod(0o750)
+    Path("other").write_text("old")
+    said = " ".join(output(client, submit(BROADCASTS)))
+    assert said.count("add --force") == 2 and "kept old" in said
+    for path in map(Path, ("data", "copy", "other")):
+        assert (path.read_bytes(), path.stat().st_mode & 0o777) == (data, 0o750)
+
+
+def test_a_command_that_is_missing_is_named_at_submission() -> None:
+    told = []
+    job_fields(
+        "echo squeue\nme=$(scontrol show job $SLURM_JOB_ID)", ["job"], {}, [POOL], told.append
+    )
+    assert len(told) == 1 and "`scontrol show job`, so line 2" in told[0]
+
+
+def test_scontrol_sorts_a_list_and_takes_an_equals_sign(capsys) -> None:
+    scontrol(["show", "hostlistsorted", "n[10,8-9],m"])
+    scontrol(["show", "hostnames=n[2,1]"])
+    assert capsys.readouterr().out.split() == ["m,n[8-10]", "n2", "n1"]
