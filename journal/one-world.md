@@ -23,9 +23,18 @@ A world smaller than the job is no fault: that would fail conversions and sharde
 a rank 0 of *the same work* in two places: the same command line, step and variables of the user's own.
 
 That still describes a check that each server runs before the training. So copies may run for 60 s, and
-shorter ones fail the job only if it did nothing else. Two cases cannot be decided from outside. A program
-that picks its shard by `SLURM_NODEID` looks like a copy: it fails, with the name of the variable that allows
-it. Copies whose arguments differ by a time stamp look like shards, and are missed.
+shorter ones fail the job only if it did nothing else. An independent check then found these wrong answers:
+
+| job | was | now |
+| --- | --- | --- |
+| a check of 70 s on each server, then the training | failed | The client counts the script's launchers and steps. Copies in any but the last may run for 15 minutes, and fail the job if no work follows. Reading how far bash has got in its script would miss functions and `bash -c`. |
+| a program that picks its shard by `SLURM_NODEID` | failed | Such a variable is part of the work if the main file names it. Trainers name it too, as a fallback for their rank, so a file with `init_process_group` is excepted. |
+| `export HOCKET_SEPARATE_WORLDS=1` before `srun` | failed | srun passes it on. |
+| copies with a time stamp, or a cache for each host | succeeded | Neither is part of the work. Only times of the last ten minutes are dropped, since others may name data. |
+| `srun accelerate launch` with one process each | succeeded | Accelerate's lone worker is a world of one. |
+| torch 2.1 meeting at `localhost` | hung | It does not change its process's title, so a TCP socket also marks the start of a rendezvous. |
+
+Copies that differ by a random number still look like shards, and are missed.
 
 A torchrun that waits is no fault either, since another server may be copying data. It is one only when every
 server has started its own, or runs nothing. The limit of 50 s lies above the 30 s of an elastic rendezvous.

@@ -6,6 +6,7 @@ import pytest
 
 from hocket.client import JobSpec, Refused
 from hocket.client.scripts import fit_to_launchers
+from hocket.model.batch import Batch
 
 FILES = {
     "run.sh": """#!/bin/bash
@@ -115,3 +116,14 @@ def test_a_lone_process_gets_a_local_rank_only_if_it_needs_one(folder: Path) -> 
 def test_a_job_that_sorts_its_servers_says_so(tmp_path, script, sorts):
     (tmp_path / "run.sh").write_text(script)
     assert fitted(tmp_path, "bash run.sh").sorted_ranks == sorts
+
+
+def test_the_shim_is_told_if_a_launcher_may_be_only_a_check(folder: Path) -> None:
+    def starts(script: str) -> str | None:
+        return fitted(folder, "job", process_per="job", batch=Batch(script)).env.get(
+            "HOCKET_STARTS"
+        )
+
+    assert starts("# srun torchrun check.py\nsrun bash run.sh") is None
+    assert starts("srun torchrun check.py\nsrun python lit.py") == "1,2"
+    assert starts("srun bash -c 'torchrun check.py && bash run.sh'") == "2,1"

@@ -25,6 +25,11 @@ said = "rank {RANK} of {WORLD_SIZE} on {HOCKET_SERVER}\\n".format(**os.environ)
 os.write(1, said.encode())
 time.sleep(1)
 """
+SHARD = """import os, socket, urllib.parse
+store = urllib.parse.urlsplit("tcp://{MASTER_ADDR}:{MASTER_PORT}".format(**os.environ))
+socket.socket().connect((store.hostname, store.port))
+print("shard", os.environ["SLURM_NODEID"])
+"""
 C10D = "torchrun --nproc-per-node 1 --rdzv-id 7 --rdzv-backend c10d"
 
 
@@ -81,10 +86,16 @@ def test_a_script_that_says_one_node_in_a_variable_fails(hocket, batch):
 
 
 def test_a_shard_on_each_server_can_meet_at_the_address_that_it_is_given(hocket):
-    meet = "import torch.distributed as d; d.init_process_group('gloo'); d.destroy_process_group()"
-    alone = "torchrun --standalone --nnodes 1 --nproc-per-node 1 --no-python"
-    status, log = run(hocket, f'{alone} python -c "{meet}" --shard $NODE_RANK')
+    (hocket.folder / "shard.py").write_text(SHARD)
+    hocket.run("drain server0")  # so that the order is not ascending
+    status, log = run(hocket, "srun torchrun --standalone shard.py", servers=3, batch=True)
+    hocket.run("undrain server0")
     assert status.state == "succeeded", log
+
+
+def test_a_batch_script_can_export_that_copies_are_meant(hocket):
+    script = "export HOCKET_SEPARATE_WORLDS=1\nsrun torchrun --standalone worker.py"
+    assert run(hocket, script, batch=True)[0].state == "succeeded"
 
 
 def test_copies_that_are_meant_succeed(hocket):
@@ -95,7 +106,7 @@ def test_copies_that_are_meant_succeed(hocket):
 
 
 @pytest.mark.xfail(strict=True, reason="copies are known by having the same command line")
-def test_copies_that_differ_by_a_time_stamp_fail_too(hocket):
+def test_copies_that_differ_by_a_random_number_fail_too(hocket):
     status, _ = run(hocket, "torchrun --standalone --nnodes 1 worker.py --save run-$(date +%N)")
     assert status.state == "failed"
 

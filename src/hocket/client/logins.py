@@ -10,11 +10,13 @@ from msgspec.structs import replace
 
 from hocket.model.batch import TORCHRUN_VARIABLE
 from hocket.model.errors import complain
+from hocket.model.launchers import SEPARATE_VARIABLE, SORTED_VARIABLE, STARTS_VARIABLE
 from hocket.model.spec import JobSpec
 
 SITE_VARIABLES = "HOCKET_SITE", "HOCKET_USER"  # with these, a job can submit others
 NOT_TEXT = re.compile("[\ud800-\udfff]")  # as Python holds bytes that are not UTF-8
 
+_OF_A_JOB = SEPARATE_VARIABLE, SORTED_VARIABLE, STARTS_VARIABLE  # and of its steps
 _OF_THIS_PROCESS = re.compile(
     r"(HOCKET|SLURMD)_.*|(CUDA|NVIDIA|ROCR|HIP)_VISIBLE_DEVICES|GPU_DEVICE_ORDINAL|HOSTNAME|_"
 )
@@ -59,7 +61,8 @@ def own_variables() -> dict[str, str]:
     return {
         name: value
         for name, value in _as_given().items()
-        if name in SITE_VARIABLES or not (name in given or _OF_THIS_PROCESS.fullmatch(name))
+        if name in SITE_VARIABLES + _OF_A_JOB
+        or not (name in given or _OF_THIS_PROCESS.fullmatch(name))
     }
 
 
@@ -72,7 +75,8 @@ def login_variables() -> dict[str, str]:
     if "PATH" in variables:
         variables["PATH"] = _JOBS_COMMANDS.sub("", variables["PATH"])
     for name, value in list(variables.items()):
-        if is_in_a_job and (_OF_AN_ALLOCATION.fullmatch(name) or _OF_A_RENDEZVOUS.fullmatch(name)):
+        is_given = _OF_AN_ALLOCATION.fullmatch(name) or _OF_A_RENDEZVOUS.fullmatch(name)
+        if is_in_a_job and (is_given or name in _OF_A_JOB):
             del variables[name]
         elif NOT_TEXT.search(name + value):
             complain(f"hocket: the variable {name!a} is not passed on, since it is not UTF-8")

@@ -15,6 +15,8 @@ from hocket.client.errors import Refused
 from hocket.model.launchers import (
     MPIRUN_VARIABLE,
     SEPARATE_VARIABLE,
+    SORTED_VARIABLE,
+    STARTS_VARIABLE,
     Launcher,
     ReadScript,
     find_launchers,
@@ -26,8 +28,10 @@ MOST_SCRIPTS = 16
 
 _OTHER_INTERPRETER = re.compile(r"#!(?!.*sh\b)")
 _SORTS_SERVERS = re.compile(
-    r"--local[-_]addr|PET_LOCAL_ADDR|HOCKET_SORTED_RANKS|hostnames?\b.{0,80}\|\s*sort\b"
+    rf"--local[-_]addr|PET_LOCAL_ADDR|{SORTED_VARIABLE}|hostnames?\b.{{0,80}}\|\s*sort\b"
 )
+_STARTS_A_STEP = re.compile(r"(?<![\w.-])(srun|sbcast)\s")
+_COMMENT = re.compile(r"(^|\s)#.*")
 _USES_LOCAL_RANK = re.compile(r"LOCAL_RANK|^\s*(from|import) (accelerate|transformers)\b", re.M)
 _USES_LIGHTNING = re.compile(r"^\s*(from|import) (pytorch_)?lightning\b", re.M)
 
@@ -51,6 +55,8 @@ def fit_to_launchers(spec: JobSpec, accelerators_per_server: Callable[[], int]) 
 
     if _sorts_its_servers(spec, read_shell_script):
         spec = replace(spec, sorted_ranks=True)
+    if max(starts := _count_starts(spec, read_shell_script)) > 1:
+        spec = replace(spec, env=spec.env | {STARTS_VARIABLE: ",".join(map(str, starts))})
     if spec.process_per == "accelerator" or spec.runs_once:
         return spec
     if launchers := find_launchers(spec.command, read_shell_script):
@@ -68,9 +74,16 @@ def fit_to_launchers(spec: JobSpec, accelerators_per_server: Callable[[], int]) 
     return replace(spec, process_per="server", env={"LOCAL_RANK": "0"} | spec.env)
 
 
+def _count_starts(spec: JobSpec, read_shell_script: ReadScript) -> tuple[int, int]:
+    """Its launchers, and its steps. Any but the last may be a check that each server runs alone."""
+    script = spec.batch.script if spec.batch else ""
+    launchers = find_launchers(("sh", "-c", script) if script else spec.command, read_shell_script)
+    return len(launchers), len(_STARTS_A_STEP.findall(_COMMENT.sub("", script)))
+
+
 def _sorts_its_servers(spec: JobSpec, read_shell_script: ReadScript) -> bool:
     """Whether it undoes `model.rendezvous`. A wrong yes only costs the planner some freedom."""
-    text = " ".join([*spec.command, *spec.env, spec.batch.script if spec.batch else ""])
+    text = " ".join([*spec.command, *spec.whole_env, spec.batch.script if spec.batch else ""])
     names = [word for word in re.findall(r"[\w./-]+", text) if word.endswith(".sh")]
     return any(map(_SORTS_SERVERS.search, [text, *map(read_shell_script, names[:MOST_SCRIPTS])]))
 

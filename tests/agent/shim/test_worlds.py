@@ -4,20 +4,25 @@ import os
 import subprocess
 import sys
 import threading
+import time
 from contextlib import ExitStack
 
 import pytest
 
 from hocket.agent.shim import worlds
+from hocket.agent.shim.work import program_source, work_digest
 from hocket.agent.shim.worlds import Worlds, cannot_meet
 from tests.waiting import eventually
 
 # It waits in its rendezvous until it reads a worker's variables. Its input's end ends them both.
-TORCHRUN = """import os, subprocess, sys
-open("/proc/self/comm", "w").write("pt_elastic")
+TORCHRUN = """import os, socket, subprocess, sys
+if sys.argv[0].endswith("torchrun"):  # an old one
+    store = socket.socket()
+else:
+    open("/proc/self/comm", "w").write("pt_elastic")
 if line := sys.stdin.readline():
     worker = dict(each.split("=") for each in line.split())
-    subprocess.run(["cat", "-", *sys.argv[1:]], env=os.environ | worker)
+    subprocess.run(["cat", *sys.argv[1:]], env=os.environ | worker)
 """
 
 
@@ -30,13 +35,15 @@ class Job:
             for rank in range(servers)
         ]
 
-    def run(self, server, *arguments, rank=None, size=1, **variables):
-        command = [sys.executable, "-S", "-c", TORCHRUN, *arguments]
+    def run(self, server, *arguments, rank=None, size=1, worker="", file=None, **variables):
+        command = [sys.executable, "-S", *([file] if file else ["-c", TORCHRUN]), "-", *arguments]
         process = subprocess.Popen(command, stdin=subprocess.PIPE, env=variables, text=True)
         self._pids[self._stack.enter_context(process).pid] = server
         if rank is not None:
             world = f"RANK={rank} WORLD_SIZE={size} LOCAL_RANK=0 LOCAL_WORLD_SIZE=1"
-            print("TORCHELASTIC_RESTART_COUNT=0", world, file=process.stdin, flush=True)
+            worker = f"TORCHELASTIC_RESTART_COUNT=0 {world}"
+        if worker:
+            print(worker, file=process.stdin, flush=True)
 
     def watch(self):
         for rank, shim in enumerate(self.shims):
@@ -91,6 +98,69 @@ def test_copies_that_last_end_the_job(job, monkeypatch, size):
     assert "separate copies" in job.fault()
 
 
+def test_accelerate_s_lone_workers_are_copies_too(job):
+    for server in range(2):
+        job.run(server, worker="ACCELERATE_MIXED_PRECISION=no")
+    assert "separate copies" in job.verdicts()[0]
+
+
+@pytest.mark.parametrize(
+    "form", ["date_%y-%m-%d_time_%H-%M-%S", "%Y%m%d_%H%M%S", "%Y%m%d%H%M", "%FT%T", "run%s"]
+)
+def test_a_time_stamp_of_now_makes_no_other_work(form):
+    def work(ago_s):
+        stamp = time.strftime(form, time.localtime(time.time() - ago_s))
+        return work_digest(["--save", stamp], {"RUN": stamp})
+
+    assert work(0) == work(61) != work(7200)
+
+
+def test_a_cache_for_each_server_makes_no_other_work():
+    assert work_digest([], {"TRITON_CACHE_DIR": "n1"}) == work_digest([], {})
+    assert work_digest([], {"DATA_DIR": "n1"}) != work_digest([], {"DATA_DIR": "n2"})
+
+
+@pytest.mark.parametrize(
+    ("source", "is_a_copy"),
+    [
+        ("shard = os.environ['SLURM_PROCID']", False),
+        ("init_process_group(rank=os.getenv('RANK') or os.getenv('SLURM_PROCID'))", True),
+        ("train()", True),
+    ],
+)
+def test_a_program_may_pick_its_own_shard(job, tmp_path, source, is_a_copy):
+    (program := tmp_path / "main.py").write_text(source)
+    for server in range(2):
+        job.run(server, str(program), rank=0, SLURM_PROCID=str(server))
+    assert ("separate copies" in job.verdicts()[0]) == is_a_copy
+
+
+def test_a_program_that_is_a_pipe_is_not_read(tmp_path):
+    os.mkfifo(tmp_path / "main.py")
+    assert program_source(os.getpid(), [str(tmp_path / "main.py")]) == ""
+
+
+@pytest.mark.parametrize("starts", ["2,0", "1,2"], ids=["a later launcher", "a later step"])
+def test_a_long_check_runs_on_but_needs_other_work_to_follow(job, monkeypatch, starts):
+    monkeypatch.setattr(worlds, "COPIES_S", 0.1)
+    for server in range(2):
+        job.run(server, os.devnull, rank=0, HOCKET_STARTS=starts, SLURM_STEP_ID="0")
+    job.shims[0]._watch.has_other_work = True  # before the check
+    job.watch()
+    eventually(lambda: "separate copies" in job.shims[0].verdict())
+    for server in range(2):
+        job.run(server, rank=server, size=2)
+    eventually(lambda: [shim.verdict() for shim in job.shims] == ["", ""])
+
+
+def test_a_check_does_not_run_for_ever(job, monkeypatch):
+    monkeypatch.setattr(worlds, "COPIES_S", 0.1)
+    monkeypatch.setattr(worlds, "CHECK_COPIES_S", 0.5)
+    for server in range(2):
+        job.run(server, rank=0, HOCKET_STARTS="2,0")
+    assert "separate copies" in job.fault()
+
+
 SOUND = {
     "one world": lambda job, server: job.run(server, rank=server, size=2),
     "a conversion on one server": lambda job, server: server and job.run(server, rank=0),
@@ -119,6 +189,14 @@ def test_a_rendezvous_that_nobody_can_join_ends_the_job(job, monkeypatch, other)
     job.run(1)
     if other != "runs nothing":
         job.run(0, rank=0 if other == "trains alone" else None)
+    assert "--nnodes=2" in job.fault()
+
+
+def test_an_old_torchrun_s_rendezvous_is_known_by_its_socket(job, monkeypatch, tmp_path):
+    monkeypatch.setattr(worlds, "RENDEZVOUS_S", 0.0)
+    monkeypatch.setattr(worlds, "ASK_WORLDS_S", 0.0)
+    (tmp_path / "torchrun").write_text(TORCHRUN)
+    job.run(1, file=tmp_path / "torchrun")
     assert "--nnodes=2" in job.fault()
 
 

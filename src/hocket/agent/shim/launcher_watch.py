@@ -4,7 +4,6 @@ The variables that a launcher gives its workers say which world it has made, wha
 scripts and settings files led to that. `worlds` judges them. Standard library only, for the shim.
 """
 
-import hashlib
 import os
 import re
 import time
@@ -17,14 +16,16 @@ from typing import NamedTuple
 
 from hocket.agent.shim.family import MOST_PROCESSES, Member
 from hocket.agent.shim.process_tree import Process
+from hocket.agent.shim.work import program_source, work_digest
 
 SEPARATE_VARIABLE = "HOCKET_SEPARATE_WORLDS"  # a launcher that has it set to 1 is not judged
+STARTS_VARIABLE = "HOCKET_STARTS"  # how many launchers, and steps, the job's scripts have
 
 _LAUNCHER = re.compile(
     r"torchrun|torch\.distributed\.(run|launch)|accelerate(-launch|\.commands\.\w+)?"
     r"|deepspeed\.launcher\.launch|(mpirun|mpiexec)(\.\w+)?|orterun|prterun|prte"
 )
-_TORCHRUN_TITLE = "pt_elastic"  # which it takes after its imports, as its rendezvous begins
+_TORCHRUN_TITLE = "pt_elastic"  # which it takes after its imports, though not in older releases
 _WORKER_VARIABLES = {  # by one that marks a worker: its rank and size, in the world and the server
     "TORCHELASTIC_RESTART_COUNT": ("RANK", "WORLD_SIZE", "LOCAL_RANK", "LOCAL_WORLD_SIZE"),
     "CROSS_RANK": ("RANK", "WORLD_SIZE", "LOCAL_RANK", "LOCAL_SIZE"),
@@ -32,12 +33,8 @@ _WORKER_VARIABLES = {  # by one that marks a worker: its rank and size, in the w
         f"OMPI_COMM_WORLD_{name}" for name in ("RANK", "SIZE", "LOCAL_RANK", "LOCAL_SIZE")
     ),
 }
-_DIFFERS_BY_SERVER = re.compile(  # without the user's meaning to give each other work
-    r"(HOCKET|SLURMD?|PET|APPTAINER|SINGULARITY|ENROOT|XDG)_.*|.*(RANK|VISIBLE_DEVICES|PORT|ADDR)"
-    r"|PATH|HOSTNAME|TMPDIR|OLDPWD"
-)
-_TASK_S_NAME = re.compile(r"hocket-[0-9a-f]{16}")  # in the paths of its files in /dev/shm
-_LOCAL_RANK_OPTION = re.compile(r"--local[-_]rank=\d+")
+_ACCELERATE_MARK = "ACCELERATE_MIXED_PRECISION"  # it gives this to whatever it starts
+_OF_A_WORLD = {"WORLD_SIZE", "MASTER_ADDR", "PMI_SIZE", "OMPI_COMM_WORLD_SIZE"}
 _WORK_TICKS = 80  # of processor time: more than a script's small commands take
 _WORLDS_KEPT = 32
 
@@ -56,25 +53,33 @@ class Launcher:
     def __init__(self, process: Process) -> None:
         self.process = process
         self.variables = _variables(process)
-        self.command = self._digest(arguments := process.arguments())
+        self.command = work_digest(arguments := process.arguments(), self.variables)
         self.is_judged = self.variables.get(SEPARATE_VARIABLE) != "1"
         self.world: World | None = None
+        self.is_last = True  # the job's scripts have nothing more to start
         self.waited_s = self.ran_s = 0.0  # in its rendezvous, and since that
         self.seen_s = time.monotonic()
+        self._has_begun = False  # its rendezvous
         settings = "".join([*arguments, self.variables.get("PET_RDZV_CONF", "")])
         self._may_be_stuck = "last_call_timeout" not in settings  # or it waits on purpose
 
     def find_world(self) -> World | None:
         for child in self.process.children():
             variables, arguments = _variables(child), child.arguments()
-            for mark in _WORKER_VARIABLES.keys() & variables.keys() - self.variables.keys():
-                with suppress(KeyError, ValueError, ZeroDivisionError):
-                    rank, size, local, here = (int(variables[it]) for it in _WORKER_VARIABLES[mark])
-                    starter = repr([self.variables.get(it) for it in ("SLURM_PROCID", "RANK")])
-                    if any(arguments):  # or else it has just ended
-                        work = self._digest(arguments)
-                        return World(work, size, -(-size // here), rank == local, starter)
+            if any(arguments) and (place := self._place_of(variables, arguments)):  # else it ended
+                rank, size, local, here = place
+                starter = repr([self.variables.get(it) for it in ("SLURM_PROCID", "RANK")])
+                source = program_source(self.process.pid, arguments) if rank == local else ""
+                work = work_digest(arguments, self.variables, source)
+                return World(work, size, -(-size // max(here, 1)), rank == local, starter)
         return None
+
+    def has_successor(self, launched: int) -> bool:
+        """Whether the scripts have more launchers than those so far, or a later step."""
+        with suppress(KeyError, ValueError):
+            launchers, steps = map(int, self.variables[STARTS_VARIABLE].split(","))
+            return launched < launchers or int(self.variables["SLURM_STEP_ID"]) + 1 < steps
+        return False
 
     def pass_time(self, now: Process, passed_s: float) -> None:
         """A slow name server can hold up a sound rendezvous for minutes, so that is no waiting."""
@@ -82,15 +87,23 @@ class Launcher:
             return
         if self.world:
             self.ran_s += passed_s
-        elif now.title == _TORCHRUN_TITLE and self._may_be_stuck and not _has_udp(now):
+            return
+        protocols = _protocols(now)
+        self._has_begun |= now.title == _TORCHRUN_TITLE or b"TCP" in protocols
+        if self._has_begun and self._may_be_stuck and b"UDP" not in protocols:
             # Workers that are functions, as with --run-path, have no variables to be known by.
             self.waited_s = 0.0 if any(now.children()) else self.waited_s + passed_s
 
-    def _digest(self, arguments: list[str]) -> str:
-        words = [word for word in arguments if not _LOCAL_RANK_OPTION.fullmatch(word)]
-        own = sorted(it for it in self.variables.items() if not _DIFFERS_BY_SERVER.fullmatch(it[0]))
-        text = _TASK_S_NAME.sub("", repr([words, own, self.variables.get("SLURM_STEP_ID")]))
-        return hashlib.sha256(text.encode()).hexdigest()[:16]
+    def _place_of(self, variables: dict[str, str], arguments: list[str]) -> list[int]:
+        """A child's `_WORKER_VARIABLES`, if it is a worker. Accelerate gives a lone one none."""
+        given = variables.keys() - self.variables.keys()
+        for mark in _WORKER_VARIABLES.keys() & given:
+            with suppress(KeyError, ValueError):
+                return [int(variables[it]) for it in _WORKER_VARIABLES[mark]]
+        is_alone = _ACCELERATE_MARK in given and not variables.keys() & _OF_A_WORLD
+        if is_alone and self.process.arguments()[1 - len(arguments) :] == arguments[1:]:
+            return [0, 1, 0, 1]
+        return []
 
 
 class LauncherWatch:
@@ -102,6 +115,7 @@ class LauncherWatch:
         self.has_other_work = False  # a program has done work, outside any launcher that is judged
         self.idle_s = 0.0  # for how long it has run only shells, srun and launchers that wait
         self._scanned_s = 0.0
+        self._launched = 0
 
     def scan(self, roots: Iterable[Process]) -> None:
         found: dict[tuple[int, int], Launcher] = {}
@@ -132,6 +146,8 @@ class LauncherWatch:
             if not launcher.world and (world := launcher.find_world()):
                 if launcher.is_judged:
                     self.worlds.append(world)
+                self._launched += 1
+                launcher.is_last = not launcher.has_successor(self._launched)
                 launcher.world = world
 
 
@@ -144,10 +160,11 @@ def _variables(process: Process) -> dict[str, str]:
     return dict(each.split("=", 1) for each in process.variables() if "=" in each)
 
 
-def _has_udp(process: Process) -> bool:
+def _protocols(process: Process) -> set[bytes]:
+    """Of its open sockets, each by its first three letters."""
+    found = set()
     with suppress(OSError):
         for path in Path(f"/proc/{process.pid}/fd").iterdir():
-            is_socket = str(path.readlink()).startswith("socket:")
-            if is_socket and os.getxattr(path, "system.sockprotoname").startswith(b"UDP"):
-                return True
-    return False
+            if str(path.readlink()).startswith("socket:"):
+                found.add(os.getxattr(path, "system.sockprotoname")[:3])
+    return found

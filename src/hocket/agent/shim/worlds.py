@@ -2,7 +2,7 @@
 
     fault             it is found when
     separate copies   the same work has a rank 0 in two places, and runs for `COPIES_S`, or is all
-                      that the job did
+                      that the job did. A check that other work follows may run for `CHECK_COPIES_S`
     no rendezvous     torchrun has waited for `RENDEZVOUS_S`, and no server can still join it
 
 A shim asks its neighbours only when one of these is due, so a sound job costs one question.
@@ -24,6 +24,7 @@ from hocket.agent.shim.process_tree import read_process
 from hocket.agent.shim.signals import wake_main_thread
 from hocket.agent.timeouts import (
     ASK_WORLDS_S,
+    CHECK_COPIES_S,
     COPIES_S,
     LAUNCHER_SCAN_S,
     NEW_LAUNCHER_S,
@@ -67,6 +68,7 @@ class Worlds:
         self._watch = LauncherWatch()
         self._others_rank_zeros: dict[int, list[str]] = {}  # by node rank
         self._judged: set[Launcher] = set()
+        self._checks: dict[Launcher, str] = {}  # copies that other work must follow, and the fault
         self._ask_at_s = 0.0
 
     def watch(self, strangers: Callable[[], Collection[int]]) -> None:
@@ -86,6 +88,9 @@ class Worlds:
     def verdict(self) -> str:
         """Why a task whose processes have exited with 0 has failed all the same, or else ""."""
         worlds = list(self._watch.worlds)
+        for launcher, fault in list(self._checks.items()):
+            if launcher.world is worlds[-1] and self._orders["processes"]:
+                return self.fault or ("" if self._watch.has_other_work else fault)
         may_be_copies = all(it.has_rank_zero and it.servers == 1 for it in worlds)
         if worlds and may_be_copies and self._orders["processes"]:
             return self.fault or ("" if self._watch.has_other_work else self._copies(worlds))
@@ -117,8 +122,13 @@ class Worlds:
     def _lasting_copies(self) -> str:
         lasting = {it for it in self._watch.launchers.values() if it.ran_s > COPIES_S}
         due, self._judged = lasting - self._judged, lasting
-        worlds = (it.world for it in due if it.world and it.world.has_rank_zero)
-        return next(filter(None, (self._copies([world]) for world in worlds)), "")
+        for it in due:
+            if it.world and it.world.has_rank_zero and (fault := self._copies([it.world])):
+                if it.is_last:
+                    return fault
+                self._checks[it], self._watch.has_other_work = fault, False
+        overdue = (it for it in lasting & self._checks.keys() if it.ran_s > CHECK_COPIES_S)
+        return next((self._checks[it] for it in overdue), "")
 
     def _copies(self, worlds: list[World]) -> str:
         """The fault, if each of these has another rank 0: here, or where the next world begins."""
