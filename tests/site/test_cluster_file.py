@@ -114,7 +114,7 @@ def test_hostlists() -> None:
 
 
 @pytest.mark.parametrize(
-    "hostlist", ["", "a,", "a[0-99999]" * 400, "a[", "a[2-1]", "a[x]", "a b", "a[0-999][0-999]"]
+    "hostlist", ["", ",", "a[0-99999]" * 400, "a[", "a[2-1]", "a[x]", "a;b", "a[0-999][0-999]"]
 )
 def test_bad_hostlists(hostlist: str) -> None:
     with pytest.raises(ValueError):

@@ -8,7 +8,7 @@ from functools import lru_cache
 MOST_NAMES = 100_000
 MOST_EXCLUDED = 1024  # by one job
 
-_PATTERN = re.compile(r"(?:\[[^\[\]]*\]|[^,])*")  # up to a comma that is outside brackets
+_PATTERN = re.compile(r"(?:\[[^\[\]]*\]|[^,\s])+")  # up to a comma or space outside brackets
 _BRACKETS = re.compile(r"\[([^\[\]]*)\]")
 _HOST = re.compile(r"\w[\w.-]{0,62}", re.ASCII)
 
@@ -16,12 +16,12 @@ _HOST = re.compile(r"\w[\w.-]{0,62}", re.ASCII)
 def expand(hostlist: str, most: int = MOST_NAMES) -> list[str]:
     """Raises `ValueError`. Its work is bounded by `most` and the length of the text."""
     names: list[str] = []
-    end = -1
-    while end < len(hostlist) and (pattern := _PATTERN.match(hostlist, end + 1)):
-        names += _names(pattern[0].strip(), most - len(names))
-        end = pattern.end()
+    for pattern in _PATTERN.finditer(hostlist):
+        names += _names(pattern[0], most - len(names))
         if len(names) > most:
             raise ValueError(f"more than {most:,} names")
+    if not names:
+        raise ValueError(f"{hostlist[:80]!r} is not a host name")
     return names
 
 
