@@ -8,6 +8,7 @@ from hocket.model.api import FINISHED
 from hocket.model.arrays import parse_array
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.attempt import Rows
+from hocket.scheduler.core.state.logins import Logins
 from hocket.scheduler.core.state.snapshot import Loader
 from hocket.scheduler.core.state.state import State
 
@@ -68,7 +69,9 @@ def validate(state: State) -> None:
     for user, finished in state.finished_of.items():
         assert list(finished) == [job for job in state.finished if state.jobs[job].user == user]
     unmade_bytes = sum(job.size_bytes * job.array.unmade.count for job in jobs if job.array)
-    assert state.active_bytes - unmade_bytes == sum(j.size_bytes for j in jobs if not j.is_finished)
+    records_bytes = sum(job.size_bytes for job in jobs if not job.is_finished)
+    logins_bytes = Logins().new_bytes(state.logins.pieces)
+    assert state.active_bytes == records_bytes + unmade_bytes + logins_bytes
     assert state.active_bytes == state.active_bytes_of.total()
 
 

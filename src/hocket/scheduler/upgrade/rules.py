@@ -28,25 +28,14 @@ from hocket.scheduler.core.attempts import (
 )
 from hocket.scheduler.core.jobs import admission, dependencies, forgotten_keys, revocations, updates
 from hocket.scheduler.core.servers import operations, power_orders, presence, replaced_machines
-from hocket.scheduler.core.state import commands, credentials, elements
+from hocket.scheduler.core.state import commands, credentials
 from hocket.scheduler.core.state.attempt import Attempt
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import Rules, unreplaced
 from hocket.scheduler.core.state.server import Task
-from hocket.scheduler.core.state.sizes import STRING_BYTES, login_bytes
+from hocket.scheduler.core.state.sizes import STRING_BYTES
 from hocket.scheduler.core.state.state import HISTORY_EVENTS, State
 from hocket.scheduler.upgrade import exits, stops
-
-
-def _without_login(state: State, job: Job) -> Job:
-    """It kept its size, which decides when it is forgotten."""
-    return replace(job, stored_spec=job.spec.without_secrets())
-
-
-def _size_in_format_5(state: State, spec: JobSpec) -> int:
-    """Each element of an array paid for the whole login."""
-    unshared_bytes = login_bytes(replace(spec, array=None)) - login_bytes(spec)
-    return unreplaced(admission.size_of)(state, spec) + unshared_bytes
 
 
 def _not_found(state: State, task: Task, was_unheard: bool) -> None:
@@ -56,7 +45,7 @@ def _not_found(state: State, task: Task, was_unheard: bool) -> None:
 
 FORMAT_5: Rules = {
     tasks.not_found: _not_found,
-    admission.size_of: _size_in_format_5,
+    admission.split_login: lambda state, user, spec: (spec, {}),  # each job paid for its own
     transitions.judge: exits.judge_in_format_5,
     transitions.stop: stops.stop,
     stop_proposals.propose: stops.stop_to_save,
@@ -65,8 +54,6 @@ FORMAT_5: Rules = {
     credentials.is_revoked: lambda state, job: False,
     revocations.review_jobs: lambda state, user: None,
     replaced_machines.doubt: lambda state: None,
-    elements.element_spec: lambda state, array: array.spec,
-    lifecycle.without_login: _without_login,
     presence.shows_a_start: lambda state, end: end.cause == "exited",
 }
 

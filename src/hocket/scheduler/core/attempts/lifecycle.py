@@ -37,7 +37,6 @@ from hocket.scheduler.core.state.commands import (
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.plans import put_plan
 from hocket.scheduler.core.state.replaceable import replaceable
-from hocket.scheduler.core.state.sizes import login_bytes
 from hocket.scheduler.core.state.state import State
 
 _OUTCOMES: dict[Event, str] = {"succeed": "succeeded", "fail": "failed", "cancel": "was cancelled"}
@@ -183,13 +182,8 @@ def _requeue(state: State, job: Job, sentence: str) -> None:
 def finish(state: State, job: Job, event: Event) -> None:
     job = replace(job.with_backoff(until_s=0.0), plan=Plan(job.plan.turns), room=(), standing=None)
     job = replace(job, finished_s=state.ledger.at_s, finished_uptime_s=state.ledger.uptime_s)
-    move(state, replace(without_login(state, job), holds=(), awaits=()), event, _OUTCOMES[event])
-
-
-@replaceable
-def without_login(state: State, job: Job) -> Job:
-    size_bytes = job.size_bytes - login_bytes(job.spec)
-    return replace(job, stored_spec=job.spec.without_secrets(), size_bytes=size_bytes)
+    job = replace(job, stored_spec=job.spec.without_secrets(), login=b"")
+    move(state, replace(job, holds=(), awaits=()), event, _OUTCOMES[event])
 
 
 def stop_billing(state: State, job: Job, tasks: int) -> Job:

@@ -15,7 +15,7 @@ from hocket.model.arrays import parse_array
 from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s
 from hocket.scheduler.core.attempts import holds, resources
 from hocket.scheduler.core.jobs import dependencies, forgotten_keys, pacing
-from hocket.scheduler.core.state import pools
+from hocket.scheduler.core.state import logins, pools
 from hocket.scheduler.core.state.array_progress import Progress
 from hocket.scheduler.core.state.commands import Refused, Submit
 from hocket.scheduler.core.state.credentials import is_revoked
@@ -24,7 +24,7 @@ from hocket.scheduler.core.state.job_facts import introduce
 from hocket.scheduler.core.state.ledger import Account, Spent
 from hocket.scheduler.core.state.recipes import recipe_of
 from hocket.scheduler.core.state.replaceable import replaceable
-from hocket.scheduler.core.state.sizes import STRING_BYTES, login_bytes, text_bytes
+from hocket.scheduler.core.state.sizes import STRING_BYTES, text_bytes
 from hocket.scheduler.core.state.state import State
 
 HISTORY_S = 7 * 86_400.0
@@ -55,7 +55,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
         return Acknowledgement(known, duplicate=True, spare_slots=state.jobs[known].spare_slots)
 
     account = ledger.accounts.get(user) or Account()
-    spec = _under_tenant(state, user, spec)
+    spec, pieces = split_login(state, user, _under_tenant(state, user, spec))
     size_bytes = size_of(state, spec)
     _check_key(state, account, key)
     pools.check_fit(state, spec)
@@ -70,7 +70,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
         pacing.check(state, user, by=user)
         pacing.charge(state, user, len(dependencies.of(spec)))
         dependencies.check(state, spec, user if command.limited else None)
-    _check_room(state, user, spec, size_bytes)
+    _check_room(state, user, spec, size_bytes, state.logins.new_bytes(pieces))
 
     ledger.accounts[user] = account
     account.spent.setdefault(spec.tenant, Spent())
@@ -81,7 +81,8 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     job = Job(job_id, user, key, spec, size_bytes, ledger.at_s, spec.timing, profile=spec.declared)
     recipe = command.recipe or recipe_of(spec)
     job = replace(job, recipe=recipe, spare_slots=spare_slots, queued_uptime_s=ledger.uptime_s)
-    job = replace(job, may_repeat=forgotten_keys.may_repeat(ledger, key))
+    job = replace(job, may_repeat=forgotten_keys.may_repeat(ledger, key), login=b"".join(pieces))
+    state.logins.pieces.update(pieces)
     if command.issued_ms is not None:
         role = "user" if command.limited else "operator"
         job = replace(job, credentials=Issued(role, command.issued_ms))
@@ -150,14 +151,14 @@ def _under_tenant(state: State, user: str, spec: JobSpec) -> JobSpec:
     raise Refused("forbidden", f"{user} is not a member of the tenant {spec.tenant}")
 
 
-def _check_room(state: State, user: str, spec: JobSpec, size_bytes: int) -> None:
+def _check_room(state: State, user: str, spec: JobSpec, size_bytes: int, login_bytes: int) -> None:
     """An array takes the room of all its elements, though few have records yet."""
     if spec.array:
         size_bytes *= 1 + parse_array(spec.array).indices.count
         if not has_room(0, size_bytes, 0, ACTIVE_BYTES):
             advice = "split it, or shorten its command and variables"
             raise Refused("too_large", f"the queue could never hold this array; {advice}")
-    check_room(state, user, size_bytes)
+    check_room(state, user, size_bytes + login_bytes)
 
 
 def check_room(state: State, user: str, size_bytes: int) -> None:
@@ -211,13 +212,19 @@ def check_priority(state: State, tenant: str, priority: int) -> None:
 
 
 @replaceable
+def split_login(state: State, user: str, spec: JobSpec) -> tuple[JobSpec, logins.Pieces]:
+    return spec.without_secrets(), logins.split(user, spec.login_env or {})
+
+
+@replaceable
 def size_of(state: State, spec: JobSpec) -> int:
-    strings = (*spec.command, *spec.env, *spec.env.values(), *spec.pass_env, spec.workdir or "")
+    env = spec.whole_env
+    strings = (*spec.command, *env, *env.values(), *spec.pass_env, spec.workdir or "")
     strings += tuple(
         filter(None, (spec.output, spec.error, spec.batch.script if spec.batch else None))
     )
     others = spec.name, spec.exclude, spec.image, spec.mesh, spec.checkpoint, spec.array
-    size_bytes = JOB_BYTES + STRING_BYTES * len(strings) + login_bytes(spec)
+    size_bytes = JOB_BYTES + STRING_BYTES * len(strings)
     size_bytes += sum(map(text_bytes, filter(None, (*strings, *others))))
     if spec.array or spec.dependency:
         size_bytes += PART_BYTES * ((spec.array or "").count(",") + len(dependencies.of(spec)))

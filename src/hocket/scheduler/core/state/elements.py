@@ -15,7 +15,6 @@ from hocket.model.api import FINISHED, JobState
 from hocket.model.arrays import element_id, split_id
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 
@@ -48,15 +47,10 @@ def array_of(state: State, element: Job) -> Job:
     return state.jobs[split_id(element.id)[0]]
 
 
-@replaceable
-def element_spec(state: State, array: Job) -> JobSpec:
-    return array.spec.without_secrets()
-
-
 def spec_to_run(state: State, job: Job) -> JobSpec:
     """An element's login is kept only by its array."""
-    if job.is_element and (login_env := array_of(state, job).spec.login_env):
-        return replace(job.spec, login_env=login_env)
+    if login := (array_of(state, job) if job.is_element else job).login:
+        return replace(job.spec, login_env=state.logins.variables(login))
     return job.spec
 
 
@@ -101,7 +95,7 @@ def _unmade(state: State, job_id: str) -> Job | None:
         return None
     job = replace(array, id=job_id, array=None, state="held", reason="", history=())
     job = replace(job, holds=(), awaits=(), unmet="", as_submitted=None)
-    job = replace(job, may_repeat=False, stored_spec=element_spec(state, array))
+    job = replace(job, may_repeat=False, stored_spec=array.spec)
     if index in array.array.unmade:
         return job
     if (dropped := array.array.dropped) and index in dropped.indices:

@@ -52,6 +52,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     size_bytes: int  # roughly what it costs a replica to remember
     submitted_s: float
     timing: bool  # it may be given turns; its user can switch that while it runs
+    login: bytes = b""  # stands for the spec's `login_env`; see `logins`
     credentials: Issued | None = None  # of its submission, if they are known
     recipe: str = ""  # shared by its user's jobs that run alike
     spare_slots: int = 0  # that it reserves only for their cores or memory

@@ -35,11 +35,15 @@ class _Recipes(Struct, tag=True):
     recipes: list[RecipeLearned]
 
 
+class _Logins(Struct, tag=True):
+    pieces: list[tuple[bytes, bytes]]
+
+
 class Jobs(Struct, tag=True):
     jobs: list[Job]
 
 
-Part = _Head | _Servers | _Recipes | Jobs
+Part = _Head | _Servers | _Recipes | _Logins | Jobs
 _DECODER = Decoder[Part](STATE, "the store's snapshot", Part)
 
 
@@ -57,6 +61,7 @@ class Image:
             for recipe, stats in own.items()
         }
         self.servers = state.servers.copy()
+        self.logins = state.logins.pieces.copy()  # the jobs have their digests
         self.jobs = state.jobs.copy()
         self.finished = list(state.finished)
 
@@ -70,6 +75,7 @@ class Image:
             [_Head(ledger, self.servers[:_RECORDS_A_FRAME], self.finished)],
             map(_Servers, _slices(self.servers[_RECORDS_A_FRAME:])),
             map(_Recipes, _slices(recipes)),
+            map(_Logins, _slices(list(self.logins.items()))),
             map(Jobs, _slices(list(self.jobs.values()))),
         )
         return _chunks(parts)
@@ -111,6 +117,8 @@ class Loader:
             elif isinstance(part, _Recipes):
                 for one in part.recipes:
                     self._state.ledger.recipes.setdefault(one.user, {})[one.recipe] = one.stats
+            elif isinstance(part, _Logins):
+                self._state.logins.pieces.update(part.pieces)
             else:
                 for job in part.jobs:
                     self._state.put_job(job)

@@ -19,6 +19,7 @@ from hocket.scheduler.core.state.counters import ServerCounters
 from hocket.scheduler.core.state.interning import interned
 from hocket.scheduler.core.state.job import PLACED, Job
 from hocket.scheduler.core.state.ledger import Ledger
+from hocket.scheduler.core.state.logins import Logins
 from hocket.scheduler.core.state.packed_specs import LARGEST_JOB_BYTES, pack
 from hocket.scheduler.core.state.replaceable import Rules, replaceable
 from hocket.scheduler.core.state.server import Server, Task
@@ -52,6 +53,7 @@ class State:
         self.ledger = ledger or Ledger()
         self.jobs: dict[str, Job] = {}
         self.servers: list[Server] = []
+        self.logins = Logins()
         self.changes = Changes()
 
         self.by_state: dict[JobState, dict[str, Job]] = {name: {} for name in get_args(JobState)}
@@ -156,6 +158,8 @@ class State:
         elif old.size_bytes != job.size_bytes:
             self._count_active(old, -1)
             self._count_active(job, +1)
+        if old and old.login and not job.login:
+            self._count_login(old, -1)
         self.jobs[job.id] = job
         if job.array:
             self._index_array(old, job)
@@ -267,6 +271,7 @@ class State:
 
     def _admit(self, job: Job) -> Job:
         self._count_active(job, +1)
+        self._count_login(job, +1)
         if not job.is_element:
             self.by_key[job.user][job.key] = job.id
         elif (array := self.jobs.get(split_id(job.id)[0])) and array.spec == job.spec:
@@ -337,6 +342,10 @@ class State:
     def _count_active(self, job: Job, times: int) -> None:
         self.active_bytes += times * job.size_bytes
         self.active_bytes_of[job.user] += times * job.size_bytes
+
+    def _count_login(self, job: Job, sign: int) -> None:
+        self.active_bytes += (more_bytes := self.logins.count(job.login, sign))
+        self.active_bytes_of[job.user] += more_bytes
 
     def _count_finished(self, job: Job, sign: int) -> None:
         self.finished_bytes += sign * job.size_bytes
