@@ -133,3 +133,51 @@ The first run of each size went on to minute 55, and ended at 889 and 603 MiB.
 
 These machines were too small for quick answers at 12,000 servers: the p99 of acknowledgements was
 **over 50 ms** in most minutes, and 116 at worst. At 3,000 it was 16 to 31.
+
+## The runs up to release 0.2
+
+At 12,000 servers, on a virtual machine of 32 cores that also ran the store and the load. Old and new ran
+alternately, with three seeds, before and after [a replica was given more room](room-in-a-replica.md).
+The new one also has arrays, pools, fair share and limits, which this load does not use. **Misses** are bold.
+No run broke a promise that it checks.
+
+| | target | old (1c22653) | new (404d575) |
+| --- | --- | --- | --- |
+| `ack_p99_ms`, at 500 a second | 50 | 29, 36, 34 | 29, 29, 28 |
+| the busiest replica meanwhile, cores | | 0.61, 0.71, 0.72 | 0.57, 0.60, 0.58 |
+| running jobs that got a new plan meanwhile | | 2, 7, 2 | 0, 1, 0 |
+| `acks_per_s`, of 3,000 offered | 2,000 | 2,996, 2,459, 2,720 | 2,993, 2,980, 2,992 |
+| their p99, s | | 0.7, 14, 10 | 0.2, 0.4, 0.9 |
+| `replica_mib` with 100,000 queued, planner and proxies included | 1,024 | 975, **1,033**, **1,038** | 918, 906, 920 |
+| of which the planner | | 340, 342, 341 | 341, 342, 341 |
+| waited for the host, s, in a run of about 280 | | 1.6, 4.5, 3.6 | 1.4, 1.7, 2.7 |
+
+One more run, at 64ccde0 with the mended planner, gave 26 ms, 2,991 a second and 913 MiB.
+
+**The latest figures are at 8a6e9ae,** after most of [the fixes](cost-of-the-fixes.md). Two runs with one seed gave an
+`ack_p99_ms` of 32 and 29, an `acks_per_s` of 2,989 and 2,991 with a p99 of 1.2 and 0.7 s, and a `replica_mib` of 934 and 943.
+The busiest replica used 0.62 of a core.
+
+The host was quiet. Where it waited about 30 s, an earlier version had an `ack_p99_ms` of **89** and **127**.
+Where it waited 136 s, 4c3e1ae had **205**.
+
+The other parts have had one run at each commit. At 30afdf0 it waited for the host for 19 s in 680, and at the others for about 4.
+The starts were not measured at 8a6e9ae.
+
+| | target | 30afdf0 | 4c3e1ae | 8a6e9ae |
+| --- | --- | --- | --- | --- |
+| `start_p99_ms`, at 20 a second | 250 | 81 | 112 | |
+| `burst_s`, 400 jobs of six servers | 3 | 1.85 | 1.35 | |
+| `failover_s`, to the end of the longest silence in the 12 s after a fault | 3 | 1.87 | 1.88 | 1.89 |
+| `converged_s`, until every agent has the new epoch | 5 | 1.75 after a kill, 3.9 after a pause | 1.7, 3.8 | 1.6, 4.2 |
+| `storm_s` | 15 | 7.6 | 6.9 | 9.0 |
+| `disturbed_jobs`: running jobs that get a new plan or end within 39 s of a fault | 0 | 0 | 0 | 0 |
+
+These were measured on earlier versions, and have not been repeated:
+
+- **A flood.** Beside a user who floods and hundreds of stuck agents, the others' p99 was 444 ms. Nobody
+  else went unserved.
+- **The soak.** After its history was full a replica gained about 10 MiB, and was then flat at under 900.
+- **Separate machines** of 8 cores failed over as quickly. Their `ack_p99_ms` was 35, 40 and **67**.
+- **More replicas carry more agents.** At 24,000 servers `converged_s` was **6.7** with three and 4.8 with
+  five. Every replica applies the whole log, so more of them do not raise the rate of submissions.
