@@ -6,8 +6,7 @@ for 16 to 35 s after a bad disk, where 15 are. Nothing was lost. An independent 
 **The cause.** At a cold start one verified disk is copied over the others, so that no member votes from an old one. That took 14
 to 30 s of those.
 
-**The fix.** None. Starting from the disks as they are would need another proof that none was rolled back, and that is the store's
-central rule.
+**The fix.** [A third less work, begun sooner](../cold-start.md). The time still grows with the store, since all of it is checked before it serves.
 
 **The test.** `tests/store/test_cold_start.py` shows the cause, and is expected to fail. Only a starved fault run shows the missed
 deadline itself.

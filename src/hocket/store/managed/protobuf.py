@@ -36,13 +36,8 @@ def whole_number(message: Fields, number: int) -> int:
     return value if isinstance(value, int) else 0
 
 
-def encode(message: Fields) -> bytes:
-    return b"".join(
-        varint(number * 8) + varint(value)
-        if isinstance(value, int)
-        else varint(number * 8 + 2) + varint(len(value)) + value
-        for number, value in message.items()
-    )
+def encode(message: dict[int, int]) -> bytes:
+    return b"".join(varint(number * 8) + varint(value) for number, value in message.items())
 
 
 def read_varint(message: bytes, at: int) -> tuple[int, int]:
