@@ -1,5 +1,6 @@
 """A job has its submitter's environment and folder, and no secret is shown or outlasts it."""
 
+import os
 import sys
 from pathlib import Path
 
@@ -8,7 +9,7 @@ import pytest
 from hocket.client import Client, JobSpec
 from hocket.client.logins import login_variables
 from hocket.lab.lab import Lab
-from tests.slurm.test_scripts import printed, shell
+from tests.slurm.test_scripts import output, printed, shell, submit
 from tests.waiting import DEADLINE_S, eventually
 
 SECRET = "hf_never-to-be-shown"
@@ -65,3 +66,9 @@ def test_a_job_gets_no_rank_device_or_rendezvous_from_the_job_that_submits_it(
     for name in of_the_job | own:
         monkeypatch.setenv(name, "1")
     assert login_variables().keys() & (of_the_job | own) == own
+
+
+def test_a_step_knows_its_account_and_where_its_srun_is(client: Client) -> None:
+    names = "SLURM_JOB_UID SLURM_JOB_GID SLURM_SRUN_COMM_HOST SLURMD_NODENAME"
+    uid, gid, srun_s, own = output(client, submit(f"\n#SBATCH -N1\nsrun printenv {names}"))
+    assert (int(uid), int(gid), srun_s) == (os.getuid(), os.getgid(), own)

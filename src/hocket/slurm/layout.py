@@ -279,6 +279,7 @@ def _as_a_job(task: Task, first: Task, shape: Shape, port: str) -> dict[str, str
 
 
 def _variables(options: Options, shape: Shape, hosts: list[str], step: int) -> dict[str, str]:
+    first = os.environ["HOCKET_ADDRESSES"].partition(",")[0]
     variables = {
         **dict.fromkeys(["SLURM_STEP_ID", "SLURM_STEPID"], step),
         **dict.fromkeys(["SLURM_NTASKS", "SLURM_NPROCS", "SLURM_STEP_NUM_TASKS"], sum(shape.tasks)),
@@ -289,7 +290,7 @@ def _variables(options: Options, shape: Shape, hosts: list[str], step: int) -> d
         "SLURM_NTASKS_PER_NODE": max(shape.tasks),
         "SLURM_CPUS_PER_TASK": number(options, "cpus-per-task"),
         "SLURM_JOB_NAME": options.get("job-name"),
-        "SLURM_LAUNCH_NODE_IPADDR": os.environ["HOCKET_ADDRESSES"].partition(",")[0],
+        **dict.fromkeys(["SLURM_LAUNCH_NODE_IPADDR", "SLURM_SRUN_COMM_HOST"], first),
         "SLURM_STEP_NODELIST": hostlist.compress(hosts),
     }
     if "preserve-env" in options:

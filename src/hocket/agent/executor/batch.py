@@ -19,6 +19,7 @@ from hocket.agent.shim.batch_folder import (
     BatchOrders,
     NoticeOrders,
 )
+from hocket.agent.shim.orders import UnixAccount
 from hocket.model import hostlist
 from hocket.model.arrays import HIGHEST_INDEX, parse_array, split_id
 from hocket.model.batch import (
@@ -80,6 +81,11 @@ def script_command(
 def shell_variables(launch: Launch, usual: dict[str, str], folder: Path) -> dict[str, str]:
     """A shell keeps torchrun's variables."""
     return usual | batch_variables(launch, SHELL_BATCH, usual, folder)
+
+
+def account_variables(account: UnixAccount | None) -> dict[str, str]:
+    uid, gid = (account["uid"], account["gid"]) if account else (os.getuid(), os.getgid())
+    return {"SLURM_JOB_UID": str(uid), "SLURM_JOB_GID": str(gid)}
 
 
 def torchrun_names(launch: Launch, usual: dict[str, str]) -> dict[str, str]:
