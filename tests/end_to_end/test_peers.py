@@ -273,6 +273,17 @@ def test_a_script_goes_on_after_an_srun_that_finishes_unsignalled(
     assert (job.end().state, job.end().attempt, job.has_published) == ("succeeded", 1, True)
 
 
+def test_a_save_stands_though_its_srun_never_hears_of_it(lab, client, tmp_path):
+    """As when the other server is cut off just after the stop was confirmed."""
+    (tmp_path / "parks").touch()
+    script = f"srun true; [ $HOCKET_ATTEMPT = 1 ] || exit 0; srun {TRAIN}; touch published"
+    job = Pair(lab, client, tmp_path, script, stoppable=True, checkpoint="run", save_limit_s=8.0)
+    job.await_training()
+    with paused(*job.script(0).children()):
+        client.requeue(job.id)
+        assert [stop.outcome for stop in job.end().stops] == ["saved"] and not job.has_published
+
+
 def is_ending(client, job, node_rank):
     try:
         client.start_step(job, StepSpec(("true",)), node_rank).close()

@@ -1,6 +1,7 @@
 """A script that takes no care of srun's exit code does not succeed for work that was not done."""
 
 import os
+import shutil
 import signal
 import sys
 from pathlib import Path
@@ -8,6 +9,8 @@ from pathlib import Path
 import pytest
 
 from hocket.client import Client
+from tests.agent.shim import trainer
+from tests.end_to_end.test_peers import is_ending
 from tests.slurm.test_scripts import output, printed, submit
 from tests.waiting import DEADLINE_S, eventually
 
@@ -200,3 +203,33 @@ def test_a_script_with_a_trap_does_not_fail_if_its_limit_comes_after_its_trainin
     job = submit(script, "--stoppable --checkpoint run --time-limit 3s --requeue-at-limit job.sh")
     output(client, job)
     assert Path("published").exists()
+
+
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_a_script_whose_limit_comes_in_a_staging_srun_runs_again(client, nodes):
+    Path("stage.sh").write_text("touch staging; until [ -e go ]; do sleep 0.05; done")
+    script = f"[ $HOCKET_ATTEMPT = 1 ] || exit 0\nsrun sh stage.sh\nsleep 600\n{PUBLISH}"
+    options = "--stoppable --checkpoint run --time-limit 5s --save-limit 8s --requeue-at-limit"
+    job = submit(f"\n#SBATCH -N{nodes}\n{script}", f"{options} job.sh")
+    eventually(lambda: client.status(job).finished_s or is_ending(client, job, 0))
+    Path("go").touch()
+    ended = client.wait(job, DEADLINE_S)
+    assert (ended.state, [stop.outcome for stop in ended.stops]) == ("succeeded", ["unstarted"])
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "trap 'kill -USR1 $!; wait $!' USR1\npython train.py & wait",
+        "trap 'echo told' USR1\npython train.py",
+        "trap 'touch saves; exit' USR1\nsleep 600 & touch ready; wait",
+    ],
+)
+def test_a_signal_for_the_script_goes_to_its_trainer_if_it_has_one(client, script):
+    shutil.copy(trainer.__file__, "train.py")
+    first = "\n#SBATCH --signal=B:USR1\n[ $HOCKET_ATTEMPT = 1 ] || exit 0"
+    job = submit(f"{first}\n{script}\n{PUBLISH}", "--stoppable --checkpoint saves job.sh")
+    eventually(lambda: any(Path().glob("ready*")) and client.status(job).state == "running")
+    client.requeue(job)
+    assert [stop.outcome for stop in client.wait(job, DEADLINE_S).stops] == ["saved"]
+    assert not Path("published").exists()

@@ -53,5 +53,5 @@ def script_fields(given: dict[str, Any], site: Path | None) -> dict[str, Any]:
     if "stoppable" in given and (notice := fields["batch"].pop("notice")):
         fields["warning_signal"] = notice["signal"]  # on which it saves
         if notice["to_script"]:
-            fields["trainer"] = Path(command[0]).name
+            fields["batch"]["notice"] = notice | {"before_s": 0}
     return fields

@@ -35,7 +35,7 @@ except KeyboardInterrupt: open("saves", "w")"""
         (f"trap exit TERM; out=$({TRAIN}); publish", "$(...)"),
         (f'trap exit TERM; echo "$({TRAIN})" >published', "$(...)"),
         (f"BASH_ENV= bash -c 'trap exit TERM; {TRAIN}; publish'", "has not read BASH_ENV"),
-        with_program("dash", f"dash -c 'trap exit TERM; {TRAIN}; publish'", "in dash; use bash"),
+        with_program("dash", f"dash -c 'trap exit TERM; {TRAIN}; publish'", "not bash; use bash"),
         (f"{TRAIN} | cat | while read line; do :; done; publish", "would lose the end"),
         (f"{TRAIN} | {python(READS)}; publish", "would lose the end"),
         with_program("script", f"script -qc '{TRAIN}' log; publish", "would lose the end"),

@@ -1,11 +1,14 @@
 """Scripts with traps. A trap runs after the save and sees 143, and its script never goes on."""
 
+import os
 import shlex
+import subprocess
 
 import pytest
 
 from hocket.agent.executor.batch import script_command
 from hocket.agent.shim.batch_folder import SCRIPT_FILE
+from hocket.agent.shim.traps import PRELUDE_VARIABLE, prelude_variables, write_prelude
 from hocket.model.batch import Batch
 from tests.agent.shim.ends import COPY, LOUD, TRAIN, driver, short, train, with_program
 from tests.agent.shim.test_wrappers import STAYS, UNTIL_UP, in_each_way
@@ -28,6 +31,12 @@ LOOP = "touch ready; while :; do sleep 0.01; done"
         """trap 'exec sh -c "COPY"' TERM; TRAIN; publish""",
         "set -m; trap 'COPY' TERM; TRAIN; : >published",
         "set -euo pipefail; exec > >(tee log); trap 'COPY; exit' TERM; TRAIN; publish",
+        "exec > >(tee log); trap 'kill $!; wait; COPY; exit' TERM; TRAIN & wait $!; publish",
+        "set -eu; sleep 600 & trap 'kill $!; COPY' EXIT; TRAIN; publish",
+        "set -e; trap 'kill $!; wait $!; COPY' TERM; TRAIN & wait; publish",
+        "set -e; trap 'COPY; test -e finish; publish' EXIT; trap exit TERM; TRAIN",
+        "set -u; trap 'COPY; : $result; publish' EXIT; TRAIN; result=1",
+        "trap 'while kill -0 $!; do :; done; COPY' TERM; TRAIN & wait; publish",
         "trap : CHLD; trap 'sleep 0.1; COPY; exit' TERM; TRAIN; : >published",
         "trap 'COPY' EXIT; trap 'trap - TERM; kill $$' TERM; TRAIN; : >published",
         "trap 'COPY' EXIT; trap 'kill 0' TERM; TRAIN; : >published",
@@ -111,6 +120,32 @@ def test_a_script_notices_nothing_of_the_prelude(start):
     assert job.end().is_success and job.log == "+ echo 0\n0\n"
 
 
+@pytest.mark.parametrize(
+    "command",
+    [
+        "echo 'echo $_' >run.sh; bash run.sh",
+        "echo 'env | grep _hocket; a=1; printenv a' >run.sh; bash -a run.sh",
+        r'source own && sh -c "echo \$((\$\$ == $$))" --data_source=bootstrap',
+        "f() { 'trap' 'echo returns' RETURN; echo inside; }; f; echo outside",
+        "'trap' 'echo failed' ERR; false; echo on",
+        "set -e; ('trap' 'echo inner' EXIT); 'trap' : NONE 2>&- || echo $?",
+        pytest.param('. "$BASH_ENV"', marks=pytest.mark.xfail(reason="it is no plain path")),
+    ],
+)
+def test_a_command_runs_as_it_does_without_the_prelude(tmp_path, command):
+    """A quoted `trap` is as unforeseen as one in a file that the command sources."""
+
+    def run(variables):
+        env = {"PATH": os.defpath} | variables
+        done = subprocess.run(["bash", "-c", command], cwd=tmp_path, env=env, capture_output=True)
+        return done.returncode, done.stdout, done.stderr
+
+    write_prelude(tmp_path / "prelude")
+    (tmp_path / "own").touch()
+    own = {"BASH_ENV": "./own"}
+    assert run(prelude_variables(own) | {PRELUDE_VARIABLE: "./prelude"}) == run(own)
+
+
 def test_the_jobs_own_bash_env_is_read_too(start, tmp_path):
     (tmp_path / "own").write_text(f"keep() {{ {COPY}; }}")
     job = start(f"trap keep TERM; {TRAIN}; publish", env={"BASH_ENV": "$PWD/own"})
@@ -138,3 +173,20 @@ def test_a_batch_script_has_the_name_under_which_it_was_submitted(start, first_l
     """Here that is the first word of the command that it replaces."""
     batch = Batch(f"{first_line}\ntrap 'touch saves; exit' USR1\n{LOOP}")
     assert start("", batch=batch, trainer="bash", warning_signal="SIGUSR1").saves()
+
+
+@pytest.mark.parametrize("trainer", [None, "bash"])
+def test_a_trap_that_tells_its_trainer_to_save_needs_a_name_and_the_status_says_so(start, trainer):
+    waits = train("while not Path('now').exists(): time.sleep(0.01)")
+    options = {"stoppable": False, "trainer": trainer, "grace_s": 600 if trainer else 1}
+    job = start(f"trap 'touch now; wait; exit' TERM; {waits} & wait; publish", **options)
+    assert job.saves("cancel") if trainer else "give --trainer bash" in job.cancel().fault
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gets the plain signal")
+@pytest.mark.parametrize(
+    ("shell", "options"),
+    [with_program("dash", "dash", {"stoppable": False}), ("bash", {"trainer": "bash"})],
+)
+def test_a_script_that_is_itself_warned_does_not_go_on_after_its_trap(start, shell, options):
+    start(f"exec {shell} -c 'trap : TERM; sleep 9 & : >ready; wait; publish'", **options).cancel()

@@ -161,12 +161,13 @@ def test_a_named_trainer_may_pass_the_signal_on_and_finish_the_save_itself(start
     assert script.saves() and script.has("saves/index")
 
 
+@pytest.mark.parametrize("options", [{"trainer": "pooled.py"}, {"stoppable": False}], ids=str)
 @pytest.mark.parametrize("parks", [False, True])
-def test_a_trainer_still_has_its_forked_workers_at_a_cancellation(start, tmp_path):
+def test_a_trainer_still_has_its_forked_workers_at_a_cancellation(start, tmp_path, options):
     (tmp_path / "pooled.py").write_text("""import multiprocessing, sys, train
 train.pool, sys.argv[1:] = multiprocessing.get_context("fork").Pool(1), ["pool.apply(int)"]
 train.main()""")
-    assert start(TRAIN.replace("train.py", "pooled.py"), trainer="pooled.py").saves("cancel")
+    assert start(TRAIN.replace("train.py", "pooled.py"), **options).saves("cancel")
 
 
 def test_services_and_then_traps_wait_for_the_save(start):

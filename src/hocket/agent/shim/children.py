@@ -8,6 +8,7 @@ that is the proof on which slots are freed. All this is for the shim's main thre
 import os
 import signal
 import time
+from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 
@@ -106,10 +107,7 @@ class Children:
 
     def kill_leftovers(self) -> None:
         """One round of SIGKILL, which spares those that serve the job."""
-        servants = self._servants()
-        for target in signal_targets() | _children():
-            if abs(target) not in servants:
-                send(target, signal.SIGKILL)
+        _kill_children(self._servants())
 
     def kill(self) -> None:
         """Returns once they are all gone."""
@@ -121,8 +119,7 @@ class Children:
         ):
             if self.cgroup:
                 self.cgroup.kill()
-            for target in signal_targets() | _children():  # a child may keep changing its group
-                send(target, signal.SIGKILL)
+            _kill_children()
             if time.monotonic() > patience_s:
                 stuck = _children() | (self.cgroup.pids() if self.cgroup else set())
                 kill_tracers(stuck, spares_root=bool(self._orders["account"]))
@@ -160,9 +157,15 @@ class Children:
 
 
 def signal_targets() -> set[int]:
-    """Each child's group, negated as for kill(2), or the child alone while it is still in ours."""
-    groups = {child: os.getpgid(child) for child in _children()}
-    return {child if group == os.getpgrp() else -group for child, group in groups.items()}
+    """Each child, which may keep changing its group, and that group as for kill(2), unless ours."""
+    children = _children()
+    return children | {-os.getpgid(child) for child in children} - {-os.getpgrp()}
+
+
+def _kill_children(spared: Collection[int] = ()) -> None:
+    for target in signal_targets():
+        if abs(target) not in spared:
+            send(target, signal.SIGKILL)
 
 
 def send(target: int, number: int) -> None:
@@ -176,8 +179,7 @@ def abandon(cgroup: str | None) -> None:
         if cgroup:
             with suppress(OSError):
                 Cgroup(cgroup).kill()
-        for target in signal_targets() | _children():
-            send(target, signal.SIGKILL)
+        _kill_children()
         time.sleep(SHIM_POLL_S)
 
 

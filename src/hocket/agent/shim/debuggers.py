@@ -12,7 +12,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from hocket.agent.shim.process_tree import read_process
+from hocket.agent.shim.process_tree import read_process, status_of
 
 _DETACH = 17
 
@@ -28,7 +28,7 @@ def let_go(pid: int, wait_status: int) -> None:
 def has_ended(pid: int) -> bool:
     """Whether all its threads are zombies. Raises an `OSError` once it has been reaped."""
     threads = _threads(pid)
-    are_dead = all(_status(thread).get("State") == "Z" for thread in threads)
+    are_dead = all(status_of(thread).get("State") == "Z" for thread in threads)
     return are_dead and threads == _threads(pid)
 
 
@@ -44,8 +44,8 @@ def kill_tracers(pids: Iterable[int], spares_root: bool) -> None:
     left, seen = list(pids), {os.getpid()}
     while left:
         with suppress(OSError):
-            for status in map(_status, _threads(left.pop())):
-                tracer = _status(int(status["TracerPid"])) if status.get("State") == "t" else {}
+            for status in map(status_of, _threads(left.pop())):
+                tracer = status_of(int(status["TracerPid"])) if status.get("State") == "t" else {}
                 if not tracer or (spares_root and tracer["Uid"] == "0"):
                     continue
                 if (pid := int(tracer["Tgid"])) not in seen and (process := read_process(pid)):
@@ -56,13 +56,3 @@ def kill_tracers(pids: Iterable[int], spares_root: bool) -> None:
 
 def _threads(pid: int) -> set[int]:
     return {int(thread.name) for thread in Path(f"/proc/{pid}/task").iterdir()}
-
-
-def _status(thread: int) -> dict[str, str]:
-    """The first word of each line. Empty if the thread is gone."""
-    try:
-        lines = Path(f"/proc/{thread}/status").read_bytes().split(b"\n")
-    except OSError:
-        return {}
-    fields = (line.decode("latin-1").split() for line in lines)
-    return {words[0].rstrip(":"): words[1] for words in fields if len(words) > 1}

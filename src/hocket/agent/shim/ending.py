@@ -53,12 +53,8 @@ class Ending:
     def __init__(
         self, orders: Orders, children: Children, steps: Steps, trainers: Trainers
     ) -> None:
-        self._orders, self._children, self._steps, self._trainers = (
-            orders,
-            children,
-            steps,
-            trainers,
-        )
+        self._orders, self._children = orders, children
+        self._steps, self._trainers = steps, trainers
         self._peers, self._stop_orders = steps.peers, steps.stop_orders
         self._freezer = Freezer(children.cgroup)
         self.waiting = Waiting(orders, children, self._freezer)
@@ -72,6 +68,7 @@ class Ending:
         self._ask_fault = self._hold_fault = ""
         self._checkpoint: CheckpointPath | None = None
         self._say_held_at_s = math.inf
+        self._is_between_steps = False  # its srun has ended since the save was forced
 
     @property
     def is_prepared(self) -> bool:
@@ -79,10 +76,8 @@ class Ending:
 
     def report_objection(self) -> None:
         """Tells the agent whether a stop would be declined. Call it often."""
-        now_s, subject = (
-            time.monotonic(),
-            (self._stop_orders.wanted.trainer, self._children.workers()),
-        )
+        now_s = time.monotonic()
+        subject = self._stop_orders.wanted.trainer, self._children.workers()
         if self._is_stoppable and (self._trainers.has_news or subject != self._surveyed):
             self._trainers.has_news, self._surveyed, self._changed_s = False, subject, now_s
             self.survey_at_s = min(self.survey_at_s, now_s + FIRST_SURVEY_S)
@@ -139,8 +134,10 @@ class Ending:
         if survey.asked or (self._is_stoppable and not has_ended_well):
             saved = self._stop_trainers(survey, last_steps, unsafe)
         else:
-            has_left_out = last_steps.warn_all(unsafe)
-            saved = Saved(fault=_NOT_TOLD if unsafe else survey.trap_left_out() * has_left_out)
+            last_steps.warn_all(unsafe)
+            saved = Saved(fault=_NOT_TOLD * bool(unsafe))
+        if last_steps.fault and not unsafe:
+            saved = Saved(save="failed", fault=last_steps.fault)
         last_steps.await_filters()
         waiting.until(lambda: not self._steps.visitors(), FILTERS_S if must_save else math.inf)
         if must_save:
@@ -154,6 +151,7 @@ class Ending:
         if self._held:
             return bool(self._held.members)
         self._look_at_checkpoint()
+        had_srun = bool(self._survey().clients)
 
         def has_ended() -> bool:
             is_requeued = asks_for_requeue(self._orders["batch"])
@@ -161,6 +159,7 @@ class Ending:
 
         def may_go_on(survey: Survey) -> bool:
             """A script goes on after an srun whose tasks finish unsignalled on other servers."""
+            self._is_between_steps = had_srun and not survey.clients
             is_due = SAVE in orders_so_far() or self._peers.must_save or self._steps.news.is_bad
             is_ready = not survey.missing_trainer() and (survey.trainers or is_due)
             is_cut_short = orders_so_far() - {SAVE} or self._peers.ended_by is not None
@@ -183,20 +182,23 @@ class Ending:
         self._trainers.unpark()
 
     def _survey(self) -> Survey:
-        children = self._children
-        return Survey(
-            TaskFacts(
-                children.of_the_job(),
-                set(children.running),
-                [{it.pid for it in step.running} for step in self._steps.at_work()],
-                self._trainers.registered(),
-                self._orders["warning_signal"],
-                self._stop_orders.wanted.trainer,
-                self._orders["script_name"],
-                has_cgroup=bool(children.cgroup),
-                has_peers=bool(self._peers),
-            )
+        """Slurm's `--signal=B:...` names the script only if no other trainer is found."""
+        children, batch = self._children, self._orders["batch"]
+        facts = TaskFacts(
+            children.of_the_job(),
+            set(children.running),
+            [{it.pid for it in step.running} for step in self._steps.at_work()],
+            self._trainers.registered(),
+            self._orders["warning_signal"],
+            self._stop_orders.wanted.trainer,
+            self._orders["script_name"],
+            has_cgroup=bool(children.cgroup),
+            has_peers=bool(self._peers),
         )
+        notice = batch["notice"] if batch and self._is_stoppable and not facts.named else None
+        if (survey := Survey(facts)).trainers or not (notice and notice["to_script"]):
+            return survey
+        return Survey(facts._replace(named=facts.script))
 
     def _look_at_checkpoint(self) -> None:
         """Unless a trainer is still saving or parked for an earlier request, which then counts."""
@@ -222,7 +224,8 @@ class Ending:
         trainers.ask(force)
         self.waiting.until(lambda: have_answered() or (errors() and not force) or is_off(), limit_s)
         unparked = [_NOT_PARKED for pid in asked if not self._is_parked(pid)]
-        self._ask_fault = next(iter(errors() + unparked), "")
+        ended = ["its training ended before it saved" for _ in asked - trainers.registered().keys()]
+        self._ask_fault = next(iter(errors() + ended + unparked), "")
 
     def _is_parked(self, pid: int) -> bool:
         return (answer := self._trainers.answer_of(pid)) is not None and answer.state == "parked"
@@ -303,7 +306,9 @@ class Ending:
             last_steps.tell_services(survey.services)
         have_traps_ended = last_steps.end_the_rest()
         if unsafe or not have_left or fault == _NOT_PARKED:
-            return Saved(save="too_late", fault=_NOT_TOLD if unsafe else fault)
+            return Saved(
+                save="too_late", fault=_NOT_TOLD if unsafe else fault or survey.objection()
+            )
         if fault:
             return Saved(save="failed", fault=fault)
         if not have_traps_ended:
@@ -313,7 +318,8 @@ class Ending:
         )
 
     def _with_evidence(self, saved: Saved, survey: Survey) -> Saved:
-        if missing := survey.missing_trainer() * (not self._steps.news.is_bad):
+        needs_none = self._steps.news.is_bad or self._is_between_steps
+        if not needs_none and (missing := survey.missing_trainer()):
             return Saved(save="too_late", fault=missing)
         if self._checkpoint and saved["save"] in ("in_time", "no_trainer"):
             limit_s = max(self.waiting.left_s, WATCHDOG_S)

@@ -5,7 +5,7 @@ A process is a trainer by the first of these that the task has:
 1. It has registered through the library, to save when it is asked.
 2. The job names it with `--trainer`, and it is not the batch script.
 3. It has registered a handler through the library.
-4. It is the batch script, and the job names that, as Slurm's `--signal=B:...` does.
+4. It is the batch script, and the job names that.
 5. It has a handler, and is a launcher's child or has only known helpers below it.
 
 Any other unknown program with a handler is a *service*. Trainers, services and what is below them
@@ -47,10 +47,7 @@ class Survey:
         for member in self.members:
             if facts.script and member.pid in facts.own and member.role == "shell":
                 member.name = facts.script
-        self._may_guess = facts.named in (
-            "",
-            facts.script,
-        )  # the script's name says nothing of steps
+        self._may_guess = facts.named in ("", facts.script)  # which says nothing of its steps
         self.asked = [it for it in self.members if self._state(it) not in ("", "handler")]
         self.told = self._declared()  # the trainers that get the signal
         self.services: list[Member] = []

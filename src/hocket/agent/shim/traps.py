@@ -6,9 +6,9 @@ see a `$?` of 143. No other shell can be made to do that.
 """
 
 import os
-import resource
+import re
 import signal
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -17,27 +17,46 @@ from hocket.agent.shim.family import Member
 PRELUDE_VARIABLE = "HOCKET_PRELUDE"
 
 PRELUDE = r"""# Hocket ends this script by SIGRTMAX, so that only its traps run.
+{ _hocket_last=$_ _hocket_options=$-; set +a; } 2>/dev/null  # `bash -x` shows none of this file
 _hocket_end() {
     trap - CHLD ERR DEBUG RETURN  # bash misreads a $(...) during which another trap comes
-    set +eu
+    _hocket_options=$-
+    set +e  # a trap on the signal expects a living trainer, and must still get to its end
     ulimit -Sn hard
+    wait() { if (($#)); then builtin wait "$@"; else _hocket_wait $(jobs -p); fi; }
     local _hocket_own _hocket_exit _hocket_signal=${HOCKET_SIGNAL:-SIGTERM}
     eval "_hocket_own=($(trap -p "$_hocket_signal" "${_hocket_signal/INT/TERM}"))"
     eval "_hocket_exit=($(trap -p EXIT))"
+    if [[ $_hocket_options == *e* ]]; then  # the trap on EXIT may rest on that
+        trap "_hocket_errexit \$? && :; ${_hocket_exit[2]-}" EXIT
+    fi
     trap '' "$_hocket_signal" TERM
-    [[ ${_hocket_own[2]} == "${_hocket_exit[2]}" ]] || _hocket_run_trap "$@"
+    [[ ${_hocket_own[2]-} == "${_hocket_exit[2]-}" ]] || _hocket_run_trap "$@"
     exit 143
 }
-_hocket_run_trap() { (exit 143); eval "${_hocket_own[2]}"; }  # a `return` in it leaves only this
+_hocket_run_trap() { (exit 143); eval "${_hocket_own[2]-}"; }  # a `return` in it leaves only this
+_hocket_errexit() {
+    kill() { builtin kill "$@" || [[ $1 != -0 ]]; }  # the shim has killed its background jobs
+    set -e; return "$1"
+}
+_hocket_wait() { ((!$#)) || builtin wait "$@" || :; }  # a bare wait would hang on `> >(tee log)`
 {
-    # Any trap keeps `bash -c COMMAND` from becoming its command, so none is set needlessly.
-    case " ${BASH_EXECUTION_STRING-trap}" in
-        *trap* | *source* | *[[:space:]\;\&]". "*) trap '_hocket_end "$@"' RTMAX ;;
-    esac
+    # Any trap keeps `bash -c COMMAND` from becoming its command, so ours may await its first.
+    if [[ " ${BASH_EXECUTION_STRING-trap }" != *[^[:alnum:]_-]"trap "* ]]; then
+        trap() {
+            { unset -f trap; ((BASH_SUBSHELL)) || trap '_hocket_end "$@"' RTMAX; } 2>/dev/null
+            [[ $* == *RETURN* ]] || { trap "$@"; return; }
+            trap "trap - RETURN; trap $(printf '%q ' "$@")" RETURN  # or our return would run it
+        }
+    else
+        trap '_hocket_end "$@"' RTMAX
+    fi
     HOCKET_PRELUDE= eval "_hocket_next=\"${BASH_ENV-}\""  # the job's own BASH_ENV
+    export -n _hocket_last _hocket_options
+    [[ $_hocket_options != *a* ]] || set -a
     [[ -f $_hocket_next && ! $_hocket_next -ef ${BASH_SOURCE[0]} ]]
 } 2>/dev/null && . "$_hocket_next"
-{ :; } 2>/dev/null  # so that $? is 0, and `bash -x` shows nothing
+{ : "$_hocket_last"; } 2>/dev/null  # $? is 0, and $_ tells a script whether it was sourced
 """
 
 
@@ -71,7 +90,7 @@ def why_traps_cannot_run(shell: Member) -> str:
     if shell.program == "bash" and not shell.process.catches(signal.SIGRTMAX):
         return f'is in a bash that has not read BASH_ENV; begin with `. "${PRELUDE_VARIABLE}"`'
     if shell.program != "bash":
-        return f"cannot be run safely in {shell.program}; use bash"
+        return "cannot be run safely, since that is not bash; use bash"
     own = {end.pipe for end in shell.pipe_ends if not end.reads}  # as make's, to count its jobs
     written = {end.pipe for it in shell.below() for end in it.pipe_ends if not end.reads} - own
     if any(end.pipe in written for end in shell.pipe_ends):
@@ -79,22 +98,23 @@ def why_traps_cannot_run(shell: Member) -> str:
     return ""
 
 
-def arm_traps(shell: Member) -> bool:
+def arm_traps(shell: Member, run_as_job: Callable[[list[str]], object]) -> bool:
     """Has a frozen bash run its traps once it is thawed. False if it must not be thawed.
 
     Until the prelude lifts the limit, a command that bash was still expanding can open nothing.
+    The job's account sets it, since root would need CAP_SYS_RESOURCE.
     """
-    try:
-        most = resource.prlimit(shell.pid, resource.RLIMIT_NOFILE)[1]
-        resource.prlimit(shell.pid, resource.RLIMIT_NOFILE, (0, most))
-    except OSError:
-        return False
-    return shell.process.send(signal.SIGRTMAX)
+    run_as_job(["prlimit", f"--pid={shell.pid}", "--nofile=0:"])
+    return _is_armed(shell) and shell.process.send(signal.SIGRTMAX)
 
 
 def remind(shell: Member) -> None:
     """A bash in `read` sleeps on if SIGCHLD came together with the signal. Call it often."""
+    if (now := shell.process.now()) and now.state == "S" and _is_armed(shell):
+        shell.process.send(signal.SIGRTMAX)
+
+
+def _is_armed(shell: Member) -> bool:
     with suppress(OSError):
-        is_asleep = (now := shell.process.now()) and now.state == "S"
-        if is_asleep and not resource.prlimit(shell.pid, resource.RLIMIT_NOFILE)[0]:
-            shell.process.send(signal.SIGRTMAX)
+        return bool(re.search("open files +0 ", Path(f"/proc/{shell.pid}/limits").read_text()))
+    return False

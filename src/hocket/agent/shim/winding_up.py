@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection, Iterable
 from functools import partial
 
 from hocket.agent.shim.children import Children
+from hocket.agent.shim.errands import ask
 from hocket.agent.shim.family import Member, family_of, processes
 from hocket.agent.shim.freezer import Freezer
 from hocket.agent.shim.orders import Orders
@@ -28,6 +29,7 @@ class WindingUp:
         running = [it for it in survey.members if it in survey.running]
         self._filters = {it for it in running if it.role in ("filter", "terminal")}
         self._kept = self._filters | {it for it in running if it.role == "mount"}
+        self.fault = ""  # with its traps
 
     def tell_trainers(self, trainers: list[Member]) -> tuple[bool, str]:
         """Signals them, and waits. Returns whether they left in time, and any sign of a failure."""
@@ -58,15 +60,12 @@ class WindingUp:
         self._waiting.until(partial(_have_left, services), share * self._waiting.left_s)
 
     def end_the_rest(self) -> bool:
-        """Kills it, and runs its traps once srun has left. False if the time runs out."""
+        """Kills it, and runs its traps once srun has left. False if their time runs out."""
         clients = self._survey.clients
-        return self._end(clients, lambda it: it not in clients)
+        return self._end(clients, lambda it: it not in clients) or not self._survey.trapped
 
-    def warn_all(self, unwarned: Collection[Member]) -> bool:
-        """In place of all the above, for a job that is not stoppable.
-
-        All but its shells get the warning. Returns whether any trap was left out.
-        """
+    def warn_all(self, unwarned: Collection[Member]) -> None:
+        """In place of all the above, if the job is not stoppable. It spares only the shells."""
         doomed = self._not_to_be_warned().union(unwarned, *(it.below() for it in unwarned))
         free = [it for it in self._survey.members if it not in doomed and it not in self._kept]
         relays = {it: self._relay_above(it, doomed) for it in free}
@@ -84,9 +83,13 @@ class WindingUp:
             self._freezer.thaw(processes(free))
             self._send([it for it in free if it.process.is_paused], signal.SIGCONT)
         awaited = [it for it in free if not it.process.ignores(self._number)]
-        self._end(awaited, doomed.__contains__, warn)
+        told = self._survey.told * bool(self._waiting.left_s)
+        if not doomed.isdisjoint(self._survey.unsafe_traps):
+            self.fault = self._survey.trap_left_out()
+        if not self._end(awaited, doomed.__contains__, warn) and self._survey.trapped and told:
+            cure = f"give --trainer {self._survey.trapped[0].name} if they tell it to save"
+            self.fault = f"its grace ran out, and traps wait for {told[0].name}; {cure}"
         self._waiting.until(partial(self._has_only_kept, warn))
-        return not doomed.isdisjoint(self._survey.unsafe_traps)
 
     def await_filters(self) -> None:
         if not _have_left(self._filters):
@@ -112,8 +115,10 @@ class WindingUp:
         return found - set(survey.told) - self._kept
 
     def _relay_above(self, member: Member, doomed: set[Member]) -> Member | None:
-        """A program with a handler is trusted to warn the process groups that it has made."""
-        others = (it for it in member.above() if it.process.group != member.process.group)
+        """A program with a handler is trusted to warn its workers, and the groups that it made."""
+        process = member.process
+        is_worker = member.role == "helper" or (process.is_fork and process.dies_of(self._number))
+        others = (it for it in member.above() if is_worker or it.process.group != process.group)
         relays = (it for it in others if it not in doomed and it not in self._kept)
         return next((it for it in relays if it.process.handles(self._number)), None)
 
@@ -157,11 +162,12 @@ class WindingUp:
         return was_in_time and has_ended
 
     def _run_traps(self, shell: Member) -> None:
-        if arm_traps(shell):
+        if arm_traps(shell, lambda it: ask(self._orders, it, self._waiting.left_s)):
             self._freezer.thaw([shell.process])
             self._send([shell] if shell.process.is_paused else [], signal.SIGCONT)
-        else:
+        elif shell.is_alive():
             self._kill([shell])
+            self.fault = f"prlimit failed, so {shell.name} ran no trap" * bool(self._waiting.left_s)
 
     def _kill(self, members: Iterable[Member]) -> list[Member]:
         killed = list(members)
