@@ -1,7 +1,7 @@
 """What a job's process tells the shim on the job's first server about the steps that it starts.
 
     open      before its first step starts
-    over      once it has seen each of them end, or has ended it
+    over      once it has seen each of them end, or has ended it; with any that were out of reach
     refused   a step could not start, because the job is ending
     lost      a step's server has gone, or cannot be reached
     warned    it has had the job's warning, and asks whether that is because the job has finished
@@ -11,6 +11,7 @@ So whether the job has succeeded does not rest on its script's care with exit co
 is killed leaves its steps open, and then a server that is found lost counts as having had work.
 """
 
+import math
 import secrets
 import threading
 import time
@@ -19,9 +20,11 @@ from contextlib import suppress
 
 from hocket.client.errors import OutcomeUnknown, Refused, Unavailable
 from hocket.client.steps import Ask, Step
-from hocket.client.timeouts import STEP_NEWS_S
+from hocket.client.timeouts import STEP_NEWS_S, STEP_UNREACHED_S
 from hocket.model import routes, steps
 from hocket.model.routes import Gives, Route, Takes
+
+_MOST_UNREACHED = 32
 
 
 class Teller:
@@ -32,6 +35,7 @@ class Teller:
         self._lock = threading.Lock()
         self._open: set[str] = set()
         self._name = ""
+        self.unreached: set[int] = set()  # node ranks, since it last said `over`
 
     def opening(self, step: str) -> None:
         """Raises `Refused` if the job is ending. Each further try to start a step asks again."""
@@ -47,7 +51,8 @@ class Teller:
             was_last = self._open == {step}
             self._open.discard(step)
             if was_last:
-                self._tell(steps.News("over"))
+                unreached, self.unreached = self.unreached, set()
+                self._tell(steps.News("over", unreached=tuple(sorted(unreached))[:_MOST_UNREACHED]))
 
     def cut_short(self, news: steps.News) -> None:
         """Returns once the job has been signalled."""
@@ -76,13 +81,20 @@ class OwnStep(Step):
     ) -> None:
         super().__init__(self._ask_and_tell, attempt, node_rank, abandoned_after_s, is_inside=True)
         self._teller, self._ask_shim = teller, ask
+        self._unanswered_since_s = math.inf
 
     def _ask_and_tell(
         self, route: Route[Takes, Gives], given: Takes, within_s: float, *, step: str
     ) -> Gives:
         if route is routes.START_STEP:
             self._teller.opening(step)
+        if route is routes.READ_STEP:
+            self._unanswered_since_s = min(self._unanswered_since_s, time.monotonic())
         answer = self._ask_shim(route, given, within_s, step=step)
+        if time.monotonic() > self._unanswered_since_s + STEP_UNREACHED_S:
+            self._teller.unreached.add(self.node_rank)
+        if route is routes.READ_STEP:
+            self._unanswered_since_s = math.inf
         if route is routes.END_STEP or (isinstance(answer, steps.StepEvents) and answer.complete):
             self._teller.over(step)
         return answer

@@ -18,6 +18,7 @@ OUTAGE_S = 600.0  # how long a wait outlasts a scheduler that cannot be reached
 
 # Steps
 STEP_RETRY_S = 10.0  # for one request, which is then made again
+STEP_UNREACHED_S = 5.0  # with no answer to a read, before the step's server counts as cut off
 STEP_END_S = 3.0  # for the request that ends a step
 STEP_FORWARD_S = 0.05  # between looks for new steps that have missed a signal
 STEP_NEWS_S = 0.1  # before the job's first shim is told again what became of a step

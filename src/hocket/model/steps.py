@@ -130,6 +130,7 @@ class News(Struct, frozen=True):
 
     what: Literal["open", "over", "refused", "lost", "warned", "finished"]
     node_rank: Position = 0  # of the step that was refused or lost
+    unreached: tuple[Position, ...] = ()  # with `over`: the node ranks that were silent for a time
 
 
 class Heard(Struct, frozen=True):

@@ -17,7 +17,7 @@ import socket
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from itertools import islice
 from subprocess import PIPE, Popen
@@ -137,6 +137,9 @@ class Peers:
         with self._lock:
             self._roll = self._roll._replace(there=0)
 
+    def note_silent(self, node_ranks: Iterable[int]) -> None:
+        self._silent |= {rank for rank in map(int, node_ranks) if 0 <= rank < self._servers}
+
     def note_held(self) -> None:
         self._learn(Roll(held=1 << self._own))
 
@@ -166,7 +169,7 @@ class Peers:
     def take_leave(self, within_s: float) -> list[int]:
         """Once the task is gone. A shim that does not hear this needs the scheduler's word.
 
-        Returns the neighbours that did not answer when the task began to end.
+        Returns the neighbours that did not answer as the task ended, and any that srun missed.
         """
         self._learn(Roll(gone=1 << self._own))
         until_s, self._again_s = time.monotonic() + within_s, 0.0

@@ -81,22 +81,26 @@ class Evidence:
         """A server that was away as another's task crashed, and may be the cause.
 
         The other shims say whether it was cut off, or only its agent was away. If none has
-        asked, the length of its silence decides.
+        asked, the length of its silence decides. An srun waits for a cut to end, so its crash may
+        come just after that, and from the server that was cut off.
         """
         askers = [task for task in self.tasks if task.exit.unreached is not None]
         unreached = {rank for task in askers for rank in task.exit.unreached or ()}
+        alone = {task.node_rank for task in askers if task.exit.unreached}
         crashes = sorted((task.row.gone_s, task.node_rank) for task in self.claiming["crash"])[:2]
         for node_rank in sorted(self._node_ranks):
             row = self.attempt.rows[node_rank]
-            heard_s = next((at_s for at_s, other in crashes if other != node_rank), None)
+            others = (at_s for at_s, other in crashes if other != node_rank or other in alone)
+            heard_s = next(others, None)
             if not row.silence or heard_s is None or row.silence.since_s > crashes[0][0]:
                 continue
             since_s, until_s = row.silence.since_s, row.silence.until_s
             if until_s is None:
                 return row
             was_asked = any(task.node_rank != node_rank for task in askers)
-            was_cut = node_rank in unreached if was_asked else until_s - since_s > BRIEF_SILENCE_S
-            if until_s >= heard_s and was_cut:
+            was_cut = node_rank in unreached or node_rank in alone
+            was_long = not was_asked and until_s - since_s > BRIEF_SILENCE_S
+            if (was_cut or was_long) and until_s >= heard_s - BRIEF_SILENCE_S * was_cut:
                 return row
         return None
 

@@ -1,0 +1,38 @@
+"""A script whose tasks crash because of a real cut in the network."""
+
+import subprocess
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.client.timeouts import STEP_UNREACHED_S
+from hocket.lab.lab import Lab, lab_cluster
+from hocket.slurm.batch import batch_job
+from tests.waiting import DEADLINE_S, eventually
+
+SCRIPT = """#!/bin/bash
+#SBATCH --nodes=2 --requeue
+[ $HOCKET_ATTEMPT = 1 ] || exit 0
+srun sh -c ': >up$SLURM_PROCID; until [ -e crash ]; do sleep 0.1; done; exit 1'
+"""
+
+
+@pytest.mark.usefixtures("namespaces")
+@pytest.mark.parametrize("node_rank", [0, 1])
+def test_it_runs_again_though_its_srun_fails_only_once_the_cut_is_over(tmp_path, node_rank):
+    (script := tmp_path / "job.sh").write_text(SCRIPT)
+    with Lab(lab_cluster(1, 2), tmp_path / "site", replicas=1) as lab, lab.client() as client:
+        job = client.submit(replace(batch_job(script, client.pools()), workdir=str(tmp_path))).job
+        eventually(lambda: len(list(tmp_path.glob("up?"))) == 2)
+        eventually(lambda: client.status(job).state == "running")
+        server = client.status(job).tasks[node_rank].server
+        rule = [*lab.fabric.enter(f"server{server}"), "ip", "rule"]
+        subprocess.check_call([*rule, "add", "blackhole", "prio", "1"])
+        lab.agents[server].kill()
+        time.sleep(STEP_UNREACHED_S + 1)  # the length of the cut
+        (tmp_path / "crash").touch()
+        lab.start()
+        subprocess.check_call([*rule, "del", "prio", "1"])
+        ended = client.wait(job, DEADLINE_S)
+        assert (ended.state, ended.attempt) == ("succeeded", 2), ended.reason
