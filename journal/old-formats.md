@@ -53,6 +53,10 @@ A crash keeps the reason that its user was told, because the made-up row lacks i
 A backup was a copy of etcd's database, entries included. Asking the leader for a snapshot would need a leader, and a move of the replicas takes its backup with none. So the command replays its copy, and puts a snapshot in place of the log.
 It keeps one empty entry, against which the store checks its head. At the size above that takes 26 s, where the copy alone took 0.9 s.
 
+Most of that was starting an `etcdctl` for each of 500 chunks. With ten chunks in a transaction, making the snapshot takes
+12.8 to 14.4 s, against 21.1 to 24.0 s (three alternating runs on a busy machine, without the copy and the checks).
+Loading takes 3 to 4 s of it, and the 50 transactions 8 s. A client for the lone etcd's socket could save most of those.
+
 ## etcd
 
 Only 3.4.23 had run. The store's tests pass unchanged on Debian's 3.5.16 and 3.5.30. No build of 3.6 or 3.7 was at hand, and 3.7 lacks an option that we pass, so they are refused.

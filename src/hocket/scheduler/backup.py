@@ -9,6 +9,7 @@ import tempfile
 import zlib
 from collections.abc import Iterator
 from functools import partial
+from itertools import islice
 from pathlib import Path
 
 from msgspec import json, msgpack
@@ -23,6 +24,8 @@ from hocket.store import layout
 from hocket.store.managed import seed
 from hocket.store.managed.disk import sync
 from hocket.store.operator import Operator
+
+VALUES_A_WRITE = 10  # each write starts an etcdctl, and etcd takes at most 1.5 MiB in one
 
 
 async def back_up(operator: Operator, target: Path) -> None:
@@ -57,11 +60,22 @@ async def _replace_the_log(target: Path, folder: Path) -> None:
         await etcdctl("alarm", "disarm")  # the store may be full
         for prefix in layout.LOG_PREFIX, layout.CHUNK_PREFIX:
             await etcdctl("del", prefix, "--prefix")
-        for key, value in _values(state):
-            answer = await etcdctl("put", key, "--write-out=json", given=value)
+        values = _values(state)
+        while some := list(islice(values, VALUES_A_WRITE)):
+            answer = await etcdctl("txn", "--write-out=json", given=_transaction(some))
         await etcdctl("compaction", "--physical", str(json.decode(answer)["header"]["revision"]))
         await etcdctl("defrag")
     await etcdctl("snapshot", "save", target)
+
+
+def _transaction(values: list[tuple[bytes, bytes]]) -> bytes:
+    """Puts with no condition, as `etcdctl txn` reads them."""
+
+    def quoted(data: bytes) -> str:
+        return '"\\x' + data.hex(" ").replace(" ", "\\x") + '"'
+
+    puts = "".join(f"put -- {quoted(key)} {quoted(value)}\n" for key, value in values)
+    return f"\n{puts}\n\n".encode()
 
 
 async def _replay(folder: Path) -> State:

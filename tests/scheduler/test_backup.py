@@ -1,0 +1,25 @@
+"""A backup's snapshot is written a few chunks at a time."""
+
+import asyncio
+from functools import partial
+from random import Random
+from unittest.mock import AsyncMock, patch
+
+from msgspec.structs import replace
+
+from hocket.model.spec import JobSpec
+from hocket.scheduler import backup
+from hocket.scheduler.core.state.snapshot import CHUNK_BYTES
+from hocket.store.managed.seed import with_lone_etcd
+from tests.scheduler.core.driver import Driver
+from tests.scheduler.core.test_digest import digest
+
+
+def test_a_state_that_does_not_compress_is_saved_whole(tmp_path):
+    job = (site := Driver()).submit(JobSpec(("train",)))
+    noise = Random(0).randbytes(2 * backup.VALUES_A_WRITE * CHUNK_BYTES)
+    site.state.put_job(replace(site.state.jobs[job], earlier_servers=noise))
+    file = tmp_path / "backup"
+    with patch.object(backup, "_replay", AsyncMock(return_value=site.state)):
+        asyncio.run(with_lone_etcd(tmp_path, None, partial(backup._replace_the_log, file)))
+    assert digest(asyncio.run(with_lone_etcd(tmp_path, file, backup._replay))) == digest(site.state)
