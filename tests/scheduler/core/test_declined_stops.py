@@ -130,6 +130,17 @@ def test_a_job_that_must_end_anyway_cannot_decline_and_uses_no_restart(site, eve
     assert site.state_of(job) == "queued"
 
 
+def test_a_gang_that_is_moved_off_a_server_that_cannot_start_it_runs_again(site):
+    site.place(job := site.submit(STOPPABLE), 0, 1)
+    site.ready(job, 0, 1)
+    site.report(0, job)
+    site.report(1, problem="its disk is full")
+    site.do(commands.Drain(1, "disk"), commands.MoveJobs(1))
+    watch(site, 20)
+    leave(site, job, Exit("exited", 143, cut_short="told"), Exit("unstarted"))
+    assert (site.state_of(job), site.state.jobs[job].restarts_used) == ("queued", 0)
+
+
 def test_nor_can_one_that_is_cancelled(site):
     site.do(commands.Cancel(job := asked(site), "alice"))
     assert site.state.changes.facts == [StopCalledOff(job), JobStopping(job, site.now_s, False)]

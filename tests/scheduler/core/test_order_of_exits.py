@@ -176,3 +176,13 @@ def test_a_script_runs_again_if_its_srun_fails_only_once_a_long_cut_is_over(site
     site.report(0, job, CRASH)
     site.report(1, job, TOLD)
     assert site.state_of(job) == "queued"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as the limit's effect")
+def test_a_crash_just_before_a_peer_reaches_its_time_limit_uses_a_restart(site):
+    job = site.run(JobSpec(("train",), 16, time_limit_s=1000, restarts=1), 0, 1)
+    site.wait(997)
+    site.report(0, job, CRASH)
+    site.wait(4)
+    site.report(1, job, OUT_OF_TIME)
+    assert site.state_of(job) == "queued"

@@ -182,7 +182,10 @@ def stop(state: State, job: Job, cause: StopCause, reason: str) -> Job:
     """Tells the agents to end this attempt, unless it is stopping for a cause that comes first."""
     if not may_stop(job, cause):
         return job
-    job = orders.without_proposal(state, job)
+    if cause == "withdrawal" and job.latest.proposal:  # it must end, so it cannot decline
+        cause, reason = "checkpoint", job.latest.proposal.reason
+    else:
+        job = orders.without_proposal(state, job)
     return judge(state, job.with_attempt(orders=(*job.latest.orders, StopOrder(cause, reason))))
 
 
