@@ -8,6 +8,7 @@ from typing import cast
 from hocket.model.formats import AGENT_PROTOCOL, FormatMismatch
 from hocket.model.frames import FrameError, FrameReader, frame
 from hocket.model.messages import MAX_TO_AGENT_BYTES, TO_AGENT, FromAgent, ToAgent
+from hocket.model.peer_lists import PeerListReceiver
 
 MOST_UNSENT_BYTES = 16 << 20
 
@@ -20,6 +21,7 @@ class Connection(asyncio.Protocol):
         self._greeted = asyncio.Event()
         self._receive = receive
         self._reader = FrameReader(TO_AGENT, MAX_TO_AGENT_BYTES)
+        self._peer_lists = PeerListReceiver()
         self._transport: asyncio.Transport | None = None
 
     async def open(self, host: str, port: int, tls: ssl.SSLContext, patience_s: float) -> None:
@@ -64,7 +66,7 @@ class Connection(asyncio.Protocol):
         self.heard = True
         self._greeted.set()
         try:
-            for message in self._reader.feed(data):
+            for message in self._peer_lists.join(self._reader.feed(data)):
                 if self.closed.done():
                     return
                 self._receive(self, message)

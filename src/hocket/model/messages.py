@@ -4,6 +4,7 @@ The connection's certificate names the server. The replica sends `Desired` when 
 and whenever it changes. The agent sends `Status` once it has a `Desired`, and whenever the status
 changes. Each is the whole state and not a difference, so nothing is acknowledged or resent on a
 connection. A `Launch` is the order to run one *task*: a job's part on this server.
+A wide job's peers are the exception: they are sent once, as `peer_lists` describes.
 
 An agent's disk may be old or empty, so nothing rests on it. Instead:
 
@@ -37,6 +38,7 @@ save, so `save` is carried out like any forced end: no trainer is signalled or k
 task is *held*, which means prepared for good.
 """
 
+from collections.abc import Sequence
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -64,6 +66,7 @@ MAX_FINISHED = 16
 MAX_RELEASED = 2000  # likewise
 MAX_LOOPS = 128  # in one measurement
 MAX_OBJECTION_LETTERS = 512
+MAX_LOST_PEERS = 64  # in one launch; if a job loses more, its shims wait for `all_held`
 
 NOT_CHECKED_YET = "its health check has not finished yet"  # every new agent's first problem
 
@@ -137,9 +140,9 @@ class Launch(Struct, frozen=True, gc=False):
         return self.attempt - 1 - self.withdrawn if self.attempt < RELEASED_ATTEMPTS else 1
 
     @property
-    def settled_peers(self) -> tuple[int, ...]:
+    def settled_peers(self) -> Sequence[int]:
         """The node ranks where no script can go on, so that its shim need not ask them."""
-        return tuple(range(len(self.peers))) if self.all_held else self.lost_peers
+        return range(len(self.peers)) if self.all_held else self.lost_peers
 
     @property
     def holding(self) -> Holding:
@@ -170,6 +173,14 @@ class Desired(Struct, frozen=True, tag=True, gc=False):
     launches: tuple[Launch, ...] = ()
     spared: tuple[str, ...] = ()  # after a restore, jobs that the backup had not placed may finish
     accelerators: int = 0  # that the cluster file gives a server, for its health check
+
+
+class PeerList(Struct, frozen=True, tag=True, gc=False):
+    """The peers of a wide job, for the launches that follow on this connection."""
+
+    job: str
+    attempt: int
+    packed: bytes
 
 
 class Pong(Struct, frozen=True, tag=True):
@@ -363,7 +374,7 @@ class StepReply(Struct, frozen=True, tag=True):
     line: Annotated[bytes, Meta(max_length=MAX_STEP_REPLY_BYTES)]  # for `steps.decode_reply`
 
 
-ToAgent = Desired | Pong | NewEpoch | ReadLog | AskStep | CheckRack
+ToAgent = Desired | PeerList | Pong | NewEpoch | ReadLog | AskStep | CheckRack
 FromAgent = Status | Ping | Telemetry | Flows | RackChecked | LogChunk | StepReply
 
 TO_AGENT = Decoder[ToAgent](AGENT_PROTOCOL, "the replica's message", ToAgent)

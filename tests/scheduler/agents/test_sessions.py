@@ -13,7 +13,8 @@ def test_a_doubted_server_is_vouched_for_only_if_its_agent_just_spoke(
     silent_s: float, reports: int
 ) -> None:
     site, proposals = Driver(), Mock()
-    connected = sessions.Sessions(0, Mock(state=site.state), proposals, Mock(), Mock(), Mock())
+    follower = Mock(state=site.state, failure="")
+    connected = sessions.Sessions(0, follower, proposals, Mock(), Mock(), Mock())
     with patch.object(sessions, "now_s", return_value=0.0) as now_s:
         session = connected.open(0, Mock())
         assert session

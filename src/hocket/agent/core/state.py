@@ -16,7 +16,7 @@ anything older is behind or deposed, so the agent moves to another.
 
 from bisect import insort
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from operator import attrgetter
 
@@ -86,7 +86,7 @@ class _Task:
     listed: bool = True  # in the status; a task that is starting is not, except in an inventory
     planned: bool = True  # false until this boot has applied a plan to it
     called_off: bool = False
-    settled_peers: tuple[int, ...] = ()  # of which its shim has been told
+    settled_peers: Sequence[int] = ()  # of which its shim has been told
     may_await_peers: bool = True  # until this boot has let it begin
     stopping: bool = False
     stalled_s: float = 0.0

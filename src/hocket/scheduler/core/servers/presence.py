@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import Done
 from hocket.model.arrays import split_id
-from hocket.model.messages import Desired, Exit, Launch, Status, TaskStatus
+from hocket.model.messages import MAX_LOST_PEERS, Desired, Exit, Launch, Status, TaskStatus
 from hocket.model.resources import ServerSize
 from hocket.scheduler.core.attempts import (
     gang_ports,
@@ -103,7 +103,7 @@ def _launch(state: State, task: Task) -> Launch:
         save=orders.save,
         spare_slots=job.spare_slots,
         standby=orders.standby or standby.awaits_its_peers(job, task.node_rank),
-        lost_peers=attempt.lost_peers,
+        lost_peers=attempt.lost_peers[:MAX_LOST_PEERS],
         all_held=orders.all_held,
         awaits_peers=standby.processes_must_wait(job, task.node_rank),
         size=ServerSize.of(cluster.pool(spec.pool)),
@@ -114,7 +114,7 @@ def lacks_a_gone_peer(state: State, launch: Launch) -> bool:
     """`Changes` leaves this out, or a wide job's end would cost a message per pair of tasks."""
     if (job := state.jobs.get(launch.job)) is None:
         return False
-    return len(launch.lost_peers) < len(job.latest.lost_peers)
+    return len(launch.lost_peers) < min(len(job.latest.lost_peers), MAX_LOST_PEERS)
 
 
 def has_news(state: State, server: Server, replica: int, status: Status) -> bool:

@@ -1,0 +1,33 @@
+"""Visits many servers a slice at a time, so that heartbeats and requests go on in between."""
+
+import asyncio
+from collections import OrderedDict
+from collections.abc import Callable, Iterable
+
+SERVERS_A_TURN = 128  # of the event loop
+
+
+class FanOut:
+    def __init__(self, visit: Callable[[int], None]) -> None:
+        self._visit = visit
+        self._waiting = OrderedDict[int, None]()
+        self._is_scheduled = False
+
+    def add(self, servers: Iterable[int]) -> None:
+        """Visits the first slice at once, so a narrow job never waits behind a wide one."""
+        ordered = sorted(servers)
+        self._waiting.update(dict.fromkeys(ordered[SERVERS_A_TURN:]))
+        self._schedule()
+        for server in ordered[:SERVERS_A_TURN]:
+            self._visit(server)
+
+    def _schedule(self) -> None:
+        if self._waiting and not self._is_scheduled:
+            self._is_scheduled = True
+            asyncio.get_running_loop().call_soon(self._take_turn)
+
+    def _take_turn(self) -> None:
+        count = min(SERVERS_A_TURN, len(self._waiting))
+        servers = [self._waiting.popitem(last=False)[0] for _ in range(count)]
+        self._is_scheduled = False
+        self.add(servers)
