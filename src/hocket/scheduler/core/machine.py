@@ -25,7 +25,13 @@ from hocket.scheduler.core.jobs import (
     revocations,
     updates,
 )
-from hocket.scheduler.core.servers import operations, power_orders, presence, replaced_machines
+from hocket.scheduler.core.servers import (
+    cluster_pieces,
+    operations,
+    power_orders,
+    presence,
+    replaced_machines,
+)
 from hocket.scheduler.core.state import commands, pools
 from hocket.scheduler.core.state.commands import Command, Entry, Refused, Result
 from hocket.scheduler.core.state.state import Changes, State
@@ -84,6 +90,7 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.TrustMachines: replaced_machines.trust,
     commands.KeptRevocations: replaced_machines.note_witness,
     commands.Bootstrap: operations.bootstrap,
+    commands.ClusterPiece: cluster_pieces.add,
     commands.Drain: operations.drain,
     commands.MoveJobs: operations.move_jobs,
     commands.AddServer: operations.add_server,

@@ -16,6 +16,7 @@ from hocket.scheduler.core.state.commands import (
     Detached,
     PartialRelease,
     RestartHung,
+    in_groups,
 )
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
@@ -65,7 +66,7 @@ def _is_saving(state: State, job: Job) -> bool:
 def _remedies(state: State, lost_replicas: Collection[int]) -> Iterator[Command]:
     for replica in lost_replicas:
         if servers := state.attached[replica]:
-            yield Detached(replica, tuple(sorted(servers)))
+            yield from (Detached(replica, some) for some in in_groups(servers))
     for job_id in sorted(state.partly_gone):
         if not _is_saving(state, state.jobs[job_id]):
             yield PartialRelease(job_id, state.jobs[job_id].attempt)

@@ -4,6 +4,7 @@ A command is a request, not a result. Every replica judges it against the same s
 is applied, so one that arrives late or twice is refused or does nothing, the same way everywhere.
 """
 
+from collections.abc import Iterable, Iterator
 from typing import ClassVar
 
 from msgspec import Struct
@@ -27,6 +28,15 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.replaceable import Rules
 from hocket.scheduler.core.state.server import PowerOrder
 
+SERVERS_A_COMMAND = 4096
+
+
+def in_groups(servers: Iterable[int]) -> Iterator[tuple[int, ...]]:
+    """Splits servers among several commands, so that no entry grows with the cluster."""
+    ordered = sorted(servers)
+    for first in range(0, len(ordered), SERVERS_A_COMMAND):
+        yield tuple(ordered[first : first + SERVERS_A_COMMAND])
+
 
 class _Command(Struct, frozen=True, tag=True, array_like=True):
     pass
@@ -36,6 +46,14 @@ class Bootstrap(_Command, frozen=True):
     """Sets the cluster, from the first leader's file. From then on only the log's copy counts."""
 
     cluster: Cluster
+
+
+class ClusterPiece(_Command, frozen=True):
+    """Part of a `Bootstrap` that is too large for one entry. See `cluster_pieces`."""
+
+    number: int  # from 0
+    count: int
+    data: bytes
 
 
 class Restored(_Command, frozen=True):
@@ -289,6 +307,7 @@ class Once(_Command, frozen=True):
 
 Command = (
     Bootstrap
+    | ClusterPiece
     | Restored
     | TrustKeys
     | TrustMachines

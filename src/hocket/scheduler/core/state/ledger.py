@@ -66,6 +66,7 @@ class Ledger(Struct):
     unlisted: tuple[int, ...] = ()  # servers whose agents have called since, though they were lost
     untold_attempt: int = 0  # the highest that any server has left out of `Status.released`
     cluster: Cluster = NO_CLUSTER
+    cluster_pieces: tuple[bytes, ...] = ()  # of a large cluster, until the log has them all
     link_gbps: dict[int, float] = {}  # where it is not as built
     timing: bool = True
     stops: bool = True  # the planner may stop jobs that allow it
