@@ -20,6 +20,7 @@ from bench.scale.replicas import Replicas
 from bench.scale.rig import Rig, make_site, say, use_all_files
 from bench.scale.soak import soak
 from bench.scale.verdict import violations
+from bench.scale.wide import wide
 from bench.tiny import add_tiny
 from hocket.lab.teardown import claim_folder
 from hocket.site.create import local_replicas
@@ -62,6 +63,7 @@ PARTS: dict[str, Callable[[Rig, Replicas], Awaitable[Figures]]] = {
     "acks": _acks,
     "failovers": _failovers,
     "overload": _overload,
+    "wide": wide,
     "soak": soak,
     "dashboard": dashboard,
 }
@@ -76,7 +78,7 @@ async def measure(part: str, options: argparse.Namespace) -> Figures:
         replicas = Replicas(site, range(options.replicas), folder, reaper)
         replicas.start()
         rig = Rig(site, options.servers, folder, reaper, options.seed, options.load)
-        figures = await rig.fill()
+        figures = {} if part == "wide" else await rig.fill()
         say(f"{part} begins with {figures}")
         figures |= await PARTS[part](rig, replicas)
         figures["violations"] = await violations(rig)

@@ -150,7 +150,7 @@ class FakeRunner:
     def _start(self, launch: Launch) -> None:
         loop, name = asyncio.get_running_loop(), TaskId(launch.job, launch.attempt)
         task = self._tasks[name] = _Task(launch)
-        servers = tuple(peer.server for peer in launch.peers)
+        servers = self._recorder.servers_of(launch.peers)
         place = launch.key, launch.node_rank, servers, launch.slots
         self._recorder.write(Began(time.time(), self._server, name.job, name.attempt, *place))
         self._record_plan(launch)

@@ -6,6 +6,7 @@ import logging
 import random
 import sys
 import time
+from functools import lru_cache
 from ipaddress import IPv4Address
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from msgspec import Struct, json
 from bench.scale.fake_jobs import FakeRunner
 from bench.scale.records import Audited, Recorder
 from hocket.agent.agent import Agent
+from hocket.model import peer_lists
 from hocket.model.messages import PING_EVERY_S
 from hocket.site.config import load_site
 from hocket.site.identity import Identity
@@ -54,5 +56,6 @@ async def serve(orders: Orders) -> None:
 
 if __name__ == "__main__":
     gc.set_threshold(100_000)  # real agents do not all pause at once
+    peer_lists.unpack = lru_cache(peer_lists.unpack)  # nor do they unpack one after another
     logging.basicConfig(format="%(created).3f %(message)s")
     uvloop.run(serve(json.decode(sys.argv[1], type=Orders)))

@@ -7,9 +7,11 @@ from collections.abc import Callable
 from pathlib import Path
 
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from hocket.agent.core.events import Audit
 from hocket.model.frames import FrameReader, frame
+from hocket.model.messages import Peer
 from hocket.model.plan import Plan
 
 FLUSH_S = 0.05
@@ -29,7 +31,7 @@ class Began(_Record, frozen=True):
     attempt: int
     key: str
     node_rank: int
-    servers: tuple[int, ...]
+    servers: tuple[int, ...]  # in a file, empty for the same as in the last of these
     slots: tuple[int, ...]
 
 
@@ -53,6 +55,12 @@ _DECODER: "msgpack.Decoder[Record]" = msgpack.Decoder(Record)
 class Recorder:
     def __init__(self, path: Path) -> None:
         self._file = path.open("ab")
+        self._peers: tuple[Peer, ...] = ()
+
+    def servers_of(self, peers: tuple[Peer, ...]) -> tuple[int, ...]:
+        """For the next `Began`."""
+        is_repeated, self._peers = peers is self._peers, peers
+        return () if is_repeated else tuple(peer.server for peer in peers)
 
     def write(self, record: Record) -> None:
         self._file.write(frame(record))
@@ -69,10 +77,12 @@ class Observer:
     def __init__(self, folder: Path) -> None:
         self.records: list[Record] = []
         self.started_s: dict[str, float] = {}  # by job, when its last task began
+        self.attempts: dict[str, int] = {}  # by job, the latest whose tasks have all begun
         self.running: dict[str, Began] = {}  # by job, one of its tasks
         self.plans: dict[str, Plan] = {}
         self.epochs: defaultdict[int, dict[int, float]] = defaultdict(dict)  # then by server
-        self._tasks: defaultdict[str, int] = defaultdict(int)
+        self._tasks: defaultdict[tuple[str, int], int] = defaultdict(int)
+        self._servers: dict[Path, tuple[int, ...]] = {}
         self._folder = folder
         self._offsets: dict[Path, int] = {}
         self._readers: dict[Path, FrameReader[Record]] = {}
@@ -83,6 +93,9 @@ class Observer:
             with path.open("rb") as file:
                 file.seek(self._offsets.get(path, 0))
                 for record in reader.feed(file.read()):
+                    if isinstance(record, Began):
+                        self._servers[path] = record.servers or self._servers[path]
+                        record = replace(record, servers=self._servers[path])
                     self._note(record)
                 self._offsets[path] = file.tell()
 
@@ -120,12 +133,12 @@ class Observer:
         match record:
             case Audited(at_s, server, Audit(verdict="accept", epoch=epoch)):
                 self.epochs[epoch].setdefault(server, at_s)
-            case Began(job=job):
-                self._tasks[job] += 1
+            case Began(job=job, attempt=attempt):
+                self._tasks[job, attempt] += 1
                 latest = self.running.setdefault(job, record)
                 self.running[job] = latest = max(latest, record, key=lambda task: task.at_s)
-                if self._tasks[job] == len(record.servers):
-                    self.started_s[job] = latest.at_s
+                if self._tasks[job, attempt] == len(record.servers):
+                    self.started_s[job], self.attempts[job] = latest.at_s, attempt
             case Planned(job=job):
                 self.plans[job] = record.plan
             case Ended(job=job):

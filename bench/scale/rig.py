@@ -87,12 +87,12 @@ class Rig:
         await self.view()
         await in_bulk(lambda user: self.users.call(routes.WHOAMI, user), USERS)
         for wave in (wide[number::WAVES] for number in range(WAVES)):
-            self._start_agents(
+            self.start_agents(
                 [absent.pop() for _, spec in wave for _ in range(spec.accelerators // ACCELERATORS)]
             )
             await self.until_up(self.servers - len(absent))
             await self.run_all(wave)
-        self._start_agents(absent)
+        self.start_agents(absent)
         await self.until_up(self.servers)
         await self.run_all([job for job in jobs if job[1].accelerators <= ACCELERATORS])
         await self.until_quiet()
@@ -167,7 +167,7 @@ class Rig:
             acts.append(asyncio.ensure_future(act(min(time.time(), began_s + after_s))))
         return [await each for each in acts]
 
-    def _start_agents(self, servers: list[int]) -> None:
+    def start_agents(self, servers: list[int]) -> None:
         addresses = [(replica.host, replica.agent_port) for replica in self.site.replicas]
         addresses.append(self.stale_leader.address)
         most = self.servers // FLEETS

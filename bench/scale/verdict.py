@@ -115,7 +115,8 @@ def _client_records(calls: list[Call[Any]]) -> Iterator[checked.Call]:
     for call in calls:
         answer, times_s = call.answer, (call.sent_s, call.answered_s)
         if isinstance(call.given, api.Submission):
-            record = checked.Call("submit", call.given.key, *times_s, order=checked.Order())
+            order = checked.Order(restarts=call.given.spec.restarts)
+            record = checked.Call("submit", call.given.key, *times_s, order=order)
         else:
             record = checked.Call(_VERBS[call.route], keys[call.job], *times_s, job=call.job)
         record = replace(record, within_s=WITHIN_S + ANSWER_WITHIN_S)

@@ -45,7 +45,9 @@ PACKAGES["framework_checks"] = ["datasets", "peft"]
 
 
 # Run apart, since they take minutes each.
-PARTS = {"scale": [f" --parts {part}" for part in ("starts", "acks", "failovers", "overload")]}
+PARTS = {
+    "scale": [f" --parts {part}" for part in ("starts", "acks", "failovers", "overload", "wide")]
+}
 
 
 def cases(name):
