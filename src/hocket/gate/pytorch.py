@@ -21,6 +21,7 @@ from torch import distributed
 from hocket.gate.backward import after_backward
 from hocket.gate.channel import CHANNEL_VARIABLE
 from hocket.gate.gate import Gate
+from hocket.gate.job_servers import listed
 from hocket.gate.parallel import CannotTime, Parallel, find_parallel
 from hocket.gate.pytorch_traffic import report_traffic
 
@@ -62,7 +63,7 @@ def _warn_untimed(error: Exception) -> None:
 
 def _check_one_world() -> None:
     ranks = distributed.get_world_size() if distributed.is_initialized() else 1
-    has_many_servers = "," in os.environ.get("HOCKET_SERVERS", "")
+    has_many_servers = len(listed("HOCKET_SERVERS")) > 1
     launcher_knows_one = os.environ.get("GROUP_WORLD_SIZE") == "1"
     if ranks < int(os.environ.get("WORLD_SIZE", 1)) or (has_many_servers and launcher_knows_one):
         raise CannotTime(

@@ -20,6 +20,7 @@ from torch.distributed import distributed_c10d
 from hocket.gate import collectives
 from hocket.gate.channel import CHANNEL_VARIABLE, SENT_RECORDS, open_channel
 from hocket.gate.collectives import Member, Sends
+from hocket.gate.job_servers import listed
 from hocket.gate.rank_places import RankPlaces
 from hocket.gate.sent_counter import SentCounter
 
@@ -65,7 +66,7 @@ def report_traffic() -> None:
     Outside Hocket, and in a job of one server, it does nothing.
     """
     global _reporter
-    servers = os.environ.get("HOCKET_SERVERS", "").split(",")
+    servers = listed("HOCKET_SERVERS")
     if _reporter or len(servers) < 2 or not os.environ.get(CHANNEL_VARIABLE):
         return
     _reporter = _Reporter()

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from functools import lru_cache
 
 MOST_NAMES = 100_000
+MOST_LETTERS = 128 * 1024 - len("SLURM_STEP_NODELIST=\0")  # that a variable can hold
 MOST_EXCLUDED = 1024  # by one job
 
 _PATTERN = re.compile(r"(?:\[[^\[\]]*\]|[^,\s])+")  # up to a comma or space outside brackets
@@ -26,7 +27,19 @@ def expand(hostlist: str, most: int = MOST_NAMES) -> list[str]:
 
 
 def compress(names: Iterable[str]) -> str:
-    """Writes what `expand` reads, in the same order: `n[3,1-2]`."""
+    """Writes what `expand` reads, in the same order: `n[3,1-2]`.
+
+    Fewer programs can read `n[1-2].example.com`, so only a list too long for a variable has that.
+    """
+    names = list(names)
+    if len(text := ",".join(_parts(names))) <= MOST_LETTERS:
+        return text
+    by_domain = itertools.groupby((name.partition(".") for name in names), lambda it: it[1] + it[2])
+    parts = (part + domain for domain, some in by_domain for part in _parts(it[0] for it in some))
+    return min(text, ",".join(parts), key=len)
+
+
+def _parts(names: Iterable[str]) -> list[str]:
     parts = []
     for stem, group in itertools.groupby(
         map(_stem_and_number, names), lambda it: (it[0], not it[1])
@@ -36,7 +49,7 @@ def compress(names: Iterable[str]) -> str:
             parts.append(f"{stem[0]}[{_ranges(numbers)}]")
         else:
             parts += [stem[0] + number for number in numbers]
-    return ",".join(parts)
+    return parts
 
 
 def in_order(names: Iterable[str]) -> list[str]:

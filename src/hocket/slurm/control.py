@@ -6,6 +6,7 @@ from pathlib import Path
 
 from hocket.client import Client
 from hocket.client.several import for_each
+from hocket.gate.job_servers import listed
 from hocket.model import hostlist
 from hocket.model.batch import REQUEUE_VARIABLE
 from hocket.model.errors import HocketError
@@ -27,7 +28,8 @@ def scontrol(arguments: Sequence[str]) -> int:
     match [part for word in arguments for part in word.split("=", 1)]:
         case ["show", "hostname" | "hostnames", *lists]:
             for each in lists or [os.environ.get("SLURM_JOB_NODELIST", "")]:
-                print(*hosts_in(each), sep="\n")
+                # The variable is left out if it is too long.
+                print(*(hosts_in(each) if each else listed("HOCKET_ADDRESSES")), sep="\n")
         case ["show", "hostlist", hosts]:
             print(hostlist.compress(hosts_in(hosts)))
         case ["show", "hostlistsorted", hosts]:

@@ -8,6 +8,7 @@ from typing import BinaryIO, NamedTuple
 from hocket.agent.shim.batch_folder import TASK_GPUS_VARIABLE
 from hocket.agent.shim.steps import MOST_PROCESSES, MOST_STEPS
 from hocket.client.logins import given_by_hocket
+from hocket.gate import job_servers
 from hocket.model import file_patterns, hostlist
 from hocket.model.batch import GPUS_VARIABLE, TORCHRUN_VARIABLE
 from hocket.model.errors import HocketError
@@ -65,7 +66,7 @@ def with_variables(given: Options) -> Options:
 
 def lay_out(options: Options, shared: BinaryIO, has_input: bool) -> list[Task]:
     """The step's tasks, node by node. `shared` is the file that the job's sruns all open."""
-    hosts = os.environ["HOCKET_ADDRESSES"].split(",")
+    hosts = job_servers.listed("HOCKET_ADDRESSES")
     width = len(slots := _slots())
     listed, is_arbitrary = listed_hosts(options)
     candidates = _candidates(options, listed, hosts)
@@ -132,7 +133,7 @@ def _slots() -> list[str]:
 
 def _widths() -> list[int]:
     """How many GPUs the job sees on each of its nodes. A shell sees all that it holds."""
-    nodes = os.environ["HOCKET_SERVERS"].count(",") + 1
+    nodes = len(job_servers.listed("HOCKET_SERVERS"))
     return in_full(os.environ.get(GPUS_VARIABLE, "")) or [len(_slots())] * nodes
 
 
@@ -141,7 +142,7 @@ def _check(options: Options, asked: Options, shape: Shape, candidates: int) -> N
         raise HocketError(f"it asks for {nodes} nodes, and can have {candidates}")
     if (each := gpu_counts(asked).per_task) * (tasks := max(shape.tasks)) > shape.gpus:
         raise HocketError(f"{tasks} tasks of {each} GPUs need more than {shape.gpus}")
-    is_on_first = os.environ["HOCKET_SERVERS"].partition(",")[0] == os.environ["HOCKET_SERVER"]
+    is_on_first = job_servers.listed("HOCKET_SERVERS")[0] == os.environ["HOCKET_SERVER"]
     counts_gpus = shape.gpus and options.keys() & GPU_OPTIONS and "overlap" not in options
     if counts_gpus and not is_on_first:
         raise HocketError("only on the job's first node can a step get its own GPUs; add --overlap")
@@ -255,7 +256,7 @@ def _for_torchrun(defaults: dict[str, str]) -> dict[str, str]:
 def _port(node: int, place: int) -> str:
     """A job has a port for each of its slots, and a step meets at that of its first GPU."""
     slots = [int(each) for each in os.environ["HOCKET_SLOTS"].split(",")]
-    port = str(int(os.environ["HOCKET_PORTS"].split(",")[node]) + slots[place] - min(slots))
+    port = str(int(job_servers.listed("HOCKET_PORTS")[node]) + slots[place] - min(slots))
     if node == place == 0:  # there the job has a port that no later one gets while it lives
         return os.environ.get("MASTER_PORT", port)
     return port
@@ -279,7 +280,7 @@ def _as_a_job(task: Task, first: Task, shape: Shape, port: str) -> dict[str, str
 
 
 def _variables(options: Options, shape: Shape, hosts: list[str], step: int) -> dict[str, str]:
-    first = os.environ["HOCKET_ADDRESSES"].partition(",")[0]
+    first = job_servers.listed("HOCKET_ADDRESSES")[0]
     variables = {
         **dict.fromkeys(["SLURM_STEP_ID", "SLURM_STEPID"], step),
         **dict.fromkeys(["SLURM_NTASKS", "SLURM_NPROCS", "SLURM_STEP_NUM_TASKS"], sum(shape.tasks)),

@@ -9,13 +9,16 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import ExitStack, contextmanager, suppress
+from functools import cache
 from pathlib import Path
 
+from hocket.agent.shim import node_lists
 from hocket.agent.shim.ulimits import limit_variables
 from hocket.client.errors import Refused
 from hocket.client.inside import forward_signals, merged, start_step
 from hocket.client.logins import own_variables
 from hocket.client.steps import Output, Step, StepLost, StepSpec
+from hocket.gate import job_servers
 from hocket.model.batch import (
     EXPORTED_VARIABLE,
     GPUS_VARIABLE,
@@ -217,7 +220,7 @@ def _step_spec(
     del common["SLURM_STEP_ID"]  # the shim reads it from the first process
     return StepSpec(
         tuple(command),
-        env=variables | common,
+        env=_with_node_ranks(variables | common),
         workdir=str(workdir),
         processes=tuple(
             {name: it for name, it in task.variables.items() if name not in common}
@@ -226,6 +229,19 @@ def _step_spec(
         input=has_input,
         claims=group[0].claims,
     )
+
+
+def _with_node_ranks(variables: dict[str, str]) -> dict[str, str]:
+    return variables | {
+        name: _as_node_ranks(variables[name])
+        for name in node_lists.NODE_LISTS
+        if len(variables.get(name, "")) > node_lists.MOST_PLAIN_LETTERS
+    }
+
+
+@cache  # every server's request has the same lists
+def _as_node_ranks(names: str) -> str:
+    return node_lists.as_node_ranks(names, job_servers.listed("HOCKET_ADDRESSES"))
 
 
 def _pass_input(steps: list[Step], all_started: threading.Event) -> None:

@@ -20,6 +20,7 @@ from hocket.agent.shim.batch_folder import (
     NoticeOrders,
 )
 from hocket.agent.shim.orders import UnixAccount
+from hocket.gate.job_servers import fits
 from hocket.model import hostlist
 from hocket.model.arrays import HIGHEST_INDEX, parse_array, split_id
 from hocket.model.batch import (
@@ -127,7 +128,7 @@ def batch_variables(
         EXPORTED_VARIABLE: ",".join(spec.whole_env),
         "CUDA_VISIBLE_DEVICES": ",".join(devices),
         **dict.fromkeys(["SLURM_JOB_ID", "SLURM_JOBID"], number),
-        **dict.fromkeys(["SLURM_JOB_NODELIST", "SLURM_NODELIST"], hosts),
+        **{name: hosts for name in ("SLURM_JOB_NODELIST", "SLURM_NODELIST") if fits(name, hosts)},
         **dict.fromkeys(["SLURM_JOB_NUM_NODES", "SLURM_NNODES"], len(launch.peers)),
         **dict.fromkeys(["SLURM_PROCID", "SLURM_LOCALID", "SLURM_GTIDS"], 0),
         "SLURM_NODEID": launch.node_rank,

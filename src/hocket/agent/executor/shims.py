@@ -47,6 +47,7 @@ from hocket.agent.shim.tags import (
     process_ids,
     remains_of,
     remove_channel,
+    servers_path,
     socket_path,
 )
 from hocket.agent.timeouts import KILL_AGAIN_S
@@ -173,9 +174,10 @@ def spawn_shim(
         files = {RECORD: record, BELL: ringer, ERRORS: errors, CHANNEL: channel}
         files |= {TABLE: table, TMPFS: tmpfs, PLANS: planned}
         files[KEPT] = kept.fileno() if kept else errors
+        _write_in_shm(servers_path(tag), orders["servers_text"], orders, tmpfs)
         if listener:
             if orders["starts_steps"]:
-                _write_step_key(tag, orders, tmpfs)
+                _write_in_shm(key_path(tag), orders["step_key"], orders, tmpfs)
             if listener.family == socket.AF_UNIX:
                 _bind_in_shm(listener, tag, orders, tmpfs)
             files[LISTENER] = listener.fileno()
@@ -184,10 +186,10 @@ def spawn_shim(
         return ShimHandle(tag, pid, process, record, bell, channel, plans, Submission.of(orders))
 
 
-def _write_step_key(tag: int, orders: Orders, tmpfs: int) -> None:
+def _write_in_shm(path: Path, text: str, orders: Orders, tmpfs: int) -> None:
     flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
-    with os.fdopen(os.open(key_path(tag).name, flags, 0o400, dir_fd=tmpfs), "w") as file:
-        file.write(orders["step_key"])
+    with os.fdopen(os.open(path.name, flags, 0o400, dir_fd=tmpfs), "w", encoding="utf-8") as file:
+        file.write(text)
         os.fchown(file.fileno(), *owner_of(orders) or (-1, -1))
 
 

@@ -70,6 +70,7 @@ class Orders(TypedDict):
     holding: list[str | int]  # a `model.messages.Holding`, for a later agent
     meeting: list[int] | None  # then its first server and its port there, for a later agent
     peers: list[tuple[str, int]]  # where their shims listen, by node rank, if they can be asked
+    servers_text: str  # for the file that `gate.job_servers` describes
     node_rank: int
     awaits_peers: bool  # its processes start only once all those are there
     enter_network: list[str]  # a command that enters the network in which they are

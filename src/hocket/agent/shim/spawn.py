@@ -14,6 +14,7 @@ from typing import NoReturn
 from hocket.agent.shim.batch_folder import task_devices, with_commands
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launcher import STEP_PREFIX, apply_umask, through_launcher
+from hocket.agent.shim.node_lists import with_names
 from hocket.agent.shim.orders import CHANNEL, Json, Orders, owner_of
 from hocket.agent.shim.output_files import copy_output_to
 from hocket.agent.shim.traps import prelude_variables
@@ -83,7 +84,7 @@ def become_job(
 def fork_step(job: Orders, spec: Json, variables: dict[str, str], stdio: Stdio) -> int:
     """Starts a process of a `model.steps.StepSpec`, inside all that the job's processes are in."""
     orders: Orders = {**job, "output_files": {}}
-    variables = spec.get("env", {}) | variables
+    variables = with_names(spec.get("env", {}) | variables, job["servers_text"])
     variables |= prelude_variables(variables) if "BASH_ENV" in variables else {}
     variables |= task_devices(variables, job["environment"])
     if job["batch"] and "PATH" in variables:  # which may name another server's commands
