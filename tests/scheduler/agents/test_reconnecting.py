@@ -11,7 +11,7 @@ from tests.scheduler.core.driver import Driver
 
 def test_it_gets_an_order_that_was_given_before_the_first_had_ended() -> None:
     site, connection = Driver(), Mock()
-    sessions = Sessions(0, Mock(state=site.state), Mock(), Mock(), Mock(), Mock())
+    sessions = Sessions(0, Mock(state=site.state, failure=""), Mock(), Mock(), Mock(), Mock())
 
     async def story() -> None:
         first = sessions.open(0, Mock())
