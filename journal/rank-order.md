@@ -68,7 +68,14 @@ as 1 2 4 6 0 3 7 5. The machine had 32 cores, and was busy with other work.
 
 In the miss, both HSDP jobs were placed in ascending order, as best-fit does while the planner compiles. That is
 the likely cause, though the replica's log was not kept. With plain commands, the previous release had a `timed_gain` of 1.05 on seed 0. In the run of seed 0
-above, three of the six jobs collided from their start and were never timed. A repeat at a load of 140 showed why. Their loops were 549, 562 and
-585 ms, and their free steps 588, 611 and 632 ms. Turns need one period for all, which is the longest loop and a margin,
-or about 612 ms. That gains nothing on their mean of 610 ms, so the planner was right to leave them free. In that repeat the
-other three soon ran free too, and `timed_gain` was 1.00.
+above, three of the six jobs collided from their start and were never timed.
+
+That is no fault of the launcher: at a load of about 140, the previous release left the same three free. Their loops are about
+549, 562 and 585 ms. The planner expects collisions by chance to cost them 5%, and one period for all, of an estimated 612 ms, no less.
+
+| one run each | free steps, ms | was it right to leave them free? |
+| --- | --- | --- |
+| srun and c10d | 588, 611, 632 | Yes: they drifted, as the planner assumes. The other three soon ran free too, and `timed_gain` was 1.00. |
+| the previous release | 681, 681, 681 | No: collisions locked them in step, and turns might have gained 11%. |
+
+The planner never corrects its estimate of running free by what free jobs report. That is still open.

@@ -126,6 +126,18 @@ def test_a_group_runs_free_for_a_while_when_its_turns_do_not_pay() -> None:
     assert driver.turns("0") and driver.turns("1")
 
 
+@pytest.mark.xfail(
+    strict=True, reason="free jobs are taken to meet by chance, whatever they report"
+)
+def test_jobs_that_collide_in_every_loop_are_timed() -> None:
+    driver = chain(loop(500, 0.2), loop(580, 100 / 580))
+    for _ in range(50):
+        for job, compute_ms in ("0", 400), ("1", 480):
+            report = Report(4, compute_ms, 5, 640 - compute_ms, 100, 100 * 400 * 125_000)
+            driver.tell(JobMeasured(job, report))
+    assert driver.turns("0") and driver.turns("1")
+
+
 def test_a_new_period_leaves_the_next_turn_where_it_was() -> None:
     driver = chain(loop(500), loop(500))
     driver.now_s = 1.8e9
