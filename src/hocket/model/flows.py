@@ -7,7 +7,7 @@ from itertools import chain
 from hocket.model.cluster import Cluster
 from hocket.model.description import describe
 from hocket.model.job import Outflows
-from hocket.model.mesh import Mesh, edges, mesh_of
+from hocket.model.mesh import Dimension, Mesh, edges, mesh_of
 from hocket.model.plan import Pin
 
 MOST_DESTINATIONS = 128  # that an agent lists for a job; the rest of its bytes count as even
@@ -16,7 +16,7 @@ MOST_ENTRIES = 256  # in that list, where a destination comes once for each spin
 _ROUNDING = 0.005  # shares that fall short of 1 by no more than this are taken to be whole
 
 _Flow = tuple[int, int, float, int]  # source, destination, share, and the spine seen or -1
-_RackFlow = tuple[int, int, float]  # likewise between racks, over all spines
+_RackLoad = tuple[int, float, float]  # a rack, what it sends and what it gets, over all spines
 
 
 def seen_link_shares(
@@ -29,7 +29,7 @@ def seen_link_shares(
     """What a burst puts on each link, in units of one server's sending rate.
 
     Servers that have not been measured are taken to send by the mesh, or else in a ring. A flow
-    whose spine is not known is spread over all of them.
+    whose spine is not known is spread over all of them, as are those of a very wide all-to-all.
     """
     senders = _weighted(outflows)
     measured = {one.source for one, _ in senders}
@@ -38,15 +38,19 @@ def seen_link_shares(
         for one, weight in senders
         for destination, share, spine in zip(one.destinations, one.shares, one.spines, strict=True)
     )
-    unmeasured = (
-        edges(mesh or mesh_of("ring", len(servers))) if len(measured) < len(servers) else ()
-    )
+    mesh = mesh or mesh_of("ring", len(servers))
+    sparse = tuple(Dimension(one.size, "ring", 0.0) if _is_dense(one) else one for one in mesh)
+    unmeasured = edges(sparse) if len(measured) < len(servers) else ()
     assumed = (
         (servers[a], servers[b], share, -1)
         for a, b, share in unmeasured
         if servers[a] not in measured
     )
-    return _link_shares(cluster, chain(listed, assumed), _unlisted(cluster, servers, senders), pins)
+    unlisted = {one.source: _rest(one) * weight for one, weight in senders}
+    even = list(_sent_evenly(cluster, servers, unlisted))
+    for group, share in _dense_groups(mesh, servers):
+        even += _sent_evenly(cluster, group, {one: share for one in group if one not in measured})
+    return _link_shares(cluster, chain(listed, assumed), even, pins)
 
 
 def describe_outflows(
@@ -78,23 +82,37 @@ def _rest(outflows: Outflows) -> float:
     return rest if rest > _ROUNDING else 0.0
 
 
-def _unlisted(
-    cluster: Cluster, servers: Sequence[int], senders: list[tuple[Outflows, float]]
-) -> Iterator[_RackFlow]:
-    """What the lists leave out, spread evenly over each sender's peers."""
-    rest: dict[int, float] = defaultdict(float)
-    for one, weight in senders:
-        rest[cluster.rack_of[one.source]] += _rest(one) * weight / (len(servers) - 1)
-    racks = Counter(cluster.rack_of[server] for server in servers)
-    for source_rack, share in rest.items():
-        others = (rack for rack in racks if share and rack != source_rack)
-        yield from ((source_rack, rack, share * racks[rack]) for rack in others)
+def _is_dense(dimension: Dimension) -> bool:
+    """Whether it has too many pairs to go through one by one."""
+    return dimension.collective == "all_to_all" and dimension.size > MOST_DESTINATIONS + 1
+
+
+def _dense_groups(mesh: Mesh, servers: Sequence[int]) -> Iterator[tuple[Sequence[int], float]]:
+    """The servers of each group of a dense dimension, and that dimension's share."""
+    stride = len(servers)
+    for dimension in mesh:
+        span, stride = stride, stride // dimension.size
+        for first in range(0, len(servers), span) if _is_dense(dimension) else ():
+            for offset in range(stride):
+                yield servers[first + offset : first + span : stride], dimension.share
+
+
+def _sent_evenly(
+    cluster: Cluster, group: Sequence[int], shares: dict[int, float]
+) -> Iterator[_RackLoad]:
+    """The racks' loads when each server in `shares` sends the same to all others of the group."""
+    to_each: dict[int, float] = defaultdict(float)  # from a rack to any one server outside it
+    for server, share in shares.items():
+        to_each[cluster.rack_of[server]] += share / (len(group) - 1)
+    from_all = sum(to_each.values())
+    for rack, count in Counter(cluster.rack_of[server] for server in group).items():
+        yield rack, to_each[rack] * (len(group) - count), (from_all - to_each[rack]) * count
 
 
 def _link_shares(
     cluster: Cluster,
     between_servers: Iterable[_Flow],
-    between_racks: Iterable[_RackFlow],
+    of_racks: Iterable[_RackLoad],
     pins: Iterable[Pin],
 ) -> dict[int, float]:
     can_pin = cluster.routing in ("probed", "pinned")
@@ -120,8 +138,10 @@ def _link_shares(
             load(*racks, share, [cluster.hashed_spine(source, destination, n) for n in each_flow])
         else:
             spread[racks] += share
-    for source_rack, destination_rack, share in between_racks:
-        spread[source_rack, destination_rack] += share
+    for rack, sent, received in of_racks:
+        for link_of, share in (cluster.uplink, sent), (cluster.downlink, received):
+            for spine in range(cluster.spines) if share else ():
+                shares[link_of(rack, spine)] += share / cluster.spines
     for racks, share in spread.items():
         load(*racks, share, range(cluster.spines))
     return dict(shares)
