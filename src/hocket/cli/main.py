@@ -62,7 +62,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
     "Try it on one machine": {"lab": ["demo", "up", "down"]},
     "Simulate": {
         "import_log": ["import"],
-        "simulate": ["workload", "simulate", "compare", "score"],
+        "simulate": ["workload", "faults", "simulate", "compare", "score"],
     },
 }
 ENDS_WITH_A_COMMAND = {"submit", "shell"}  # whose options must not be mistaken for ours

@@ -34,6 +34,12 @@ Stops = Annotated[bool, typer.Option(help="Whether jobs that can checkpoint may 
 CheckpointS = Annotated[
     float | None, typer.Option(min=0, help="Seconds to save, and to load, in place of each job's.")
 ]
+DrawFaults = Annotated[
+    bool,
+    typer.Option(
+        "--draw-faults", help="Draw hardware faults from --seed, in place of faults.jsonl."
+    ),
+]
 
 
 def simulate(
@@ -46,12 +52,13 @@ def simulate(
     stride: Stride = DEFAULT_STRIDE,
     stops: Stops = True,
     checkpoint_s: CheckpointS = None,
+    draw_faults: DrawFaults = False,
     as_json: AsJson = False,
 ) -> None:
     """Simulate a workload under one policy, burst by burst."""
     from hocket.sim import simulation
 
-    loaded = _load(folder, stops, checkpoint_s)
+    loaded = _load(folder, stops, checkpoint_s, seed if draw_faults else None)
     if out:
         out.mkdir(parents=True, exist_ok=True)
     with _progress(policy) as show:
@@ -84,6 +91,7 @@ def compare(
     stride: Stride = DEFAULT_STRIDE,
     stops: Stops = True,
     checkpoint_s: CheckpointS = None,
+    draw_faults: DrawFaults = False,
     as_json: AsJson = False,
 ) -> None:
     """Say what Hocket would gain over a tuned Slurm on a workload, and write a report."""
@@ -95,7 +103,7 @@ def compare(
     known = get_args(SimulatedPolicy)
     if unknown := set(policies or ()).difference(known):
         raise typer.BadParameter(f"{min(unknown)} is not a policy; there are {', '.join(known)}")
-    loaded = _load(folder, stops, checkpoint_s)
+    loaded = _load(folder, stops, checkpoint_s, seed if draw_faults else None)
     usual = [policy for policy in COMPARED if loaded.has_stops or policy != "hocket-no-stops"]
     chosen = [policy for policy in known if policy in policies] if policies else usual
     notes = folder / ASSUMPTIONS_FILE
@@ -129,12 +137,14 @@ def score(
     to_s: Annotated[float | None, typer.Option(min=0, help="Measure until then.")] = None,
     seed: Seed = 0,
     checkpoint_s: CheckpointS = None,
+    draw_faults: DrawFaults = False,
     as_json: AsJson = False,
 ) -> None:
     """Score a decision log again, loop by loop, with no planner and no short cut."""
     from hocket.sim.replay import read_events, replay
 
-    loaded = _with(_load(folder, True, checkpoint_s), from_s=from_s, to_s=to_s)
+    loaded = _load(folder, True, checkpoint_s, seed if draw_faults else None)
+    loaded = _with(loaded, from_s=from_s, to_s=to_s)
     if loaded.to_s <= loaded.from_s:
         raise typer.BadParameter("the window must end after it begins")
     with _progress("replay") as show:
@@ -187,10 +197,35 @@ def workload(
     note(f"Wrote {len(made.jobs):,} jobs for {made.cluster.servers:,} servers to {out}.")
 
 
-def _load(folder: Path, stops: bool, checkpoint_s: float | None) -> "Workload":
+def faults(
+    folder: WorkloadFolder,
+    seed: Seed = 0,
+    rate: Annotated[
+        float, typer.Option(min=0.01, max=1000, help="Times the usual 4 in 1,000 server-days.")
+    ] = 1.0,
+) -> None:
+    """Draw hardware faults for a workload, and write them to its faults.jsonl."""
+    from hocket.sim.fault_generator import draw_faults
+    from hocket.sim.faults import FAULTS_FILE
+    from hocket.sim.json_lines import write_lines
+    from hocket.sim.workload import load_workload
+
+    if (path := folder / FAULTS_FILE).exists():
+        raise typer.BadParameter(f"{path} exists; remove it to draw new faults")
+    loaded = load_workload(folder)
+    write_lines(path, drawn := draw_faults(loaded.cluster, loaded.to_s, seed, rate))
+    note(f"Wrote {len(drawn):,} faults to {path}.")
+
+
+def _load(
+    folder: Path, stops: bool, checkpoint_s: float | None, fault_seed: int | None
+) -> "Workload":
+    from hocket.sim.fault_generator import draw_faults
     from hocket.sim.workload import load_workload
 
     loaded = load_workload(folder)
+    if fault_seed is not None:
+        loaded = _with(loaded, faults=draw_faults(loaded.cluster, loaded.to_s, fault_seed))
     if not stops:
         return loaded.without_stops()
     return loaded if checkpoint_s is None else loaded.with_checkpoint_s(checkpoint_s)
@@ -213,13 +248,16 @@ def _progress(title: str) -> Iterator[Callable[[float], None]]:
 
 
 def _print_comparison(compared: "Comparison", caveat: str) -> None:
-    from hocket.sim.conclusion import COLUMNS, conclusion, rows, terms
+    from hocket.sim.conclusion import COLUMNS, conclusion, fault_rows, rows, terms
 
     if opening := f"{conclusion(compared)} {caveat}".strip():
         typer.echo(textwrap.fill(opening, 100, break_on_hyphens=False) + "\n")
     print_table(["policy", *COLUMNS], rows(compared))
     typer.echo()
     print_fields(terms(compared))
+    if costs := fault_rows(compared):
+        typer.echo()
+        print_table(["faults", *compared.standings], costs)
 
 
 def _print_score(score: "Score", **more: str) -> None:
@@ -238,6 +276,9 @@ def _print_score(score: "Score", **more: str) -> None:
             **more,
         }
     )
+    if score.faults:
+        typer.echo()
+        print_fields(score.faults.in_words())
     waits = {"all jobs": score.wait} | {
         f"{kind}: {group}": wait
         for kind in GUARDED

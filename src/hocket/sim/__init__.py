@@ -16,6 +16,13 @@ SimulatedPolicy = Literal[
     "switches-16h",
     "tidy",
     "tidy-8h",
+    "best-fit-expedite",
+    "switches-1h-expedite",
+    "switches-expedite",
+    "switches-8h-expedite",
+    "switches-16h-expedite",
+    "tidy-expedite",
+    "tidy-8h-expedite",
 ]
 
 DEFAULT_STRIDE = 8

@@ -74,7 +74,8 @@ def compare(
 
     On a cluster that is not full, Slurm is tuned for efficiency instead of goodput.
     """
-    everyone = dict.fromkeys([*policies, *slurm_settings(workload.has_stops)])
+    settings = slurm_settings(workload.has_stops, workload.faults is not None)
+    everyone = dict.fromkeys([*policies, *settings])
     processes = min(len(everyone) * len(seeds), len(os.sched_getaffinity(0)))
     with ProcessPoolExecutor(processes, get_context("spawn")) as pool:
         runs = {
@@ -114,7 +115,7 @@ def _queued(playback: Playback) -> dict[float, int]:
     moments_s = np.linspace(0, playback.workload.to_s, MOMENTS)
     attempts = [attempt for attempts in playback.attempts for attempt in attempts]
     joined_s = [job.submit_s for job in playback.workload.jobs]
-    joined_s += (attempt.released_s for attempt in attempts if attempt.stopped)
+    joined_s += (attempt.released_s for attempt in attempts if attempt.is_interrupted)
     joined = np.searchsorted(sorted(joined_s), moments_s, "right")
     left = np.searchsorted(sorted(attempt.started_s for attempt in attempts), moments_s, "right")
     return dict(zip(moments_s.tolist(), (joined - left).tolist(), strict=True))

@@ -71,6 +71,18 @@ def rows(comparison: Comparison) -> list[list[str]]:
     return [[name, *(row.get(column, "-") for column in COLUMNS)] for name, row in table.items()]
 
 
+def fault_rows(comparison: Comparison) -> list[list[str]]:
+    """What faults cost, with a column for each policy. Empty for a workload without faults."""
+    columns = [
+        {f"lost to {cause}": f"{share:z.2%}" for cause, share in run.losses.by_cause().items()}
+        | run.faults.in_words()
+        for run in (standing.median for standing in comparison.standings.values())
+        if run.faults
+    ]
+    names = dict.fromkeys(name for column in columns for name in column)
+    return [[name, *(column.get(name, "-") for column in columns)] for name in names]
+
+
 def terms(comparison: Comparison) -> dict[str, str]:
     policies: dict[str, str] = {policy: POLICIES[policy] for policy in comparison.standings}
     return TERMS | policies | ({"log": LOG_TERM} if comparison.logged_wait else {})

@@ -11,6 +11,7 @@ from hocket.planner.policies import make_planner
 from hocket.planner.policies.baselines import InOrder
 from hocket.planner.policies.switches import Switches, Tidy
 from hocket.sim import SimulatedPolicy
+from hocket.sim.expedite import ExpeditedBestFit, ExpeditedSwitches, ExpeditedTidy
 from hocket.sim.score import Score, guard_use
 
 _PATIENT: dict[SimulatedPolicy, tuple[type[Switches], float]] = {  # and for how many hours
@@ -21,14 +22,22 @@ _PATIENT: dict[SimulatedPolicy, tuple[type[Switches], float]] = {  # and for how
     "tidy": (Tidy, 4),
     "tidy-8h": (Tidy, 8),
 }
+EXPEDITE = "-expedite"
+_EXPEDITED: dict[type[Switches], type[Switches]] = {
+    Switches: ExpeditedSwitches,
+    Tidy: ExpeditedTidy,
+}
 _SAME_PLANNER: dict[SimulatedPolicy, Policy] = {"ideal": "best-fit", "hocket-no-stops": "hocket"}
 
 
 def planner_for(policy: SimulatedPolicy, cluster: Cluster, seed: int) -> Planner:
     planner: Planner
-    if policy in _PATIENT:
-        kind, hours = _PATIENT[policy]
-        planner = kind(cluster, hours * 3600)
+    plain = cast(SimulatedPolicy, policy.removesuffix(EXPEDITE))
+    if plain in _PATIENT:
+        kind, hours = _PATIENT[plain]
+        planner = (kind if policy == plain else _EXPEDITED[kind])(cluster, hours * 3600)
+    elif policy != plain:
+        planner = ExpeditedBestFit(cluster)
     else:
         planner = make_planner(_SAME_PLANNER.get(policy, cast(Policy, policy)), cluster, seed)
     if isinstance(planner, InOrder):
@@ -36,10 +45,11 @@ def planner_for(policy: SimulatedPolicy, cluster: Cluster, seed: int) -> Planner
     return planner
 
 
-def slurm_settings(stops: bool) -> list[SimulatedPolicy]:
+def slurm_settings(stops: bool, faults: bool = False) -> list[SimulatedPolicy]:
     """Those that a site could choose between."""
     patient = (name for name, (kind, _) in _PATIENT.items() if stops or kind is not Tidy)
-    return ["best-fit", *patient]
+    plain: list[SimulatedPolicy] = ["best-fit", *patient]
+    return plain + [cast(SimulatedPolicy, name + EXPEDITE) for name in plain if faults]
 
 
 def tuned_slurm(
@@ -48,5 +58,6 @@ def tuned_slurm(
     merit: Callable[[Score], float] = attrgetter("goodput"),
 ) -> SimulatedPolicy:
     """The best setting, with hindsight, among those that keep the guard."""
-    fair = (s for s in slurm_settings(stops) if guard_use(scores[s], scores["best-fit"]) <= 1)
+    settings = filter(scores.__contains__, slurm_settings(stops, faults=True))
+    fair = (s for s in settings if guard_use(scores[s], scores["best-fit"]) <= 1)
     return max(fair, key=lambda setting: merit(scores[setting]))

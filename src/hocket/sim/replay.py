@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from hocket.sim.events import Event, Planned, Started, Stopped
+from hocket.sim.events import Event, Failed, Finished, Planned, Started, Stopped
 from hocket.sim.json_lines import read_lines
 from hocket.sim.playback import BadDecision, Playback
 from hocket.sim.score import Score, Spread, score
@@ -40,13 +40,17 @@ def replay(
             raise BadDecision(f"the log goes back in time at {event.t} s")
         _run(playback, event.t)
         playback.release_saved()
+        if not isinstance(event, Finished):
+            playback.apply_faults()
         job = playback.index(event.job)
         if isinstance(event, Started):
-            playback.start(job, event.servers)
+            playback.start(job, event.servers, event.checkpoint_s)
         elif isinstance(event, Planned):
             playback.replan(job, event.plan)
         elif isinstance(event, Stopped):
             playback.stop(job)
+        elif isinstance(event, Failed):
+            playback.fail(job)
         else:
             playback.finish(job)
             errors.append(_finish_error(playback, job))
@@ -62,5 +66,6 @@ def _run(playback: Playback, until_s: float) -> None:
 
 def _finish_error(playback: Playback, job: int) -> float:
     """A job that was cut short would have done the rest at the speed it had so far."""
-    needed_ms = playback.workload.jobs[job].worth_ms * (playback.network.slowdown(job) or 1.0)
+    worth_ms = playback.workload.jobs[job].worth_ms + playback.network.lost_ms(job)
+    needed_ms = worth_ms * (playback.network.slowdown(job) or 1.0)
     return abs(playback.looped_s(job) * 1000 / needed_ms - 1)

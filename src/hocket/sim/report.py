@@ -4,6 +4,7 @@ import base64
 import io
 from collections.abc import Callable, Iterable
 from html import escape
+from typing import Any
 
 import numpy as np
 from matplotlib.axes import Axes
@@ -11,7 +12,8 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import PercentFormatter
 
 from hocket.sim.comparison import Comparison
-from hocket.sim.conclusion import COLUMNS, HOUR_S, conclusion, rows, terms
+from hocket.sim.conclusion import COLUMNS, HOUR_S, conclusion, fault_rows, rows, terms
+from hocket.sim.policies import EXPEDITE
 from hocket.sim.score import GUARDED
 
 POLICY_COLOURS = {
@@ -37,6 +39,12 @@ LOSS_COLOURS = {
     "skips": "#4477aa",
     "stops": "#228833",
     "other": "#ccbb44",
+    "broken": "#222222",
+    "detection": "#882255",
+    "reloading": "#44aa99",
+    "lost work": "#d55e00",
+    "checkpoints": "#332288",
+    "slow servers": "#e69f00",
 }
 STYLE = """
 body { font: 16px/1.5 system-ui, sans-serif; color: #222; max-width: 56rem; margin: 2rem auto;
@@ -77,6 +85,7 @@ def report_html(name: str, comparison: Comparison, assumptions: str) -> str:
 <h2>Where the rest of the time went</h2>
 <p>Goodput is the share of accelerator time that became training. These bars are the remainder.</p>
 {_picture(_plot_losses, comparison, "Lost time by cause, for each policy")}
+{_faults(comparison)}
 <h2>How much jobs were slowed</h2>
 <p>A job's mean loop over its unhindered loop, for the jobs that span servers, in the first run.</p>
 {_picture(_plot_slowdowns, comparison, "The share of jobs slowed by more than each factor")}
@@ -91,10 +100,22 @@ the guard holds each of these close to best-fit's.</p>
 """
 
 
+def _faults(comparison: Comparison) -> str:
+    if not (body := fault_rows(comparison)):
+        return ""
+    return f"""<h2>What faults cost</h2>
+<p>An outage lasts from a fault until the job loops again. Time training is the share of jobs' time,
+from their first start, that became loops which they kept.</p>
+{_table(["faults", *comparison.standings], body)}"""
+
+
 def _plot_losses(axes: Axes, comparison: Comparison) -> None:
     left = np.zeros(len(comparison.standings))
+    losses = [standing.median.losses.by_cause() for standing in comparison.standings.values()]
     for cause, colour in LOSS_COLOURS.items():
-        lost = [max(0, s.median.losses.by_cause()[cause]) for s in comparison.standings.values()]
+        if not any(cause in each for each in losses):
+            continue
+        lost = [max(0, each.get(cause, 0)) for each in losses]
         axes.barh(list(comparison.standings), lost, left=left, color=colour, label=cause)
         left += lost
     axes.invert_yaxis()
@@ -105,7 +126,7 @@ def _plot_losses(axes: Axes, comparison: Comparison) -> None:
 def _plot_slowdowns(axes: Axes, comparison: Comparison) -> None:
     for policy, curves in comparison.curves.items():
         shares = np.linspace(1, 0, len(curves.slowdowns), endpoint=False)
-        axes.step(curves.slowdowns, shares, label=policy, color=POLICY_COLOURS[policy])
+        axes.step(curves.slowdowns, shares, **_line(policy))
     axes.set(xlabel="slowdown", ylabel="jobs slowed this much or more", yscale="log")
     axes.yaxis.set_major_formatter(lambda share, _: f"{100 * share:g}%")
 
@@ -113,8 +134,14 @@ def _plot_slowdowns(axes: Axes, comparison: Comparison) -> None:
 def _plot_queue(axes: Axes, comparison: Comparison) -> None:
     for policy, curves in comparison.curves.items():
         hours = [moment_s / HOUR_S for moment_s in curves.queued]
-        axes.plot(hours, list(curves.queued.values()), label=policy, color=POLICY_COLOURS[policy])
+        axes.plot(hours, list(curves.queued.values()), **_line(policy))
     axes.set(xlabel="hour", ylabel="jobs waiting")
+
+
+def _line(policy: str) -> dict[str, Any]:
+    plain = policy.removesuffix(EXPEDITE)
+    style = "solid" if policy == plain else "dashed"
+    return {"label": policy, "color": POLICY_COLOURS[plain], "linestyle": style}
 
 
 def _picture(plot: Callable[[Axes, Comparison], None], comparison: Comparison, alt: str) -> str:

@@ -4,7 +4,8 @@ So a simulated job is validated, placed, stopped, queued again, charged and desc
 planner by the code that a real site runs. Only admission is left out: a workload is taken whole.
 """
 
-from collections.abc import Iterator
+import math
+from collections.abc import Container, Iterator
 
 from msgspec.structs import replace
 
@@ -22,20 +23,32 @@ from hocket.model.planning import (
 )
 from hocket.model.spec import JobSpec
 from hocket.model.usage import FairShare
-from hocket.scheduler.core.attempts import stop_proposals, tasks
+from hocket.scheduler.core.attempts import backoff, lifecycle, stop_proposals, tasks, transitions
 from hocket.scheduler.core.attempts.briefing import briefing
-from hocket.scheduler.core.attempts.validator import carry_out
+from hocket.scheduler.core.attempts.validator import carry_out, objection
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.servers import operations, presence
-from hocket.scheduler.core.state.commands import Bootstrap, Decided, Entry, Reported
+from hocket.scheduler.core.state.commands import (
+    Bootstrap,
+    Decided,
+    Detached,
+    Entry,
+    Fence,
+    PartialRelease,
+    Reported,
+    SetLink,
+)
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.job_facts import introduce
+from hocket.scheduler.core.state.job_facts import introduce, reintroduce, with_new_requests
 from hocket.scheduler.core.state.ledger import Account, Ledger, Spent
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
 from hocket.sim.playback import BadDecision
 
 FINISHED = Exit("exited", 0)
+CRASHED = Exit("exited", 1)
+KILLED = Exit("exited", 143, cut_short="told")
+LOST = Exit("lost")
 
 
 class Scheduler:
@@ -50,6 +63,12 @@ class Scheduler:
             presence.report(state, Reported(server, 0, Status("boot", "", "simulated", 1)))
         state.changes.facts.clear()  # a planner takes every server to be usable
 
+    @property
+    def next_alarm_s(self) -> float:
+        """When the state machine next acts by itself, as at the end of a backoff."""
+        alarms = self.state.alarms
+        return max(alarms[0][0], self.state.ledger.uptime_s) if alarms else math.inf
+
     def advance(self, now_s: float) -> None:
         ledger, untold = self.state.ledger, self.state.changes.facts
         entry = Entry(ledger.epoch, ledger.position + 1, 0, now_s, (), now_s)
@@ -59,12 +78,22 @@ class Scheduler:
         state, user = self.state, request.user
         job_id = self._ids[request.name] = str(len(self._ids) + 1)
         self._requests[job_id] = request
-        spec = JobSpec(("simulated",), request.accelerators, tenant=request.tenant)
+        spec = JobSpec(("simulated",), request.accelerators, tenant=request.tenant, restarts=1)
         if request.stoppable:
             spec = replace(spec, stoppable=True, checkpoint="/simulated")
         state.ledger.accounts.setdefault(user, Account()).spent.setdefault(spec.tenant, Spent())
         job = Job(job_id, user, job_id, spec, 0, request.submit_s, request.timing)
         state.changes.facts += introduce(state.put_job(job), state.ledger)
+
+    def turns_down(self, start: Start) -> bool:
+        """Whether jobs keep failing on one of its servers. It then goes back to the planner."""
+        state, placement = self.state, start.placement
+        job = state.jobs.get(self._ids.get(start.job, ""))
+        if not job or objection(state, job, placement):  # `carry_out` refuses those
+            return False
+        if is_steered := backoff.steer_away(state, job, placement):
+            state.changes.facts += reintroduce(state.jobs[job.id], state.ledger)
+        return is_steered
 
     def carry_out(self, decision: Decision) -> None:
         state, own = self.state, decision
@@ -77,14 +106,23 @@ class Scheduler:
                 raise BadDecision(f"{decision.job} cannot have the slots of {decision.placement}")
             for task in placed:
                 tasks.started(state, task)
-        elif isinstance(decision, Stop):
-            if not (proposal := state.jobs[self._ids[decision.job]].latest.proposal):
-                raise BadDecision(f"{decision.job} may not be stopped")
-            for task in self._tasks(decision.job):
-                answer = TaskStatus(task.job, task.attempt, answered_stop=proposal.number)
-                stop_proposals.note_report(state, task, answer)
+        elif isinstance(decision, Stop) and not self.accept_stop(decision.job):
+            raise BadDecision(f"{decision.job} may not be stopped")
         # These only confirm the decision. A step later, they would wake the planner for nothing.
         del state.changes.facts[untold:]
+
+    def asked_to_stop(self) -> list[str]:
+        """The jobs that the state machine itself wants to save and leave."""
+        return [self._requests[job_id].name for job_id in sorted(self.state.asked_to_stop)]
+
+    def accept_stop(self, name: str) -> bool:
+        """Every task agrees to the job's proposed stop, if it has one."""
+        if not (proposal := self._job(name).latest.proposal):
+            return False
+        for task in self._tasks(name):
+            answer = TaskStatus(task.job, task.attempt, answered_stop=proposal.number)
+            stop_proposals.note_report(self.state, task, answer)
+        return True
 
     def finished(self, name: str) -> None:
         for task in self._tasks(name):
@@ -95,9 +133,72 @@ class Scheduler:
         for task in self._tasks(name):
             tasks.gone(self.state, task, end)
 
+    def report_health(self, number: int, is_healthy: bool) -> None:
+        server = self.state.servers[number]
+        agent = server.incarnation if server.fenced is None else f"after {server.incarnation}"
+        problem = "" if is_healthy else "its health check fails"
+        status = Status(agent, server.incarnation, "simulated", 1, problem=problem)
+        presence.report(self.state, Reported(number, 0, status))
+
+    def lose_agent(self, number: int) -> None:
+        presence.detach(self.state, Detached(0, (number,)))
+
+    def set_link(self, rack: int, spine: int, is_up: bool) -> None:
+        cluster = self.state.ledger.cluster
+        for link in cluster.uplink(rack, spine), cluster.downlink(rack, spine):
+            operations.set_link(self.state, SetLink(link, None if is_up else 0.0))
+
+    def note_hit(self, name: str) -> None:
+        """The job can no longer be stopped. It gets its restart back, so that it never runs out."""
+        self.state.put_job(replace(self._job(name), restarts_used=0))
+        task = self._tasks(name)[0]
+        status = TaskStatus(task.job, task.attempt, objection="it has stopped looping")
+        stop_proposals.note_report(self.state, task, status)
+
+    def crash(self, name: str, servers: Container[int]) -> None:
+        for task in self._tasks(name):
+            if self.state.row_of(task).server in servers:
+                tasks.gone(self.state, task, CRASHED)
+
+    def release_partly(self, name: str) -> None:
+        job = self._job(name)
+        lifecycle.release_partly(self.state, PartialRelease(job.id, job.attempt))
+
+    def end_tasks(self, name: str, lost: Container[int] = ()) -> None:
+        """Those on the `lost` servers go first, and the rest are killed.
+
+        A silent server is fenced with its last task, so that no other job ends before its time.
+        """
+        state = self.state
+        for task in self._tasks(name):
+            if (number := state.row_of(task).server) in lost:
+                server = state.servers[number]
+                if server.replica is None and len(server.tasks) == 1:
+                    fence = Fence(number, server.incarnation, "it is off", server.silent_since_s)
+                    presence.fence(state, fence)
+                else:
+                    tasks.lost(state, task, LOST)
+        for task in self._tasks(name):
+            tasks.gone(state, task, KILLED)
+
+    def restart_hung(self, name: str) -> None:
+        transitions.stop(self.state, self._job(name), "hang", "it hung")
+        self.end_tasks(name)
+
+    def requeue_at_once(self, name: str) -> None:
+        """As Slurm does with a failed job: no server or recipe is blamed, and nothing waits."""
+        if self._job(name).state == "stopping":
+            self.saved(name, looped_s=0.0)
+        else:
+            self.restart_hung(name)
+            backoff.expire(self.state, self._job(name))
+
     def news(self) -> list[Fact]:
         """What the planner has not been told yet."""
         facts, self.state.changes.facts = self.state.changes.facts, []
+        if changed := self.state.changes.new_requests:
+            facts += with_new_requests(self.state, changed)
+            changed.clear()
         return list(map(self._named, facts))
 
     def briefing(self) -> Iterator[Fact]:
@@ -105,8 +206,11 @@ class Scheduler:
         self.state.changes.facts.clear()
         return map(self._named, briefing(self.state))
 
+    def _job(self, name: str) -> Job:
+        return self.state.jobs[self._ids[name]]
+
     def _tasks(self, name: str) -> list[Task]:
-        job = self.state.jobs[self._ids[name]]
+        job = self._job(name)
         servers = (self.state.servers[number] for number in job.placement.servers)
         return [task for server in servers if (task := server.task_of(job.id))]
 

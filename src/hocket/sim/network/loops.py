@@ -86,7 +86,8 @@ def _begin_loop(state: State, job: int, now_ms: float) -> None:
     loop.began_ms = now_ms
     if loop.done == loop.loops:
         unhindered_ms = loop.compute_ms + loop.burst_ms
-        mean_ms = state.totals[job].elapsed_ms / loop.done if loop.done else unhindered_ms
+        made = loop.done + loop.lost
+        mean_ms = state.totals[job].elapsed_ms / made if made else unhindered_ms
         state.bursts[job].phase = ENDING
         schedule(state, job, now_ms + loop.last_share * mean_ms)
         return
@@ -99,6 +100,8 @@ def _begin_loop(state: State, job: int, now_ms: float) -> None:
     compute_ms = max(0.0, loop.compute_ms + loop.noise * jitter_ms)
     if loop.stall_every and (loop.done + 1) % loop.stall_every == 0:
         compute_ms += loop.stall_ms
+    loop.slow_ms = compute_ms * loop.slowness
+    compute_ms += loop.slow_ms + (loop.compute_ms + loop.burst_ms) * loop.saving_share
     state.bursts[job].phase = COMPUTING
     schedule(state, job, now_ms + compute_ms)
 
@@ -154,6 +157,8 @@ def _account_loop(state: State, job: int, now_ms: float, pause_ms: float) -> Non
     total.collision_ms += burst_ms - alone_ms
     total.skip_ms += pause_ms + (hold_ms if loop.skipped else 0.0)
     total.padding_ms += 0.0 if loop.skipped else hold_ms
+    total.saving_ms += (loop.compute_ms + loop.burst_ms) * loop.saving_share
+    total.slow_ms += loop.slow_ms
 
     tally.loops += 1
     tally.compute_ms += compute_ms

@@ -20,8 +20,8 @@ def _record(floats: str, integers: str = "") -> np.dtype[np.void]:
 # A job's loop, and how far it has got.
 LOOP = _record(
     "compute_ms burst_ms jitter correlation stall_ms later_compute_ms later_burst_ms last_share"
-    " wire_share noise began_ms at_gate_ms burst_began_ms",
-    "buckets buckets_sent stall_every change_at loops done random skipped",
+    " wire_share noise began_ms at_gate_ms burst_began_ms saving_share slowness slow_ms",
+    "buckets buckets_sent stall_every change_at loops done lost random skipped",
 )
 
 # A job's turns, and its gate's budget.
@@ -43,7 +43,10 @@ STALE = _record("", "first last")
 EDGE = _record("load", "job link")
 
 # Where the time of a job's finished loops went. Worth is what they would have taken unhindered.
-TOTAL = _record("elapsed_ms worth_ms own_ms collision_ms padding_ms skip_ms")
+# Lost is the part of that worth which faults undid.
+TOTAL = _record(
+    "elapsed_ms worth_ms own_ms collision_ms padding_ms skip_ms saving_ms slow_ms lost_ms"
+)
 
 # What a job's hosts have measured since they last reported.
 TALLY = _record(

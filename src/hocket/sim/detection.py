@@ -1,0 +1,81 @@
+"""What the scheduler is told of faults, and when. What it does about them is its own affair."""
+
+import heapq
+import math
+from collections.abc import Callable
+from functools import partial
+from itertools import count
+
+from hocket.sim.faults import Cause, Fault
+from hocket.sim.playback import Playback
+from hocket.sim.scheduler import Scheduler
+
+# From a fault until its jobs fail. Hocket's were measured, with a power command and
+# --restart-if-hung. Slurm's are NCCL's timeout and SlurmdTimeout.
+HOCKET_DELAYS_S: dict[Cause, float] = {"crash": 15, "hang": 60, "dead": 45, "rack": 600}
+SLURM_DELAYS_S: dict[Cause, float] = {"crash": 15, "hang": 600, "dead": 300, "rack": 300}
+RACK_FENCE_S = 1800.0  # until an operator has fenced a silent rack
+HEALTH_CHECK_S = 120.0  # until a warned server fails its health check
+
+
+class Detection:
+    def __init__(self, playback: Playback, scheduler: Scheduler, as_slurm: bool) -> None:
+        self._playback, self._hardware, self._scheduler = playback, playback.hardware, scheduler
+        self._as_slurm = as_slurm
+        self._agenda: list[tuple[float, int, Callable[[], None]]] = []
+        self._order = count()
+        for fault in playback.workload.faults or ():
+            for at_s in {_noticed_s(fault), fault.out_s, fault.back_s}:
+                self._at(max(0.0, at_s), partial(self._report, fault))
+
+    @property
+    def next_s(self) -> float:
+        return self._agenda[0][0] if self._agenda else math.inf
+
+    def catch_up(self) -> list[int]:
+        """Tells the scheduler all that is due, and returns the jobs that have just been hit."""
+        now_s, hits = self._playback.now_s, self._playback.apply_faults()
+        delays_s = SLURM_DELAYS_S if self._as_slurm else HOCKET_DELAYS_S
+        for job, fault in hits.items():
+            self._at(now_s + delays_s[fault.cause], partial(self._fail, job, fault))
+        while self.next_s <= now_s:
+            heapq.heappop(self._agenda)[2]()
+        return list(hits)
+
+    def _at(self, at_s: float, action: Callable[[], None]) -> None:
+        heapq.heappush(self._agenda, (float(at_s), next(self._order), action))
+
+    def _report(self, fault: Fault) -> None:
+        now_s = self._playback.now_s
+        if fault.link and not self._as_slurm:
+            self._scheduler.set_link(*fault.link, self._hardware.link_speed(fault.link, now_s) > 0)
+        for server in self._hardware.servers_of(fault):
+            own = self._hardware.faults_of([server])
+            known = [each for each in own if _noticed_s(each) <= now_s < each.back_s]
+            if any(each.is_out(now_s) and each.cause in ("dead", "rack") for each in known):
+                self._scheduler.lose_agent(server)
+            else:
+                self._scheduler.report_health(server, is_healthy=not known)
+
+    def _fail(self, job: int, fault: Fault) -> None:
+        scheduler, name = self._scheduler, self._playback.workload.jobs[job].name
+        broken = set(self._hardware.servers_of(fault))
+        self._playback.fail(job)
+        if self._as_slurm:
+            scheduler.requeue_at_once(name)
+        elif fault.cause == "rack":  # the ranks elsewhere time out
+            scheduler.crash(name, set(self._playback.attempts[job][-1].servers) - broken)
+            scheduler.release_partly(name)
+            self._at(fault.out_s + RACK_FENCE_S, partial(scheduler.end_tasks, name, lost=broken))
+        elif fault.cause == "dead":
+            scheduler.end_tasks(name, lost=broken)
+        elif fault.cause == "crash":
+            scheduler.crash(name, broken)
+            scheduler.end_tasks(name)
+        else:
+            scheduler.restart_hung(name)
+
+
+def _noticed_s(fault: Fault) -> float:
+    is_warned = fault.server is not None and fault.speed == 1
+    return min(fault.begins_s + HEALTH_CHECK_S, fault.out_s) if is_warned else fault.out_s

@@ -1,0 +1,56 @@
+"""Slurm's `--requeue=expedite`: a failed job keeps its sound servers, and takes the first idle."""
+
+from itertools import chain
+
+from hocket.model.cluster import Cluster
+from hocket.model.planning import Decision, Fact, JobStopping
+from hocket.planner.planner import TICK_S
+from hocket.planner.policies.baselines import BestFit
+from hocket.planner.policies.switches import Switches, Tidy
+
+KEEP_S = 600.0
+
+
+class ExpeditedBestFit(BestFit):
+    def __init__(self, cluster: Cluster, *settings: float) -> None:
+        super().__init__(cluster, *settings)
+        self._failed: dict[str, tuple[list[int], float]] = {}  # the servers kept, and until when
+
+    def tell(self, fact: Fact) -> None:
+        if isinstance(fact, JobStopping) and not fact.saving:
+            servers = list(self.running[fact.job].placement.servers)
+            if len(servers) > 1:
+                self._failed[fact.job] = servers, fact.at_s + KEEP_S
+                self._set_kept(servers, True)
+        super().tell(fact)
+
+    def decide(self, now_s: float) -> list[Decision]:
+        starts: list[Decision] = []
+        for name, (servers, until_s) in list(self._failed.items()):
+            self._replace_lost(servers)
+            is_whole = self.slots.are_usable(servers)
+            if is_whole or now_s + TICK_S > until_s:
+                self._set_kept(self._failed.pop(name)[0], False)
+            if is_whole and (request := self.queue.get(name)):
+                starts.append(self._start_on(request, servers, now_s))
+        return starts + super().decide(now_s)
+
+    def _replace_lost(self, servers: list[int]) -> None:
+        slots = self.slots
+        for rank, old in enumerate(servers):
+            if slots.idle_servers and not slots.are_usable([old]):
+                servers[rank] = next(chain(slots.idle[self.cluster.rack_of[old]], *slots.idle))
+                slots.set_kept(old, False)
+                slots.set_kept(servers[rank], True)
+
+    def _set_kept(self, servers: list[int], kept: bool) -> None:
+        for server in servers:
+            self.slots.set_kept(server, kept)
+
+
+class ExpeditedSwitches(ExpeditedBestFit, Switches):
+    pass
+
+
+class ExpeditedTidy(ExpeditedBestFit, Tidy):
+    pass
