@@ -67,7 +67,7 @@ def fencing(folder: Path, seed: int, tiny: bool) -> dict[str, object]:
         Campaign(names, seed + n, jobs_per_s=3.0, gangs=2, fence_after_s=silent_s)
         for n, names in enumerate([["dead-server"]] if tiny else SCHEDULES)
     ]
-    result = faults.run([campaigns], folder)
+    result = faults.run([campaigns], folder, faults.room())
     histories = [read_history(folder / str(n) / "records") for n in range(len(campaigns))]
     deaths_s = [
         round(window.ended_s - window.began_s, 1)
