@@ -1,6 +1,7 @@
 """Faults in the simulator. Loops take a second, so the small cases can be worked out by hand."""
 
 import json
+import re
 
 import numpy as np
 import pytest
@@ -23,7 +24,7 @@ from hocket.sim.presets import PRESETS
 from hocket.sim.replay import replay
 from hocket.sim.scheduler import Scheduler
 from hocket.sim.simulation import simulate
-from hocket.sim.workload import JobSpec, Workload
+from hocket.sim.workload import Change, JobSpec, Workload, save_workload
 from hocket.site.files import BadFile
 
 CLUSTER = Cluster.regular(3, 4, spines=4, oversubscription=0.25)
@@ -254,3 +255,19 @@ def test_the_commands_draw_read_and_report_faults(tmp_path, capsys):
     assert {tuple(e) for e in events if e["event"] == "fail"} == {("event", "t", "job")}
     assert run(["score", site, str(out / "events.jsonl")]) == 0
     assert "outage, p90" in capsys.readouterr().out
+
+
+def test_a_comparison_reports_what_faults_cost(tmp_path, capsys, monkeypatch):
+    monkeypatch.setattr("os.sched_getaffinity", lambda pid: {0})
+    save_workload(workload(crash()), tmp_path)
+    page = tmp_path / "comparison.html"
+    assert run(["compare", str(tmp_path), "--seeds", "1", "--out", str(page)]) == 0
+    assert re.search(r"outage, median +5.3 min +5.3 min +5.2 min", capsys.readouterr().out)
+    assert "<td>lost to broken</td><td>5.00%</td><td>5.00%</td>" in page.read_text()
+
+
+@pytest.mark.xfail(strict=True, reason="a later attempt goes back to the loop before `change`")
+def test_a_changed_loop_stays_changed_after_a_restart():
+    job = replace(JOB, change=Change(after=100, iteration_ms=2000, comm_fraction=0.5))
+    result = simulate(replace(workload(crash(), job=job), to_s=15_000), "best-fit", stride=1)
+    assert story(result)[-1] == (Finished, OUT_S + 315 + 2 * (5000 - 1850))
