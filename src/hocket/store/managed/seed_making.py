@@ -11,6 +11,7 @@ import shutil
 from pathlib import Path
 from typing import NamedTuple
 
+from hocket.store.layout import Damaged
 from hocket.store.managed import seed
 from hocket.store.managed.disk import DATA, Life, MemberDisk
 from hocket.store.managed.disk_watch import LEAST_ROOM_BYTES
@@ -44,7 +45,7 @@ class SeedMaking:
 
     async def make(self, recipe: Recipe) -> Path:
         """Returns a scratch folder with the seed. Raises as `seed_from_member` does."""
-        if self._ahead and self._ahead[0] == recipe:
+        if self._ahead and self._ahead[0] == recipe and not _had_trouble(self._ahead[1]):
             await asyncio.wait([self._ahead[1]])
             (_, making), self._ahead = self._ahead, None
             return making.result()
@@ -62,6 +63,11 @@ class SeedMaking:
             scratch, recipe.member, recipe.life, recipe.generation, recipe.is_restore
         )
         return scratch
+
+
+def _had_trouble(making: asyncio.Task[Path]) -> bool:
+    """Whether it has failed through no fault of the data. That may have been hours ago."""
+    return making.done() and not isinstance(making.exception(), Damaged | None)
 
 
 def _has_room(member: Path) -> bool:

@@ -209,7 +209,9 @@ class Supervisor:
         first_start = Order("create") if self._site.new_store_file.exists() else None
         order, self._order = self._order or first_start, None
         self._become(Busy())
-        self._stamp = self._disk.stamp()
+        before, self._stamp = self._stamp, self._disk.stamp()
+        if self._stamp != before:  # a disk that is mounted again has its old stamp again
+            await self._making.drop()
         try:
             if self._verdict and self._verdict.stamp == self._stamp:
                 raise self._verdict.damage
