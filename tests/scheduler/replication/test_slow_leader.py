@@ -10,19 +10,28 @@ from hocket.scheduler.replication.peers import Greeting, Peers
 from hocket.scheduler.timeouts import now_s
 from tests.scheduler.core.driver import FOUR_SERVERS, Driver
 
+GREETS_ALIKE = pytest.mark.xfail(strict=True, reason="for 5 s its greeting is that of a slow one")
+
 
 @pytest.mark.parametrize(
-    ("is_heard", "still_s", "stands"), [(False, 1.6, True), (True, 1.6, False), (True, 3.6, True)]
+    ("leader", "still_s", "stands"),
+    [
+        ("silent", 1.6, True),
+        ("restarted", 1.6, True),
+        ("slow", 1.6, False),
+        ("slow", 3.6, True),
+        pytest.param("cut off from the store", 1.6, True, marks=GREETS_ALIKE),
+    ],
 )
 def test_when_a_follower_stands(
-    is_heard: bool, still_s: float, stands: bool, monkeypatch: pytest.MonkeyPatch
+    leader: str, still_s: float, stands: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def reason() -> str | None:
         monkeypatch.setattr(asyncio.get_running_loop(), "time", lambda: 100.0)
         follower, peers = Mock(state=Driver().state), Peers(1, 3, Mock())
         follower.advanced_s = now_s() - still_s
-        if is_heard:
-            peers.greeted(0, Greeting(1, (1, 2), (1, 2), {}))
+        if leader != "silent":
+            peers.greeted(0, Greeting(1, (1, 2), (1, 2), {}, ready=leader != "restarted"))
         return Leadership(FOUR_SERVERS, Mock(), follower, peers, Mock())._reason_to_stand()
 
     assert bool(asyncio.run(reason())) == stands

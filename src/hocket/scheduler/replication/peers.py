@@ -179,11 +179,12 @@ class Peers:
             for peer in self.others
         )
 
-    def heard_s(self, peer: int) -> float:
-        return self._heard_s.get(peer, -math.inf)
+    def was_ready_since(self, peer: int, since_s: float) -> bool:
+        """One that has restarted, halted or diverged is heard too, but is not ready."""
+        return self._heard_s.get(peer, -math.inf) > since_s and self.greetings[peer].ready
 
     def _hears(self, peer: int) -> bool:
-        return now_s() - self.heard_s(peer) < PEER_SILENT_S
+        return now_s() - self._heard_s.get(peer, -math.inf) < PEER_SILENT_S
 
 
 Answer = TypeVar("Answer")
