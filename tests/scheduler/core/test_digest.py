@@ -64,3 +64,10 @@ def test_two_servers_that_are_swapped_change_it(site: Driver):
     before = digest(site.state)
     site.state.servers.reverse()
     assert digest(site.state) != before
+
+
+def test_a_wrong_value_in_a_shared_environment_changes_it(site: Driver):
+    site.submit(JobSpec(("train",), login_env={"SEED": "1"}))
+    before, pieces = digest(site.state), site.state.logins.pieces
+    pieces |= {name: piece.replace(b"1", b"2") for name, piece in pieces.items()}
+    assert digest(site.state) != before

@@ -29,7 +29,8 @@ from hocket.scheduler.core.state.state import State
 COMPARED_A_STEP = 5_000
 HASHED_A_STEP = 50
 
-_Change = tuple[object, Struct | None, Struct | None]  # a record's name, its old value and its new
+_Record = Struct | bytes
+_Change = tuple[object, _Record | None, _Record | None]  # a name, the old value and the new
 
 
 class Digester:
@@ -57,12 +58,12 @@ class Digester:
 
 def _changes(old: Image, new: Image) -> Iterator[list[_Change]]:
     """The records that were added, replaced or removed, of `COMPARED_A_STEP` at a time."""
-    columns: list[tuple[Collection[object], Iterable[Struct | None], Iterable[Struct]]] = [
+    columns: list[tuple[Collection[object], Iterable[_Record | None], Iterable[_Record]]] = [
         (["cluster"], [old.cluster], [new.cluster]),
         (range(max(len(old.servers), len(new.servers))), old.servers, new.servers),
     ]
-    by_key: list[tuple[Mapping[Any, Struct], Mapping[Any, Struct]]]
-    by_key = [(old.jobs, new.jobs), (old.recipes, new.recipes)]
+    by_key: list[tuple[Mapping[Any, _Record], Mapping[Any, _Record]]]
+    by_key = [(old.jobs, new.jobs), (old.recipes, new.recipes), (old.logins, new.logins)]
     columns += ((now, map(before.get, now), now.values()) for before, now in by_key)
     for names, olds, news in columns:
         rows = zip_longest(names, olds, news)
@@ -75,9 +76,11 @@ def _changes(old: Image, new: Image) -> Iterator[list[_Change]]:
             yield [(key, before[key], None) for key in removed]
 
 
-def _hash_record(name: object, record: Struct | None) -> int:
+def _hash_record(name: object, record: _Record | None) -> int:
     if record is None:
         return 0
+    if isinstance(record, bytes):
+        return _hash((name, record))
     if isinstance(record, Job):
         record = replace(record, stored_spec=record.spec)
     return _hash((name, _canonical_decoder(record.__class__).decode(msgpack.encode(record))))
