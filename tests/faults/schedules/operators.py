@@ -151,6 +151,15 @@ def _go_on_from_the_past(scene: Scene, key: str) -> None:
 def cancel_held(scene: Scene) -> None:
     for held in expect("the jobs that are held", lambda: [_held(scene)])[0]:
         expect("a cancellation", partial(scene.rig.clients.operator.cancel, held.job))
+    expect("machines that are trusted", partial(_trusts_machines, scene))
+
+
+def _trusts_machines(scene: Scene) -> bool:
+    """As the runbook says, if most replicas have lost their data folders."""
+    operator = scene.rig.clients.operator
+    if "trust-machines" in (awaited := operator.cluster().unheard_server):
+        operator.call(routes.TRUST_MACHINES, api.Input())
+    return not awaited
 
 
 def _held(scene: Scene) -> list[api.JobSummary]:

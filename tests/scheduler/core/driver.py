@@ -34,6 +34,7 @@ class Driver:
         self.now_s = START_S  # the uptime
         self.clock_error_s = 0.0
         self.epoch = 1
+        self.keeps_revocations = True  # as replicas do whose data folders outlast a restore
         self.entries: list[bytes] = []
         self._keys = itertools.count()
         self._turns: dict[tuple[str, int], Turns | None] = {}  # by job and version
@@ -48,7 +49,7 @@ class Driver:
             position,
             0,
             self.now_s + self.clock_error_s,
-            tuple(Proposal(1, c) for c in some),
+            tuple(Proposal(1, c) for c in self._with_witnesses(some)),
             self.now_s,
         )
         self.entries.append(STATE.encode(entry))
@@ -58,6 +59,12 @@ class Driver:
             first = self._turns.setdefault((job.id, job.version), job.plan.turns)
             assert first == job.plan.turns, "P5: one version has two plans"
         return changes.results.get(1)
+
+    def _with_witnesses(self, some):
+        for command in some:
+            yield command
+            if isinstance(command, commands.Restored) and self.keeps_revocations:
+                yield commands.KeptRevocations(0, 1, 0)
 
     def wait(self, seconds: float) -> None:
         self.now_s += seconds

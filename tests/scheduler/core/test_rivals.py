@@ -6,8 +6,9 @@ from hocket.model.api import NewServer
 from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.servers.presence import desired
-from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state import commands, snapshot
 from tests.scheduler.core.driver import START_S, Driver
+from tests.scheduler.invariants import loaded
 
 LOST, WELL = Exit("lost"), Exit("exited", 0)
 
@@ -97,6 +98,7 @@ def test_a_machine_that_was_replaced_since_the_backup_keeps_its_jobs(
 
 
 def restore_and_hear(site: Driver, table: str, after_s: int = 60) -> None:
+    site.keeps_revocations = False
     site.do(commands.Restored(int(START_S) + after_s))
     site.now_s = START_S + after_s + 60
     assert site.refusal(commands.TrustMachines()) == "conflict"
@@ -111,34 +113,38 @@ def waiting(site: Driver) -> str:
     return site.submit(JobSpec(("train",), 8))
 
 
+@pytest.mark.parametrize("table", ["rebooted", "table"], ids=["rebooted", "stayed on"])
 def test_no_release_rests_on_a_machine_that_was_replaced_since_the_backup(
-    site: Driver, waiting: str
+    site: Driver, waiting: str, table: str
 ) -> None:
     """The job has since begun on the new machine, which has yet to be heard."""
-    restore_and_hear(site, "rebooted")
+    restore_and_hear(site, table)
     assert site.refusal(commands.Release(waiting, "admin")) == "conflict"
     site.do(commands.TrustMachines())
     assert site.refusal(commands.Release(waiting, "admin")) is None
 
 
-@pytest.mark.parametrize(
-    "end", [lambda site: site.fence(0), lambda site: site.do(commands.TrustMachines())]
-)
-def test_nor_does_a_cancellation(site: Driver, waiting: str, end) -> None:
-    restore_and_hear(site, "rebooted")
+def test_nor_does_a_cancellation(site: Driver, waiting: str) -> None:
+    restore_and_hear(site, "table")
     site.do(commands.Cancel(waiting, "admin"))
     assert site.state_of(waiting) == "held"
-    end(site)
+    site.do(commands.TrustMachines())
     assert site.state_of(waiting) == "cancelled"
 
 
-def test_a_machine_that_stayed_on_needs_nobody_s_word(site: Driver, waiting: str) -> None:
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy revokes nothing")
+def test_nor_if_its_successor_has_a_copy_of_its_credentials(site: Driver, waiting: str) -> None:
+    backup = loaded(snapshot.encode(site.state))
+    site.fence(0)
+    boot(site, "successor", "elsewhere", 2000)
+    site.place(waiting, 0)
+    kept, site.state = commands.Revoke(site.state.ledger.revoked_ms), backup
     restore_and_hear(site, "table")
-    assert boot(site, "rebooted later", "host0", 2000)
-    assert site.refusal(commands.Release(waiting, "admin")) is None
+    site.do(kept, *(commands.KeptRevocations(replica, 3, 0) for replica in range(3)))
+    assert site.refusal(commands.Release(waiting, "admin")) == "conflict"
 
 
-def test_nor_does_any_if_most_replicas_kept_their_revocations(site: Driver, waiting: str) -> None:
+def test_nothing_waits_if_most_replicas_kept_their_revocations(site: Driver, waiting: str) -> None:
     restore_and_hear(site, "rebooted")
     for replica, since_s in (0, 0), (0, 0), (1, site.state.ledger.restored_s):
         site.do(commands.KeptRevocations(replica, 3, since_s))

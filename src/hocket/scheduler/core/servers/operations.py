@@ -95,8 +95,6 @@ def add_server(state: State, command: commands.AddServer) -> Done:
     )
     forgotten = tuple(islice((one for one in orders if one.replica == FORGOTTEN_REPLICA), 1))
     added = Server(restored=bool(state.ledger.restored_s), power_orders=forgotten)
-    if cluster.servers in state.ledger.unlisted:
-        added = replace(added, table_in_backup="")
     state.put_server(cluster.servers, added)
     state.ledger.unlisted = tuple(n for n in state.ledger.unlisted if n != cluster.servers)
     state.ledger.generation += 1

@@ -235,8 +235,7 @@ def account_for(state: State, number: int, server: Server) -> None:
     if old.orphans != server.orphans:
         follow_up_arrays(state, old.orphans)
     if not state.unheard:
-        was_awaited = old.unheard or old.table_in_backup != server.table_in_backup
-        lifecycle.finish_held(state, state.by_state["held"] if was_awaited else old.orphans)
+        lifecycle.finish_held(state, state.by_state["held"] if old.unheard else old.orphans)
 
 
 @replaceable
@@ -250,7 +249,6 @@ def _register(state: State, number: int, status: Status) -> Server:
     server = state.servers[number]
     holds.note_released(state, number, status)
     orphans = _orphans(server, status)
-    is_as_in_backup = status.launch_table == server.table_in_backup
     state.changes.notes.append(
         f"The agent of {state.server_name(number)} registered as {status.incarnation}, "
         f"with {len(status.tasks)} tasks of which {len(orphans)} are orphans."
@@ -268,7 +266,6 @@ def _register(state: State, number: int, status: Status) -> Server:
         orphans_meeting=status.meeting if orphans and server.restored else None,
         holdings=status.holdings if server.restored else (),
         fenced=None,
-        table_in_backup=None if is_as_in_backup else server.table_in_backup,
     )
 
 
@@ -321,8 +318,7 @@ def check_still_silent(state: State, number: int, incarnation: str, since_s: flo
 def fence(state: State, command: Fence) -> Done:
     number, name = command.server, state.server_name(command.server)
     server = check_still_silent(state, number, command.incarnation, command.silent_since_s)
-    off = replace(disowned(state, server), fenced=command.reason, table_in_backup=None)
-    account_for(state, number, off)
+    account_for(state, number, replace(disowned(state, server), fenced=command.reason))
     for task in server.tasks:
         tasks.lost(state, task, _FENCED)
     return Done(f"{name} is fenced, and its {server.busy_slots} reserved slots are free.")

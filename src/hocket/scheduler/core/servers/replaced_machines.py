@@ -2,12 +2,9 @@
 
 Its report says nothing about the jobs on the new machine. The new machine's registration revoked
 the old credentials, and a majority of the replicas saw that. So there is no doubt if a majority has
-kept its revocations. Otherwise no release or cancellation rests on a machine that has rebooted
-since the backup, until an operator trusts the machines. A replaced one has always rebooted, since
-it was off when its server was fenced.
+kept its revocations. Otherwise releases and cancellations wait until an operator trusts the
+machines, since a replaced one that stayed on reports just as one that was never replaced.
 """
-
-from msgspec.structs import replace
 
 from hocket.model.api import Done
 from hocket.scheduler.core.attempts import lifecycle
@@ -20,14 +17,9 @@ from hocket.scheduler.core.state.state import State
 def doubt(state: State) -> None:
     """Called with the backup's state. A doubt that was open in the backup stays open."""
     ledger = state.ledger
-    was_open = ledger.machines_in_doubt_since_s is not None
-    if not was_open:
+    if ledger.machines_in_doubt_since_s is None:
         ledger.machines_in_doubt_since_s = ledger.restored_s
     ledger.witnesses = ()
-    for number, server in enumerate(state.servers):
-        if not (was_open and number in state.unconfirmed):
-            table = None if server.removed else server.launch_table
-            state.put_server(number, replace(server, table_in_backup=table))
 
 
 def note_witness(state: State, command: KeptRevocations) -> None:

@@ -81,8 +81,6 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     orphans_meeting: Meeting | None = None  # it counts only while there are orphans
     holdings: tuple[Holding, ...] = ()  # of the orphans that a restore left it
     issued_ms: int = 0  # the date of the credentials with which its agent registered
-    # Its `launch_table` before a restore, until an agent shows that one or the server is fenced.
-    table_in_backup: str | None = None
 
     @property
     def state(self) -> ServerState:

@@ -74,7 +74,6 @@ class State:
         self.set_aside: set[int] = set()  # servers
         self.attached: defaultdict[int, set[int]] = defaultdict(set)  # servers, by replica
         self.unheard: set[int] = set()  # servers
-        self.unconfirmed: set[int] = set()  # servers that have a `table_in_backup`
         self.silent: set[int] = set()  # servers
         self.with_power_orders: set[int] = set()  # servers
         self.orphans: dict[int, tuple[str, ...]] = {}  # by server, where there are any
@@ -133,11 +132,8 @@ class State:
         if self.unheard:
             name = self.server_name(min(self.unheard))
             return f"{name}, which has not reported or been fenced since the restore"
-        if self.unconfirmed and self.ledger.machines_in_doubt_since_s is not None:
-            return (
-                f"{self.server_name(min(self.unconfirmed))}, which has rebooted since the backup "
-                "and may have been replaced; see `hocket trust-machines --help`"
-            )
+        if self.ledger.machines_in_doubt_since_s is not None:
+            return "a machine that is newer than the backup; see `hocket trust-machines --help`"
         return None
 
     @replaceable
@@ -209,7 +205,6 @@ class State:
             self.attached[server.replica].add(number)
         for index, belongs in (
             (self.unheard, server.unheard),
-            (self.unconfirmed, server.table_in_backup is not None),
             (self.silent, server.state == "silent"),
             (self.with_power_orders, server.power_orders),
             (self.set_aside, server.set_aside),
