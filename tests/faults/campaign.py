@@ -23,7 +23,7 @@ from tests.faults.node import HISTORY_VARIABLE, PROXIES_VARIABLE
 from tests.faults.records import SLOTS, Episode
 from tests.faults.rig import Missed, Rig, expect
 from tests.faults.saboteur import Saboteur
-from tests.faults.schedules import SCHEDULES
+from tests.faults.schedules import FAILING, SCHEDULES
 from tests.faults.schedules.scene import BRIEF, UNTIL_CANCELLED_S, Scene
 from tests.faults.shared_load import SharedLoad, with_two_pools
 
@@ -124,7 +124,7 @@ def _run(campaign: Campaign, folder: Path) -> None:
 def _play(scene: Scene, name: str) -> Episode:
     rig, began_s, missed = scene.rig, time.monotonic(), ""
     try:
-        SCHEDULES[name](scene)
+        (SCHEDULES | FAILING)[name](scene)
     except Missed as error:
         missed = str(error)
     crashed = scene.faults.heal(began_s)

@@ -97,6 +97,7 @@ CASES: list[tuple[str, str, list[Line]]] = [
     ("declines", "was started", [*DECLINING, AGAIN]),
     ("declines", "was signalled", [*DECLINING, Signalled("a", 5.0)]),
     ("declines", "stayed parked", [*DECLINING, Unparked("a", 50.0, since_s=4.5)]),
+    ("declines", "stayed parked", [submit(parks=True), *BEGUN, Unparked("a", 50.0, since_s=4.5)]),
     ("P12", "", [*DECLINING, *PARKED, Looped("a", 41.0, 1)]),
     ("P12", "stood still", [*DECLINING, *PARKED, Looped("a", 45.0, 1)]),
     ("sound saves", "", [PLAIN, *BEGUN, *left("a", 5.0), stop("killed")]),

@@ -98,7 +98,7 @@ def shutdowns(scene: Scene, rank: Literal[0, -1], at_the_end: bool = False) -> N
 
 
 def on_a_peers_word(
-    scene: Scene, strike: Literal["shutdown", "bare shutdown", "cancellation"]
+    scene: Scene, strike: Literal["shutdown", "bare shutdown", "cancellation"], parks: bool = False
 ) -> None:
     """Each server runs `train && publish`. Only one is told, and the other trainer follows it.
 
@@ -108,7 +108,7 @@ def on_a_peers_word(
     with trainings_of(scene) as trainings:
         for wrapper in "&&", "python":
             for order in Order(restarts=1), replace(SAVING, save_s=0.0, restarts=1):
-                trainings.add((wrapper, 2, False), order, follows=True, parks=is_bare)
+                trainings.add((wrapper, 2, False), order, follows=True, parks=parks)
         servers = {scene.draws.choice(gang).server for gang in trainings.all_starts()}
         if strike != "cancellation":
             _reboot(

@@ -12,8 +12,6 @@ the faults are over it does not fall behind.
 import math
 from collections import Counter
 
-from msgspec.structs import replace
-
 from hocket.model.arrays import id_order
 from hocket.model.plan import Placement
 from hocket.model.planning import Standing, Start
@@ -156,7 +154,7 @@ class LatestStarts:
         """The planner may not have heard yet that the job has stopped avoiding some servers."""
         until_s, avoided = self._avoided_lately.get(job.id, (-math.inf, set()))
         is_recent = not job.backoff.avoid and until_s > state.ledger.uptime_s - UNHEARD_S
-        return replace(job, avoid=tuple(avoided)) if is_recent else job
+        return job.with_backoff(avoid=tuple(avoided)) if is_recent else job
 
     def _check_first(self, state: State, job: Job, standing: Standing, is_new: bool) -> None:
         sure_s, latest_s = sure_room_s(state, job, claims_in(state)), _latest_s(standing)
