@@ -7,8 +7,7 @@ trainers give up in a cut of under about 21 s: 6 s to notice a silence, and the 
 **The cause.** The trainers give up, but `srun` waits for the task that it cannot reach. So the script exits only as the cut ends, in a race with that
 server's agent. If the agent is heard first, no server is silent, and the failure counts as the script's own.
 
-**Open.** Blaming any server that was silent a moment before would [restart scripts after their own failures](own-failure-runs-again.md), since the log has
-the same for an agent that was away. The shim would have to report that a step's server was out of reach, which needs a new agent protocol. That was not built.
+**The fix.** Blaming any server that was silent a moment before would [restart scripts after their own failures](own-failure-runs-again.md), since the log has
+the same for an agent that was away. So `srun` now reports the servers that it could not reach, and both must agree.
 
-**The tests.** `tests/scheduler/core/test_order_of_exits.py`: `test_a_script_runs_again_if_its_srun_fails_only_once_a_long_cut_is_over` and
-`test_a_script_runs_again_if_a_short_cut_made_it_crash` are expected to fail. They give the scheduler only what it is told today, so a fix must add that report to them.
+**The test.** `tests/end_to_end/test_cuts.py`.

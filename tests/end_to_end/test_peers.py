@@ -1,5 +1,6 @@
 """The shims of a job begin and end together, whatever becomes of their agents."""
 
+import os
 import shutil
 import socket
 import sys
@@ -175,6 +176,19 @@ def test_a_silent_shim_costs_only_a_wrapped_trainer_its_warning(
         job.await_no_processes(1)
     assert (job.end().state, bool(job.saves), job.has_published) == ("cancelled", is_warned, False)
     assert ("got no signal" in job.end().reason) != is_warned
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing there can hold the script")
+def test_a_script_on_a_silent_server_does_not_go_on_when_its_peer_is_killed(lab, client, tmp_path):
+    os.mkfifo(tmp_path / "peer")
+    script = f"[ $NODE_RANK = 0 ] || {TRAIN} >peer; cat peer; touch published"
+    job = Pair(lab, client, tmp_path, script, grace_s=1.0)
+    eventually(lambda: any(tmp_path.glob("words/*")) and client.status(job.id).state == "running")
+    shell = job.script(0)
+    with paused(job.agents[0], job.shim(0)):
+        client.cancel(job.id)
+        eventually(lambda: not is_alive(shell))
+    assert (job.end().state, job.has_published) == ("cancelled", False)
 
 
 def test_a_fenced_server_is_not_waited_for(lab: Lab, client: Client, tmp_path: Path) -> None:

@@ -172,3 +172,14 @@ def test_a_stop_that_nobody_confirms_lapses_and_may_still_be_carried_out(start):
     assert "did not confirm" in eventually(lambda: job.status.declined)
     job.order(stop=True, save=True)
     assert job.end().save == "in_time"
+
+
+@pytest.mark.parametrize("parks", [True])
+def test_a_trainer_that_ends_when_it_is_asked_is_not_said_to_be_slow(start):
+    job = start(f"{TRAIN} 'sys.exit()'; until [ -e finish ]; do sleep 0.01; done; publish")
+    assert job.propose() == "its training ended before it saved"
+    job.finish()
+
+
+def test_a_cancellation_that_loses_the_save_gives_the_same_cause(start):
+    assert "give --trainer NAME" in start(relay("pass"), grace_s=1).cancel().fault

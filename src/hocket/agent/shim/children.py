@@ -18,6 +18,7 @@ from hocket.agent.shim.debuggers import code_of_zombie, has_ended, kill_tracers,
 from hocket.agent.shim.orders import Orders, owner_of
 from hocket.agent.shim.outcome import ExitRecord, describe_exit
 from hocket.agent.shim.output_files import Tees
+from hocket.agent.shim.process_tree import send
 from hocket.agent.shim.signals import wake_main_thread
 from hocket.agent.shim.spawn import CANNOT_RUN, become_job
 from hocket.agent.shim.steps import Steps
@@ -166,11 +167,6 @@ def _kill_children(spared: Collection[int] = ()) -> None:
     for target in signal_targets():
         if abs(target) not in spared:
             send(target, signal.SIGKILL)
-
-
-def send(target: int, number: int) -> None:
-    with suppress(ProcessLookupError, PermissionError):
-        os.kill(target, number)
 
 
 def abandon(cgroup: str | None) -> None:

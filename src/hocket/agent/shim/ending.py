@@ -64,15 +64,11 @@ class Ending:
         self._changed_s = time.monotonic()
         self.survey_at_s = self._changed_s + FIRST_SURVEY_S if self._is_stoppable else math.inf
         self._surveyed: object = None  # the name and the processes that the last survey was for
-        self._held: Survey | None = None
+        self.held: Survey | None = None
         self._ask_fault = self._hold_fault = ""
         self._checkpoint: CheckpointPath | None = None
         self._say_held_at_s = math.inf
         self._is_between_steps = False  # its srun has ended since the save was forced
-
-    @property
-    def is_prepared(self) -> bool:
-        return self._held is not None
 
     def report_objection(self) -> None:
         """Tells the agent whether a stop would be declined. Call it often."""
@@ -95,7 +91,7 @@ class Ending:
 
         def is_settled() -> bool:
             self._steps.tend(lambda: bool(orders_so_far()))
-            if self._held and self._children.workers() - self._held.roots:
+            if self.held and self._children.workers() - self.held.roots:
                 self._hold()
             return must_end() or stop_orders.wanted.stop != stop
 
@@ -120,7 +116,7 @@ class Ending:
         if not is_alone:
             peers.end_job(must_save)
             waiting.meanwhile = lambda: self._keep_in_touch(must_save)
-        if not (survey := self._held):
+        if not (survey := self.held):
             self._ask(force=True)
             survey = self._hold()
         if self._hold_fault == _NOT_PARKED and not self._ask_fault:  # it has only just registered
@@ -148,8 +144,8 @@ class Ending:
         """Before a save that is forced, since it may be starting. False if the job ends first."""
         children, limit_s = self._children, self._save_limit_s
         self.waiting.end_within(limit_s)
-        if self._held:
-            return bool(self._held.members)
+        if self.held:
+            return bool(self.held.members)
         self._look_at_checkpoint()
         had_srun = bool(self._survey().clients)
 
@@ -177,7 +173,7 @@ class Ending:
         return True
 
     def _let_go(self) -> None:
-        self._held = None
+        self.held = None
         self._freezer.thaw_all()
         self._trainers.unpark()
 
@@ -244,7 +240,7 @@ class Ending:
                 break
             if not self.waiting.left_s:
                 break
-        self._held = survey
+        self.held = survey
         return survey
 
     def _agree(self, survey: Survey, must_save: bool) -> list[Member]:

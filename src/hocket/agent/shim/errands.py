@@ -11,6 +11,7 @@ import signal
 from contextlib import ExitStack, suppress
 
 from hocket.agent.shim.orders import Orders
+from hocket.agent.shim.process_tree import send
 from hocket.agent.shim.spawn import become_job
 from hocket.agent.timeouts import SHIM_POLL_S
 
@@ -34,8 +35,7 @@ def ask(job: Orders, command: list[str], limit_s: float) -> str | None:
         if _has_ended(pid, limit_s):
             return os.pread(answer, MOST_ANSWER_BYTES, 0).decode(errors="replace")
         for target in pid, -pid:
-            with suppress(ProcessLookupError):
-                os.kill(target, signal.SIGKILL)
+            send(target, signal.SIGKILL)
         _has_ended(pid, SHIM_POLL_S)
     return None
 

@@ -13,7 +13,7 @@ from contextlib import suppress
 
 from hocket.agent.shim.orders import Json, Orders
 from hocket.agent.shim.peers import calling
-from hocket.agent.timeouts import CLOCK_EVERY_S, PEER_AGREES_S, PEER_ANSWERS_S
+from hocket.agent.timeouts import CLOCK_EVERY_S, ENDING_POLL_S, PEER_AGREES_S, PEER_ANSWERS_S
 
 _CHILDREN = 16
 _SAMPLES = 5
@@ -25,10 +25,14 @@ class JobClock:
         self._orders = orders
         self._origin_s = time.time() - time.monotonic()
         self._error_s = math.inf if orders["node_rank"] else 0.0  # of that origin, at most
+        self._measured_by_s = 0.0  # for so long, a failure awaits the first measurement
 
     def now_s(self) -> float:
-        """The server's own clock is the more exact, unless it is shown to be wrong."""
-        own_s, shared_s = time.time(), self._origin_s + time.monotonic()
+        """For a failure. The server's own clock is the more exact, unless it is shown wrong."""
+        own_s, steady_s = time.time(), time.monotonic()
+        while self._error_s == math.inf and time.monotonic() < self._measured_by_s:
+            time.sleep(ENDING_POLL_S)
+        shared_s = self._origin_s + steady_s
         return own_s if abs(own_s - shared_s) <= self._error_s else shared_s
 
     def hear(self, body: Json) -> Json:
@@ -37,6 +41,7 @@ class JobClock:
     def keep_in_step(self) -> None:
         """For a thread of its own."""
         parent, pause_s = (self._orders["node_rank"] - 1) // _CHILDREN, 0.0
+        self._measured_by_s = time.monotonic() + PEER_ANSWERS_S * bool(self._orders["peers"])
         while parent >= 0 and self._orders["peers"] and not self.is_over.wait(pause_s):
             pause_s = min(2 * pause_s or PEER_AGREES_S, CLOCK_EVERY_S)
             with suppress(Exception), calling(self._orders, "clock", PEER_ANSWERS_S) as call:

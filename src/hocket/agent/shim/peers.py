@@ -232,8 +232,7 @@ class Peers:
             self._line.sendall(json.dumps(message).encode() + b"\n")
 
     def _send_messenger(self) -> None:
-        orders = self._orders
-        command = _messenger_command(orders)
+        command = _messenger_command(self._orders)
         self._line, its = socket.socketpair()
         self._line.setblocking(False)
         with its:
@@ -242,4 +241,4 @@ class Peers:
             self.messenger = os.posix_spawnp(
                 command[0], command, os.environ, file_actions=[*files, *closed]
             )
-        self._say(_settings(orders, "peer", PEER_ANSWERS_S))
+        self._say(_settings(self._orders, "peer", PEER_ANSWERS_S))

@@ -22,8 +22,7 @@ _taken: set[int] = set()
 
 
 def await_signal(limit_s: float) -> int | None:
-    caught = take_signal(SIGNALS, limit_s)
-    if caught:
+    if caught := take_signal(SIGNALS, limit_s):
         _taken.add(caught.number)
     return caught.number if caught else None
 

@@ -20,7 +20,7 @@ from contextlib import ExitStack, suppress
 
 from hocket.agent.shim.launcher import past_launcher
 from hocket.agent.shim.orders import Json
-from hocket.agent.shim.process_tree import MOST_DEPTH, Process, children_of, read_process
+from hocket.agent.shim.process_tree import MOST_DEPTH, Process, children_of, read_process, send
 from hocket.agent.shim.signals import is_shutting_down
 from hocket.agent.shim.spawn import Stdio
 from hocket.agent.shim.step_process import StepProcess, drain, open_pipes, open_terminal
@@ -99,12 +99,12 @@ class Step:
             self._copying += 1
         threading.Thread(target=self._copy, args=(process, theirs, streams), daemon=True).start()
 
-    def collected(self, pid: int, code: int, at_s: float) -> None:
+    def collected(self, pid: int, code: int, now_s: Callable[[], float]) -> None:
         for process in self.running:
             if process.pid == pid:
                 self._ended_in_shutdown = is_shutting_down()
                 process.code, process.reaped_s = code if code >= 0 else 128 - code, time.monotonic()
-                process.ended_s = at_s
+                process.ended_s = now_s() if code else 0.0
                 if self.claims:
                     self._searches += in_thread(self._note_orphans, process)
                 self._changed.notify_all()
@@ -168,8 +168,7 @@ class Step:
                     each.send(number)
                 if process.pid not in inside:
                     leads_group = os.getpgid(process.pid) == process.pid
-                    with suppress(ProcessLookupError, PermissionError):
-                        os.kill(-process.pid if leads_group else process.pid, number)
+                    send(-process.pid if leads_group else process.pid, number)
 
     def signal_tree(self, number: int) -> None:
         """The leaders come first, or a launcher might start anew the workers that it sees die."""
@@ -219,7 +218,7 @@ class Step:
 
     def _note_strays_and_hang_up(self) -> None:
         """A launcher that dies of the signal leaves workers that are no longer known as its."""
-        found = [each for leader in self._leaders() for each in _below(leader, MOST_DEPTH)]
+        found = [each for leader in self._leaders() for each in _below(leader)]
         with self._changed:
             self.strays += found
         self._send_hang_up()
@@ -240,7 +239,7 @@ class Step:
             leader.pid: [
                 each
                 for command in commands
-                for each in (command, *_below(command, MOST_DEPTH))
+                for each in (command, *_below(command))
                 if each.group == command.group
             ]
             for leader in self._leaders()
@@ -248,13 +247,7 @@ class Step:
         }
 
     def _in_other_groups(self) -> list[Process]:
-        found = []
-        for leader in self._leaders():
-            for descendant in _below(leader, MOST_DEPTH):
-                with suppress(ProcessLookupError):
-                    if os.getpgid(descendant.pid) != leader.pid:
-                        found.append(descendant)
-        return found
+        return [it for leader in self._leaders() for it in _below(leader) if it.group != leader.pid]
 
     def _copy(self, process: StepProcess, theirs: Stdio, streams: dict[int, str]) -> None:
         for descriptor in set(theirs):
@@ -305,11 +298,11 @@ def in_thread(work: Callable[..., None], *arguments: object) -> bool:
 
 def _kill_trees(processes: list[Process]) -> None:
     for process in filter(Process.now, processes):
-        for each in [process, *_below(process, MOST_DEPTH)]:
+        for each in [process, *_below(process)]:
             each.send(signal.SIGKILL)
 
 
-def _below(process: Process, depth: int) -> Iterator[Process]:
+def _below(process: Process, depth: int = MOST_DEPTH) -> Iterator[Process]:
     """Its descendants. An id that was used again while they were being listed is left out."""
     children = list(process.children()) if depth else []
     still_there = set(children_of(process.pid)) if children and process.now() else set()

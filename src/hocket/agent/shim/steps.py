@@ -180,7 +180,7 @@ class Steps:
 
     def collected(self, pid: int, code: int) -> None:
         for step in self._steps.values():
-            step.collected(pid, 0 if self.have_saved and step.is_own else code, self.clock.now_s())
+            step.collected(pid, 0 if self.have_saved and step.is_own else code, self.clock.now_s)
 
     def close(self) -> None:
         """Refuses any further start."""

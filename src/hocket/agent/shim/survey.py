@@ -42,7 +42,7 @@ class TaskFacts(NamedTuple):
 
 class Survey:
     def __init__(self, facts: TaskFacts) -> None:
-        self._facts = facts
+        self._facts, self._started = facts, facts.own.union(*facts.steps)
         self.roots, self.members = facts.roots, family_of(facts.roots)
         for member in self.members:
             if facts.script and member.pid in facts.own and member.role == "shell":
@@ -137,11 +137,8 @@ class Survey:
 
     def _has_handler(self, member: Member) -> bool:
         """A fork of the shim has the shim's blocked signals until it is ready for its exec."""
-        is_starting = member.process.is_fork and member.pid in self._started()
+        is_starting = member.process.is_fork and member.pid in self._started
         return member.process.handles(self._facts.signal) and not is_starting
-
-    def _started(self) -> set[int]:
-        return self._facts.own.union(*self._facts.steps)
 
     def _place(self, member: Member) -> None:
         if self._must_keep_running(member):
@@ -168,7 +165,7 @@ class Survey:
 
     def _choose_among_services(self, served: set[Member]) -> None:
         """One started with `&` is a trainer only if it is like one, or there is no other."""
-        started = self._started() if self._may_guess else set()
+        started = self._started if self._may_guess else set()
         possible = [it for it in self.services if it.root.pid in started and it.root not in served]
         foreground = [it for it in possible if not it.process.is_background]
         names, roots = {it.name for it in foreground}, {it.root for it in foreground}

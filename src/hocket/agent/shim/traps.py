@@ -20,8 +20,7 @@ PRELUDE = r"""# Hocket ends this script by SIGRTMAX, so that only its traps run.
 { _hocket_last=$_ _hocket_options=$-; set +a; } 2>/dev/null  # `bash -x` shows none of this file
 _hocket_end() {
     trap - CHLD ERR DEBUG RETURN  # bash misreads a $(...) during which another trap comes
-    _hocket_options=$-
-    set +e  # a trap on the signal expects a living trainer, and must still get to its end
+    _hocket_options=$-; set +e  # a trap on the signal expects a living trainer
     ulimit -Sn hard
     wait() { if (($#)); then builtin wait "$@"; else _hocket_wait $(jobs -p); fi; }
     local _hocket_own _hocket_exit _hocket_signal=${HOCKET_SIGNAL:-SIGTERM}

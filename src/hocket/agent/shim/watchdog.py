@@ -59,7 +59,5 @@ def _kill(cgroup: str | None) -> None:
         return
     for pid in children_of(os.getpid()):
         with suppress(OSError), os.fdopen(os.pidfd_open(pid)) as child:
-            os.waitid(
-                os.P_PIDFD, child.fileno(), os.WEXITED | os.WNOHANG | os.WNOWAIT
-            )  # is it ours
+            os.waitid(os.P_PIDFD, child.fileno(), os.WEXITED | os.WNOHANG | os.WNOWAIT)  # ours?
             signal.pidfd_send_signal(child.fileno(), signal.SIGKILL)

@@ -205,7 +205,11 @@ class WindingUp:
         zombie, number = reporter.process.now(), self._number
         code = zombie.exit_code() if zombie else self._children.codes.get(reporter.pid)
         good = {0, -number, 128 + number, _SUBMITIT_CODE} if self._orders["checkpoint"] else {0}
-        return "" if code in good else _describe(code)
+        if code is None:
+            return "its exit code could not be seen"
+        if code < 0 and code not in good:
+            return f"it was ended by signal {-code} ({signal.strsignal(-code)})"
+        return "" if code in good else f"it exited with code {code}"
 
 
 def _have_left(members: Iterable[Member]) -> bool:
@@ -214,11 +218,3 @@ def _have_left(members: Iterable[Member]) -> bool:
 
 def _above_the_living(members: Iterable[Member]) -> set[Member]:
     return {each for it in members if it.is_alive() for each in it.above()}
-
-
-def _describe(code: int | None) -> str:
-    if code is None:
-        return "its exit code could not be seen"
-    if code < 0:
-        return f"it was ended by signal {-code} ({signal.strsignal(-code)})"
-    return f"it exited with code {code}"
