@@ -131,18 +131,17 @@ class _Server:
             return plain
         if plain.family != socket.AF_UNIX:
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        handshakes = self._handshakes
         with plain.dup() as handle:
             with self._lock:
-                handshakes.append(handle)
-                if len(handshakes) > MOST_HANDSHAKES:
+                self._handshakes.append(handle)
+                if len(self._handshakes) > MOST_HANDSHAKES:
                     with suppress(OSError):
-                        handshakes.popleft().shutdown(socket.SHUT_RDWR)
+                        self._handshakes.popleft().shutdown(socket.SHUT_RDWR)
             try:
                 return self._tls(plain)
             finally:
                 with self._lock, suppress(ValueError):
-                    handshakes.remove(handle)
+                    self._handshakes.remove(handle)
 
     def _reply(self, line: bytes) -> Json:
         try:
