@@ -61,3 +61,13 @@ def test_srun_sends_small_requests_and_scontrol_shows_every_host(kind, tmp_path,
     assert given == ({} if kind == "random" else of_job | of_step)
     assert subprocess.call(["/bin/true"], env=given) == 0
     assert capsys.readouterr().out.split() == hosts
+
+
+def test_a_step_may_list_very_many_nodes_in_any_order():
+    hosts = list(map(NAMES["address"], SCATTERED))
+    listed = {"SLURM_STEP_NODELIST": hostlist.compress(random.Random(0).sample(hosts, 16_384))}
+    task = layout.Task(0, 0, hosts[0], listed | {"SLURM_STEP_ID": "0"}, ())
+    with patch.dict(os.environ, HOCKET_ADDRESSES=",".join(hosts), HOCKET_EXPORTED=""):
+        request = json.encode(srun._step_spec({}, ["true"], [task], False, {}))
+    assert len(request) < 6 * len(hosts)
+    assert json.decode(request, type=StepSpec).env.keys() == listed.keys()

@@ -316,3 +316,12 @@ def test_an_attempt_that_was_withdrawn_is_no_restart(lab: Lab, client: Client) -
     printed(f"hocket release {job}")
     assert output(client, job) == ["restarts none"]
     assert (client.status(job).attempt, Path("step").read_text()) == (2, "new\n")
+
+
+def test_a_long_node_list_reaches_the_tasks_on_every_server(client: Client) -> None:
+    job = submit("""
+        #SBATCH -N2
+        export SLURM_NODELIST=$(yes $SLURMD_NODENAME | head -6000 | paste -sd,)
+        srun sh -c 'scontrol show hostnames "$SLURM_NODELIST" | wc -l'
+    """)
+    assert output(client, job) == ["6000", "6000"]
