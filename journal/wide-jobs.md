@@ -1,0 +1,78 @@
+# Wide jobs and large clusters
+
+## The problem
+
+One job of 6,144 servers deposed leader after leader, and at 16,384 a replica reached 9 GiB and nothing started.
+Once a report cost the same at any width, four causes were left.
+
+1. Each change to a job sent every server all its peers, in one turn of the event loop. With 16,384 long names that is
+   727 KB a message. A start has three such messages to each server, so 36 GB in all.
+2. `HOCKET_ADDRESSES` passed Linux's 128 KiB, and Slurm's node lists passed the 256 KiB of a step's request.
+3. The first entry held the whole cluster: 8.1 MB for 100,000 named servers and 64 spines. The store takes 1.5 MiB.
+4. A look at the links went through every pair of an all-to-all job. It took 1.8 s at 1,024 servers and 6.2 s at 2,048.
+
+## Peers: once, and in slices
+
+The list is packed once and sent once on each connection, by the two ends of the connection. Neither state machine knows
+of it, and a new connection starts afresh, so there is nothing to recover. Jobs of up to 32 servers keep their peers
+inline, which saves them a message. Servers are told 128 to a turn of the event loop.
+
+`bench/run scale --servers 2050 --parts wide`, on 32 cores with a load of 19 to 86. The first and last rows ran
+alternately. Each change was switched off by its constant. Without the list sent once, the stand-in agents also decode and
+record more, so the processor time is the fairest column.
+
+| | `wide_start_s` | a replica's processor time for it, s | `wide_restart_s` | `replica_mib` |
+| --- | --- | --- | --- | --- |
+| neither | 1.94, 1.42, 1.16 | 0.76, 0.82, 0.83 | 4.61, 3.35, 3.40 | 563, 570, 562 |
+| slices alone | 2.56 | 0.95 | 4.51 | 441 |
+| sent once alone | 0.95 | 0.36 | 3.22 | 361 |
+| both | 0.77, 0.45, 0.48 | 0.36, 0.38, 0.33 | 2.96, 2.30, 2.48 | 342, 339, 340 |
+
+Slices save no time, but bound a turn and the buffers. No run at this size had an election, with or without them.
+One run of both at 4,100 servers gave 1.6, 0.82, 4.2 and 441, also with none. A restart includes a backoff of 1 s.
+
+The full size ran only in one process: one replica that held all 17,000 sessions, with stubs for agents, and no TLS, store or
+telemetry. These are processor times of one run, stubs included, for a job of 16,384 servers.
+
+| | ring | all-to-all |
+| --- | --- | --- |
+| start, s (of which the planner) | 5.1 (1.3) | 8.6 (4.3) |
+| restart, s | 9.9 (1.0) | 11.8 (3.3) |
+| the leader's longest turn, s | 0.34 | 0.22 |
+| the list, to each server | 58 KB | 54 KB |
+| any other message | 350 bytes | 350 bytes |
+| memory, with the planner | 396 MiB | 399 MiB |
+
+At first these times were nearly twice as long, because the tests' store applies each entry to a state of its own.
+A restart is three reports from each server, and its profile is flat. To go further, reports would have to be merged
+before the log.
+
+A launch names at most 64 lost peers. A bitmap would still grow with the job. Shims need the list only to go on before
+`all_held` comes, so a job that loses more waits for that.
+
+## Variables
+
+A variable is left out only where Linux would refuse it, so no program that ran before loses one. Cutting it short would
+have given a wrong answer. `HOCKET_SERVERS_FILE` is there at any width, so code that reads it can be tried on one server.
+
+`srun` sends a long node list as node ranks, and the shim writes the names. Leaving out only the lists that equal the
+job's would have failed for a step on all nodes but one. Nodes in a random order make no ranges, and take about five
+bytes each.
+
+## The cluster in pieces
+
+Compression alone would only have moved the limit: 100,000 random names still take over 1 MB. Splitting an entry over
+several keys would have changed the one guarded write, and backups. So a large cluster is compressed and logged in pieces,
+each in an election of its own, and nobody leads until the last. Three real replicas with that cluster logged five pieces
+in 1.8 s, and acknowledged a job 7 s after they were started. Without the pieces they elected nobody, and now log that they
+cannot append.
+
+## Links
+
+An all-to-all of more than 129 servers is summed by rack and spread over the spines, as the unlisted part of a measured job
+already was. That takes 6 ms at 2,048 servers and 42 ms at 16,384.
+
+## What is left
+
+Each agent looks up the address of every peer, to tell its job's sockets from others. Where agents go by name, a start
+therefore costs the name server the square of the job's width.
