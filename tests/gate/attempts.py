@@ -17,7 +17,7 @@ import socket
 import subprocess
 import sys
 import traceback
-from contextlib import suppress
+from contextlib import redirect_stdout, suppress
 from dataclasses import asdict, dataclass, field
 from functools import cache
 from importlib import import_module
@@ -28,7 +28,7 @@ from tests.gate.fake_shim import FakeShim
 from tests.waiting import eventually
 
 IMPORTS = """hocket.gate.lightning_saving hocket.gate.huggingface_saving torch._dynamo torchmetrics
-    omegaconf torch.profiler._cupti_monitor torch.utils.serialization
+    datasets peft omegaconf torch.profiler._cupti_monitor torch.utils.serialization
     transformers.models.bert.modeling_bert transformers.models.gpt2.modeling_gpt2"""
 VARIABLES = {"OMP_NUM_THREADS": "1", "HF_HUB_OFFLINE": "1", "PYTHONWARNINGS": "ignore"}
 
@@ -96,7 +96,7 @@ def _serve():
     import gc
 
     for name in IMPORTS.split():
-        with suppress(ImportError):
+        with suppress(ImportError), redirect_stdout(sys.stderr):
             import_module(name)
     gc.freeze()
     for line in sys.stdin:

@@ -1,0 +1,60 @@
+"""Stops 60 scripts for Lightning and the Trainer, and compares each with a run that never stops.
+
+Each is stopped inside its first epoch, and in another job at the end of an epoch and once more.
+The worse outcome counts. Words on the command line choose scripts by name.
+"""
+
+import argparse
+import tempfile
+import tomllib
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from tests.gate import attempts
+
+STOPS = [[3], [6, 14]]
+OFFLINE = {"WANDB_MODE": "offline", "WANDB_ERROR_REPORTING": "false", "HF_DATASETS_OFFLINE": "1"}
+
+
+def scripts() -> dict[str, str]:
+    def read(name: str) -> dict:
+        return tomllib.loads(Path(__file__).with_name(f"{name}.toml").read_text())
+
+    before = read("preludes")
+    return {
+        f"{group}/{framework}/{name}": before["all"] + before[framework] + script
+        for group in ("everyday", "hostile")
+        for framework, named in read(group).items()
+        for name, script in named.items()
+    }
+
+
+def outcome(name: str, folder: Path, no_stop: bool = False) -> tuple[str, str]:
+    attempts.VARIABLES |= OFFLINE
+    script, ranks = scripts()[name], 2 if name.endswith("two ranks") else 1
+    if not no_stop:
+        return attempts.judge(folder / name, script, STOPS, ranks=ranks)
+    one, other = (attempts.run(folder / name / it, script, ranks=ranks) for it in "ab")
+    return "repeats" if one.results and one.results == other.results else "broken", str(one)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("words", nargs="*", default=[""])
+    parser.add_argument("--no-stop", action="store_true", help="check that two plain runs agree")
+    given = parser.parse_args()
+    names = [name for name in scripts() if any(word in name for word in given.words)]
+    counts = Counter[tuple[str, str]]()
+    with tempfile.TemporaryDirectory() as folder, ProcessPoolExecutor(4) as pool:
+        outcomes = pool.map(partial(outcome, folder=Path(folder), no_stop=given.no_stop), names)
+        for name, (kind, why) in zip(names, outcomes, strict=True):
+            counts[name.split("/")[0], kind] += 1
+            print(f"{kind:9}{name}  {why}", flush=True)
+    for (group, kind), count in sorted(counts.items()):
+        print(f"{group}: {count} {kind}")
+
+
+if __name__ == "__main__":
+    main()
