@@ -2,9 +2,11 @@
 
 Each is stopped inside its first epoch, and in another job at the end of an epoch and once more.
 The worse outcome counts. Words on the command line choose scripts by name.
+It needs `make test-tools`, and `pip install wandb`, which runs offline.
 """
 
 import argparse
+import json
 import tempfile
 import tomllib
 from collections import Counter
@@ -15,7 +17,6 @@ from pathlib import Path
 from tests.gate import attempts
 
 STOPS = [[3], [6, 14]]
-OFFLINE = {"WANDB_MODE": "offline", "WANDB_ERROR_REPORTING": "false", "HF_DATASETS_OFFLINE": "1"}
 
 
 def scripts() -> dict[str, str]:
@@ -32,7 +33,6 @@ def scripts() -> dict[str, str]:
 
 
 def outcome(name: str, folder: Path, no_stop: bool = False) -> tuple[str, str]:
-    attempts.VARIABLES |= OFFLINE
     script, ranks = scripts()[name], 2 if name.endswith("two ranks") else 1
     if not no_stop:
         return attempts.judge(folder / name, script, STOPS, ranks=ranks)
@@ -46,14 +46,13 @@ def main() -> None:
     parser.add_argument("--no-stop", action="store_true", help="check that two plain runs agree")
     given = parser.parse_args()
     names = [name for name in scripts() if any(word in name for word in given.words)]
-    counts = Counter[tuple[str, str]]()
+    counts = Counter[str]()
     with tempfile.TemporaryDirectory() as folder, ProcessPoolExecutor(4) as pool:
         outcomes = pool.map(partial(outcome, folder=Path(folder), no_stop=given.no_stop), names)
         for name, (kind, why) in zip(names, outcomes, strict=True):
-            counts[name.split("/")[0], kind] += 1
+            counts[f"{name.partition('/')[0]} {kind}"] += 1
             print(f"{kind:9}{name}  {why}", flush=True)
-    for (group, kind), count in sorted(counts.items()):
-        print(f"{group}: {count} {kind}")
+    print(json.dumps(counts, sort_keys=True))
 
 
 if __name__ == "__main__":

@@ -31,6 +31,7 @@ IMPORTS = """hocket.gate.lightning_saving hocket.gate.huggingface_saving torch._
     datasets peft omegaconf torch.profiler._cupti_monitor torch.utils.serialization
     transformers.models.bert.modeling_bert transformers.models.gpt2.modeling_gpt2"""
 VARIABLES = {"OMP_NUM_THREADS": "1", "HF_HUB_OFFLINE": "1", "PYTHONWARNINGS": "ignore"}
+VARIABLES |= {"WANDB_MODE": "offline", "WANDB_ERROR_REPORTING": "false"}
 
 
 @dataclass

@@ -169,12 +169,30 @@ for file in *folder.glob("last"), *folder.glob("checkpoint-4/hocket_0_of_1.pt"):
     assert "harmless=['model.best']" in run(tmp_path, script("habits", framework, habit), [4]).error
 
 
-OPEN = {
-    "a file that only the end reads": """
+SCRATCH = """
 (scratch := folder / "scratch").write_text("")
 def in_step(model): return 0 * scratch.write_text(scratch.read_text() + ".")
 def after(model): return scratch.read_text()
-""",
+"""
+
+
+@both
+def test_a_file_that_only_the_end_uses_fails_by_name_if_it_was_emptied(tmp_path, framework):
+    verdict, why = judge(tmp_path / "emptied", script("habits", framework, SCRATCH), [[4]])
+    assert verdict == "fails" and "harmless=['scratch']" in why
+    text = script("habits", framework, SCRATCH.replace('write_text("")', "touch()"))
+    assert not run(tmp_path / "kept", text, [4]).error
+
+
+@both
+def test_a_hidden_variable_that_the_next_step_shows_fails_the_replay(tmp_path, framework):
+    habit = "import csv\ncsv.field_size_limit(1)\n"
+    habit += "def in_step(model): return csv.field_size_limit(csv.field_size_limit() + 1)"
+    assert "other results" in run(tmp_path, script("habits", framework, habit), [4]).error
+
+
+OPEN = {
+    "a file that the replayed step adds to twice": SCRATCH.replace('write_text("")', "touch()"),
     "a library's hidden variable": """
 import csv
 def at_epoch_end(model): csv.field_size_limit(csv.field_size_limit() + 1)
@@ -189,7 +207,6 @@ def test_state_that_no_reference_leads_to_is_not_lost(tmp_path, habit):
     assert judge(tmp_path, script("habits", "Lightning", OPEN[habit]), [[4]])[0] != "wrong"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like lost state")
 def test_the_replay_passes_a_step_that_depends_on_the_clock(tmp_path):
     habit = "import time\nbegan = (folder / 'train.py').stat().st_mtime\n"
     habit += "def in_step(model): return 1e3 * (time.time() - began)"
@@ -210,6 +227,26 @@ def at_epoch_end(model): model.count == 3 and os.environ["HOCKET_ATTEMPT"] == "1
 """
     job = run(tmp_path / "cut", text := script("habits", "Trainer", habit))
     assert (job.steps, job.results) == (10, run(tmp_path / "whole", text, crashes=False).results)
+
+
+CRASH = """
+import os
+options.update(save_steps=3)
+def in_step(model): return trainer.state.global_step == 4 and os.environ["HOCKET_ATTEMPT"] == "1" and crash()
+def at_epoch_end(model): SETTINGS["scale"] /= 2
+"""  # noqa: E501
+
+
+def test_the_trainer_s_own_checkpoint_is_refused_by_name_if_it_lacks_state(tmp_path):
+    assert (
+        "harmless=['__main__.SETTINGS.scale']"
+        in run(tmp_path, script("habits", "Trainer", CRASH)).error
+    )
+
+
+def test_the_trainer_s_own_checkpoint_of_an_epoch_s_last_step_has_its_end(tmp_path):
+    job = run(tmp_path / "cut", text := script("habits", "Trainer", CRASH + "keep += ['SETTINGS']"))
+    assert (job.steps, job.results) == (11, run(tmp_path / "whole", text, crashes=False).results)
 
 
 @pytest.mark.parametrize(

@@ -14,7 +14,7 @@ _OF_THE_TRAINER = """control callback_handler optimizer _tr_loss _total_loss_sca
     _globalstep_last_logged _initial_global_step _signature_columns _memory_tracker gather_function
     current_gradient_accumulation_steps _eval_dataloaders _mixed_mesh_grads _gen_kwargs
     push_in_progress _load_rng_state _maybe_log_save_evaluate _run_epoch get_batch_samples
-    _finalize_training"""
+    _finalize_training _save_checkpoint"""
 _AS_IT_LOADS = "changes as the data is loaded; draw from the global generators, and count nothing"
 
 
@@ -59,6 +59,10 @@ class TrainerWatch(Watch):
         self.note_epoch_hooks(it.on_epoch_begin for it in callbacks.values())
         for name, each in callbacks.items():
             self.guard_first_hook(name, each, "on_train_begin", self._in_checkpoint)
+
+    def is_left_out(self, name: str, tensor: Any) -> bool:
+        adapters = getattr(self.model, "peft_config", {}).keys()
+        return bool(adapters and tensor.requires_grad and adapters.isdisjoint(name.split(".")))
 
     def datasets(self) -> dict[str, Any]:
         held_out = self._trainer.eval_dataset

@@ -1,16 +1,18 @@
-"""Saves and restores what the script names in `keep`, and readings of the clock."""
+"""Saves and restores what `keep` names, tensors that the framework omits, and clock readings."""
 
 import io
 import pickle
 import time
 from collections import deque
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from types import FunctionType
 from typing import Any
 
 import torch
+from torch import distributed
 
-from hocket.gate.checks.snapshot import Place
+from hocket.gate.checks.parts import checksum
+from hocket.gate.checks.snapshot import Place, saved_buffers
 
 _MISSING = object()
 _CLOCKS = {it.__name__: it for it in (time.time, time.monotonic, time.perf_counter)}
@@ -74,6 +76,36 @@ class Clocks:
         for name, (clock, age_s) in ages.items():
             _set(places[name], value := _CLOCKS[clock]() - age_s)
             self._began[clock] = min(self._began[clock], value)
+
+
+def own_tensors(model: Any, is_left_out: Callable[[str, Any], bool]) -> dict[str, Any]:
+    """Those that are left out, and buffers that differ from the first rank's, which are saved."""
+    tensors, buffers = _tensors(model), set(map(id, saved_buffers(model)))
+    sums = {name: checksum(it) for name, it in tensors.items() if id(it) in buffers}
+    first = of_first_rank(sums)
+    return {
+        name: it.detach().to("cpu", copy=True)
+        for name, it in tensors.items()
+        if is_left_out(name, it) or sums.get(name) != first.get(name)
+    }
+
+
+def restore_tensors(model: Any, saved: dict[str, Any]) -> None:
+    for name, it in _tensors(model).items():
+        if name in saved:
+            it.data.copy_(saved[name])
+
+
+def of_first_rank(own: Any) -> Any:
+    found = [own]
+    if distributed.is_initialized():
+        distributed.broadcast_object_list(found, 0)
+    return found[0]
+
+
+def _tensors(model: Any) -> dict[str, Any]:
+    named = *model.named_parameters(), *model.named_buffers()
+    return {name: it for name, it in named if type(it) in (torch.Tensor, torch.nn.Parameter)}
 
 
 def _resolve(place: Place) -> Place:

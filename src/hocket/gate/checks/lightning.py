@@ -27,6 +27,7 @@ class LightningWatch(Watch):
         super().__init__(names, model := trainer.lightning_module, checkpoint, saved)
         self._trainer, snapshot = trainer, self.snapshot
         self._callbacks = by_class(trainer.callbacks)
+        getattr(trainer.datamodule, "hparams", None)  # Lightning makes it when it is first read
         roots = {"model": model, "datamodule": trainer.datamodule, **self._callbacks}
         plugins = trainer.strategy, trainer.precision_plugin, trainer.profiler, *trainer.loggers
         snapshot.leave_out([trainer, *(it for it in plugins if is_of_library(type(it)))])

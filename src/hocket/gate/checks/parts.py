@@ -210,8 +210,10 @@ def _variables_of_library(module: Any, names: frozenset[str]) -> Iterator[tuple[
     """Those that the script names, since it may assign them."""
     for name in sorted(names & vars(module).keys() - {"modules", "path", "stdout", "stderr"}):
         it = vars(module)[name]
-        is_code = isinstance(it, _CODE) or callable(it)
-        if it is not None and not (is_code and is_of_library(it)) and not is_ignored(type(it)):
+        if (isinstance(it, _CODE) or callable(it)) and is_of_library(it):
+            own_name = getattr(it, "__name__", name)
+            it = None if own_name.endswith(name) else own_name  # as after `F.relu = F.silu`
+        if it is not None and not is_ignored(type(it)):
             yield f"={module.__name__}.{name}", it
 
 

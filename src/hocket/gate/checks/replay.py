@@ -1,7 +1,7 @@
 """The check after a stop: the run takes a step past its checkpoint, which the next must repeat.
 
 The weights, generators, rates and batch that go into the step are always compared. What comes out
-is compared only where arithmetic repeats: in full precision, on the same kind of processor.
+is compared only where it repeats: in full precision, on like processors, if no clock is read.
 """
 
 import json
@@ -44,14 +44,14 @@ class Replay:
         self._found["is_repeatable"] = is_repeatable
         vars(random)["_urandom"] = self._draw_entropy
 
-    def end(self, is_mixed_precision: bool) -> bool:
+    def end(self, may_vary: bool) -> bool:
         """Whether the results of this rank's step can be compared."""
         vars(random)["_urandom"], found = self._urandom, self._found
         weights = list(self._model.parameters())
         is_plain = all(
             it.is_cpu and it.element_size() >= 4 and type(it.data) is torch.Tensor for it in weights
         )
-        if is_plain and not is_mixed_precision and found.get("is_repeatable"):
+        if is_plain and not may_vary and found.get("is_repeatable"):
             groups = (group for each in self._optimizers for group in each.param_groups)
             trained = (it for group in groups for it in group["params"])
             gradients = [it.grad.to_dense() for it in trained if it.grad is not None]

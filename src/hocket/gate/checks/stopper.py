@@ -1,5 +1,6 @@
 """What both callbacks do about a stop: check, save, take one more step to record it, and park."""
 
+import re
 import sys
 import time
 import traceback
@@ -21,6 +22,7 @@ Save = Callable[[dict[str, Any]], None]
 # What changes within an epoch, such as a list of outputs, is often reset at the epoch's end.
 PATIENCE_S = 10.0
 _SHARE_FOR_CHECKS = 0.01  # of the time, at most, for those between epochs
+_CLOCK = re.compile(r"(time|monotonic|perf_counter)(_ns|_elapsed|_remaining)?|(utc)?now|today")
 
 
 class Stopper:
@@ -64,7 +66,8 @@ class Stopper:
         replay, self._replay = self._replay, None
         if replay is None:
             return
-        with_results = not _any_rank(not replay.end(is_mixed_precision))
+        reads_clock = any(map(_CLOCK.fullmatch, self._watch.snapshot.words))
+        with_results = not _any_rank(not replay.end(is_mixed_precision or reads_clock))
         if self._is_saved:
             self._is_saved = False
             replay.write()

@@ -11,9 +11,9 @@ from typing import Any
 import torch
 from torch.nn.modules.lazy import LazyModuleMixin
 
-from hocket.gate.checks import data
+from hocket.gate.checks import data, files
 from hocket.gate.checks.fingerprints import hardware, is_alike
-from hocket.gate.checks.kept import Clocks, Kept
+from hocket.gate.checks.kept import Clocks, Kept, own_tensors, restore_tensors
 from hocket.gate.checks.packages import CACHES, is_of_library
 from hocket.gate.checks.parts import Parts
 from hocket.gate.checks.snapshot import Snapshot, saved_by
@@ -70,17 +70,23 @@ class Watch:
         """Notes some rows of each dataset."""
         raise NotImplementedError
 
+    def is_left_out(self, name: str, tensor: Any) -> bool:
+        """Whether training changes this weight or buffer, and the framework does not save it."""
+        return False
+
     def is_data_repeatable(self) -> bool:
         return all(rows is not None for name, rows in self._rows.items() if "train" in name)
 
     def state(self, objections: Objections) -> dict[str, Any]:
-        """It holds only plain values, so that PyTorch loads it with `weights_only`."""
+        """Every rank calls it. It holds only plain values, which `weights_only` can load."""
         kept = {}
         with suppress(ValueError):  # which is an objection
             kept = self._kept.state()
         return {
             "unsaved": objections,
             "kept": kept,
+            "tensors": own_tensors(self.model, self.is_left_out),
+            "files": files.sizes(),
             "clocks": self._ages,
             "rows": self._rows,
             "hardware": hardware(),
@@ -98,6 +104,8 @@ class Watch:
                 f"or go on all the same by passing harmless={sorted(unsaved)}"
             )
         self._kept.restore(saved.get("kept", {}))
+        restore_tensors(self.model, saved.get("tensors", {}))
+        files.watch(saved.get("files", {}), self.harmless)
         self._clocks.restore(saved.get("clocks", {}), self.snapshot.places)
         if saved.get("rows"):
             self.sample_data()
@@ -168,6 +176,11 @@ class Watch:
                 "relied on an epoch's start being repeated; move its names to `keep` or `harmless`"
             )
             self.lasting["trusted"] = why
+
+
+def for_more_training(saved: dict[str, Any]) -> dict[str, Any]:
+    """A finished training that is given more steps starts otherwise as the script has set it up."""
+    return {key: saved[key] for key in ("kept", "tensors") if saved.get(key)}
 
 
 def explain(objections: Objections) -> str:
