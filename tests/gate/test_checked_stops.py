@@ -158,17 +158,6 @@ def test_a_module_that_changes_its_weights_by_hand_is_stopped_at_once(tmp_path):
     assert (tmp_path / "0").read_text() == ".."  # the second attempt ended the first epoch
 
 
-@both
-def test_attributes_that_release_0_2_saved_are_refused_by_name(tmp_path, framework):
-    habit = """
-for file in *folder.glob("last"), *folder.glob("checkpoint-4/hocket_0_of_1.pt"):
-    saved = torch.load(file)
-    saved.get("hocket_progress", [saved])[0]["attributes"] = {("model", "best"): [("plain", 1)]}
-    torch.save(saved, file)
-"""
-    assert "harmless=['model.best']" in run(tmp_path, script("habits", framework, habit), [4]).error
-
-
 SCRATCH = """
 (scratch := folder / "scratch").write_text("")
 def in_step(model): return 0 * scratch.write_text(scratch.read_text() + ".")
@@ -247,6 +236,14 @@ def test_the_trainer_s_own_checkpoint_is_refused_by_name_if_it_lacks_state(tmp_p
 def test_the_trainer_s_own_checkpoint_of_an_epoch_s_last_step_has_its_end(tmp_path):
     job = run(tmp_path / "cut", text := script("habits", "Trainer", CRASH + "keep += ['SETTINGS']"))
     assert (job.steps, job.results) == (11, run(tmp_path / "whole", text, crashes=False).results)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the Trainer skips that epoch's end")
+def test_a_crash_between_the_trainer_s_own_save_and_the_epoch_s_end_loses_no_hook(tmp_path):
+    habit = CRASH + "keep += ['SETTINGS']\nin_step, halve = nothing, at_epoch_end\n"
+    habit += "def at_epoch_end(model): os.environ['HOCKET_ATTEMPT'] == '1' and crash(), halve(0)"
+    job = run(tmp_path / "cut", text := script("habits", "Trainer", habit))
+    assert job.results == run(tmp_path / "whole", text, crashes=False).results
 
 
 @pytest.mark.parametrize(

@@ -183,7 +183,7 @@ class Progress:
         return bool(getattr(self._fit_loop._data_fetcher, "batches", None))
 
     def _generators(self) -> list[Any]:
-        return _generators(self._trainer)
+        return generators_of(self._trainer)
 
     def _metrics(self) -> dict[str, Any]:
         modules = self._trainer.lightning_module.named_modules()
@@ -219,10 +219,10 @@ def restore_ended(trainer: Any, saved: Any) -> None:
     if "results" in saved:
         Progress(trainer, None, False, {}).restore(saved["results"])
     elif draws := saved.get("draws_at_end"):
-        set_draws(_generators(trainer), draws)
+        set_draws(generators_of(trainer), draws)
 
 
-def _generators(trainer: Any) -> list[Any]:
+def generators_of(trainer: Any) -> list[Any]:
     loaders = getattr(trainer.fit_loop._combined_loader, "flattened", ())
     holders = [each for loader in loaders for each in (loader, *samplers_of(loader))]
     own = [getattr(holder, "generator", None) for holder in holders]

@@ -23,8 +23,7 @@ def sizes() -> dict[str, float]:
     return {**found, **dict.fromkeys(_shortened, float("inf"))}
 
 
-def watch(saved_sizes: dict[str, float], harmless: Collection[str]) -> None:
-    _add_hook()
+def compare(saved_sizes: dict[str, float], harmless: Collection[str]) -> None:
     _written.update(saved_sizes)
     for name, size in saved_sizes.items():
         if (
@@ -36,7 +35,7 @@ def watch(saved_sizes: dict[str, float], harmless: Collection[str]) -> None:
 
 
 @cache
-def _add_hook() -> None:
+def watch() -> None:
     sys.addaudithook(_on_event)
 
 

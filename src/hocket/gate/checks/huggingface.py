@@ -23,7 +23,8 @@ class TrainerWatch(Watch):
         folder = str(Path(trainer.args.output_dir).resolve())
         super().__init__(names, model := trainer.model, folder, saved)
         self._trainer, snapshot = trainer, self.snapshot
-        self._loader = loader = getattr(prepared, "base_dataloader", prepared)
+        self._of_loading: Objections | None = None
+        self.loader = loader = getattr(prepared, "base_dataloader", prepared)
         self._data = getattr(loader, "dataset", loader), getattr(loader, "collate_fn", None)
         if isinstance(self._data[0], SeededBatches):
             self._data = self._data[0].parts()
@@ -71,7 +72,7 @@ class TrainerWatch(Watch):
 
     def sample_data(self) -> Objections:
         """A resumed epoch does not load its earlier batches, so what loading changes is lost."""
-        if not (getattr(self._loader, "num_workers", 0) or self._names.keep):
+        if not (getattr(self.loader, "num_workers", 0) or self._names.keep or self._adopted):
             self._rows, _ = sample_rows(self.datasets(), self._data[1])
             return {}  # since such a change would be among the `objections`
         loaded = Snapshot(self.harmless)  # and not what is kept, since the loader reads ahead
@@ -79,6 +80,12 @@ class TrainerWatch(Watch):
         roots = {"train_dataset": self._data[0], "data_collator": self._trainer.data_collator}
         self._rows, changed = sample_rows(self.datasets(), self._data[1], loaded, roots)
         return dict.fromkeys(set(changed) - self.harmless, _AS_IT_LOADS)
+
+    def periodic_state(self) -> dict[str, Any]:
+        """The rows are sampled once, since only what is kept can change with no objection."""
+        if self._of_loading is None or self._names.keep or self._adopted:
+            self._of_loading = self.sample_data()
+        return self.state(self.objections() | self._of_loading)
 
     def _options(self) -> Parts:
         trainer = self._trainer

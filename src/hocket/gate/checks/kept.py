@@ -12,7 +12,7 @@ import torch
 from torch import distributed
 
 from hocket.gate.checks.parts import checksum
-from hocket.gate.checks.snapshot import Place, saved_buffers
+from hocket.gate.checks.snapshot import Place, Snapshot, saved_buffers
 
 _MISSING = object()
 _CLOCKS = {it.__name__: it for it in (time.time, time.monotonic, time.perf_counter)}
@@ -23,7 +23,15 @@ class Kept:
         if unknown := sorted(set(names) - places.keys()):
             raise ValueError(f"SaveOnSignal cannot find {unknown} of `keep`; try `model.NAME`")
         self._places, self._model = {name: places[name] for name in names}, model
-        self._first = {name: _get(place) for name, place in self._places.items()}
+        self._first = {name: get_at(place) for name, place in self._places.items()}
+
+    def add(self, name: str, place: Place, snapshot: Snapshot) -> None:
+        self._places[name], self._first[name] = place, get_at(place)
+        snapshot.excuse(place[0], [place[1]])
+        for function, key in snapshot.variables():
+            owner, last = _resolve((function, key))
+            if owner is place[0] and last == place[1]:
+                snapshot.excuse(function, [key])
 
     def state(self) -> dict[str, Any]:
         """Raises `ValueError` for what cannot be saved."""
@@ -36,7 +44,7 @@ class Kept:
 
         state = {}
         for name, place in self._places.items():
-            if (value := _get(place)) is not _MISSING:
+            if (value := get_at(place)) is not _MISSING:
                 is_in_place = value is self._first[name]
                 has_state = is_in_place and hasattr(type(value), "load_state_dict")
                 try:
@@ -50,8 +58,8 @@ class Kept:
         for name in self._places.keys() & state.keys():
             is_in_place, pickled = state[name]
             place, value = self._places[name], pickle.loads(pickled)
-            if not (is_in_place and _fill(_get(place), value)):
-                _set(place, value)
+            if not (is_in_place and fill(get_at(place), value)):
+                set_at(place, value)
 
 
 class Clocks:
@@ -65,7 +73,7 @@ class Clocks:
         """Each one's clock, and its age in seconds. The clock must be among `words`."""
         found = {}
         for name, place in changes.items():
-            if name not in self._others and type(value := _get(place)) is float and value:
+            if name not in self._others and type(value := get_at(place)) is float and value:
                 for clock, read in _CLOCKS.items():
                     if clock in words and self._began[clock] <= value <= read():
                         found[name] = clock, read() - value
@@ -74,7 +82,7 @@ class Clocks:
 
     def restore(self, ages: dict[str, tuple[str, float]], places: dict[str, Place]) -> None:
         for name, (clock, age_s) in ages.items():
-            _set(places[name], value := _CLOCKS[clock]() - age_s)
+            set_at(places[name], value := _CLOCKS[clock]() - age_s)
             self._began[clock] = min(self._began[clock], value)
 
 
@@ -118,19 +126,19 @@ def _resolve(place: Place) -> Place:
     return owner, key
 
 
-def _get(place: Place) -> Any:
+def get_at(place: Place) -> Any:
     owner, key = _resolve(place)
     return (
         owner.get(key, _MISSING) if isinstance(owner, dict) else getattr(owner, str(key), _MISSING)
     )
 
 
-def _set(place: Place, value: Any) -> None:
+def set_at(place: Place, value: Any) -> None:
     owner, key = _resolve(place)
     owner.update({key: value}) if isinstance(owner, dict) else setattr(owner, key, value)
 
 
-def _fill(old: Any, new: Any) -> bool:
+def fill(old: Any, new: Any) -> bool:
     """Changes `old` in place if it can, since others may refer to it."""
     if hasattr(type(old), "load_state_dict"):
         old.load_state_dict(new)
@@ -139,6 +147,8 @@ def _fill(old: Any, new: Any) -> bool:
         old.update(new) if isinstance(old, (dict, set)) else old.extend(new)
     elif isinstance(old, torch.Tensor):
         old.data.copy_(new)
+    elif type(old).__name__ == "ndarray" and old.shape == new.shape:
+        old[...] = new
     elif hasattr(old, "bit_generator"):
         old.bit_generator.state = new.bit_generator.state
     elif hasattr(old, "__setstate__") and len(reduced := new.__reduce_ex__(2)) > 2:

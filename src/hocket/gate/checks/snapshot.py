@@ -61,6 +61,13 @@ class Snapshot:
             if id(owner) in self._records:
                 self._records[id(owner)][1].parts.pop(key, None)
 
+    def things(self) -> list[Any]:
+        return [thing for thing, _ in self._records.values()]
+
+    def variables(self) -> list[Place]:
+        places = ((it, key) for it, record in self._records.values() for key in record.parts)
+        return [(it, key) for it, key in places if type(key) is str and key[:1] == "="]
+
     def add(self, roots: Callable[[], Parts]) -> None:
         self._weight_ids = set(map(id, self._weights()))
         self._locate(roots())

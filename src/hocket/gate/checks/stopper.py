@@ -67,7 +67,7 @@ class Stopper:
         if replay is None:
             return
         reads_clock = any(map(_CLOCK.fullmatch, self._watch.snapshot.words))
-        with_results = not _any_rank(not replay.end(is_mixed_precision or reads_clock))
+        with_results = not any_rank(not replay.end(is_mixed_precision or reads_clock))
         if self._is_saved:
             self._is_saved = False
             replay.write()
@@ -105,9 +105,9 @@ class Stopper:
 
     def _answer(self, is_forced: bool, is_between_epochs: bool, save: Save) -> None:
         objections = self._check() or self._watch.sample_data()
-        is_unsafe = _any_rank(bool(objections))
+        is_unsafe = any_rank(bool(objections))
         if is_unsafe and not is_forced:
-            if _any_rank(not self._may_pass(objections, is_between_epochs)):
+            if any_rank(not self._may_pass(objections, is_between_epochs)):
                 self._announce(objections)
                 self._park(explain(objections))
             return
@@ -121,7 +121,7 @@ class Stopper:
         except Exception as error:
             traceback.print_exc()
             failure = f"the save failed with {error!r}; see the job's log"
-        if _any_rank(bool(failure)) or "replay" in self._watch.harmless:
+        if any_rank(bool(failure)) or "replay" in self._watch.harmless:
             self._park(failure or "")
         else:
             self._is_saved = True
@@ -167,7 +167,7 @@ def _rank() -> int:
     return int(distributed.get_rank()) if distributed.is_initialized() else 0
 
 
-def _any_rank(flag: bool) -> bool:
+def any_rank(flag: bool) -> bool:
     if not distributed.is_initialized():
         return flag
     flags = torch.tensor([int(flag)], device=distributed.distributed_c10d._get_object_coll_device())
@@ -180,7 +180,7 @@ def together(action: Callable[[], object]) -> None:
     try:
         action()
     except Exception:
-        _any_rank(True)
+        any_rank(True)
         raise
-    if _any_rank(False):
+    if any_rank(False):
         raise OSError("another rank could not save")

@@ -14,9 +14,9 @@ from torch.nn.modules.lazy import LazyModuleMixin
 from hocket.gate.checks import data, files
 from hocket.gate.checks.fingerprints import hardware, is_alike
 from hocket.gate.checks.kept import Clocks, Kept, own_tensors, restore_tensors
-from hocket.gate.checks.packages import CACHES, is_of_library
+from hocket.gate.checks.packages import is_of_library
 from hocket.gate.checks.parts import Parts
-from hocket.gate.checks.snapshot import Snapshot, saved_by
+from hocket.gate.checks.snapshot import Place, Snapshot, saved_by
 
 Objections = dict[str, str]  # the cause and the cure, by the name that `harmless` would take
 
@@ -47,7 +47,9 @@ class Watch:
         self.lasting: Objections = {}
         self._guards = ExitStack()
         self._clocks, self._ages = Clocks(), dict[str, Any]()
+        self._adopted: list[tuple[str, str]] = []
         self._rows: dict[str, Any] = {}
+        files.watch()
         for earlier in of_finished_trainings.values():
             self.lasting |= earlier
         if checkpoint in of_finished_trainings:
@@ -61,7 +63,7 @@ class Watch:
         self._ages = self._clocks.among(changes, self.snapshot.words)
         found = dict.fromkeys(changes.keys() - self._ages.keys(), CHANGED) | self.lasting
         try:
-            self._kept.state()
+            self.kept.state()
         except ValueError as error:
             found["keep"] = str(error)
         return self._without_harmless(found)
@@ -81,10 +83,11 @@ class Watch:
         """Every rank calls it. It holds only plain values, which `weights_only` can load."""
         kept = {}
         with suppress(ValueError):  # which is an objection
-            kept = self._kept.state()
+            kept = self.kept.state()
         return {
             "unsaved": objections,
             "kept": kept,
+            "adopted": self._adopted,
             "tensors": own_tensors(self.model, self.is_left_out),
             "files": files.sizes(),
             "clocks": self._ages,
@@ -94,19 +97,19 @@ class Watch:
 
     def begin(self, saved: dict[str, Any]) -> None:
         """Call it when the first hooks have run. It raises if this attempt must not go on."""
-        self._kept = Kept(self._names.keep, self.snapshot.places, self.model)
-        unsaved = saved.get("unsaved", {}) | _unsaved_by_release_0_2(saved, self.model)
-        unsaved |= {name: why for name, why in self.lasting.items() if saved and why == FIRST_HOOK}
-        if unsaved := self._without_harmless(unsaved):
-            raise ValueError(
-                f"{self._checkpoint} cannot be resumed exactly, because of "
-                f"{', '.join(sorted(unsaved))}. Delete it to start again, "
-                f"or go on all the same by passing harmless={sorted(unsaved)}"
-            )
-        self._kept.restore(saved.get("kept", {}))
+        self.kept = Kept(self._names.keep, self.snapshot.places, self.model)
+        hooks = [
+            name
+            for name, why in self.lasting.items()
+            if saved and "attributes" not in saved and why == FIRST_HOOK
+        ]
+        self.refuse([*saved.get("unsaved", ()), *hooks])
+        self.kept.restore(saved.get("kept", {}))
         restore_tensors(self.model, saved.get("tensors", {}))
-        files.watch(saved.get("files", {}), self.harmless)
+        files.compare(saved.get("files", {}), self.harmless)
         self._clocks.restore(saved.get("clocks", {}), self.snapshot.places)
+
+    def compare_rows(self, saved: dict[str, Any]) -> None:
         if saved.get("rows"):
             self.sample_data()
         is_same = saved.get("hardware") == hardware()
@@ -117,6 +120,18 @@ class Watch:
                     f"{name} has other rows than when {self._checkpoint} was saved. Seed the split "
                     "and start again, or go on with these rows by passing harmless=['data']"
                 )
+
+    def refuse(self, names: Iterable[str]) -> None:
+        if unsaved := sorted(self._without_harmless(dict.fromkeys(names, CHANGED))):
+            raise ValueError(
+                f"{self._checkpoint} cannot be resumed exactly, because of {', '.join(unsaved)}. "
+                f"Delete it to start again, or go on all the same by passing harmless={unsaved}"
+            )
+
+    def adopt(self, key: tuple[str, str], place: Place) -> None:
+        """Keeps an attribute that an earlier release saved, under a name with a space."""
+        self._adopted.append(key)
+        self.kept.add(" ".join(key), place, self.snapshot)
 
     def _without_harmless(self, found: Objections) -> Objections:
         starts = tuple(f"{name}." for name in self.harmless)
@@ -180,7 +195,7 @@ class Watch:
 
 def for_more_training(saved: dict[str, Any]) -> dict[str, Any]:
     """A finished training that is given more steps starts otherwise as the script has set it up."""
-    return {key: saved[key] for key in ("kept", "tensors") if saved.get(key)}
+    return {key: saved[key] for key in ("kept", "tensors", "adopted") if saved.get(key)}
 
 
 def explain(objections: Objections) -> str:
@@ -236,14 +251,3 @@ def _settings() -> Parts:
         "decimal.context": (context := decimal.getcontext()).prec,
         "decimal.rounding": context.rounding,
     }
-
-
-def _unsaved_by_release_0_2(saved: dict[str, Any], model: Any) -> Objections:
-    """That release saved attributes unasked, which this one does not restore."""
-    caches = " ".join(CACHES.values()).split()
-    names = [f"{owner}.{key}" for owner, key in saved.get("attributes", ()) if key not in caches]
-    trained = saved.get("is_trained", {})
-    for name, it in model.named_parameters():
-        names += [f"model.{name}.requires_grad"] * (trained.get(name) == (not it.requires_grad))
-    names += ["model.hooks"] * bool(saved.get("hooks"))
-    return dict.fromkeys([*names, *saved.get("lost", ())], CHANGED)

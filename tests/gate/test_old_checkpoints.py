@@ -1,0 +1,49 @@
+"""A job that release 0.2 stopped goes on, with no change to its script, to that release's result.
+
+release_0_2/ has what that release's callbacks wrote for HABIT after step 5, and the result that
+they gave with no stop. It must never be made anew with later code.
+"""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.gate.attempts import run
+from tests.gate.corpus import script
+from tests.installed import needs
+
+pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
+
+HABIT = """
+class Meter:
+    total = 0.0
+def set_up(model): model.history, model.draws = [], numpy.random.default_rng(0)
+def at_epoch_start(model):
+    model.meter = Meter()
+    model.a.weight.data *= 0.9
+    data.transforms[0].strength *= 2
+def in_step(model):
+    global count
+    count += 1
+    model.meter.total += model.draws.random()
+    return count + model.meter.total + sum(model.history)
+def at_epoch_end(model):
+    SETTINGS["scale"] /= 2
+    model.history.append(model.meter.total)
+def after(model): return model.history
+"""
+PLAIN = HABIT.replace("model.meter = Meter()", "model.meter.total = 0.0")
+PLAIN = PLAIN.replace(
+    "model.history, model.draws =", "model.meter, model.history, model.draws = Meter(),"
+)
+
+
+@pytest.mark.parametrize("framework", ["Lightning", "Trainer"])
+@pytest.mark.parametrize("name", ["objects", "plain"])
+def test_it_resumes_exactly_and_can_be_stopped_again(tmp_path, framework, name):
+    shutil.unpack_archive(Path(__file__).parent / f"release_0_2/{framework}-{name}.zip", tmp_path)
+    job = run(tmp_path, script("habits", framework, PLAIN if name == "plain" else HABIT), [1, 2])
+    assert (job.error, job.results, job.steps) == ("", [(tmp_path / "result").read_text()], 4)
+    if name == "plain":
+        assert (job.declines, job.attempts) == ([], 3)
