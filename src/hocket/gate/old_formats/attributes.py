@@ -74,12 +74,11 @@ class OldAttributes:
         return loaded
 
     def refuse_if_counted(self, load: Callable[[], Any]) -> Any:
-        """A number that loading changes was saved a batch too late, as the loader reads ahead."""
+        """What loading changes was saved a batch too late, as the loader reads ahead."""
         before, loaded, after = self._pickles(), load(), self._pickles()
-        numbers = (
-            key for key, it in self._saved["attributes"].items() if it[0][0] in ("scalar", "count")
-        )
-        self._watch.refuse(".".join(key) for key in numbers if before.get(key) != after.get(key))
+        for key in before.keys() & after.keys():
+            if before[key] != after[key] and _is_overwritten(before[key], after[key]):
+                self._watch.refuse([".".join(key)])
         return loaded
 
     def check_first_step(self, then: Callable[[], Any]) -> Any:
@@ -204,3 +203,12 @@ def _fill_optimizer(optimizer: Any, value: Any) -> None:
     else:
         weights = dict(enumerate(it for group in optimizer.param_groups for it in group["params"]))
         fill(optimizer.state, {weights.get(at, at): it for at, it in value.items()})
+
+
+def _is_overwritten(*pickles: bytes) -> bool:
+    """Unlike a cache, which only fills its empty places."""
+    old, new = map(pickle.loads, pickles)
+    if not isinstance(old, (dict, list)):
+        return not _is_generator(old)
+    pairs = old.items() if isinstance(old, dict) else enumerate(old)
+    return any(it is not None and repr(it) != repr(new[at]) for at, it in pairs)

@@ -20,8 +20,6 @@ def under_lightning(watch: Any, trainer: Any, saved: Any, generators: list[Any])
     loaders = list(getattr(trainer.fit_loop._combined_loader, "flattened", ()))
     roots = {"datasets": loaders, "loaders": loaders, "datamodule": trainer.datamodule}
     roots |= {"validation": loop.val_loop._data_source.instance, "trainer": trainer}
-    if "draws_before_hooks" in saved and not any(hasattr(it, "load_state_dict") for it in loaders):
-        iter(trainer.fit_loop._data_fetcher)  # that release read ahead, which may set a stream up
     old = OldAttributes(watch, saved, roots | _by_class(trainer.callbacks))
     if "draws_before_hooks" not in saved:
         old.restore()
@@ -35,6 +33,11 @@ def under_lightning(watch: Any, trainer: Any, saved: Any, generators: list[Any])
         old.restore()
 
     old.restore("attributes_before_hooks")
+    if trainer.reload_dataloaders_every_n_epochs:  # then the loader depends on those attributes
+        trainer.fit_loop._last_train_dl_reload_epoch = float("-inf")
+        trainer.fit_loop.setup_data()
+    elif trainer.current_epoch:
+        watch.refuse("train_dataloader" for it in loaders if _is_plain_iterator(it))
     set_draws(generators, saved["draws_before_hooks"])
     _once(loop, "on_run_start", begin_epoch)
     _once(loop, "on_advance_end", old.check_first_step)
@@ -85,6 +88,10 @@ def _repeat_epoch_start(trainer: Any) -> None:
         each.on_load_checkpoint(trainer, model, checkpoint)
         if each in callbacks and (state := checkpoint["callbacks"].get(each.state_key)):
             each.load_state_dict(state)
+
+
+def _is_plain_iterator(it: Any) -> bool:
+    return hasattr(it, "__next__") and type(it).__module__ in ("builtins", "itertools")
 
 
 def _by_class(things: list[Any]) -> dict[str, Any]:
