@@ -56,7 +56,7 @@ class Trainers:
         self._ask = self._last_ask = 0
         self._is_forcing, self._asked_s = False, 0.0
         self._trainers: dict[socket.socket, _Trainer] = {}
-        self._lock = threading.Lock()
+        self._lock, self._selector = threading.Lock(), selectors.EpollSelector()
         self._listener, self._is_closed = socket.socket(socket.AF_UNIX), False
 
     def listen(self, path: Path, owner: tuple[int, int] | None) -> None:
@@ -65,7 +65,8 @@ class Trainers:
         listener.bind(str(path))
         os.chown(path, *owner or (-1, -1), follow_symlinks=False)
         listener.listen(MOST_TRAINERS)
-        threading.Thread(target=self._serve, args=[listener], daemon=True).start()
+        self._selector.register(listener, selectors.EVENT_READ)
+        threading.Thread(target=self._serve, daemon=True).start()
 
     def close(self) -> None:
         self._is_closed = True
@@ -77,7 +78,9 @@ class Trainers:
         return bool(self._ask)
 
     def registered(self) -> dict[int, Registration]:
-        """By process id."""
+        """By process id, with one that has only just called: it is admitted, and then read."""
+        self._take_in()
+        self._take_in()
         with self._lock:
             return {each.pid: each.said for each in self._trainers.values() if each.said}
 
@@ -112,29 +115,32 @@ class Trainers:
                 json.dumps({"ask": self._ask, "force": self._is_forcing}).encode() + b"\n"
             )
 
-    def _serve(self, listener: socket.socket) -> None:
-        (selector := selectors.PollSelector()).register(listener, selectors.EVENT_READ)
+    def _serve(self) -> None:
         while not self._is_closed:
-            for key, _ in selector.select():
-                with self._lock, suppress(OSError):
-                    if key.data is None:
-                        self._admit(listener.accept()[0], selector)
-                    elif not self._read(key.data):
-                        selector.unregister(key.data)
-                        del self._trainers[key.data]
-                        key.data.close()
-            self.has_news = True
+            self._selector.select()
+            self._take_in()
             wake_main_thread()
             time.sleep(ENDING_POLL_S)  # so that no job can keep its shim busy
 
-    def _admit(self, connection: socket.socket, selector: selectors.BaseSelector) -> None:
+    def _take_in(self) -> None:
+        with self._lock, suppress(OSError):
+            for key, _ in self._selector.select(0):
+                self.has_news = True
+                if key.data is None:
+                    self._admit(self._listener.accept()[0])
+                elif not self._read(key.data):
+                    self._selector.unregister(key.data)
+                    del self._trainers[key.data]
+                    key.data.close()
+
+    def _admit(self, connection: socket.socket) -> None:
         if len(self._trainers) >= MOST_TRAINERS:
             connection.close()
             return
         connection.setblocking(False)
         whose = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
         self._trainers[connection] = _Trainer(_CREDENTIALS.unpack(whose)[0])
-        selector.register(connection, selectors.EVENT_READ, connection)
+        self._selector.register(connection, selectors.EVENT_READ, connection)
         if self._ask:
             self._tell(connection)
 
