@@ -34,6 +34,9 @@ silently wrong, and 2 were, so that target was missed:
 | A step that reads the clock | Its results are not compared if the code names a clock. | An expected failure passes. |
 | The Trainer's periodic checkpoints | They are checked and marked like a forced end's. | After a crash, lost state is refused by name. |
 
+After these, 25 everyday scripts are exact and 5 declined. Of the hostile ones 3 are exact, 25 are
+declined and 2 fail with their cause. None is wrong, but this count is no longer blind.
+
 Not chosen:
 
 - Declining for an emptied file would decline every log that is opened with "w".
@@ -53,4 +56,4 @@ Four still differ. Two have a dataset's own generator, which is no longer reseed
 second training, which probably differs since a seed now gives other draws; that was not confirmed.
 Another 14 are wrong under both, and 39 fail under both.
 
-The gate was meant not to grow. It grew by about 600 lines, three quarters of them for that format.
+The gate was meant not to grow. It grew by about 600 lines, two thirds of them for that format.
