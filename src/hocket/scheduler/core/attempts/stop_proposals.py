@@ -44,9 +44,7 @@ def propose(state: State, job: Job, reason: str, by_planner: bool = False) -> No
         transitions.stop(state, job, "checkpoint", reason)
         return
     proposal = ProposedStop(job.next_stop, reason, state.ledger.uptime_s, by_planner)
-    orders.put_job(
-        state, job.with_attempt(proposal=proposal), f"is asked to stop, because {reason}"
-    )
+    orders.put_job(state, job.with_attempt(proposal=proposal), "is asked whether it can stop")
     state.changes.facts.append(JobStopping(job.id, proposal.uptime_s))
 
 
@@ -134,7 +132,7 @@ def _call_off(state: State, job: Job, fault: str) -> None:
     pause_s = max(FIRST_PAUSE_S, ledger.cluster.min_run_s) * 2**doublings
     job = job.with_attempt(declines=attempt.declines + 1, ask_again_s=ledger.uptime_s + pause_s)
     job = orders.without_proposal(state, job.with_attempt(resumed_s=ledger.uptime_s))
-    _put(state, job, f"declined the stop, and runs on: {fault}")
+    _put(state, job, f"declined the stop ({stop.reason}), and runs on: {fault}")
 
 
 def end_pause(state: State, job: Job) -> Job:
