@@ -165,7 +165,6 @@ def test_a_script_runs_again_if_a_short_cut_made_it_crash(site: Driver) -> None:
     assert site.state_of(job) == "queued"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no server is silent by then")
 def test_a_script_runs_again_if_its_srun_fails_only_once_a_long_cut_is_over(site: Driver) -> None:
     script = Batch("#!/bin/sh\n", only_if_lost=True)
     job = site.run(JobSpec(("script",), 16, process_per="job", batch=script, restarts=3), 0, 1)
@@ -173,7 +172,7 @@ def test_a_script_runs_again_if_its_srun_fails_only_once_a_long_cut_is_over(site
     site.wait(34)
     site.report(1, job)
     site.wait(1)
-    site.report(0, job, CRASH)
+    site.report(0, job, replace(CRASH, unreached=(1,)))
     site.report(1, job, TOLD)
     assert site.state_of(job) == "queued"
 
