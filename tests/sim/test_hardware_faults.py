@@ -41,6 +41,11 @@ def crash(server=0, out_s=OUT_S, back_s=20_000, **more):
     return Fault(server=server, how="crash", out_s=out_s, back_s=back_s, **more)
 
 
+def brief(cause, server, out_s):
+    part = {"rack": server // 4} if cause == "rack" else {"server": server, "how": cause}
+    return Fault(**part, out_s=out_s, back_s=out_s + 30)
+
+
 def story(result):
     return [(type(e), e.t) for e in result.playback.events if not isinstance(e, Planned)]
 
@@ -75,6 +80,43 @@ def test_a_job_fails_and_restarts_from_its_checkpoint(policy, cause, fails_s, st
         (Finished, OUT_S + starts_s + 300 + 1400),
     ]
     assert result.summary.faults.outages == Outages(1, starts_s + 300, starts_s + 300)
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "fails_s", "starts_s"),
+    [
+        ("hang", "crash", 60, 61),
+        ("crash", "dead", 15, 56),
+        ("dead", "dead", 45, 56),
+        ("crash", "rack", 15, 1811),
+        ("hang", "rack", 60, 1811),
+        ("dead", "rack", 45, 1811),
+        ("rack", "rack", 600, 1811),
+    ],
+)
+@pytest.mark.parametrize("pick", [min, max])
+def test_a_job_waits_for_the_fence_of_a_second_fault(first, second, fails_s, starts_s, pick):
+    servers = simulate(workload(), "hocket").playback.events[0].servers
+    faults = brief(first, min(servers), OUT_S), brief(second, pick(servers), OUT_S + 10)
+    told = story(simulate(workload(*faults), "hocket"))
+    assert told[1:3] == [(Failed, OUT_S + fails_s), (Started, OUT_S + starts_s)]
+
+
+@pytest.mark.parametrize("cause", ["crash", "hang", "dead", "rack"])
+@pytest.mark.parametrize("recipe", [None, "shared"])
+def test_a_fault_during_a_save_bars_no_stop_of_another_recipe(cause, recipe):
+    """The scheduler takes a crash or a hang there for a recipe that cannot save."""
+    low = replace(JOB, accelerators=48, iterations=20_000, save_s=30, recipe=recipe)
+    high = replace(low, name="c", submit_s=2000, priority=1, save_s=None, recipe=None)
+    jobs = low, replace(low, name="b"), high, replace(high, name="d", submit_s=7000)
+    sound = replace(workload(), jobs=jobs)
+    events = simulate(sound, "hocket").playback.events
+    first, second = (event for event in events if isinstance(event, Stopped))
+    server = next(event for event in events if event.job == first.job).servers[0]
+    result = simulate(replace(sound, faults=(brief(cause, server, first.t + 1),)), "hocket")
+    assert result.summary.faults.hits == 1
+    stopped = {event.job for event in result.playback.events if isinstance(event, Stopped)}
+    assert (second.job in stopped) == (recipe is None or cause in ("dead", "rack"))
 
 
 def test_every_second_of_a_crash_is_accounted_for():
@@ -266,8 +308,16 @@ def test_a_comparison_reports_what_faults_cost(tmp_path, capsys, monkeypatch):
     assert "<td>lost to broken</td><td>5.00%</td><td>5.00%</td>" in page.read_text()
 
 
-@pytest.mark.xfail(strict=True, reason="a later attempt goes back to the loop before `change`")
-def test_a_changed_loop_stays_changed_after_a_restart():
-    job = replace(JOB, change=Change(after=100, iteration_ms=2000, comm_fraction=0.5))
+@pytest.mark.parametrize(("after", "left_s"), [(100, 2 * (5000 - 1850)), (3700, 100 + 2 * 1300)])
+def test_a_changed_loop_stays_changed_after_a_restart(after, left_s):
+    """Unless the job loses the loops that took it past the change."""
+    job = replace(JOB, change=Change(after=after, iteration_ms=2000, comm_fraction=0.5))
     result = simulate(replace(workload(crash(), job=job), to_s=15_000), "best-fit", stride=1)
-    assert story(result)[-1] == (Finished, OUT_S + 315 + 2 * (5000 - 1850))
+    assert story(result)[-1] == (Finished, OUT_S + 315 + left_s)
+
+
+def test_a_changed_loop_stays_changed_after_a_stop():
+    job = replace(JOB, change=Change(100, 2000, 0.5), iterations=2000, save_s=30, load_s=70)
+    log = [Started(0, "a", EIGHT), Stopped(2000, "a"), Started(2030, "a", EIGHT)]
+    again = replay(Workload(CLUSTER, (job,), 0, 10_000), [*log, Finished(4000, "a")])
+    assert server_seconds(again.score)["goodput"] == 8 * (100 + 2 * 1900)

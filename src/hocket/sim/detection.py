@@ -7,14 +7,15 @@ from functools import partial
 from itertools import count
 
 from hocket.sim.faults import Cause, Fault
-from hocket.sim.playback import Playback
+from hocket.sim.playback import Attempt, Playback
 from hocket.sim.scheduler import Scheduler
 
 # From a fault until its jobs fail. Hocket's were measured, with a power command and
 # --restart-if-hung. Slurm's are NCCL's timeout and SlurmdTimeout.
 HOCKET_DELAYS_S: dict[Cause, float] = {"crash": 15, "hang": 60, "dead": 45, "rack": 600}
 SLURM_DELAYS_S: dict[Cause, float] = {"crash": 15, "hang": 600, "dead": 300, "rack": 300}
-RACK_FENCE_S = 1800.0  # until an operator has fenced a silent rack
+# Until a silent server is fenced by the power command, and a silent rack by an operator.
+FENCE_S: dict[Cause, float] = {"dead": HOCKET_DELAYS_S["dead"], "rack": 1800}
 HEALTH_CHECK_S = 120.0  # until a warned server fails its health check
 
 
@@ -52,28 +53,40 @@ class Detection:
         for server in self._hardware.servers_of(fault):
             own = self._hardware.faults_of([server])
             known = [each for each in own if _noticed_s(each) <= now_s < each.back_s]
-            if any(each.is_out(now_s) and each.cause in ("dead", "rack") for each in known):
+            if any(each.is_out(now_s) and each.cause in FENCE_S for each in known):
                 self._scheduler.lose_agent(server)
             else:
                 self._scheduler.report_health(server, is_healthy=not known)
 
     def _fail(self, job: int, fault: Fault) -> None:
-        scheduler, name = self._scheduler, self._playback.workload.jobs[job].name
-        broken = set(self._hardware.servers_of(fault))
-        self._playback.fail(job)
+        """The first fault sets when a job fails. A later one may still delay its next start."""
+        playback, scheduler = self._playback, self._scheduler
+        name, attempt = playback.workload.jobs[job].name, playback.attempts[job][-1]
+        playback.fail(job)
         if self._as_slurm:
             scheduler.requeue_at_once(name)
-        elif fault.cause == "rack":  # the ranks elsewhere time out
-            scheduler.crash(name, set(self._playback.attempts[job][-1].servers) - broken)
+            return
+        broken = set(self._hardware.servers_of(fault))
+        silent, fenced_s = self._silent_servers(attempt)
+        if fault.cause == "crash":
+            scheduler.crash(name, broken - silent)
+        elif fault.cause == "hang":
+            scheduler.stop_hung(name)
+        if fenced_s > playback.now_s:  # the other ranks time out
+            scheduler.crash(name, set(attempt.servers) - silent)
             scheduler.release_partly(name)
-            self._at(fault.out_s + RACK_FENCE_S, partial(scheduler.end_tasks, name, lost=broken))
-        elif fault.cause == "dead":
-            scheduler.end_tasks(name, lost=broken)
-        elif fault.cause == "crash":
-            scheduler.crash(name, broken)
-            scheduler.end_tasks(name)
+            self._at(fenced_s, partial(scheduler.end_tasks, name, lost=silent))
         else:
-            scheduler.restart_hung(name)
+            scheduler.end_tasks(name, lost=silent)
+
+    def _silent_servers(self, attempt: Attempt) -> tuple[set[int], float]:
+        """Those whose agents were lost since its hit, and when the last of them is fenced."""
+        silent, fenced_s = set[int](), 0.0
+        for fault in set(self._hardware.faults_of(attempt.servers)):
+            if fault.cause in FENCE_S and attempt.hit_s <= fault.out_s <= self._playback.now_s:
+                silent.update(self._hardware.servers_of(fault))
+                fenced_s = max(fenced_s, fault.out_s + FENCE_S[fault.cause])
+        return silent, fenced_s
 
 
 def _noticed_s(fault: Fault) -> float:

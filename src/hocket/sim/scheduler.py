@@ -23,7 +23,14 @@ from hocket.model.planning import (
 )
 from hocket.model.spec import JobSpec
 from hocket.model.usage import FairShare
-from hocket.scheduler.core.attempts import backoff, lifecycle, stop_proposals, tasks, transitions
+from hocket.scheduler.core.attempts import (
+    backoff,
+    checkpoints,
+    lifecycle,
+    stop_proposals,
+    tasks,
+    transitions,
+)
 from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.attempts.validator import carry_out, objection
 from hocket.scheduler.core.machine import apply
@@ -82,7 +89,8 @@ class Scheduler:
         if request.stoppable:
             spec = replace(spec, stoppable=True, checkpoint="/simulated")
         state.ledger.accounts.setdefault(user, Account()).spent.setdefault(spec.tenant, Spent())
-        job = Job(job_id, user, job_id, spec, 0, request.submit_s, request.timing)
+        recipe = request.recipe or f"job {job_id} alone"
+        job = Job(job_id, user, job_id, spec, 0, request.submit_s, request.timing, recipe=recipe)
         state.changes.facts += introduce(state.put_job(job), state.ledger)
 
     def turns_down(self, start: Start) -> bool:
@@ -181,20 +189,22 @@ class Scheduler:
         for task in self._tasks(name):
             tasks.gone(state, task, KILLED)
 
-    def restart_hung(self, name: str) -> None:
+    def stop_hung(self, name: str) -> None:
         transitions.stop(self.state, self._job(name), "hang", "it hung")
-        self.end_tasks(name)
 
     def requeue_at_once(self, name: str) -> None:
         """As Slurm does with a failed job: no server or recipe is blamed, and nothing waits."""
         if self._job(name).state == "stopping":
             self.saved(name, looped_s=0.0)
         else:
-            self.restart_hung(name)
+            self.stop_hung(name)
+            self.end_tasks(name)
             backoff.expire(self.state, self._job(name))
 
     def news(self) -> list[Fact]:
         """What the planner has not been told yet."""
+        checkpoints.tell_planner(self.state)
+        self.state.changes.saves.clear()
         facts, self.state.changes.facts = self.state.changes.facts, []
         if changed := self.state.changes.new_requests:
             facts += with_new_requests(self.state, changed)
