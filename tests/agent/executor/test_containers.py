@@ -107,6 +107,16 @@ def test_an_images_variables_beat_a_logins_but_not_those_chosen(server, schedule
     assert scheduler.log("2") == "/bin:/of/image,two words,login,login,login,image,1\n"
 
 
+@pytest.mark.parametrize("runtime", ["podman", "apptainer --contain"])
+def test_a_container_can_read_the_file_of_its_jobs_servers(server, scheduler):
+    script = """read line <$HOCKET_SERVERS_FILE; echo $line
+        echo $HOCKET_SERVERS $HOCKET_ADDRESSES $HOCKET_PORTS"""
+    scheduler.desire(server.job("1", script))
+    assert scheduler.exit_of("1").is_success, scheduler.log("1")
+    from_file, from_variables = scheduler.log("1").splitlines()
+    assert from_file == from_variables and from_file.startswith("0 127.0.0.1 ")
+
+
 def test_an_images_bash_env_follows_the_shims_prelude(server, scheduler):
     scheduler.desire(server.job("1", 'printf %s "$BASH_ENV"', login_env={"BASH_ENV": "/lmod"}))
     assert scheduler.exit_of("1").is_success
