@@ -21,7 +21,8 @@ An independent check read every change to a fault test since release 0.2. The co
 | Store: a wrong head | Stricter. It was an expected failure with one wrong head, and passes with four. It now reads through `Log`, as replicas do. |
 | Store: moves | Stricter about old disks (S6). A renaming and a typo now pass only with `--same-disk`, so the typo's test is not the same case. That is a change of the product, in favour of safety. |
 | Store: cold start and programs | Additions. |
-| `cancel_held` ends with `trust-machines` where that is asked for | This check's own change, so somebody else must judge it. It is the runbook's step, after the cancellations, and no limit changed. |
+| `cancel_held` ends with `trust-machines` where that is asked for | As strict, by a second independent reading. It is the runbook's step, after the cancellations, and no limit or seed changed. It now also demands that no server is awaited. It trusts whenever it is asked, so it cannot see a needless doubt. `restore_twice` would, since it releases jobs before any trust. |
+| The core's driver adds `KeptRevocations` to each restore | As strict, by that second reading. It ends only the doubt about machines, so older tests still wait for every server. `test_rivals.py` switches it off, and tests the doubt, a minority and a majority. The other core tests never see the time between a restore and its witnesses. |
 
 ## The new reader of etcd's log
 

@@ -72,7 +72,29 @@ cannot append.
 An all-to-all of more than 129 servers is summed by rack and spread over the spines, as the unlisted part of a measured job
 already was. That takes 6 ms at 2,048 servers and 42 ms at 16,384.
 
+## An independent check
+
+Real labs on loopback ran one job on all their servers. Each case ran once. Faults were a killed and restarted leader
+and every 13th agent, just after a submission, a requeue or a cancellation, and during a step.
+The figures are the most sockets that any child of an agent had open, listeners included. They were sampled with pauses
+of 10 ms, so a peak may have been missed, and they leave out the calls that a shim's messenger makes.
+
+| servers | cancelled | saved and started again | a script with `srun` |
+| --- | --- | --- | --- |
+| 40, with faults | 25 | 32 | 33 |
+| 100 | 39 | 46 | 37 |
+| 140, with faults | 34 | 41 | 48 |
+
+Every task started once with the same list of servers, every trainer saved, and `srun` printed each task's line.
+With 70 of 100 servers killed and fenced, the job failed, and no script ran its next command.
+
+A restore between two pieces was wrong. `Restored` was logged with the next piece, when the state had no servers yet,
+so none was marked as restored. It now follows every piece. Marking servers in `bootstrap` would have repeated the restore's rules.
+
 ## What is left
+
+`hocket fence` probes its servers in turn, for 0.5 s each. It took 20 s for 28 servers and 42 s for 70.
 
 Each agent looks up the address of every peer, to tell its job's sockets from others. Where agents go by name, a start
 therefore costs the name server the square of the job's width.
+Looking up fewer would miss traffic. Each agent would have to report its own resolved address, for the list of peers to carry.
