@@ -17,6 +17,7 @@ from hocket.sim.fault_generator import DAY_S, draw_faults
 from hocket.sim.faults import Fault, load_faults
 from hocket.sim.generator import generate
 from hocket.sim.hardware import Hardware
+from hocket.sim.json_lines import write_lines
 from hocket.sim.network.routing import Router
 from hocket.sim.outages import Outages
 from hocket.sim.playback import BadDecision
@@ -24,7 +25,7 @@ from hocket.sim.presets import PRESETS
 from hocket.sim.replay import replay
 from hocket.sim.scheduler import Scheduler
 from hocket.sim.simulation import simulate
-from hocket.sim.workload import Change, JobSpec, Workload, save_workload
+from hocket.sim.workload import Change, JobSpec, Workload, load_workload, save_workload
 from hocket.site.files import BadFile
 
 CLUSTER = Cluster.regular(3, 4, spines=4, oversubscription=0.25)
@@ -250,7 +251,8 @@ def test_a_log_that_ignores_the_faults_is_refused(log, problem):
         ({"server": 12, "how": "dead"}, "server: .* 0 to 11"),
         ({"server": 1}, "how: "),
         ({"rack": 0, "back_s": 1}, "back_s: "),
-        ({"rack": 0, "sick_s": 7}, "sick_s: "),
+        ({"server": 0, "how": "dead", "sick_s": 7}, "sick_s: must not be after"),
+        ({"rack": 0, "sick_s": 1, "speed": 0.1}, "sick_s: .* not a rack"),
         ({"rack": 0, "spine": 1, "sick_s": 1, "speed": 0}, "speed: "),
         ({"rack": 0, "spine": 1}, "spine: .* no spine in common"),
     ],
@@ -260,6 +262,26 @@ def test_a_bad_fault_is_named_by_line_and_field(tmp_path, fields, problem):
     (path := tmp_path / "faults.jsonl").write_text("\n".join(map(json.dumps, lines)))
     with pytest.raises(BadFile, match=f"faults.jsonl:2: {problem}"):
         load_faults(path, Cluster.regular(3, 4, spines=2, oversubscription=1))
+
+
+def test_links_that_were_back_before_time_0_cut_no_rack_off(tmp_path):
+    faults = tuple(Fault(rack=0, spine=spine, out_s=-9, back_s=-1) for spine in range(4))
+    save_workload(workload(*faults), tmp_path)
+    assert load_workload(tmp_path).faults == faults
+
+
+def test_gzipped_faults_are_read_and_not_drawn_over(tmp_path):
+    save_workload(replace(workload(), faults=None), tmp_path)
+    write_lines(tmp_path / "faults.jsonl.gz", [crash()])
+    assert run(["faults", str(tmp_path)]) != 0
+    assert load_workload(tmp_path).faults == (crash(),)
+
+
+def test_load_s_has_its_default_with_drawn_faults_too(tmp_path):
+    save_workload(replace(workload(job=replace(JOB, save_s=30)), faults=None), tmp_path)
+    command = ["simulate", str(tmp_path), "--policy", "best-fit"]
+    assert run(command) != 0
+    assert run([*command, "--draw-faults"]) == run(["faults", str(tmp_path)]) == run(command) == 0
 
 
 def test_drawn_faults_have_the_statistics_of_the_trace():

@@ -207,12 +207,12 @@ def faults(
     """Draw hardware faults for a workload, and write them to its faults.jsonl."""
     from hocket.sim.fault_generator import draw_faults
     from hocket.sim.faults import FAULTS_FILE
-    from hocket.sim.json_lines import write_lines
+    from hocket.sim.json_lines import plain_or_gzipped, write_lines
     from hocket.sim.workload import load_workload
 
-    if (path := folder / FAULTS_FILE).exists():
+    if (path := plain_or_gzipped(folder / FAULTS_FILE)).exists():
         raise typer.BadParameter(f"{path} exists; remove it to draw new faults")
-    loaded = load_workload(folder)
+    loaded = load_workload(folder, gets_faults=True)
     write_lines(path, drawn := draw_faults(loaded.cluster, loaded.to_s, seed, rate))
     note(f"Wrote {len(drawn):,} faults to {path}.")
 
@@ -223,7 +223,7 @@ def _load(
     from hocket.sim.fault_generator import draw_faults
     from hocket.sim.workload import load_workload
 
-    loaded = load_workload(folder)
+    loaded = load_workload(folder, gets_faults=fault_seed is not None)
     if fault_seed is not None:
         loaded = _with(loaded, faults=draw_faults(loaded.cluster, loaded.to_s, fault_seed))
     if not stops:

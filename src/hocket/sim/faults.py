@@ -72,6 +72,8 @@ def _misfits(fault: Fault, cluster: Cluster) -> Iterator[tuple[str, str]]:
         number = getattr(fault, part)
         if number is not None and number >= (count := getattr(cluster, f"{part}s")):
             yield part, f"the cluster's {part}s are numbered 0 to {count - 1}"
+    if fault.sick_s is not None and fault.server is None and not fault.link:
+        yield "sick_s", "a server or a link may be sick, but not a rack"
     if fault.begins_s > fault.out_s:
         yield "sick_s", "must not be after out_s"
     if fault.back_s < fault.out_s:
@@ -84,7 +86,7 @@ def _partitions(faults: dict[int, Fault], cluster: Cluster) -> Iterator[int]:
     """The lines whose links, by going out, cut a rack off from another."""
     down: list[tuple[float, int, int]] = []
     for number, fault in sorted(faults.items(), key=lambda line: line[1].out_s):
-        if fault.link and cluster.racks > 1:
+        if fault.link and fault.back_s > 0 and cluster.racks > 1:
             down = [each for each in (*down, (fault.back_s, *fault.link)) if each[0] > fault.out_s]
             lost = defaultdict[int, set[int]](set)
             for _, rack, spine in down:

@@ -24,6 +24,11 @@ def text_lines(path: Path, errors: str = "strict") -> list[str]:
         raise BadFile(f"{path}: {getattr(error, 'strerror', None) or error}") from None
 
 
+def plain_or_gzipped(plain: Path) -> Path:
+    packed = plain.with_name(f"{plain.name}.gz")
+    return packed if packed.exists() and not plain.exists() else plain
+
+
 def read_lines(path: Path, decoder: msgspec.json.Decoder[T]) -> Iterator[tuple[int, T]]:
     """Each object, with the number of its line."""
     for number, line in enumerate(text_lines(path), 1):
