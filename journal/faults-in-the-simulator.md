@@ -73,5 +73,21 @@ on which jobs happen to be hit. We did not trace where the two runs part.
 | random 3, `best-fit` | 4.3, 3.6, 3.4 | 2.8, 3.5, 3.7 |
 | `narrow-restless`, `best-fit` | 2.4, 2.7, 1.9 | 2.0, 2.4, 2.1 |
 
-**An older bug, left open.** A job with `change` that starts again after its change goes back to its first loop. The fix
-would alter the logs of workloads that have no faults, which this work had to keep. It has a test that is expected to fail.
+## What an independent check found
+
+It worked out every hit and failure again from the logs alone, and aimed faults at the first second of jobs' saves. Random
+faults had seldom landed there.
+
+- **A crash or a hang during a save could end the simulation with an error.** The state machine stops no more jobs of a
+  recipe that failed to save. The planner was not told, and all simulated jobs shared one recipe. Telling the planner alone
+  would have switched off all stops for good, so jobs now have their own recipes too.
+- **A second fault was ignored.** After a crash, and the loss of a rack 10 s later, Hocket started the job again in 16 s,
+  with no fence. It now takes 1,811 s. The first fault still sets when the job fails.
+- A job with `change` went back to its first loop at any later start. This alters such workloads' logs, with or without faults.
+- `faults.jsonl.gz` was ignored, and a sick rack slowed its servers. A link that went out as the only other came back
+  divided by zero.
+
+We also tried accepting sprayed racks that share no spine, since each still has the sum of its links. Hocket's planner
+rightly joins no such racks, so its job never started while the baselines' ran. Such files stay refused.
+
+The baseline above was measured before these mends.

@@ -224,6 +224,15 @@ def test_flows_go_round_links_that_are_out():
         assert after[pair, flow] == (spine if stays else left[(sum(ends) + flow) % len(left)])
 
 
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_link_may_go_out_as_the_only_other_comes_back(order):
+    cluster = Cluster.regular(2, 1, spines=2, oversubscription=1)
+    faults = [Fault(rack=0, spine=n, out_s=50 * n, back_s=50 * n + 50) for n in range(2)][::order]
+    faulty = workload(*faults, job=replace(JOB, accelerators=16, gbps=400), cluster=cluster)
+    assert story(simulate(faulty, "best-fit", stride=1))[-1] == (Finished, 7500)
+
+
 def test_overlapping_faults_break_a_server_once():
     faults = crash(0, 100, 300), Fault(rack=0, out_s=200, back_s=400), crash(1, 250, 260)
     assert Hardware(CLUSTER, faults).out_s(range(12), 150, 1000) == 250 + 3 * 200
