@@ -27,6 +27,7 @@ from hocket.lab.teardown import claim_folder
 from hocket.model.cluster import Cluster, Routing
 from hocket.model.errors import HocketError
 from hocket.model.planning import Policy
+from hocket.model.topology import Topology
 from hocket.site.config import SITE_FILES, ReplicaAddress
 from hocket.site.create import create_site, local_replicas
 
@@ -53,7 +54,7 @@ def lab_cluster(
     """A cluster with links slow enough for one machine to fill."""
     return Cluster(
         rack_of=tuple(server // servers_per_rack for server in range(racks * servers_per_rack)),
-        link_gbps=(link_gbps,) * (racks * spines * 2),
+        link_gbps=(link_gbps,) * Topology(racks, spines).links,
         spines=spines,
         accelerators_per_server=accelerators_per_server,
         server_gbps=SERVER_OVER_LINK * link_gbps,

@@ -6,7 +6,7 @@ A leaf switch or a block is a rack, and its parents are spines.
 from pathlib import Path
 from typing import NamedTuple
 
-from hocket.model import hostlist
+from hocket.model import hostlist, topology
 from hocket.model.cluster import Cluster
 from hocket.model.words import count, listing
 from hocket.site.files import BadFile
@@ -49,14 +49,11 @@ def import_topology(path: Path, link_gbps: float, spines: int | None = None) -> 
         parents = [set(racks)] * spines
     elif not parents or not all(len(below & racks.keys()) > len(racks) / 2 for below in parents):
         raise BadFile(f"{path}: this is no two-level leaf-spine; say how many --spines to assume")
+    names, layout = list(racks), topology.Topology(len(racks), len(parents))
+    links = map(layout.link, range(layout.links))
     cluster = Cluster(
         rack_of=tuple(rack_of.values()),
-        link_gbps=tuple(
-            link_gbps if rack in below else 0.0
-            for rack in racks
-            for below in parents
-            for _direction in range(2)
-        ),
+        link_gbps=tuple(link_gbps if names[n.lower] in parents[n.upper] else 0.0 for n in links),
         spines=len(parents),
         server_names=tuple(rack_of),
     )

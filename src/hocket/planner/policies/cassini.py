@@ -23,6 +23,7 @@ from hocket.model.job import Request
 from hocket.model.mesh import Mesh, edges, mesh_of
 from hocket.model.plan import Plan, Turns
 from hocket.model.planning import Decision, Fact, JobGone, Replan, Start, TimingSwitched
+from hocket.model.topology import flow_hash
 from hocket.planner.planner import Job
 from hocket.planner.policies.baselines import BestFit, tightest_racks
 
@@ -187,17 +188,19 @@ class Cassini(BestFit):
 def link_shares(cluster: Cluster, servers: list[int], mesh: Mesh) -> dict[int, float]:
     """By link, in units of one server's rate. Flows whose spines are not known load all alike."""
     shares: dict[int, float] = defaultdict(float)
+    topology = cluster.topology
     for rank, peer, share in edges(mesh):
         pair = servers[rank], servers[peer]
         near, far = cluster.rack_of[pair[0]], cluster.rack_of[pair[1]]
         if near == far:
             continue
-        spines: Sequence[int] = range(cluster.spines)
+        count = topology.paths(near, far)
+        paths: Sequence[int] = range(count)
         if cluster.hash_known and cluster.routing != "sprayed":
-            spines = [cluster.hashed_spine(*pair, flow) for flow in range(cluster.flows_per_pair)]
-        for spine in spines:
-            shares[cluster.uplink(near, spine)] += share / len(spines)
-            shares[cluster.downlink(far, spine)] += share / len(spines)
+            paths = [flow_hash(*pair, flow) % count for flow in range(cluster.flows_per_pair)]
+        for path in paths:
+            for link in topology.links_on(near, far, path):
+                shares[link] += share / len(paths)
     return shares
 
 

@@ -97,12 +97,12 @@ class LinkLoads:
 
 
 def _link(cluster: Cluster, number: int, gbps: float, loads: list[Load]) -> api.LinkView:
-    rack, spine = divmod(number // 2, cluster.spines)
+    link = cluster.topology.link(number)
     return api.LinkView(
         link=number,
-        name=cluster.link_name(number),
-        rack=rack,
-        spine=spine,
+        name=link.name,
+        rack=link.lower,
+        spine=link.upper,
         gbps=gbps,
         built_gbps=cluster.link_gbps[number],
         jobs=[job.id for job, _ in loads],

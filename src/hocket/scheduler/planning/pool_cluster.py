@@ -37,15 +37,13 @@ _Number = Callable[[int], int]
 
 class PoolCluster:
     def __init__(self, whole: Cluster, name: str) -> None:
-        pool, per_rack = whole.pool(name), 2 * whole.spines
+        pool, links_of = whole.pool(name), whole.topology.links_of_rack
         self._servers = [n for n in range(whole.servers) if whole.pool_of(n) == pool]
         racks = {rack: own for own, rack in enumerate(sorted(whole.racks_of(self._servers)))}
         whole_gbps = _gbps_by_rack(whole, range(whole.servers))
         own_gbps = _gbps_by_rack(whole, self._servers)
-        self._shares = [
-            own_gbps[rack] / whole_gbps[rack] for rack in racks for _ in range(per_rack)
-        ]
-        self._links = [rack * per_rack + link for rack in racks for link in range(per_rack)]
+        self._shares = [own_gbps[rack] / whole_gbps[rack] for rack in racks for _ in links_of(rack)]
+        self._links = [link for rack in racks for link in links_of(rack)]
         self._own_server = {server: own for own, server in enumerate(self._servers)}
         self._own_link = {link: own for own, link in enumerate(self._links)}
         # A recipe runs at another speed on other hardware, so each pool learns its own.

@@ -79,8 +79,8 @@ def add_server(state: State, command: commands.AddServer) -> Done:
     pool_numbers = (*(cluster.pool_numbers or [0] * cluster.servers), cluster.pools.index(pool))
     link_gbps = cluster.link_gbps
     if new.rack == cluster.racks:
-        gbps = max(link_gbps[-2 * cluster.spines :]) if new.link_gbps is None else new.link_gbps
-        link_gbps += (gbps,) * 2 * cluster.spines
+        last = [link_gbps[link] for link in cluster.topology.links_of_rack(new.rack - 1)]
+        link_gbps += (max(last) if new.link_gbps is None else new.link_gbps,) * len(last)
     elif new.link_gbps is not None:
         raise Refused("conflict", f"rack {new.rack} already has its links")
     state.ledger.cluster = replace(
