@@ -92,12 +92,8 @@ def test_a_stopped_job_ends_like_one_that_was_never_stopped(
     stopped, whole = tmp_path / "stopped", tmp_path / "whole"
     job = submit(client, stopped, recipe, command, ["step-1", *moments])
     stop_at(client, job, stopped / "train.py", "declined")  # nothing can save while it starts
-    for moment in "step-1", *moments[:-1]:
+    for moment in "step-1", *moments:
         stop_at(client, job, stopped / moment)
-    is_past_its_loop = recipe in ("torchrun", "Accelerate")  # and so calls `save_if_asked` no more
-    stop_at(
-        client, job, stopped / moments[-1], "declined finished" if is_past_its_loop else "saved"
-    )
     for each in job, submit(client, whole, recipe, command, []):
         assert client.wait(each).state == "succeeded", logs(client, each)
 
