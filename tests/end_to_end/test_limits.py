@@ -97,6 +97,7 @@ def test_a_shell_in_a_container_has_a_terminal(
     hocket: Shell, image: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setenv("SHELL", "/bin/zsh")  # which the image lacks
+    monkeypatch.setenv("LINES", "24")  # which is out of date
     with closing(PseudoTerminal(HOCKET, "shell", "--image", image, rows=31)) as terminal:
         terminal.expect("has started on")
         terminal.type("stty size; tty; ls /in-*; exit 4\r")

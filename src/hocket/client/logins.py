@@ -51,6 +51,8 @@ _PYTHON_S_LOCALES = "C.UTF-8", "C.utf8", "UTF-8"
 def from_here(spec: JobSpec) -> JobSpec:
     """The job with the caller's environment and folder, unless it has its own."""
     login = login_variables() if spec.login_env is None else spec.login_env
+    if spec.interactive:  # it gets a terminal of its own, whose size these would override
+        login = {name: value for name, value in login.items() if name not in ("COLUMNS", "LINES")}
     workdir = "" if spec.workdir == "" else str(Path(spec.workdir or "").absolute())
     return replace(spec, login_env=login, workdir=workdir, login_digest=_digest(spec, login))
 
