@@ -185,3 +185,19 @@ def test_a_crash_just_before_a_peer_reaches_its_time_limit_uses_a_restart(site):
     site.wait(4)
     site.report(1, job, OUT_OF_TIME)
     assert site.state_of(job) == "queued"
+
+
+@pytest.mark.parametrize(
+    ("last", "reason"),
+    [
+        (Exit("time_limit", 143), "it reached its time limit"),
+        (Exit("exited", 0, cut_short="told", ended_by=0), "it was ended on server1"),
+    ],
+)
+def test_the_history_blames_a_peer_only_if_no_cause_is_ever_heard(site: Driver, last, reason):
+    job = site.run(JobSpec(("train",), 16, time_limit_s=60), 0, 1)
+    site.report(0, job, Exit("exited", 0, cut_short="told", ended_by=1))
+    assert site.state_of(job) == "stopping"
+    site.report(1, job, last)
+    told = [each.what for each in site.state.jobs[job].history if "is stopping" in each.what]
+    assert told == [f"is stopping, because {reason}"]

@@ -73,6 +73,14 @@ class Evidence:
     def first(self, claim: Claim) -> EndedTask | None:
         return min(self.claiming[claim], key=_precedence, default=None)
 
+    @property
+    def lacks_the_cause(self) -> bool:
+        """Whether all that is known is that tasks were ended by their peers."""
+        cut_short = (task for task in self.tasks if self._claim(task) != "finished")
+        return not self.attempt.orders and all(
+            task.verdict == "stopped" and task.exit.ended_by is not None for task in cut_short
+        )
+
     def is_past_limit(self, task: EndedTask) -> bool:
         left_s = self.job.time_left_s
         return left_s is not None and task.row.gone_s >= self.attempt.placed_uptime_s + left_s

@@ -205,7 +205,10 @@ def judge(state: State, job: Job, *ended: int) -> Job:
     elif attempt.order("failure") and _is_the_same_crash(outcome, attempt.outcome):
         outcome = attempt.outcome  # it was declared with more detail than its rows have
     job = job.with_attempt(outcome=outcome, witnesses=() if is_over else evidence.witnesses())
-    if not outcome.cause or (outcome.cause, outcome.reason) == (attempt.outcome.cause, job.reason):
+    # The history gets the peer's own cause when that is heard, or else this one at the end.
+    is_hearsay = outcome.cause == "failure" and evidence.lacks_the_cause
+    is_news = (outcome.cause, outcome.reason) != (attempt.outcome.cause, job.reason)
+    if not (outcome.cause and (is_news or (is_hearsay and is_over))):
         return job
     is_saving = outcome.cause == "checkpoint"
     if attempt.proposal:  # it has been saving since then, as the planner knows
@@ -216,7 +219,8 @@ def judge(state: State, job: Job, *ended: int) -> Job:
             state.changes.facts.append(JobStopping(job.id, now_s, is_saving))
     doing = "is told to save a checkpoint" if is_saving else "is stopping"
     job = replace(job, reason=outcome.reason)
-    return move(state, job, "stop", f"{doing}, because {outcome.reason}")
+    sentence = None if is_hearsay and not is_over else f"{doing}, because {outcome.reason}"
+    return move(state, job, "stop", sentence)
 
 
 def _is_the_same_crash(*outcomes: Outcome) -> bool:
