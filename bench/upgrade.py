@@ -13,6 +13,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+from bench.tiny import add_tiny
 from tests.scheduler.upgrade import replay
 
 RELEASES = {1: "4c3e1ae", 5: "9f4f987"}  # by the format of their state
@@ -37,6 +38,7 @@ def main() -> None:
     parser.add_argument("--logs", type=int, default=100, help="of each format, of 1,000 entries")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--keep", type=Path)
+    add_tiny(parser, logs=2, seed=0)
     given, failures = parser.parse_args(), 0
     if given.keep:
         write("pair_writer.py", 5, given.keep / "format-5.pairs.xz")

@@ -12,6 +12,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from bench.tiny import add_tiny
 from bench.upgrade import RELEASES, check_out
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.lab.node import Node
@@ -139,6 +140,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--format", type=int, choices=RELEASES, default=max(RELEASES))
     parser.add_argument("--rolling", action="store_true", help="one replica at a time")
+    add_tiny(parser)  # it is small already
     version = (given := parser.parse_args()).format
     with tempfile.TemporaryDirectory() as folder:
         check_out(RELEASES[version], folder, "src")

@@ -14,6 +14,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from bench.tiny import add_tiny
 from tests.gate import attempts
 
 STOPS = [[3], [6, 14]]
@@ -44,8 +45,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("words", nargs="*", default=[""])
     parser.add_argument("--no-stop", action="store_true", help="check that two plain runs agree")
+    add_tiny(parser)
     given = parser.parse_args()
     names = [name for name in scripts() if any(word in name for word in given.words)]
+    names = names[:1] if given.tiny else names
     counts = Counter[str]()
     with tempfile.TemporaryDirectory() as folder, ProcessPoolExecutor(4) as pool:
         outcomes = pool.map(partial(outcome, folder=Path(folder), no_stop=given.no_stop), names)

@@ -19,6 +19,7 @@ SLOW = {
     "ecmp",
     "failures",
     "faults",
+    "framework_scripts",
     "hangs",
     "lab",
     "mesh",
@@ -27,6 +28,8 @@ SLOW = {
     "store",
     "stream",
     "torch",
+    "upgrade",
+    "upgrade_site",
 }
 IN_NAMESPACES = {
     "ecmp",
@@ -40,7 +43,12 @@ IN_NAMESPACES = {
     "stream",
     "torch",
 }
-PACKAGES = {"mesh": ["torch"], "torch": ["torch"], "gpu": ["torch", "torchvision"]}
+PACKAGES = {
+    "framework_scripts": ["lightning", "transformers"],
+    "mesh": ["torch"],
+    "torch": ["torch"],
+    "gpu": ["torch", "torchvision"],
+}
 PACKAGES["framework_checks"] = ["datasets", "peft"]
 
 

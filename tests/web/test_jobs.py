@@ -103,7 +103,7 @@ def test_the_overview_draws_goodput_and_the_queue_over_time(page: Page, lab: Lab
     visit(page, lab, "alice")
     queue = page.get_by_role("img", name="The queue over time")
     expect(queue).to_contain_text("100 jobs")
-    for shape in queue.locator(".queued"), page.locator("polygon.training"):
+    for shape in queue.locator(".queued"), page.locator("polygon.not_measured"):  # all sleep
         box = shape.bounding_box()
         assert box and box["width"] > 100 and box["height"] > 10
 
