@@ -95,6 +95,8 @@ class Lab:
         users: Sequence[str] = (),
         keep_folder: bool = False,
     ) -> None:
+        if cluster.pod_of:
+            raise HocketError("a lab needs two tiers; only the simulator takes a site with pods")
         self.cluster = cluster
         self.folder = folder = folder.absolute()
         self._reaper = claim_folder(folder, keep_folder, _OWN_FILES)

@@ -1,7 +1,10 @@
 """The network's layout: its links' numbers and names, and the paths between racks.
 
-No other module works out a link's number. Each rack has a link up to every spine and one back.
-They are numbered rack by rack, then spine by spine, up before down.
+No other module works out a link's number. Each rack has a link up to every spine of its pod and one
+back. They are numbered rack by rack, then spine by spine, up before down.
+
+A site with pods also has cores. Core k has a link each way to spine `k % spines` of every pod.
+Those links come after the racks', pod by pod and then core by core.
 """
 
 import zlib
@@ -11,27 +14,35 @@ UP, DOWN = 0, 1
 
 
 class Link(NamedTuple):
-    lower: int  # the rack
-    upper: int  # the spine
+    lower: int  # the rack, or for a core link the pod
+    upper: int  # the spine, or the core
     direction: int
+    is_core: bool = False
 
     @property
     def name(self) -> str:
-        ends = f"rack{self.lower}", f"spine{self.upper}"
+        lower, upper = ("pod", "core") if self.is_core else ("rack", "spine")
+        ends = f"{lower}{self.lower}", f"{upper}{self.upper}"
         return ">".join(ends if self.direction == UP else reversed(ends))
 
 
 class Topology(NamedTuple):
     racks: int
-    spines: int
+    spines: int  # in each pod
+    pod_of: tuple[int, ...] = ()  # by rack, ascending; empty on a two-tier site
+    cores: int = 0
 
     @classmethod
     def two_tier(cls, links: int, spines: int) -> Self:
         return cls(links // (2 * spines), spines)
 
     @property
+    def pods(self) -> int:
+        return self.pod_of[-1] + 1 if self.pod_of else 1
+
+    @property
     def links(self) -> int:
-        return self.rack_links
+        return self.rack_links + 2 * self.pods * self.cores
 
     @property
     def rack_links(self) -> int:
@@ -43,20 +54,41 @@ class Topology(NamedTuple):
         """Values for those links, in order, make an array of [rack, spine, direction]."""
         return self.racks, self.spines, 2
 
+    @property
+    def core_links_shape(self) -> tuple[int, int, int]:
+        """Values for the remaining links make an array of [pod, core, direction]."""
+        return self.pods, self.cores, 2
+
     def links_of_rack(self, rack: int) -> range:
         return range(2 * self.spines * rack, 2 * self.spines * (rack + 1))
 
     def link(self, number: int) -> Link:
-        cable, direction = divmod(number, 2)
-        return Link(*divmod(cable, self.spines), direction)
+        if number < self.rack_links:
+            return Link(*divmod(number // 2, self.spines), number % 2)
+        return Link(*divmod((number - self.rack_links) // 2, self.cores), number % 2, is_core=True)
+
+    def crosses_core(self, rack: int, other_rack: int) -> bool:
+        return bool(self.pod_of) and self.pod_of[rack] != self.pod_of[other_rack]
 
     def paths(self, source_rack: int, destination_rack: int) -> int:
-        """How many paths lead from one rack to another. A path is known by its spine."""
-        return self.spines
+        """How many paths lead from one rack to another: cores between pods, or else spines."""
+        return self.cores if self.crosses_core(source_rack, destination_rack) else self.spines
+
+    def spines_by_path(self) -> list[int]:
+        """The spine that each path takes, at both of its ends."""
+        return [path % self.spines for path in range(self.cores or self.spines)]
 
     def links_on(self, source_rack: int, destination_rack: int, path: int) -> tuple[int, ...]:
-        up = rack_link(self.spines, source_rack, path, UP)
-        return up, rack_link(self.spines, destination_rack, path, DOWN)
+        """In the order in which a packet takes them."""
+        up = rack_link(self.spines, source_rack, path % self.spines, UP)
+        down = rack_link(self.spines, destination_rack, path % self.spines, DOWN)
+        if not self.crosses_core(source_rack, destination_rack):
+            return up, down
+        core_up = self._core_link(self.pod_of[source_rack], path, UP)
+        return up, core_up, self._core_link(self.pod_of[destination_rack], path, DOWN), down
+
+    def _core_link(self, pod: int, core: int, direction: int) -> int:
+        return self.rack_links + (pod * self.cores + core) * 2 + direction
 
 
 def rack_link(spines: int, rack: int, spine: int, direction: int) -> int:

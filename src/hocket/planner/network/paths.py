@@ -3,12 +3,16 @@
 Jobs can only be timed on links that they are known to share. That is so when their spines are
 known, and also when they have so many flows that they load all of a rack's links about evenly,
 whatever the hash does. Then they take turns by rack.
+
+Core links are not modelled. A flow between pods counts on its two racks' links, and is never
+pinned: spines that suit the racks may all lead to the same cores.
 """
 
 from dataclasses import dataclass, replace
 
 import numpy as np
 
+from hocket.model.cluster import Cluster
 from hocket.model.plan import Pin
 from hocket.planner.compiled import Flags, Ints
 from hocket.planner.network.fabric import CHOSEN, Fabric
@@ -55,7 +59,9 @@ class Paths:
 
 
 class Router:
-    def __init__(self, fabric: Fabric, loads: Loads) -> None:
+    def __init__(self, cluster: Cluster, fabric: Fabric, loads: Loads) -> None:
+        self._topology, self._rack_of = cluster.topology, cluster.rack_of
+        self._spine_of = np.array(self._topology.spines_by_path())
         self._fabric, self._loads = fabric, loads
 
     def expected(self, gbps: float, belief: Belief, servers: Ints, pins: Pins) -> Paths:
@@ -76,6 +82,9 @@ class Router:
         flows = seen.at(racks[seen.source] != racks[seen.destination])
         if self._fabric.width == 1 or not _mostly_set(flows):
             return self.expected(gbps, belief, servers, old.pins)
+        if self._topology.cores:
+            spines = self._spine_of.take(flows.spine, mode="clip")
+            flows = flows._replace(spine=np.where(flows.spine < 0, flows.spine, spines))
         return Paths(servers, flows, self._route(gbps, flows, servers), old.pins, True, True)
 
     def redrawn(self, gbps: float, old: Paths) -> Paths:
@@ -97,7 +106,12 @@ class Router:
             spines = self._route(gbps, flows, servers, how).spines[new]
             by_pair = map(tuple, spines.reshape(-1, self._fabric.flows_per_pair).tolist())
             pins.update(zip(self._pairs(flows, servers, new), by_pair, strict=True))
+        if self._topology.cores:
+            pins = {pair: named for pair, named in pins.items() if not self._crosses_core(*pair)}
         return self.expected(gbps, belief, servers, pins)
+
+    def _crosses_core(self, source: int, destination: int) -> bool:
+        return self._topology.crosses_core(self._rack_of[source], self._rack_of[destination])
 
     def _with_doubt(self, flows: Flows, belief: Belief, servers: Ints) -> Flows:
         """Ranks suit the likeliest matrix, so any other sends more. Count the mean of them all."""

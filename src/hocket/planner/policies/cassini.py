@@ -25,7 +25,7 @@ from hocket.model.plan import Plan, Turns
 from hocket.model.planning import Decision, Fact, JobGone, Replan, Start, TimingSwitched
 from hocket.model.topology import flow_hash
 from hocket.planner.planner import Job
-from hocket.planner.policies.baselines import BestFit, tightest_racks
+from hocket.planner.policies.baselines import BestFit
 
 CANDIDATES = 10
 ANGLES = 72
@@ -155,7 +155,7 @@ class Cassini(BestFit):
         for _ in range(CANDIDATES):
             if sum(map(len, idle)) < wanted:
                 return
-            servers = tightest_racks(idle, wanted)
+            servers = self._select(idle, wanted)
             if (racks := len(self.cluster.racks_of(servers))) > fewest:
                 return
             yield servers

@@ -2,18 +2,27 @@
 
 A job starts only in the fewest racks that could ever hold it, the largest such job first. Once the
 first in the queue has been passed over for its patience, best-fit's rules apply until it starts.
+
+On a site with pods it counts pods in place of racks. A *domain* is whichever it counts.
 """
 
 from collections import defaultdict
 from collections.abc import Iterable
 
 import numpy as np
+from numpy.typing import NDArray
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.planning import Decision, Fact, JobGone, Stop, StopCalledOff
 from hocket.planner.planner import Job
-from hocket.planner.policies.baselines import BACKFILL_DEPTH, DECISIONS_PER_CALL, BestFit
+from hocket.planner.policies.baselines import (
+    BACKFILL_DEPTH,
+    DECISIONS_PER_CALL,
+    BestFit,
+    tightest_racks,
+)
+from hocket.planner.policies.by_pod import tightest_pods
 
 PATIENCE_S = 4 * 3600.0
 STOPS_AFTER_S = 1800.0  # of the first job's patience
@@ -23,6 +32,7 @@ class Switches(BestFit):
     def __init__(self, cluster: Cluster, patience_s: float = PATIENCE_S) -> None:
         super().__init__(cluster)
         self._patience_s = patience_s
+        self._domain_of = np.array(cluster.pod_of or range(cluster.racks))  # by rack
         self._seen_s: dict[str, float] = {}  # when each job came among those that are looked at
 
     def decide(self, now_s: float) -> list[Decision]:
@@ -44,24 +54,38 @@ class Switches(BestFit):
             self.busy = len(decisions) >= DECISIONS_PER_CALL
         return decisions
 
+    def _select(self, idle: list[list[int]], wanted: int) -> list[int]:
+        if not self.cluster.pod_of:
+            return super()._select(idle, wanted)
+        pods: list[list[list[int]]] = [[] for _ in range(self.cluster.topology.pods)]
+        for pod, rack in zip(self.cluster.pod_of, idle, strict=True):
+            pods[pod].append(rack)
+        *whole, last = tightest_pods([sum(map(len, racks)) for racks in pods], wanted)
+        chosen = [server for pod in whole for rack in pods[pod] for server in rack]
+        return sorted(chosen + tightest_racks(pods[last], wanted - len(chosen)))
+
     def _look(self, now_s: float) -> list[Request]:
         front = self._front(BACKFILL_DEPTH)
         self._seen_s = {request.name: self._seen_s.get(request.name, now_s) for request in front}
         return front
 
     def _largest_compact(self, front: list[Request]) -> Request | None:
-        """The earliest of the largest jobs that fit in the fewest racks possible."""
-        idle = np.sort(self.slots.idle_counts)[::-1].cumsum()
+        """The earliest of the largest jobs that fit in the fewest domains possible."""
+        idle = self._in_largest(self.slots.idle_counts)
         for size in sorted({request.accelerators for request in front}, reverse=True):
             servers = self.cluster.servers_for(size)
             if self.slots.fits(size) and (
-                servers == 1 or idle[self._fewest_racks(servers) - 1] >= servers
+                servers == 1 or idle[self._fewest_domains(servers) - 1] >= servers
             ):
                 return next(request for request in front if request.accelerators == size)
         return None
 
-    def _fewest_racks(self, servers: int) -> int:
-        return int(np.sort(self.slots.usable_by_rack)[::-1].cumsum().searchsorted(servers)) + 1
+    def _fewest_domains(self, servers: int) -> int:
+        return int(self._in_largest(self.slots.usable_by_rack).searchsorted(servers)) + 1
+
+    def _in_largest(self, by_rack: NDArray[np.int64]) -> NDArray[np.int64]:
+        """How many of these servers are in the domain with most, in the two with most, and on."""
+        return np.sort(np.bincount(self._domain_of, by_rack))[::-1].cumsum(dtype=np.int64)
 
 
 class Tidy(Switches):
@@ -92,21 +116,23 @@ class Tidy(Switches):
         return decisions
 
     def _make_room(self, first: Request, now_s: float) -> list[Decision]:
-        """Empties the racks with the most to be had, and takes the rest where it stops least."""
+        """Empties the domains with most to be had, and takes the rest where it stops least."""
         wanted = self.cluster.servers_for(first.accelerators)
-        fewest = self._fewest_racks(wanted)
+        fewest = self._fewest_domains(wanted)
         on_server = self._stoppable_by_server(first, now_s)
-        racks = [list(idle) for idle in self.slots.idle]
+        domains: list[list[int]] = [[] for _ in range(self._domain_of[-1] + 1)]
+        for number, idle in zip(self._domain_of.tolist(), self.slots.idle, strict=True):
+            domains[number] += idle
         for server in sorted(on_server, key=lambda server: _size(on_server[server])):
-            racks[self.cluster.rack_of[server]].append(server)
+            domains[self._domain_of[self.cluster.rack_of[server]]].append(server)
 
         def cost(servers: list[int]) -> int:
             return _size({job for server in servers for job in on_server.get(server, ())})
 
-        racks.sort(key=lambda rack: (-len(rack), cost(rack)))
-        whole = [server for rack in racks[: fewest - 1] for server in rack]
+        domains.sort(key=lambda domain: (-len(domain), cost(domain)))
+        whole = [server for domain in domains[: fewest - 1] for server in domain]
         rest = wanted - len(whole)
-        options = [whole + rack[:rest] for rack in racks[fewest - 1 :] if len(rack) >= rest]
+        options = [whole + domain[:rest] for domain in domains[fewest - 1 :] if len(domain) >= rest]
         if not options:
             return []
         victims = {job for server in min(options, key=cost) for job in on_server.get(server, ())}
