@@ -21,5 +21,8 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [proving-a-job-gone](proving-a-job-gone.md) | A slot is freed only on proof that every process of its job is gone. |
 | [fencing-without-a-person](fencing-without-a-person.md) | When a silent server may be switched off. |
 | [time-that-cannot-jump](time-that-cannot-jump.md) | The log counts its own time, so no wall clock can break a promise. |
+| [one-procedure-for-every-end](one-procedure-for-every-end.md) | Only a trainer learns of a stop, and an unsafe stop is declined. |
+| [a-record-for-each-attempt](a-record-for-each-attempt.md) | An attempt has a row for each task, and its outcome is one function of them. |
+| [old-formats](old-formats.md) | All that opens a released format lives in one folder. |
 | [porters](porters.md) | TLS is ended in processes beside the replica. |
 | [simulating-the-replicas](simulating-the-replicas.md) | The production replicas and agents run on simulated time, and each seed replays. |

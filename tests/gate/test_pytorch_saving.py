@@ -26,6 +26,7 @@ for _ in range(60):
 
 
 @pytest.mark.slow
+@pytest.mark.timeout(1200)  # its threads run only while their core is idle
 @needs("torch")
 def test_it_exits_cleanly() -> None:
     subprocess.run([sys.executable, "-c", EXITS], check=True)

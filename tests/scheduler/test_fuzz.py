@@ -149,7 +149,7 @@ def test_the_agent_protocol(served: Served) -> None:
 
     attack()
     served.agent(2, boots_with=[messages.TaskStatus(job, 1, messages.Exit("exited", 1))])
-    assert admin.status(job) == before
+    assert msgspec.to_builtins(admin.status(job)) == msgspec.to_builtins(before)
 
 
 def test_the_peer_port_survives_what_is_not_its_protocol(served: Served) -> None:
