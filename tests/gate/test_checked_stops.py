@@ -227,18 +227,16 @@ def at_epoch_end(model): SETTINGS["scale"] /= 2
 
 
 def test_the_trainer_s_own_checkpoint_is_refused_by_name_if_it_lacks_state(tmp_path):
-    assert (
-        "harmless=['__main__.SETTINGS.scale']"
-        in run(tmp_path, script("habits", "Trainer", CRASH)).error
-    )
+    job = run(tmp_path, script("habits", "Trainer", CRASH + "options.update(save_steps=4)"))
+    assert "harmless=['__main__.SETTINGS.scale']" in job.error
 
 
-def test_the_trainer_s_own_checkpoint_of_an_epoch_s_last_step_has_its_end(tmp_path):
-    job = run(tmp_path / "cut", text := script("habits", "Trainer", CRASH + "keep += ['SETTINGS']"))
+@pytest.mark.parametrize("names", ["", "keep += ['SETTINGS']"])
+def test_the_trainer_s_own_checkpoint_of_an_epoch_s_last_step_has_its_end(tmp_path, names):
+    job = run(tmp_path / "cut", text := script("habits", "Trainer", CRASH + names))
     assert (job.steps, job.results) == (11, run(tmp_path / "whole", text, crashes=False).results)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the Trainer skips that epoch's end")
 def test_a_crash_between_the_trainer_s_own_save_and_the_epoch_s_end_loses_no_hook(tmp_path):
     habit = CRASH + "keep += ['SETTINGS']\nin_step, halve = nothing, at_epoch_end\n"
     habit += "def at_epoch_end(model): os.environ['HOCKET_ATTEMPT'] == '1' and crash(), halve(0)"

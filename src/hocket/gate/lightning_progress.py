@@ -1,9 +1,9 @@
 """What one process of a Lightning run has done in its epoch, which Lightning's checkpoint lacks.
 
 That is its place in the data, the random generators, and the metrics that schedulers and early
-stopping watch. The place is found again by iterating the loader with the
-generators as they were at the epoch's start, and dropping the batches that were done. A loader with
-a state finds its own.
+stopping watch. The place is found again by iterating the loader, with the generators and all that
+`keep` names as they were at the epoch's start, and dropping the batches that were done. A loader
+with a state finds its own.
 
 A state holds only tensors and plain values, so that PyTorch loads it with `weights_only`.
 """
@@ -18,6 +18,7 @@ import torch
 from torch.utils._pytree import tree_map_only
 
 from hocket.gate.checks.data import in_a_fork
+from hocket.gate.checks.kept import Kept
 from hocket.gate.draws import (
     DataDraws,
     draw_from_each_global_generator,
@@ -47,7 +48,7 @@ class Progress:
         self._objections = objections
         self._logged = Logged(trainer, saved)
 
-    def begin_epoch(self, usual: Any, fetcher: Any) -> None:
+    def begin_epoch(self, usual: Any, kept: Kept, fetcher: Any) -> None:
         """Stands in for the epoch loop's `on_run_start`, which is `usual`."""
         is_first, self._is_first_epoch = self._is_first_epoch, False
         saved = self._saved if is_first else None
@@ -60,6 +61,9 @@ class Progress:
         else:
             self._draws_at_start = get_draws(self._generators())
         swap = None if self._has_state() else DataDraws().swap
+        kept_now = kept.state_if_any() if swap else {}
+        self._kept_at_start = (saved or {}).get("kept_at_start", kept_now)
+        kept.restore(dict(self._kept_at_start.items() - kept_now.items()))
         if swap:
             fetcher._start_profiler = fetcher._stop_profiler = swap
         if is_first and not self._has_state():
@@ -78,6 +82,7 @@ class Progress:
             fetcher._start_profiler = lambda: (start(), swap())
             fetcher._stop_profiler = lambda: (swap(), stop())
         if saved:
+            kept.restore(kept_now if "kept_at_start" in saved else {})
             self.restore(saved)
 
     def can_be_saved(self) -> bool:
@@ -98,7 +103,8 @@ class Progress:
     def state(self) -> Any:
         loaders = self._fit_loop._combined_loader._state_dicts()
         return self.results() | {
-            "loaders": self._earlier_loaders if self._is_read_ahead() else loaders
+            "loaders": self._earlier_loaders if self._is_read_ahead() else loaders,
+            "kept_at_start": self._kept_at_start,
         }
 
     def results(self) -> Any:

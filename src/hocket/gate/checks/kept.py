@@ -54,11 +54,19 @@ class Kept:
                 state[name] = is_in_place, buffer.getvalue()
         return state
 
+    def state_if_any(self) -> dict[str, Any]:
+        try:
+            return self.state()
+        except ValueError:  # which is an objection
+            return {}
+
     def restore(self, state: dict[str, Any]) -> None:
         for name in self._places.keys() & state.keys():
             is_in_place, pickled = state[name]
             place, value = self._places[name], pickle.loads(pickled)
-            if not (is_in_place and fill(get_at(place), value)):
+            if is_in_place and (first := self._first[name]) is not _MISSING and fill(first, value):
+                value = first
+            if value is not get_at(place):
                 set_at(place, value)
 
 

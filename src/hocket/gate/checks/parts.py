@@ -93,7 +93,7 @@ def checksum(tensor: Any) -> int:
     if plain.layout != torch.strided:
         plain = plain.to_sparse().coalesce()
         return checksum(plain.indices()) ^ checksum(plain.values())
-    flat = plain.contiguous().as_strided([plain.numel()], [1]).view(torch.uint8)
+    flat = plain.resolve_conj().contiguous().as_strided([plain.numel()], [1]).view(torch.uint8)
     if flat.is_cpu:
         return zlib.crc32(flat.numpy())
     weights = torch.arange(1, min(len(flat), _CHUNK_BYTES) + 1, device=flat.device)

@@ -3,7 +3,7 @@
 import decimal
 import sys
 from collections.abc import Callable, Collection, Iterable
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -81,15 +81,12 @@ class Watch:
 
     def state(self, objections: Objections) -> dict[str, Any]:
         """Every rank calls it. It holds only plain values, which `weights_only` can load."""
-        kept = {}
-        with suppress(ValueError):  # which is an objection
-            kept = self.kept.state()
         return {
             "unsaved": objections,
-            "kept": kept,
+            "kept": self.kept.state_if_any(),
             "adopted": self._adopted,
             "tensors": own_tensors(self.model, self.is_left_out),
-            "files": files.sizes(),
+            "files": files.sizes(self.snapshot.things()),
             "clocks": self._ages,
             "rows": self._rows,
             "hardware": hardware(),
