@@ -132,3 +132,10 @@ csv.field_size_limit(1)
 def in_step(model): return print(time.time()) or csv.field_size_limit(csv.field_size_limit() + 1)
 """
     assert judge(tmp_path, script("habits", "Lightning", habit), [[4]])[0] != "wrong"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checkpoint is whole before it")
+def test_a_crash_in_a_hook_of_the_save_does_not_skip_it(tmp_path):
+    habit = CRASH.replace("on_epoch_end", "on_save") + SAVES["a hook of the save"]
+    text = script("everyday", "Trainer", habit)
+    assert run(tmp_path / "cut", text).results == run(tmp_path / "all", text, crashes=False).results
