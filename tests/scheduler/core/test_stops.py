@@ -210,6 +210,13 @@ def test_a_save_that_was_cut_short_is_not_held_against_the_recipe(
     assert not site.state.ledger.failed_saves
 
 
+def test_a_stop_that_lost_a_server_says_what_became_of_the_others(site: Driver) -> None:
+    job = stopped(site)
+    leave(site, job, replace(FAILED, fault="it was killed unwarned"), Exit("lost"))
+    stop = site.state.jobs[job].stops[-1]
+    assert (stop.outcome, stop.fault) == ("lost", "on server0, it was killed unwarned")
+
+
 def test_tasks_do_not_wait_to_save_for_one_that_never_started(site: Driver) -> None:
     job = stopped(site)
     site.report(0, job, Exit("unstarted"))

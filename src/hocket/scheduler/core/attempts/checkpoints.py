@@ -122,8 +122,11 @@ def _judged(state: State, job: Job, tasks: list[EndedTask]) -> Job:
     outcome, end = _outcome_of(worst), worst.exit
     if worst.verdict == "stopped" and job.stop_cause == "checkpoint":
         outcome = "failed"  # even if another server ended it, since that one showed no cause
-    fault = (end.fault if end.save else end.detail) if outcome in UNSAVED else ""
-    fault = fault and f"on {state.server_name(worst.row.server)}, {fault}"
+    faults = [(worst, end.fault if end.save else end.detail)] if outcome in UNSAVED else []
+    if outcome == "lost":  # the other servers' trainers may have been killed unwarned
+        faults = [(task, task.exit.fault) for task in tasks] + faults
+    told = (f"on {state.server_name(task.row.server)}, {why}" for task, why in faults if why)
+    fault = next(told, "")
     ends = [task.exit for task in tasks]
     for holds, instead, why in _WITHOUT_EVIDENCE:
         if outcome == "saved" and holds(job, ends):
