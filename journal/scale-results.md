@@ -181,3 +181,29 @@ These were measured on earlier versions, and have not been repeated:
 - **Separate machines** of 8 cores failed over as quickly. Their `ack_p99_ms` was 35, 40 and **67**.
 - **More replicas carry more agents.** At 24,000 servers `converged_s` was **6.7** with three and 4.8 with
   five. Every replica applies the whole log, so more of them do not raise the rate of submissions.
+
+## After the attempt record, digests, shared environments and wide jobs
+
+**The slowest acknowledgements got slower:** the median `ack_p99_ms` rose from 30.8 to 49.6, and every new run was worse
+than every old one. These are all the runs of `bench/run scale --servers 12000 --parts acks --seed 770131`, on a fresh
+machine of 32 cores. Old and new ran alternately. **Misses** are bold.
+
+| | target | release 0.2 (9f4f987) | 5ab62010 |
+| --- | --- | --- | --- |
+| `ack_p99_ms`, at 500 a second | 50 | 35.0, 30.8, 25.3 | 48.9, 49.6, **51.8** |
+| `ack_p50_ms` | | 17.4, 14.9, 12.5 | 17.6, 17.8, 17.6 |
+| `ack_max_ms` | | 61, 44, 38 | 80, 84, 93 |
+| `status_p99_ms` | | 30.7, 24.8, 22.0 | 43.8, 36.6, 38.4 |
+| the busiest replica meanwhile, cores | | 0.65, 0.64, 0.57 | 0.68, 0.70, 0.71 |
+| running jobs that got a new plan meanwhile | | 9, 0, 10 | 6, 5, 9 |
+| `timed_jobs` | | 226, 236, 218 | 201, 217, 202 |
+| `acks_per_s`, of 3,000 offered | 2,000 | 2,821, 2,988, 2,993 | 2,871, 2,710, 2,794 |
+| their p99, s | | 7.8, 1.2, 0.14 | 2.3, 10.2, 5.2 |
+| `replica_mib` with 100,000 queued | 1,024 | 953, 933, 923 | 950, 964, 953 |
+| of which the planner | | 346, 345, 345 | 348, 349, 348 |
+| `store_mib` | | 286, 267, 274 | 294, 297, 304 |
+| `violations` | 0 | 0, 0, 0 | 0, 0, 0 |
+| waited for the host, s, in a run of about 260 | | 3.4, 1.1, 1.4 | 1.0, 1.3, 1.2 |
+
+The changes were not timed one by one, so the cause is not known. The tail grew more than the median, and reads slowed too.
+That suggests a recurring long turn of the event loop.

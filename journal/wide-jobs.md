@@ -31,7 +31,7 @@ record more, so the processor time is the fairest column.
 Slices save no time, but bound a turn and the buffers. No run at this size had an election, with or without them.
 One run of both at 4,100 servers gave 1.6, 0.82, 4.2 and 441, also with none. A restart includes a backoff of 1 s.
 
-The full size ran only in one process: one replica that held all 17,000 sessions, with stubs for agents, and no TLS, store or
+At first the full size ran only in one process: one replica that held all 17,000 sessions, with stubs for agents, and no TLS, store or
 telemetry. These are processor times of one run, stubs included, for a job of 16,384 servers.
 
 | | ring | all-to-all |
@@ -90,6 +90,32 @@ With 70 of 100 servers killed and fenced, the job failed, and no script ran its 
 
 A restore between two pieces was wrong. `Restored` was logged with the next piece, when the state had no servers yet,
 so none was marked as restored. It now follows every piece. Marking servers in `bootstrap` would have repeated the restore's rules.
+
+## The full size, with real replicas and agents
+
+`bench/run scale --servers 17000 --parts wide` runs one job of 16,384 servers. These are all six runs, in order, on a fresh
+machine of 32 cores that also ran the store and all the agents. f76d8b17 is the first commit with this part, so it is no
+baseline for the changes above. The machine's host was busy throughout, and overloaded in the first two runs. The third column
+says how long the processors waited for it in all, in a run of 98 to 162 s. A quiet host gives 1 to 4 s. **Misses** are bold.
+
+| commit | seed | waited, s | `wide_start_s` | `wide_start_cpu_s` | `wide_restart_s` | `wide_elections` | `replica_mib` | `violations` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| target | | | 10 | | 10 | 0 | 1,536 | 0 |
+| f76d8b17 | 671750 | 899 | **56.47** | 35.18 | **19.37** | **2** | **2,217** | **1** |
+| 8cc1a13d | 384104 | 410 | **33.84** | 23.08 | **41.94** | **1** | **1,854** | **1** |
+| f76d8b17 | 949312 | 65 | **11.32** | 9.71 | **16.35** | 0 | 1,460 | 0 |
+| 8cc1a13d | 326839 | 45 | 9.45 | 7.32 | **15.39** | 0 | 1,317 | 0 |
+| f76d8b17 | 773217 | 70 | **13.14** | 10.54 | **15.45** | 0 | 1,492 | 0 |
+| 8cc1a13d | 252511 | 96 | 6.65 | 5.12 | **15.99** | 0 | 1,228 | 0 |
+
+Every restart missed its target. In the last four runs it stayed within a second while the start varied by a factor of two,
+so a quieter host alone is unlikely to meet it.
+
+**The first two runs failed the check of P2.** It said "job 2, attempt 3, ran, though its user allowed 2" at f76d8b17, and the
+same of attempt 4 at 8cc1a13d. It found no rank that started twice, and no attempts that overlapped. At 8cc1a13d attempt 3
+never ran, or it would have been named too. The likely cause is that attempts were withdrawn on standby while the replicas
+were starved. The checker excuses that only beside a recorded fault, and this benchmark records none. The runs' records
+were not kept, so this is a guess, and the failure is open. A starved run with `--keep` would show which attempts ran.
 
 ## What is left
 
