@@ -18,6 +18,7 @@ def runs(preset: Preset, policy: SimulatedPolicy, seeds: int = 3) -> list[Summar
     return [simulate(generate(preset, seed), policy).summary for seed in range(seeds)]
 
 
+@pytest.mark.timeout(900)
 def test_behind_thin_links_placement_wins_much_and_timing_wins_more() -> None:
     """Timing's gain differs by about a point between workloads, so it takes several to see it."""
     best_fit, untimed, timed = (

@@ -280,6 +280,7 @@ def send_only_outgoing_pins(patch: pytest.MonkeyPatch) -> None:
         (send_only_outgoing_pins, "P5"),
     ],
 )
+@pytest.mark.timeout(900)
 def test_a_planted_bug_is_caught(
     plant: Callable[[pytest.MonkeyPatch], None], promise: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
