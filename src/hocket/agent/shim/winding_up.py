@@ -1,6 +1,7 @@
 """The last steps of `ending`: tell, traps and kill. Standard library only, for the shim."""
 
 import signal
+import time
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
 
@@ -13,7 +14,7 @@ from hocket.agent.shim.survey import Survey
 from hocket.agent.shim.traps import arm_traps, remind
 from hocket.agent.shim.unread_output import drain_into_log
 from hocket.agent.shim.waiting import Waiting
-from hocket.agent.timeouts import FILTERS_S, OUTPUT_FLUSH_S, TRAPS_AT_LEAST_S
+from hocket.agent.timeouts import BEGINNING_TRAPS_S, FILTERS_S, OUTPUT_FLUSH_S, TRAPS_AT_LEAST_S
 
 _SUBMITIT_CODE = 255
 
@@ -156,10 +157,18 @@ class WindingUp:
         was_in_time = self._waiting.until(lambda: advance() or _have_left(awaited))
         if not _have_left(trapped):
             self._kill(reversed(awaited))
-            self._waiting.leave_at_least(min(TRAPS_AT_LEAST_S, self._orders["grace_s"]))
+            self._leave_time_for_traps(lambda: advance() or not left)
         has_ended = self._waiting.until(advance)
         self._kill(reversed([*left, *awaited]))
         return was_in_time and has_ended
+
+    def _leave_time_for_traps(self, have_begun: Callable[[], bool]) -> None:
+        """Their least time counts from when they begin, which on a busy server takes a while."""
+        waiting, deadline_s = self._waiting, self._waiting.deadline_s
+        if least_s := min(TRAPS_AT_LEAST_S, self._orders["grace_s"]):
+            waiting.leave_at_least(BEGINNING_TRAPS_S + least_s)
+            waiting.until(have_begun, BEGINNING_TRAPS_S)
+            waiting.end_within(max(least_s, deadline_s - time.monotonic()))
 
     def _run_traps(self, shell: Member) -> None:
         if arm_traps(shell, lambda it: ask(self._orders, it, self._waiting.left_s)):
