@@ -58,3 +58,10 @@ The check converts dates with one fixed offset. Fitting the steps from the recor
    The stop is rightly `lost`, but the history says "is told to save", though the warning had been the shutdown's. Not mended.
 6. **Bash prints "Killed" into the log after a good stop,** when it is thawed for its traps and finds the parked trainer dead. It reads like a lack of memory. Not mended.
 7. **A mistake of the check.** A log was said to be lost 0.25 s after its server was removed, which the check allows only for followed logs.
+
+## The whole fault run
+
+`bench/run faults --at-once 6`, seed 270108, at 56bac889, took 31 minutes beside other work, at a load of up to 222. It had 959 faults and
+41,481 acknowledged jobs, and **failed with one violation**: in `half-join` on the cluster of five, no job ran for 36 s. That began after
+the second reboot, near the highest load. [An earlier run](checking-the-fixes-a-fourth-time.md) traced such a pause to a replica that had not rejoined
+before the next was rebooted. This one was not traced.
