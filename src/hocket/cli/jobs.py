@@ -193,6 +193,7 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "Recipe": job.recipe,
         "Pool": job.pool != DEFAULT_POOL and job.pool,
         "Excludes": spec.exclude,
+        "Segment": spec.segment > 1 and f"{spec.segment} servers in one rack",
         "Accelerators": f"{spec.accelerators}, {processes}",
         "Reserves": job.accelerators > spec.accelerators
         and f"{job.accelerators} accelerators, for their cores or memory",

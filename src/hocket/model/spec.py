@@ -143,6 +143,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     pass_env: Annotated[tuple[Variable, ...], Meta(max_length=512)] = ()  # of those, asked by name
     login_digest: Line = ""  # set by the client; stands for `login_env` when a key is sent again
     sorted_ranks: bool = False  # it numbers its servers by name, so Hocket plans for that order
+    segment: Count = 1  # each run of this many servers, in rank order, must lie in one rack
 
     def __post_init__(self) -> None:
         """Only what is quick, since it runs whenever a spec is decoded or changed."""
@@ -225,6 +226,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
             raise ValueError(
                 f"{self.stages} stages do not divide {servers} servers into equal rows"
             )
+        if servers % self.segment:
+            raise ValueError(f"a segment of {self.segment} does not divide {servers} servers")
         if self.mesh is not None:
             return parallelism.between_servers(
                 self.mesh, self.accelerators, accelerators_per_server

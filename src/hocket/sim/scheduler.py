@@ -86,6 +86,7 @@ class Scheduler:
         job_id = self._ids[request.name] = str(len(self._ids) + 1)
         self._requests[job_id] = request
         spec = JobSpec(("simulated",), request.accelerators, tenant=request.tenant, restarts=1)
+        spec = replace(spec, segment=request.segment)
         if request.stoppable:
             spec = replace(spec, stoppable=True, checkpoint="/simulated")
         state.ledger.accounts.setdefault(user, Account()).spent.setdefault(spec.tenant, Spent())

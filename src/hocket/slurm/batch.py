@@ -94,6 +94,8 @@ def job_fields(
         "login_env": variables.inherited | {"SLURM_SUBMIT_HOST": socket.gethostname()},
         "pass_env": variables.named,
     }
+    if segment := number(options, "segment"):
+        fields["segment"] = segment
     if dependency := options.get("dependency"):
         fields["dependency"] = re.sub(r"[0-9_]+", lambda job: job_named(job[0]), dependency)
     batch = {

@@ -167,6 +167,10 @@ class Checks:
         assert may_use(self.truth, spec, server), "P16: a job is on a server that it may not use"
         assert max(launch.slots) < width, "P16: a job has a slot that its server lacks"
         assert len(launch.slots) * len(launch.peers) == spec.accelerators, "P16: its size is wrong"
+        racks = [peer.rack for peer in launch.peers]
+        assert racks == [rack for rack in racks[:: spec.segment] for _ in range(spec.segment)], (
+            "P16: a segment is split"
+        )
         if spec.exclude:
             self.counts["tasks with exclusions"] += 1
 

@@ -136,6 +136,7 @@ def batch_variables(
         "SLURM_JOB_NAME": spec.name,
         "SLURM_JOB_USER": launch.user,
         "SLURM_JOB_ACCOUNT": spec.tenant,
+        "SLURM_JOB_SEGMENT_SIZE": spec.segment if spec.segment > 1 else None,
         "SLURM_CLUSTER_NAME": "hocket",
         "SLURM_JOB_GPUS": ",".join(map(str, launch.accelerators[: batch.gpus])) or None,
         "SLURM_GPUS_ON_NODE": len(devices) or None,

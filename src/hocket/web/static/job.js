@@ -51,6 +51,7 @@ function jobFacts(job, explanation) {
     "Held by": job.holds.map((hold) => HOLDERS[hold]).join(" and "),
     Pool: job.pool !== "default" && job.pool,
     Excludes: spec.exclude,
+    Segment: spec.segment && `${spec.segment} servers in one rack`,
     Accelerators: format.number(job.accelerators),
     "Per server": [job.cores && format.count(job.cores, "core"),
       job.memory_gib && `${job.memory_gib.toLocaleString("en")} GiB`].filter(Boolean).join(" and "),

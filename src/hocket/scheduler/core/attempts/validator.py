@@ -97,6 +97,8 @@ def objection(state: State, job: Job, placement: Placement) -> str | None:
         for task in state.servers[number].tasks:
             if not slots.isdisjoint(task.slots):
                 return f"job {task.job} holds those slots on server {number}"
+    if not cluster.keeps_segments(placement.servers, spec.segment):
+        return "it splits a segment"
     return None
 
 

@@ -11,6 +11,7 @@ from hocket.scheduler.core.state.server import Server
 @dataclass
 class PoolCounters:
     by_state: Counter[ServerState] = field(default_factory=Counter)  # servers
+    servers_of_rack: Counter[int] = field(default_factory=Counter)
     busy_slots: int = 0
     free_slots: int = 0  # on usable servers
     # Servers by the cores and memory that their agents found, but for those drained or fenced.
@@ -47,6 +48,7 @@ class ServerCounters:
         self.slots_of_rack[rack] += sign * width
         self.busy_slots_of_rack[rack] += sign * busy_slots
         own.by_state[state] += sign
+        own.servers_of_rack[rack] += sign
         own.busy_slots += sign * busy_slots
         own.free_slots += sign * server.usable * (width - busy_slots)
         own.with_runtime += sign * bool(server.machine.container_runtime)

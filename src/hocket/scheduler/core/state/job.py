@@ -262,4 +262,5 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             cores=spec.cores or 0,
             memory_gib=spec.memory_gib or 0.0,
             sorted_ranks=spec.sorted_ranks,
+            segment=spec.segment,
         )

@@ -1,5 +1,7 @@
 """Pools in the state: adding and changing them, and whether one could ever hold a job."""
 
+from collections import Counter
+
 from msgspec import to_builtins
 from msgspec.structs import replace
 
@@ -30,17 +32,26 @@ def check_fit(state: State, spec: JobSpec) -> None:
     """Refuses a job that its pool could not hold with every server up and idle."""
     cluster = state.ledger.cluster
     pool = named(cluster, spec.pool)
-    excluded = _excluded_from(state, pool, spec.exclude) if spec.exclude else 0
-    servers = state.counters.of_pool[pool.name].by_state.total() - excluded
+    counters = state.counters.of_pool[pool.name]
+    excluded = _excluded_from(state, pool, spec.exclude) if spec.exclude else []
+    servers = counters.by_state.total() - len(excluded)
+    where = f"the pool {pool.name}" if len(cluster.pools) > 1 else "the cluster"
+    but = f" without the {words.count(len(excluded), 'server')} that it excludes" * bool(excluded)
     if spec.accelerators > (most := servers * pool.accelerators_per_server):
-        where = f"the pool {pool.name}" if len(cluster.pools) > 1 else "the cluster"
-        but = f" without the {words.count(excluded, 'server')} that it excludes" if excluded else ""
         needs = words.count(spec.accelerators, "accelerator")
         raise Refused("impossible", f"the job needs {needs} and {where} has {most}{but}")
     try:
         spec.mesh_between_servers(pool.accelerators_per_server)
     except ValueError as error:
         raise Refused("impossible", str(error)) from None
+    if spec.segment > 1:
+        by_rack = counters.servers_of_rack - Counter(cluster.rack_of[each] for each in excluded)
+        held = sum(count // spec.segment for count in by_rack.values())
+        if (wanted := pool.servers_for(spec.accelerators) // spec.segment) > held:
+            needs = f"{words.count(wanted, 'segment')} of {spec.segment} servers"
+            raise Refused(
+                "impossible", f"the job needs {needs} and the racks of {where} hold {held}{but}"
+            )
 
 
 def excluded_names(exclude: str) -> frozenset[str]:
@@ -50,13 +61,13 @@ def excluded_names(exclude: str) -> frozenset[str]:
         raise Refused("malformed", f"exclude: {error}") from None
 
 
-def _excluded_from(state: State, pool: Pool, exclude: str) -> int:
+def _excluded_from(state: State, pool: Pool, exclude: str) -> list[int]:
     """Names of other pools' servers and of removed ones are let by. Others must be mistyped."""
     names = excluded_names(exclude)
     if unknown := names.difference(state.server_numbers):
         raise Refused("impossible", f"exclude: there is no server {min(unknown)}")
     numbers, cluster = map(state.server_numbers.__getitem__, names), state.ledger.cluster
-    return sum(not state.servers[n].removed and cluster.pool_of(n) == pool for n in numbers)
+    return [n for n in numbers if not state.servers[n].removed and cluster.pool_of(n) == pool]
 
 
 def set_pool(state: State, command: SetPool) -> Done:
