@@ -161,6 +161,20 @@ def test_a_job_that_is_asked_to_save_more_often_stalls_more_and_loses_less():
     assert server_seconds(score)["lost work"] == 8 * 80
 
 
+def test_only_hocket_advises_and_by_the_stall_once_a_job_has_saved():
+    job = replace(JOB, save_s=5, stall_s=2.5, checkpoint_s=20_000, iterations=20_000)
+    site = replace(workload(crash(out_s=8000), job=job), to_s=9000)
+
+    def advised_s(policy):
+        events = simulate(site, policy).playback.events
+        return [each.checkpoint_s for each in events if isinstance(each, Started)]
+
+    first_s, second_s = advised_s("hocket")
+    assert first_s == 7348  # for a stall of 10 s, and the prior's 4 faults in 1,000 server-days
+    assert second_s == pytest.approx(first_s * (2.5 / 10 * 4 / 5) ** 0.5, rel=0.01)
+    assert advised_s("best-fit") == [None, None]
+
+
 def test_a_slow_server_stretches_compute_but_not_bursts():
     slow = crash(sick_s=-5, speed=0.5, out_s=9000)
     result = simulate(workload(slow), "best-fit", stride=1)

@@ -104,6 +104,13 @@ class Holding(Struct, frozen=True, array_like=True, gc=False):
     accelerators: Annotated[int, Meta(ge=0, le=MAX_TASKS)]
 
 
+class SaveAdvice(Struct, frozen=True, array_like=True, gc=False):
+    """How often an attempt should save, and how often the hardware is expected to end it."""
+
+    every_s: int
+    fault_every_s: int
+
+
 class Launch(Struct, frozen=True, gc=False):
     """One task of one attempt. The agent itself enforces the spec's time limit."""
 
@@ -133,6 +140,7 @@ class Launch(Struct, frozen=True, gc=False):
     all_held: bool = False  # it is ending, and each of its tasks is held or gone
     awaits_peers: bool = False  # its processes start once every server has started its task
     withdrawn: int = 0  # earlier attempts that never ran
+    advice: SaveAdvice | None = None  # if it is stoppable
 
     @property
     def earlier_runs(self) -> int:
@@ -295,6 +303,7 @@ class TaskStatus(Struct, frozen=True, omit_defaults=True, gc=False):
     answered_stop: Natural = 0  # the `proposed_stop` that it has prepared for, or declined
     declined: Objection = ""  # why it declined that stop; empty: it has prepared
     objection: Objection | None = None  # why it would decline a stop now; none: it has not said
+    save_stall_s: Annotated[float, Meta(ge=0, le=1e6)] = 0.0  # for each save; 0: not measured
 
 
 class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):

@@ -27,6 +27,7 @@ from hocket.scheduler.core.attempts import (
     backoff,
     checkpoints,
     lifecycle,
+    save_advice,
     stop_proposals,
     tasks,
     transitions,
@@ -119,6 +120,17 @@ class Scheduler:
             raise BadDecision(f"{decision.job} may not be stopped")
         # These only confirm the decision. A step later, they would wake the planner for nothing.
         del state.changes.facts[untold:]
+
+    def save_every_s(self, start: Start) -> float:
+        """The advice that this start would come with."""
+        job, servers = self._job(start.job), len(start.placement.servers)
+        advice = save_advice.advise(self.state, job, servers)
+        return advice.every_s if advice else math.inf
+
+    def report_stall(self, name: str, stall_s: float) -> None:
+        task = self._tasks(name)[0]
+        status = TaskStatus(task.job, task.attempt, save_stall_s=stall_s)
+        save_advice.note_report(self.state, task, status)
 
     def asked_to_stop(self) -> list[str]:
         """The jobs that the state machine itself wants to save and leave."""

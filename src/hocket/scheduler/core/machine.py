@@ -13,6 +13,7 @@ from hocket.scheduler.core.attempts import (
     hangs,
     lifecycle,
     resources,
+    save_advice,
     standby,
     stop_proposals,
     validator,
@@ -126,6 +127,7 @@ def apply(state: State, entry: Entry) -> Changes:
         ledger.epoch, ledger.leader, ledger.successor = entry.epoch, entry.leader, None
         ledger.generation += 1
         changes.resized.update(pool.name for pool in ledger.cluster.pools if state.servers)
+    save_advice.count_time(state, entry.uptime_s)
     ledger.position, ledger.at_s, ledger.uptime_s = entry.position, entry.at_s, entry.uptime_s
     if abs(ledger.date_of(entry.uptime_s) - entry.at_s) > DATE_SLACK_S:
         ledger.origin_s = entry.at_s - entry.uptime_s

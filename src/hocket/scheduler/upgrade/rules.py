@@ -20,6 +20,7 @@ from hocket.scheduler.core.attempts import (
     holds,
     lifecycle,
     resources,
+    save_advice,
     standby,
     stop_proposals,
     tasks,
@@ -54,6 +55,9 @@ FORMAT_5: Rules = {
     credentials.is_revoked: lambda state, job: False,
     revocations.review_jobs: lambda state, user: None,
     replaced_machines.doubt: lambda state: None,
+    save_advice.advise: lambda state, job, servers: None,
+    save_advice.count_time: lambda state, until_s: None,
+    save_advice.count_fault: lambda state, job: None,
     presence.shows_a_start: lambda state, end: end.cause == "exited",
 }
 

@@ -18,6 +18,7 @@ from hocket.scheduler.core.attempts import (
     bad_servers,
     checkpoints,
     holds,
+    save_advice,
     stop_proposals,
 )
 from hocket.scheduler.core.attempts.transitions import (
@@ -156,6 +157,7 @@ def _what_was_left_out(state: State, job: Job) -> str:
 def _settle(state: State, job: Job) -> Job:
     """Charges for an attempt that is over, and notes what it showed of servers and saves."""
     _charge(state, job)
+    save_advice.count_fault(state, job)
     if (suspect := job.latest.outcome.suspect) is not None:
         bad_servers.blame(state, job, suspect)
     if (server := job.latest.outcome.avoid) is not None:

@@ -26,6 +26,7 @@ from hocket.scheduler.core.attempts import (
     gang_ports,
     holds,
     resources,
+    save_advice,
     stop_proposals,
     transitions,
 )
@@ -174,6 +175,8 @@ def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> 
         gang_port=gang_ports.take(state, job.id, placement.servers[0]) if is_gang else 0,
         withdrawn=job.latest.withdrawn + (job.stop_cause == "withdrawal"),
         untimed=untimed,
+        advice=save_advice.advise(state, job, len(placement.servers)),
+        save_stall_s=job.latest.save_stall_s,
         placed_s=ledger.at_s,
         placed_uptime_s=ledger.uptime_s,
         standby=is_gang,

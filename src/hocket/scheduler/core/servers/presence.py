@@ -14,6 +14,7 @@ from hocket.scheduler.core.attempts import (
     hangs,
     holds,
     lifecycle,
+    save_advice,
     standby,
     stop_proposals,
     tasks,
@@ -106,6 +107,7 @@ def _launch(state: State, task: Task) -> Launch:
         lost_peers=attempt.lost_peers[:MAX_LOST_PEERS],
         all_held=orders.all_held,
         awaits_peers=standby.processes_must_wait(job, task.node_rank),
+        advice=attempt.advice,
         size=ServerSize.of(cluster.pool(spec.pool)),
     )
 
@@ -130,7 +132,8 @@ def has_news(state: State, server: Server, replica: int, status: Status) -> bool
 
 
 def _differs(state: State, task: Task, seen: TaskStatus) -> bool:
-    if stop_proposals.has_news(state.jobs[task.job], task.node_rank, seen):
+    report = state.jobs[task.job], task.node_rank, seen
+    if stop_proposals.has_news(*report) or save_advice.has_news(*report):
         return True
     row = state.row_of(task)
     has_changed = row.stalled != bool(seen.stalled_s) or (seen.held and row.phase != "held")
@@ -217,6 +220,7 @@ def _note_progress(state: State, task: Task, seen: TaskStatus, loss: float) -> N
         hangs.task_stalled(state, task, seen.stalled_s)
     if seen.held and row.phase != "held":
         tasks.held(state, task)
+    save_advice.note_report(state, task, seen)
     stop_proposals.note_report(state, task, seen)
 
 

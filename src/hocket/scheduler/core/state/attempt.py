@@ -11,7 +11,7 @@ from typing import Literal, get_args
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
-from hocket.model.messages import Exit, Peer
+from hocket.model.messages import Exit, Peer, SaveAdvice
 from hocket.model.plan import Placement
 
 ROWS_A_PAGE = 128
@@ -159,6 +159,9 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     gang_port: int = 0  # if it has several servers; see `gang_ports`
     withdrawn: int = 0  # how many earlier attempts never ran
     untimed: bool = False  # it was placed while the planner loaded, which has not planned it since
+
+    advice: SaveAdvice | None = None  # see `save_advice`
+    save_stall_s: float = 0.0  # as this attempt or an earlier one measured it; 0 if none has
 
     placed_s: float = 0.0
     placed_uptime_s: float = 0.0

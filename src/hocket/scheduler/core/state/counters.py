@@ -25,7 +25,7 @@ class ServerCounters:
 
     def __init__(self) -> None:
         self.by_state: Counter[ServerState] = Counter()
-        self.undersized = 0
+        self.undersized = self.tasks = 0
         self.servers_of_rack: Counter[int] = Counter()
         self.up_of_rack: Counter[int] = Counter()
         self.slots_of_rack: Counter[int] = Counter()
@@ -43,6 +43,7 @@ class ServerCounters:
         own, width = self.of_pool[pool.name], pool.accelerators_per_server
         self.by_state[state] += sign
         self.undersized += sign * server.undersized
+        self.tasks += sign * len(server.tasks)
         self.servers_of_rack[rack] += sign
         self.up_of_rack[rack] += sign * (state == "up")
         self.slots_of_rack[rack] += sign * width

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.job import RecipeStats
 from hocket.model.usage import FairShare
+from hocket.scheduler.core.state.fault_rate import FaultRate
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import PowerOff
 
@@ -77,6 +78,7 @@ class Ledger(Struct):
     members: dict[str, tuple[str, ...]] = {}  # by tenant
     accounts: dict[str, Account] = {}
     fair_share: FairShare = field(default_factory=FairShare)
+    fault_rate: FaultRate = field(default_factory=FaultRate)
     power_offs: tuple[PowerOff, ...] = ()
     recipes: dict[str, dict[str, RecipeStats]] = {}  # by user, then recipe, oldest first
     failed_saves: dict[str, dict[str, str]] = {}  # likewise: the job, until another save succeeds
