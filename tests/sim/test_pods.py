@@ -3,8 +3,6 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from hocket.lab.lab import Lab
-from hocket.model.errors import HocketError
 from hocket.model.mesh import edges, mesh_of
 from hocket.model.plan import Pin
 from hocket.model.planning import JobQueued, Start
@@ -14,7 +12,7 @@ from hocket.planner.policies.by_pod import tightest_pods, tree_racks
 from hocket.sim.network.network import Network
 from hocket.sim.network.routing import Router
 from hocket.sim.workload import JobSpec
-from hocket.site.cluster_file import format_cluster, load_cluster, load_one_pool
+from hocket.site.cluster_file import format_cluster, load_one_pool
 from hocket.site.files import BadFile
 
 # Servers 0 to 2 are in pod 0, and 3 to 6 in pod 1. Rack links carry 400 Gbit/s, and core links 100.
@@ -83,13 +81,6 @@ def test_a_written_file_loads_as_the_same_site(cluster, tmp_path):
 def test_a_bad_site_is_refused(tmp_path, changes, problem):
     with pytest.raises(BadFile, match=problem):
         load_one_pool(write(tmp_path, **changes))
-
-
-def test_a_live_site_and_a_lab_refuse_pods(cluster, tmp_path):
-    with pytest.raises(BadFile, match=r"racks_per_pod.*only the simulator"):
-        load_cluster(write(tmp_path))
-    with pytest.raises(HocketError, match="only the simulator"):
-        Lab(cluster, tmp_path / "lab", loopback=True)
 
 
 def test_a_path_has_two_links_within_a_pod_and_four_between_pods(cluster):

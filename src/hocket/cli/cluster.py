@@ -39,6 +39,7 @@ def cluster(site: SiteFolder = None, as_json: AsJson = False) -> None:
 def servers(
     state: Annotated[ServerState | None, Option(help="Only servers in this state.")] = None,
     rack: Annotated[int | None, Option(help="Only this rack's.")] = None,
+    pod: Annotated[int | None, Option(help="Only this pod's.")] = None,
     pool: Annotated[str | None, Option(help="Only this pool's.")] = None,
     site: SiteFolder = None,
     as_json: AsJson = False,
@@ -49,13 +50,13 @@ def servers(
             server
             for server in client.servers()
             if state in (None, server.state) and rack in (None, server.rack)
-            if pool in (None, server.pool)
+            if pool in (None, server.pool) and pod in (None, server.pod)
         ]
     if as_json:
         print_json(found)
     else:
-        header = ["server", "pool", "rack", "state", "busy", "jobs", "note"]
-        print_table(header, map(_server_row, found), usual={"pool": DEFAULT_POOL})
+        header = ["server", "pool", "pod", "rack", "state", "busy", "jobs", "note"]
+        print_table(header, map(_server_row, found), usual={"pool": DEFAULT_POOL, "pod": "-"})
 
 
 def usage(site: SiteFolder = None, as_json: AsJson = False) -> None:
@@ -149,13 +150,20 @@ def _summary(view: ClusterView) -> dict[str, object]:
         "Servers": _counts(view.servers),
         "Jobs": _counts(view.jobs),
         "Hung": view.hung_jobs and words.count(view.hung_jobs, "running job"),
-        "Network": f"{words.count(len(view.racks), 'rack')}, {words.count(view.spines, 'spine')}, "
-        f"{view.routing} routing",
+        "Network": f"{_switches(view)}, {view.routing} routing",
         "Policy": f"{view.policy}, with timing {'on' if view.timing else 'off'}",
         "Stops": f"allowed after {words.duration(view.min_run_s)}" if view.stops else "off",
         "Max delay": f"{words.duration(view.max_delay_s)}, for the first job in the queue",
         "Epoch": str(view.epoch),
     }
+
+
+def _switches(view: ClusterView) -> str:
+    racks, spines = words.count(len(view.racks), "rack"), words.count(view.spines, "spine")
+    if not view.pods:
+        return f"{racks}, {spines}"
+    pods, cores = words.count(len(view.pods), "pod"), words.count(view.cores, "core")
+    return f"{racks} in {pods}, {spines} in each, {cores}"
 
 
 def _counts(by_state: Mapping[Any, int]) -> str:
@@ -172,4 +180,5 @@ def _server_row(server: ServerView) -> list[object]:
     orphans = "takes no jobs while a forgotten one runs" if server.orphans else ""
     state, jobs = coloured(server.state), ",".join(server.jobs)
     remark = "; ".join(filter(None, [server.reason, orphans]))
-    return [server.name, server.pool, server.rack, state, server.busy_slots, jobs, remark]
+    place = server.pool, server.pod, server.rack
+    return [server.name, *place, state, server.busy_slots, jobs, remark]

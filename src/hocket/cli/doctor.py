@@ -42,7 +42,7 @@ class Finding(Struct):
 
 
 def doctor(site: SiteFolder = None, as_json: AsJson = False) -> None:
-    """Check clocks, etcd, certificates, limits, racks and namespaces, and say what to do.
+    """Check clocks, etcd, certificates, limits, racks, pods and namespaces; say what to do.
 
     It exits with 1 if it finds a problem, and otherwise with 3 if it had to skip a check.
     """
@@ -313,10 +313,16 @@ def _rdma_counters(servers: Sequence[ServerView]) -> Iterator[Finding]:
 
 def _racks(view: ClusterView) -> Iterator[Finding]:
     for pair in view.rack_mismatches:
-        seen, listed = ("a", "one rack") if pair.crosses_spine else ("no", "different racks")
-        what = f"probes find {seen} spine between {pair.server} and {pair.other}"
+        if pair.crosses_core is None:
+            crosses, switch, place = pair.crosses_spine, "spine", "rack"
+        else:
+            crosses, switch, place = pair.crosses_core, "core", "pod"
+        seen, listed = ("a", f"one {place}") if crosses else ("no", f"different {place}s")
+        what = f"probes find {seen} {switch} between {pair.server} and {pair.other}"
         advice = f"the cluster file has them in {listed}; check it against the cabling"
-        yield Finding("warning", f"{what}, but {advice}", "racks")
+        if place == "pod":
+            advice += ", and see `hocket pods --help`"
+        yield Finding("warning", f"{what}, but {advice}", f"{place}s")
     if view.racks_confirmed and not view.rack_mismatches:
         pairs = words.count(view.racks_confirmed, "pair")
         yield Finding("ok", f"probes agree with the cluster file on {pairs} of servers", "racks")

@@ -1,4 +1,4 @@
-"""`hocket flows`: who in a job sends to whom, and over which spine."""
+"""`hocket flows`: who in a job sends to whom, and over which spine or core."""
 
 from typing import Annotated
 
@@ -7,6 +7,7 @@ import typer
 from hocket.cli.options import SiteFolder
 from hocket.cli.output import AsJson, note, print_json, print_table
 from hocket.client import Client
+from hocket.model.api import JobFlows
 
 
 def flows(
@@ -24,10 +25,18 @@ def flows(
         note(f"No traffic between the servers of job {job} has been seen.")
     else:
         rows = (
-            [names.get(one.source), names.get(peer), f"{share:.1%}", None if spine < 0 else spine]
+            [names.get(one.source), names.get(to), f"{share:.1%}", *_path(seen, one.source, to, n)]
             for one in seen.outflows
-            for peer, share, spine in zip(one.destinations, one.shares, one.spines, strict=True)
+            for to, share, n in zip(one.destinations, one.shares, one.spines, strict=True)
         )
-        print_table(["from", "to", "share", "spine"], rows)
+        print_table(["from", "to", "share", "spine", *["core"] * bool(seen.pods)], rows)
         if seen.traffic:
             note(f"\nIts traffic: {seen.traffic}.")
+
+
+def _path(seen: JobFlows, source: int, destination: int, path: int) -> list[int | None]:
+    """The cells for the spine, and for the core if the job spans pods."""
+    known = None if path < 0 else path
+    if not seen.pods:
+        return [known]
+    return [known, None] if seen.pods[source] == seen.pods[destination] else [None, known]

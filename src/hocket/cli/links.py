@@ -21,15 +21,23 @@ def links(
     shared: Annotated[
         bool, typer.Option("--shared", help="Only links that carry several jobs.")
     ] = False,
+    pod: Annotated[int | None, typer.Option(help="Only this pod's, and its racks'.")] = None,
+    core: Annotated[
+        bool, typer.Option("--core", help="Only links between pods and cores.")
+    ] = False,
     site: SiteFolder = None,
     as_json: AsJson = False,
 ) -> None:
-    """List the links between racks and spines, or show who takes turns on one."""
+    """List the links between switches, or show who takes turns on one."""
     with Client.for_site(site) as client:
         if link is None:
-            _show_links(
-                [each for each in client.links() if len(each.jobs) > 1 or not shared], as_json
-            )
+            found = [
+                each
+                for each in client.links()
+                if (len(each.jobs) > 1 or not shared) and pod in (None, each.pod)
+                if each.core is not None or not core
+            ]
+            _show_links(found, as_json)
         else:
             _show_circle(client.circle(link_name(link)), as_json)
 
@@ -38,8 +46,8 @@ def _show_links(links: Sequence[LinkView], as_json: bool) -> None:
     if as_json:
         print_json(links)
     else:
-        header = ["link", "state", "capacity", "jobs", "take-turns", "est-mean", "est-peak"]
-        print_table(header, map(_row, links))
+        header = ["link", "pod", "state", "capacity", "jobs", "take-turns", "est-mean", "est-peak"]
+        print_table(header, map(_row, links), usual={"pod": "-"})
         note(
             "Links are not measured. State and capacity are as configured, and loads are estimated "
             "from jobs' loops. A ? stands for jobs whose rate is not known."
@@ -71,6 +79,7 @@ def _row(link: LinkView) -> list[object]:
     ]
     return [
         link.name,
+        link.pod,
         coloured(state),
         words.rate(link.gbps),
         ",".join(link.jobs),

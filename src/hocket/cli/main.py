@@ -27,6 +27,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
     "Look at the cluster": {
         "cluster": ["cluster", "servers", "usage", "dashboard", "token"],
         "pools": ["pools"],
+        "pods": ["pods"],
         "links": ["links"],
         "shares": ["shares"],
     },

@@ -18,7 +18,7 @@ from hocket.model.routes import Route, Takes
 
 Servers = Annotated[list[str], Argument(metavar="SERVER", help="Names, numbers, or gpu[01-04].")]
 Reason = Annotated[str, Option("--reason", "-r", help="Shown by `hocket servers`.")]
-Link = Annotated[str, Argument(help="Such as rack3:spine0.")]
+Link = Annotated[str, Argument(help="Such as rack3:spine0, or pod1:core4.")]
 OneWay = Annotated[bool, Option("--one-way", help="Leave the other direction as it is.")]
 
 server = typer.Typer(help="Add, remove or reclaim a server, with no restart.")
@@ -76,11 +76,14 @@ def add_server(
         float | None, Option(help="Of a new rack's links. By default as the last rack's.")
     ] = None,
     pool: Annotated[str | None, Option(help="Which it joins. By default the default pool.")] = None,
+    pod: Annotated[
+        int | None, Option(help="Of a new rack. The number after the last pod's makes a new pod.")
+    ] = None,
     site: SiteFolder = None,
     as_json: AsJson = False,
 ) -> None:
     """Add a server. It takes jobs once its agent has registered."""
-    new = api.NewServer(name, rack, link_gbps, pool)
+    new = api.NewServer(name, rack, link_gbps, pool, pod)
     with Client.for_site(site) as client:
         tell_of(client.call(routes.ADD_SERVER, new), as_json)
 

@@ -2,21 +2,23 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import chain
+from itertools import chain, repeat
 
 from hocket.model.cluster import Cluster
 from hocket.model.description import describe
 from hocket.model.job import Outflows
 from hocket.model.mesh import Dimension, Mesh, edges, mesh_of
 from hocket.model.plan import Pin
+from hocket.model.topology import DOWN, UP, Topology, flow_hash
 
 MOST_DESTINATIONS = 128  # that an agent lists for a job; the rest of its bytes count as even
 MOST_ENTRIES = 256  # in that list, where a destination comes once for each spine
 
 _ROUNDING = 0.005  # shares that fall short of 1 by no more than this are taken to be whole
 
-_Flow = tuple[int, int, float, int]  # source, destination, share, and the spine seen or -1
-_RackLoad = tuple[int, float, float]  # a rack, what it sends and what it gets, over all spines
+_Flow = tuple[int, int, float, int]  # source, destination, share, and the path seen or -1
+_Even = tuple[bool, int, float, float]  # whether a pod or a rack, which, what it sends and gets
+_Spread = dict[tuple[bool, int, int], float]  # shares, by whether a pod, which, and the direction
 
 
 def seen_link_shares(
@@ -29,7 +31,7 @@ def seen_link_shares(
     """What a burst puts on each link, in units of one server's sending rate.
 
     Servers that have not been measured are taken to send by the mesh, or else in a ring. A flow
-    whose spine is not known is spread over all of them, as are those of a very wide all-to-all.
+    whose path is not known is spread over all of them, as are those of a very wide all-to-all.
     """
     senders = _weighted(outflows)
     measured = {one.source for one, _ in senders}
@@ -99,49 +101,54 @@ def _dense_groups(mesh: Mesh, servers: Sequence[int]) -> Iterator[tuple[Sequence
 
 def _sent_evenly(
     cluster: Cluster, group: Sequence[int], shares: dict[int, float]
-) -> Iterator[_RackLoad]:
-    """The racks' loads when each server in `shares` sends the same to all others of the group."""
-    to_each: dict[int, float] = defaultdict(float)  # from a rack to any one server outside it
-    for server, share in shares.items():
-        to_each[cluster.rack_of[server]] += share / (len(group) - 1)
-    from_all = sum(to_each.values())
-    for rack, count in Counter(cluster.rack_of[server] for server in group).items():
-        yield rack, to_each[rack] * (len(group) - count), (from_all - to_each[rack]) * count
+) -> Iterator[_Even]:
+    """Racks' and pods' loads when each server in `shares` sends the same to all of the group."""
+    for is_pod in (False, True) if cluster.pod_of else (False,):
+        to_each: dict[int, float] = defaultdict(float)  # from a place to any one server outside it
+        for server, share in shares.items():
+            to_each[cluster.place_of(server)[is_pod]] += share / (len(group) - 1)
+        from_all = sum(to_each.values())
+        for at, count in Counter(cluster.place_of(server)[is_pod] for server in group).items():
+            yield is_pod, at, to_each[at] * (len(group) - count), (from_all - to_each[at]) * count
 
 
 def _link_shares(
-    cluster: Cluster,
-    between_servers: Iterable[_Flow],
-    of_racks: Iterable[_RackLoad],
-    pins: Iterable[Pin],
+    cluster: Cluster, between_servers: Iterable[_Flow], even: Iterable[_Even], pins: Iterable[Pin]
 ) -> dict[int, float]:
-    can_pin = cluster.routing in ("probed", "pinned")
+    can_pin, topology = cluster.routing in ("probed", "pinned"), cluster.topology
     pinned = {(pin.source, pin.destination): pin.spines for pin in pins if can_pin}
     each_flow = range(cluster.flows_per_pair)
     shares: dict[int, float] = defaultdict(float)
-    spread: dict[tuple[int, int], float] = defaultdict(float)  # over all spines, by racks
-
-    def load(source_rack: int, destination_rack: int, share: float, spines: Sequence[int]) -> None:
-        for spine in spines:
-            shares[cluster.uplink(source_rack, spine)] += share / len(spines)
-            shares[cluster.downlink(destination_rack, spine)] += share / len(spines)
-
-    for source, destination, share, seen_spine in between_servers:
+    spread: _Spread = defaultdict(float)
+    for source, destination, share, seen in between_servers:
         racks = cluster.rack_of[source], cluster.rack_of[destination]
         if racks[0] == racks[1]:
             continue
-        if seen_spine >= 0:
-            load(*racks, share, (seen_spine,))
+        paths = []
+        if seen >= 0:
+            paths = [seen]
         elif named := pinned.get((source, destination)):
-            load(*racks, share, [named[flow % len(named)] for flow in each_flow])
+            paths = [named[flow % len(named)] for flow in each_flow]
         elif cluster.hash_known and cluster.routing != "sprayed":
-            load(*racks, share, [cluster.hashed_spine(source, destination, n) for n in each_flow])
+            paths = [flow_hash(source, destination, n) % topology.paths(*racks) for n in each_flow]
         else:
-            spread[racks] += share
-    for rack, sent, received in of_racks:
-        for link_of, share in (cluster.uplink, sent), (cluster.downlink, received):
-            for spine in range(cluster.spines) if share else ():
-                shares[link_of(rack, spine)] += share / cluster.spines
-    for racks, share in spread.items():
-        load(*racks, share, range(cluster.spines))
+            for rack, direction in zip(racks, (UP, DOWN), strict=True):
+                spread[False, rack, direction] += share
+                if topology.crosses_core(*racks):
+                    spread[True, topology.pod(rack), direction] += share
+        for path in paths:
+            for link in topology.links_on(*racks, path):
+                shares[link] += share / len(paths)
+    for is_pod, at, sent, received in even:
+        spread[is_pod, at, UP] += sent
+        spread[is_pod, at, DOWN] += received
+    for link, share in _over_all_links(topology, spread):
+        shares[link] += share
     return dict(shares)
+
+
+def _over_all_links(topology: Topology, spread: _Spread) -> Iterator[tuple[int, float]]:
+    for (is_pod, at, direction), share in spread.items():
+        if share:
+            links = topology.one_way(at, direction, is_core=is_pod)
+            yield from zip(links, repeat(share / len(links)))

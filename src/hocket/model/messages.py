@@ -85,6 +85,7 @@ class Peer(Struct, frozen=True, array_like=True, gc=False):
     address: str
     port: int  # its agent's `first_port` plus the job's lowest slot
     rack: int = 0
+    pod: int = 0
 
 
 class Meeting(Struct, frozen=True, array_like=True, gc=False):
@@ -139,6 +140,7 @@ class Launch(Struct, frozen=True, gc=False):
     lost_peers: tuple[int, ...] = ()  # the node ranks whose servers were fenced or rebooted
     all_held: bool = False  # it is ending, and each of its tasks is held or gone
     awaits_peers: bool = False  # its processes start once every server has started its task
+    cores: int = 0  # as `spines`
     withdrawn: int = 0  # earlier attempts that never ran
     advice: SaveAdvice | None = None  # if it is stoppable
 
@@ -232,7 +234,7 @@ class AskStep(Struct, frozen=True, tag=True):
 
 
 class CheckRack(Struct, frozen=True, tag=True):
-    """Probe whether a spine lies between the agent's server and this other one."""
+    """Probe whether a spine, and a core, lie between the agent's server and this other one."""
 
     server: int
     address: str
@@ -365,6 +367,7 @@ class Flows(Struct, frozen=True, tag=True, gc=False):
 class RackChecked(Struct, frozen=True, tag=True):
     server: Natural  # the other one
     crosses_spine: bool | None  # none: the probe was not answered
+    crosses_core: bool | None = None  # likewise
 
 
 class LogChunk(Struct, frozen=True, tag=True):

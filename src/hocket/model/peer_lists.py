@@ -20,19 +20,20 @@ LISTS_CACHED = 64
 
 Peers = tuple[Peer, ...]
 
-_COLUMNS = msgpack.Decoder(tuple[list[int], list[str], list[int], list[int]])
+_COLUMNS = msgpack.Decoder(tuple[list[int], list[str], list[int], list[int], list[int]])
 # By the tuple's id(), since hashing reads every peer. The tuple is kept, so its id is not reused.
 _packed: dict[int, tuple[Peers, bytes]] = {}
 
 
 def pack(peers: Peers) -> bytes:
-    """Compresses the peers column by column. Servers and racks are written as differences."""
+    """Compresses the peers column by column. Servers, racks and pods go as differences."""
     if id(peers) not in _packed:
         columns = (
             _differences([peer.server for peer in peers]),
             [peer.address for peer in peers],
             [peer.port for peer in peers],
             _differences([peer.rack for peer in peers]),
+            _differences([peer.pod for peer in peers]),
         )
         if len(_packed) >= LISTS_CACHED:
             del _packed[next(iter(_packed))]
@@ -42,10 +43,11 @@ def pack(peers: Peers) -> bytes:
 
 def unpack(packed: bytes) -> Peers:
     try:
-        servers, addresses, ports, racks = _COLUMNS.decode(zlib.decompress(packed))
+        servers, addresses, ports, racks, pods = _COLUMNS.decode(zlib.decompress(packed))
     except (zlib.error, DecodeError, UnicodeDecodeError) as error:
         raise FrameError(f"a list of peers cannot be read: {error}") from error
-    return tuple(map(Peer, accumulate(servers), addresses, ports, accumulate(racks)))
+    places = accumulate(racks), accumulate(pods)
+    return tuple(map(Peer, accumulate(servers), addresses, ports, *places))
 
 
 def _differences(numbers: list[int]) -> list[int]:

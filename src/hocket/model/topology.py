@@ -4,13 +4,17 @@ No other module works out a link's number. Each rack has a link up to every spin
 back. They are numbered rack by rack, then spine by spine, up before down.
 
 A site with pods also has cores. Core k has a link each way to spine `k % spines` of every pod.
-Those links come after the racks', pod by pod and then core by core.
+Those links come after the racks', pod by pod and then core by core, so their numbers move when a
+rack is added.
 """
 
+import re
 import zlib
 from typing import NamedTuple, Self
 
 UP, DOWN = 0, 1
+MOST_CORES = 65_536
+MOST_CORE_LINKS = 2_000_000
 
 
 class Link(NamedTuple):
@@ -29,7 +33,7 @@ class Link(NamedTuple):
 class Topology(NamedTuple):
     racks: int
     spines: int  # in each pod
-    pod_of: tuple[int, ...] = ()  # by rack, ascending; empty on a two-tier site
+    pod_of: tuple[int, ...] = ()  # by rack, in any order; empty on a two-tier site
     cores: int = 0
 
     @classmethod
@@ -38,7 +42,7 @@ class Topology(NamedTuple):
 
     @property
     def pods(self) -> int:
-        return self.pod_of[-1] + 1 if self.pod_of else 1
+        return max(self.pod_of, default=0) + 1
 
     @property
     def links(self) -> int:
@@ -62,6 +66,35 @@ class Topology(NamedTuple):
     def links_of_rack(self, rack: int) -> range:
         return range(2 * self.spines * rack, 2 * self.spines * (rack + 1))
 
+    def links_of_pod(self, pod: int) -> range:
+        """Those between it and the cores."""
+        return range(self.core_link(pod, 0, UP), self.core_link(pod + 1, 0, UP))
+
+    def one_way(self, lower: int, direction: int, *, is_core: bool) -> range:
+        """A rack's links in one direction, or a pod's core links."""
+        return (self.links_of_pod if is_core else self.links_of_rack)(lower)[direction::2]
+
+    def pod(self, rack: int) -> int:
+        return self.pod_of[rack] if self.pod_of else 0
+
+    def number(self, link: Link) -> int | None:
+        """None if the site has no such link."""
+        lower, upper, direction, is_core = link
+        if is_core:
+            exists = upper < self.cores and lower < self.pods
+            return self.core_link(lower, upper, direction) if exists else None
+        exists = upper < self.spines and lower < self.racks
+        return rack_link(self.spines, lower, upper, direction) if exists else None
+
+    def named(self, name: str) -> int | None:
+        """The number of the link with this name, if there is one."""
+        numbers = [int(digits) for digits in re.findall("[0-9]{1,9}", name)]
+        if len(numbers) != 2:
+            return None
+        ways = (*numbers, UP), (*reversed(numbers), DOWN)
+        links = (Link(a, b, way, is_core) for a, b, way in ways for is_core in (False, True))
+        return next((self.number(link) for link in links if link.name == name), None)
+
     def link(self, number: int) -> Link:
         if number < self.rack_links:
             return Link(*divmod(number // 2, self.spines), number % 2)
@@ -84,11 +117,22 @@ class Topology(NamedTuple):
         down = rack_link(self.spines, destination_rack, path % self.spines, DOWN)
         if not self.crosses_core(source_rack, destination_rack):
             return up, down
-        core_up = self._core_link(self.pod_of[source_rack], path, UP)
-        return up, core_up, self._core_link(self.pod_of[destination_rack], path, DOWN), down
+        core_up = self.core_link(self.pod_of[source_rack], path, UP)
+        return up, core_up, self.core_link(self.pod_of[destination_rack], path, DOWN), down
 
-    def _core_link(self, pod: int, core: int, direction: int) -> int:
+    def core_link(self, pod: int, core: int, direction: int) -> int:
         return self.rack_links + (pod * self.cores + core) * 2 + direction
+
+
+def pods_problem(topology: Topology) -> str | None:
+    """Why a site cannot have these pods and cores."""
+    if topology.cores % topology.spines:
+        return f"the cores must be a multiple of the spines, which are {topology.spines}"
+    if (pods := len(set(topology.pod_of))) < topology.pods:
+        return f"pod {min(set(range(pods)) - set(topology.pod_of))} has no racks"
+    if topology.links - topology.rack_links > MOST_CORE_LINKS:
+        return f"that is more than {MOST_CORE_LINKS:,} core links"
+    return None
 
 
 def rack_link(spines: int, rack: int, spine: int, direction: int) -> int:

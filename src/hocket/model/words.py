@@ -1,6 +1,7 @@
 """Numbers, durations and lists as people read them."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from itertools import groupby
 
 
 def printable(text: str) -> str:
@@ -20,6 +21,13 @@ def listing(items: Sequence[object], most: int = 6) -> str:
     if len(names) > most:
         names[most - 1 :] = [f"{len(names) - most + 1} more"]
     return " and ".join(filter(None, [", ".join(names[:-1]), *names[-1:]]))
+
+
+def ranges(numbers: Iterable[int]) -> str:
+    """Such as "0-3,7"."""
+    runs = groupby(enumerate(sorted(numbers)), lambda each: each[1] - each[0])
+    spans = ([number for _, number in run] for _, run in runs)
+    return ",".join(f"{span[0]}-{span[-1]}" if span[1:] else str(span[0]) for span in spans)
 
 
 def percent(share: float) -> str:

@@ -124,7 +124,10 @@ def test_a_server_in_the_wrong_rack_is_named() -> None:
         answers.append(
             (server, RackChecked(question.server, true_rack_of[question.server] != rack))
         )
-    assert rack_checks.findings(state.ledger.cluster, answers).mismatches == ((0, 1), (1, 2))
+    assert rack_checks.findings(state.ledger.cluster, answers).mismatches == (
+        (0, 1, False),
+        (1, 2, False),
+    )
     (finding,) = _racks(Mock(rack_mismatches=[RackMismatch("gpu0", "gpu1", crosses_spine=True)]))
     assert finding.level == "warning"
     assert (

@@ -1,8 +1,8 @@
-"""Checks the cluster file's racks against what probes see, for `hocket doctor`.
+"""Checks the cluster file's racks and pods against what probes see, for `hocket doctor`.
 
-Listed rack by rack, the servers form a chain. Each is asked now and then whether a spine lies
-between it and the next. That finds a server in the wrong rack, a rack that is really two, and two
-neighbours in the list that are really one, with one probe for each server.
+Listed pod by pod and rack by rack, the servers form a chain. Each is asked now and then whether a
+spine, and a core, lie between it and the next. That finds a server in the wrong rack or pod, one
+that is really two, and two neighbours in the list that are really one, with one question a server.
 """
 
 from collections.abc import Iterable
@@ -18,16 +18,14 @@ MISMATCHES_NAMED = 5
 
 class Chain:
     def __init__(self) -> None:
-        self._rack_of: tuple[int, ...] = ()
+        self._cluster: Cluster | None = None
         self._next: dict[int, int] = {}
 
     def question_for(self, state: State, server: int) -> CheckRack | None:
-        if (rack_of := state.ledger.cluster.rack_of) is not self._rack_of:
-            order = sorted(range(len(rack_of)), key=rack_of.__getitem__)
-            self._rack_of, self._next = (
-                rack_of,
-                dict(zip(order, order[1:] + order[:1], strict=True)),
-            )
+        if (cluster := state.ledger.cluster) is not self._cluster:
+            order = sorted(range(cluster.servers), key=lambda one: cluster.place_of(one)[::-1])
+            self._cluster = cluster
+            self._next = dict(zip(order, order[1:] + order[:1], strict=True))
         other = self._next[server]
         has_agent = other != server and state.servers[other].replica is not None
         return CheckRack(other, state.servers[other].address) if has_agent else None
@@ -38,8 +36,12 @@ def findings(cluster: Cluster, answers: Iterable[tuple[int, RackChecked]]) -> Ra
     for server, answer in answers:
         if answer.crosses_spine is None or answer.server >= cluster.servers:
             continue
-        if answer.crosses_spine == (cluster.rack_of[server] != cluster.rack_of[answer.server]):
-            agreeing += 1
+        rack, pod = cluster.place_of(server)
+        other_rack, other_pod = cluster.place_of(answer.server)
+        if answer.crosses_spine and answer.crosses_core not in (None, pod != other_pod):
+            mismatches.append((server, answer.server, True))
+        elif answer.crosses_spine != (rack != other_rack):
+            mismatches.append((server, answer.server, False))
         else:
-            mismatches.append((server, answer.server))
+            agreeing += 1
     return RackFindings(agreeing, tuple(sorted(mismatches)[:MISMATCHES_NAMED]))

@@ -11,6 +11,7 @@ from msgspec import json
 
 from hocket.model.api import Done
 from hocket.model.arrays import element_id, parse_array
+from hocket.model.cluster import Cluster
 from hocket.model.planning import Policy
 from hocket.model.routes import KEY_HEADER, Gives, Route, Takes
 from hocket.scheduler.api.link_views import LinkLoads
@@ -84,10 +85,10 @@ class Call(Generic[Takes]):
             raise Refused("not_found", f"there is no server {self.path['server']}")
         return number
 
-    async def link(self) -> int:
-        cluster = (await self.replica.read()).ledger.cluster
-        number = _find(self.path["link"], len(cluster.link_gbps), cluster.link_name)
-        if number is None:
+    def link(self, cluster: Cluster) -> int:
+        given, topology = self.path["link"], cluster.topology
+        number = int(given) if _NUMBER.fullmatch(given) else topology.named(given)
+        if number is None or number >= len(cluster.link_gbps):
             raise Refused("not_found", f"there is no link {self.path['link']}")
         return number
 
@@ -106,12 +107,15 @@ class Call(Generic[Takes]):
         return Once(self.caller.role, digest, command, self.caller.name)
 
 
+_NUMBER = re.compile("[0-9]{1,9}")
+
+
 def _find(given: str, count: int, name_of: Callable[[int], str]) -> int | None:
-    """The number of a server or link, given by name or number.
+    """The number of a server, given by name or number.
 
     Of several with one name it is the last, since a removed server's name may be used again.
     """
-    if re.fullmatch("[0-9]{1,9}", given):
+    if _NUMBER.fullmatch(given):
         return int(given) if int(given) < count else None
     return next((n for n in reversed(range(count)) if given == name_of(n)), None)
 

@@ -1,12 +1,14 @@
 """The cluster as people see it: servers, goodput and usage."""
 
-from collections import Counter
+from collections import Counter, defaultdict
+from collections.abc import Sequence
 from functools import cache
 
 from msgspec.structs import astuple
 
 from hocket.model import api
 from hocket.model.pool import Pool, PoolView
+from hocket.model.topology import UP
 from hocket.scheduler.agents.sessions import CLOCKS_NAMED
 from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.core.state.ledger import Spent
@@ -34,6 +36,7 @@ async def servers(replica: Replica) -> api.ServerList:
             drained=server.drained is not None,
             machine=server.machine,
             pool=cluster.pool_of(number).name,
+            pod=cluster.place_of(number)[1] if cluster.pod_of else None,
         )
         async for some in in_slices(enumerate(state.servers))
         for number, server in some
@@ -80,6 +83,8 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
         max_delay_s=ledger.cluster.max_delay_s,
         restored_s=ledger.restored_s,
         unheard_server=replica.state.unheard_server() or "",
+        pods=_pods(state, racks),
+        cores=ledger.cluster.cores,
     )
 
 
@@ -149,28 +154,57 @@ def _pool(state: State, pool: Pool) -> PoolView:
 
 def _racks(state: State) -> list[api.RackView]:
     counters = state.counters
-    counts = (
+    servers, up, busy_slots, slots = (
         counters.servers_of_rack,
         counters.up_of_rack,
         counters.busy_slots_of_rack,
         counters.slots_of_rack,
     )
-    racks = range(state.ledger.cluster.racks)
-    return [api.RackView(rack, *(count[rack] for count in counts)) for rack in racks]
+    cluster = state.ledger.cluster
+    pods: Sequence[int | None] = cluster.pod_of or [None] * cluster.racks
+    return [
+        api.RackView(rack, servers[rack], up[rack], busy_slots[rack], slots[rack], pod)
+        for rack, pod in enumerate(pods)
+    ]
+
+
+def _pods(state: State, racks: Sequence[api.RackView]) -> list[api.PodView]:
+    ledger, topology = state.ledger, state.ledger.cluster.topology
+    by_pod = defaultdict[int, list[api.RackView]](list)
+    for rack in racks:
+        if rack.pod is not None:
+            by_pod[rack.pod].append(rack)
+    return [
+        api.PodView(
+            pod,
+            racks=[rack.rack for rack in own],
+            servers=sum(rack.servers for rack in own),
+            servers_up=sum(rack.servers_up for rack in own),
+            busy_slots=sum(rack.busy_slots for rack in own),
+            slots=sum(rack.slots for rack in own),
+            core_gbps=sum(
+                ledger.link_gbps.get(link, ledger.cluster.link_gbps[link])
+                for link in topology.one_way(pod, UP, is_core=True)
+            ),
+        )
+        for pod, own in sorted(by_pod.items())
+    ]
 
 
 def _rack_findings(replica: Replica) -> list[RackFindings]:
     peers = replica.peers
     theirs = (peers.greetings[peer].racks for peer in peers.others if peers.reaches(peer))
     servers = len(replica.state.servers)
-    known = (found for found in theirs if all(max(pair) < servers for pair in found.mismatches))
+    known = (found for found in theirs if all(max(it[:2]) < servers for it in found.mismatches))
     return [replica.sessions.rack_findings, *known]
 
 
-def _mismatch(state: State, server: int, other: int) -> api.RackMismatch:
-    rack_of = state.ledger.cluster.rack_of
-    names = state.server_name(server), state.server_name(other)
-    return api.RackMismatch(*names, crosses_spine=rack_of[server] == rack_of[other])
+def _mismatch(state: State, server: int, other: int, of_pods: bool) -> api.RackMismatch:
+    cluster, names = state.ledger.cluster, (state.server_name(server), state.server_name(other))
+    (rack, pod), (other_rack, other_pod) = cluster.place_of(server), cluster.place_of(other)
+    if of_pods:
+        return api.RackMismatch(*names, crosses_spine=True, crosses_core=pod == other_pod)
+    return api.RackMismatch(*names, crosses_spine=rack == other_rack)
 
 
 def _clock_errors_ms(replica: Replica) -> dict[str, float]:

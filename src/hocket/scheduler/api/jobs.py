@@ -144,6 +144,7 @@ async def why(call: Call[api.Input]) -> api.Why:
         overloaded_alone=tuple(cluster.link_name(n) for n, jobs in overloaded.items() if not jobs),
         estimated_start_s=estimated_s,
         slowed_bursts_ms=replica.telemetry.slowed_bursts_ms(job.id),
+        pods=tuple(sorted(cluster.pods_of(servers))),
     )
     ledger, policy = replica.state.ledger, call.services.policy
     counters = replica.state.counters.of_pool[answer.job.pool]
@@ -189,7 +190,9 @@ async def flows(call: Call[api.Input]) -> api.JobFlows:
     outflows = [by_source[server] for server in servers if server in by_source]
     cluster = call.replica.state.ledger.cluster
     traffic = await asyncio.to_thread(describe_outflows, cluster, servers, outflows)
-    return api.JobFlows(outflows, traffic)
+    spans_pods = len(cluster.pods_of(servers)) > 1
+    pods = {server: cluster.place_of(server)[1] for server in servers if spans_pods}
+    return api.JobFlows(outflows, traffic, pods)
 
 
 @handlers.of(routes.LOG)

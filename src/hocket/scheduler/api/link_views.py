@@ -97,12 +97,14 @@ class LinkLoads:
 
 
 def _link(cluster: Cluster, number: int, gbps: float, loads: list[Load]) -> api.LinkView:
-    link = cluster.topology.link(number)
+    topology = cluster.topology
+    link = topology.link(number)
+    pod = link.lower if link.is_core else topology.pod(link.lower)
     return api.LinkView(
         link=number,
         name=link.name,
-        rack=link.lower,
-        spine=link.upper,
+        rack=None if link.is_core else link.lower,
+        spine=link.upper % topology.spines,
         gbps=gbps,
         built_gbps=cluster.link_gbps[number],
         jobs=[job.id for job, _ in loads],
@@ -110,6 +112,8 @@ def _link(cluster: Cluster, number: int, gbps: float, loads: list[Load]) -> api.
         peak_gbps=sum(gbps for _, gbps in loads),
         mean_gbps=sum(gbps * job.profile.comm_fraction for job, gbps in loads if job.profile),
         unknown_jobs=sum(not job.profile for job, _ in loads),
+        pod=pod if topology.pod_of else None,
+        core=link.upper if link.is_core else None,
     )
 
 

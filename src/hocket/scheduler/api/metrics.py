@@ -25,6 +25,13 @@ _OF_A_POOL = {
     "free_accelerators": "Those that are free, on servers that take jobs",
     "queued_jobs": "Jobs that wait for the pool",
 }
+_OF_A_POD = {
+    "servers": ("servers", "Servers in the pod"),
+    "servers_up": ("servers_up", "Those that are up"),
+    "accelerators": ("slots", "Accelerators in the pod"),
+    "busy_accelerators": ("busy_slots", "Those that jobs hold"),
+    "core_gbps": ("core_gbps", "What its links up to the cores can carry together"),
+}
 
 
 class Metrics(Collector):
@@ -92,6 +99,9 @@ class Metrics(Collector):
         for name, meaning in _OF_A_POOL.items():
             by_pool = {pool.name: getattr(pool, name) for pool in view.pools}
             yield _by("pool", f"pool_{name}", meaning, by_pool)
+        for name, (field, meaning) in _OF_A_POD.items() if view.pods else ():
+            by_pod = {str(pod.pod): getattr(pod, field) for pod in view.pods}
+            yield _by("pod", f"pod_{name}", meaning, by_pod)
 
 
 def _by(label: str, name: str, meaning: str, values: Mapping[str, float]) -> GaugeMetricFamily:

@@ -240,13 +240,16 @@ def _place(why: Why) -> str:
         return f"{opening}. It fits in one server, so it needs no spine link."
     if len(why.racks) == 1:
         return f"{opening}. These are all in rack {why.racks[0]}, so it needs no spine link."
-    pinned = (
-        f" Hocket chose the spines for {words.count(len(job.plan.pins), 'pair')} of its servers."
-    )
-    return (
-        f"{opening}. These are in racks {words.listing(why.racks)}, so its bursts cross the "
-        f"spines.{pinned if job.plan.pins else ''}"
-    )
+    where, paths = f"racks {words.listing(why.racks)}", "spines"
+    crossed = "the spines"
+    if len(why.pods) == 1:
+        where, crossed = f"{where} of pod {why.pods[0]}", "its spines, but not the core"
+    elif why.pods:
+        where = f"{where}, of pods {words.listing(why.pods)}"
+        crossed, paths = "the spines and the core", "paths"
+    pairs = words.count(len(job.plan.pins), "pair")
+    pinned = f" Hocket chose the {paths} for {pairs} of its servers." if job.plan.pins else ""
+    return f"{opening}. These are in {where}, so its bursts cross {crossed}.{pinned}"
 
 
 def _network(why: Why, cluster: Circumstances) -> Iterator[str]:

@@ -28,6 +28,7 @@ from hocket.scheduler.core.jobs import (
 )
 from hocket.scheduler.core.servers import (
     cluster_pieces,
+    layout,
     operations,
     power_orders,
     presence,
@@ -97,6 +98,7 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.AddServer: operations.add_server,
     commands.RemoveServer: operations.remove_server,
     commands.SetPool: pools.set_pool,
+    commands.SetPods: layout.set_pods,
     commands.SetLink: operations.set_link,
     commands.SetQuota: operations.set_quota,
     commands.SetPriorityLimit: operations.set_priority_limit,

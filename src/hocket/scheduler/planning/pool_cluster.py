@@ -1,8 +1,8 @@
 """A pool as a cluster of its own, and the translation of what goes to and from its planner.
 
-Its servers, racks and links are numbered anew from 0. Where pools share a rack, each is planned for
-a part of the rack's links, in proportion to what its servers there can send. Nothing enforces that
-split, and jobs of different pools take no turns with each other.
+Its servers, racks, pods and links are numbered anew from 0. Where pools share a rack or a pod, each
+is planned for a part of its links, in proportion to what its servers there can send. Nothing
+enforces that split, and jobs of different pools take no turns with each other.
 """
 
 from collections import defaultdict
@@ -37,13 +37,16 @@ _Number = Callable[[int], int]
 
 class PoolCluster:
     def __init__(self, whole: Cluster, name: str) -> None:
-        pool, links_of = whole.pool(name), whole.topology.links_of_rack
+        pool, topology = whole.pool(name), whole.topology
         self._servers = [n for n in range(whole.servers) if whole.pool_of(n) == pool]
         racks = {rack: own for own, rack in enumerate(sorted(whole.racks_of(self._servers)))}
-        whole_gbps = _gbps_by_rack(whole, range(whole.servers))
-        own_gbps = _gbps_by_rack(whole, self._servers)
-        self._shares = [own_gbps[rack] / whole_gbps[rack] for rack in racks for _ in links_of(rack)]
-        self._links = [link for rack in racks for link in links_of(rack)]
+        pods = {pod: own for own, pod in enumerate(sorted(whole.pods_of(self._servers)))}
+        whole_by_rack, whole_by_pod = _gbps_by_rack_and_pod(whole, range(whole.servers))
+        by_rack, by_pod = _gbps_by_rack_and_pod(whole, self._servers)
+        parts = [(topology.links_of_rack(n), by_rack[n] / whole_by_rack[n]) for n in racks]
+        parts += [(topology.links_of_pod(n), by_pod[n] / whole_by_pod[n]) for n in pods]
+        self._shares = [share for links, share in parts for _ in links]
+        self._links = [link for links, _ in parts for link in links]
         self._own_server = {server: own for own, server in enumerate(self._servers)}
         self._own_link = {link: own for own, link in enumerate(self._links)}
         # A recipe runs at another speed on other hardware, so each pool learns its own.
@@ -55,6 +58,7 @@ class PoolCluster:
                 whole.link_gbps[link] * share
                 for link, share in zip(self._links, self._shares, strict=True)
             ),
+            pod_of=tuple(pods[whole.pod_of[rack]] for rack in racks) if pods else (),
             server_names=tuple(map(whole.server_name, self._servers)),
             hash_known=False,  # the simulated hash goes by the servers' numbers
         )
@@ -115,10 +119,11 @@ class PoolCluster:
         return replace(outflows, source=own[outflows.source], destinations=destinations)
 
 
-def _gbps_by_rack(cluster: Cluster, servers: Iterable[int]) -> dict[int, float]:
-    gbps = defaultdict[int, float](float)
+def _gbps_by_rack_and_pod(cluster: Cluster, servers: Iterable[int]) -> list[dict[int, float]]:
+    gbps: list[dict[int, float]] = [defaultdict(float), defaultdict(float)]
     for server in servers:
-        gbps[cluster.rack_of[server]] += cluster.pool_of(server).server_gbps
+        for totals, place in zip(gbps, cluster.place_of(server), strict=True):
+            totals[place] += cluster.pool_of(server).server_gbps
     return gbps
 
 

@@ -19,7 +19,8 @@ MAX_PEER_BYTES = 64 * 1024 * 1024
 
 class RackFindings(Struct, frozen=True):
     agreeing: int = 0
-    mismatches: tuple[tuple[int, int], ...] = ()  # a few pairs of servers
+    # A few pairs of servers, each with whether it is their pods that are wrong, or their racks.
+    mismatches: tuple[tuple[int, int, bool], ...] = ()
 
 
 class Greeting(Struct, frozen=True, tag=True):

@@ -9,10 +9,12 @@ half a picture would change plans for nothing.
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
+from hocket.model.cluster import Cluster
 from hocket.model.flows import MOST_DESTINATIONS, MOST_ENTRIES
 from hocket.model.job import Outflows
 from hocket.model.messages import Flows
 from hocket.model.planning import FlowsMeasured, JobAdopted
+from hocket.model.topology import Topology
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import Changes
 from hocket.scheduler.replication.log_follower import LogFollower
@@ -45,6 +47,7 @@ class MeasuredFlows:
         self._untold: dict[str, _JobFlows] = {}
         self._unshared: list[Flows] = []
         self._owed: dict[int, list[int]] = {}  # by listening peer, servers whose flows it may lack
+        self._topology: Topology | None = None  # by which the flows' paths are numbered
 
     def of(self, job: str) -> tuple[Outflows, ...]:
         return tuple(self._jobs[job].by_source.values()) if job in self._jobs else ()
@@ -102,6 +105,7 @@ class MeasuredFlows:
         return self.take_news()
 
     def changed(self, changes: Changes | None) -> None:
+        self._follow_pods()
         for name in changes.ended if changes else list(self._jobs):
             if name in self._jobs and not self._running(name, self._jobs[name].attempt):
                 del self._jobs[name]
@@ -111,6 +115,20 @@ class MeasuredFlows:
             if isinstance(fact, JobAdopted) and (job := self._jobs.get(fact.request.name)):
                 self._untold[fact.request.name], job.untold = job, set(job.by_source)
 
+    def _follow_pods(self) -> None:
+        """Forgets the flows of jobs whose paths are numbered anew, until agents send them."""
+        cluster, before = self._log_follower.state.ledger.cluster, self._topology
+        after = self._topology = cluster.topology
+        if before is None or (before.pod_of is after.pod_of and before.cores == after.cores):
+            return
+        if (before.pod_of, before.cores) == (after.pod_of[: before.racks], after.cores):
+            return
+        for name, job in list(self._jobs.items()):
+            racks = cluster.racks_of(job.servers)
+            if any(len(set(map(each.pod, racks))) > 1 for each in (before, after)):
+                del self._jobs[name]
+                self._untold.pop(name, None)
+
     def _running(self, name: str, attempt: int) -> Job | None:
         job = self._log_follower.state.jobs.get(name)
         return job if job and job.is_placed and job.attempt == attempt else None
@@ -119,14 +137,13 @@ class MeasuredFlows:
         """Stores the flows, unless they do not fit the job. Returns whether it did."""
         if (job := self._running(flows.job, flows.attempt)) is None:
             return False
+        self._follow_pods()
         known = self._jobs.get(job.id) or _JobFlows(
             job.attempt, frozenset(job.placement.servers), now_s()
         )
         outflows = flows.outflows
         if known.by_source.get(outflows.source) != outflows:
-            if not _plausible(
-                outflows, known.servers, self._log_follower.state.ledger.cluster.spines
-            ):
+            if not _plausible(outflows, known.servers, self._log_follower.state.ledger.cluster):
                 return False
             known.by_source[outflows.source] = outflows
             known.untold.add(outflows.source)
@@ -134,8 +151,8 @@ class MeasuredFlows:
         return True
 
 
-def _plausible(outflows: Outflows, servers: frozenset[int], spines: int) -> bool:
-    peers = set(outflows.destinations)
+def _plausible(outflows: Outflows, servers: frozenset[int], cluster: Cluster) -> bool:
+    peers, rack_of, topology = set(outflows.destinations), cluster.rack_of, cluster.topology
     return (
         len(outflows.destinations) == len(outflows.shares) == len(outflows.spines) <= MOST_ENTRIES
         and len(set(zip(outflows.destinations, outflows.spines, strict=True)))
@@ -147,5 +164,8 @@ def _plausible(outflows: Outflows, servers: frozenset[int], spines: int) -> bool
         and peers <= servers
         and all(share > 0 for share in outflows.shares)
         and sum(outflows.shares) < 1.01
-        and all(-1 <= spine < spines for spine in outflows.spines)
+        and all(
+            -1 <= path < topology.paths(rack_of[outflows.source], rack_of[peer])
+            for peer, path in zip(outflows.destinations, outflows.spines, strict=True)
+        )
     )

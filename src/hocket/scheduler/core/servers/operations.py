@@ -10,6 +10,7 @@ from hocket.model import words
 from hocket.model.api import Done
 from hocket.model.planning import LinkChanged, TimingSwitched
 from hocket.scheduler.core.attempts import bad_servers, gang_ports, stop_proposals
+from hocket.scheduler.core.servers import layout
 from hocket.scheduler.core.servers.presence import account_for, disowned
 from hocket.scheduler.core.state import commands, elements, pools
 from hocket.scheduler.core.state.commands import Refused
@@ -73,22 +74,11 @@ def add_server(state: State, command: commands.AddServer) -> Done:
     taken = (name for name, server in zip(names, state.servers, strict=True) if not server.removed)
     if new.name in taken or new.name.isdigit():
         raise Refused("conflict", f"{new.name} is a number, or already the name of a server")
-    if new.rack > cluster.racks:
-        raise Refused("impossible", f"the next new rack is number {cluster.racks}")
+    grown = layout.with_rack_for(cluster, new)
     pool = pools.named(cluster, new.pool)
     pool_numbers = (*(cluster.pool_numbers or [0] * cluster.servers), cluster.pools.index(pool))
-    link_gbps = cluster.link_gbps
-    if new.rack == cluster.racks:
-        last = [link_gbps[link] for link in cluster.topology.links_of_rack(new.rack - 1)]
-        link_gbps += (max(last) if new.link_gbps is None else new.link_gbps,) * len(last)
-    elif new.link_gbps is not None:
-        raise Refused("conflict", f"rack {new.rack} already has its links")
-    state.ledger.cluster = replace(
-        cluster,
-        rack_of=(*cluster.rack_of, new.rack),
-        link_gbps=link_gbps,
-        server_names=(*names, new.name),
-    ).with_pools(cluster.pools, pool_numbers)
+    grown = replace(grown, rack_of=(*cluster.rack_of, new.rack), server_names=(*names, new.name))
+    layout.renumber(state, grown.with_pools(cluster.pools, pool_numbers))
     # A restore may have forgotten this server, along with the jobs that run on it.
     orders = (
         order for n in sorted(state.with_power_orders) for order in state.servers[n].power_orders
@@ -124,7 +114,9 @@ def may_be_switched_off(state: State, server: Server) -> bool:
 
 
 def set_link(state: State, command: commands.SetLink) -> Done:
-    ledger, link = state.ledger, command.link
+    ledger, given = state.ledger, command.link
+    if (link := given if isinstance(given, int) else ledger.cluster.topology.named(given)) is None:
+        raise Refused("not_found", f"there is no link {given}")
     if command.gbps is None:
         ledger.link_gbps.pop(link, None)
     else:

@@ -98,6 +98,7 @@ def _launch(state: State, task: Task) -> Launch:
         plan=own_part(job.plan, row.server),
         stop=orders.stop or (row.started and orders.command_ended),
         spines=cluster.spines if steered or not cluster.paths_known else 0,
+        cores=cluster.cores if steered or not cluster.paths_known else 0,
         steered=steered,
         flows_seen=cluster.flows_seen,
         proposed_stop=orders.proposed_stop,

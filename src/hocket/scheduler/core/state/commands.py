@@ -13,6 +13,7 @@ from hocket.model.api import (
     Acknowledgement,
     Done,
     NewServer,
+    PodSettings,
     PoolSettings,
     Problem,
     ProblemCode,
@@ -259,12 +260,16 @@ class SetPool(_Command, frozen=True):
     settings: PoolSettings
 
 
+class SetPods(_Command, frozen=True):
+    settings: PodSettings
+
+
 class RemoveServer(_Command, frozen=True):
     server: int
 
 
 class SetLink(_Command, frozen=True):
-    link: int
+    link: int | str  # a core link goes by name, since its number may move before this is applied
     gbps: float | None  # none: as built
 
 
@@ -340,6 +345,7 @@ Command = (
     | AddServer
     | RemoveServer
     | SetPool
+    | SetPods
     | SetLink
     | SetQuota
     | SetPriorityLimit
