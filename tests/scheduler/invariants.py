@@ -64,6 +64,8 @@ def validate(state: State) -> None:
     assert set(state.finished) == {job.id for job in jobs if job.is_finished}
     assert {(job.alarm_s, job.id) for job in jobs if job.alarm_s} <= set(state.alarms)
     assert state.set_aside == {n for n, server in enumerate(state.servers) if server.set_aside}
+    sick = {n for n, server in enumerate(state.servers) if server.sick and server.tasks}
+    assert set().union(*state.sick_and_busy.values()) == sick
     assert state.finished_bytes == sum(job.size_bytes for job in jobs if job.is_finished)
     assert state.finished_bytes == state.finished_bytes_of.total()
     for user, finished in state.finished_of.items():

@@ -188,6 +188,17 @@ def test_a_warned_server_takes_no_jobs_after_two_minutes(submit_s, is_used):
     assert (0 in simulate(faulty, "best-fit").playback.events[0].servers) == is_used
 
 
+@pytest.mark.parametrize("speed", [1.0, 0.5])
+@pytest.mark.parametrize("policy", ["hocket", "best-fit"])
+def test_only_hocket_leaves_a_warned_or_slow_server(policy, speed):
+    job = replace(JOB, save_s=30, load_s=0)
+    first = simulate(workload(job=job), policy).playback.events[0].servers[3]
+    result = simulate(workload(crash(first, sick_s=80, speed=speed), job=job), policy, stride=1)
+    if policy == "hocket":
+        assert story(result)[:3] == [(Started, 0), (Stopped, 200), (Started, 230)]
+    assert (Failed in dict(story(result))) == (policy != "hocket")
+
+
 def test_a_move_that_the_state_machine_asks_for_is_played(monkeypatch):
     report_health = Scheduler.report_health
 

@@ -316,6 +316,7 @@ class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     tasks: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_TASKS)] = ()
     launch_table: Line = ""  # its id; empty if the agent has none
     problem: Line = ""  # why the server should get no new jobs
+    sick: bool = False  # its health check has failed twice in a row, so its jobs should leave
     incomplete: bool = False  # tasks may be missing, so this status must not be registered
     # Until it is registered: the released jobs that it has begun, which a backup may not know of.
     released: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_RELEASED)] = ()

@@ -17,6 +17,7 @@ SLURM_DELAYS_S: dict[Cause, float] = {"crash": 15, "hang": 600, "dead": 300, "ra
 # Until a silent server is fenced by the power command, and a silent rack by an operator.
 FENCE_S: dict[Cause, float] = {"dead": HOCKET_DELAYS_S["dead"], "rack": 1800}
 HEALTH_CHECK_S = 120.0  # until a warned server fails its health check
+STRAGGLER_S = 120.0  # that a job of several servers loops on a slow one, until it is named
 
 
 class Detection:
@@ -28,6 +29,9 @@ class Detection:
         for fault in playback.workload.faults or ():
             for at_s in {_noticed_s(fault), fault.out_s, fault.back_s}:
                 self._at(max(0.0, at_s), partial(self._report, fault))
+            if fault.server is not None and fault.speed < 1 and not as_slurm:
+                named_s = max(0.0, fault.begins_s) + STRAGGLER_S
+                self._at(named_s, partial(self._look_for_a_straggler, fault.server, fault))
 
     @property
     def next_s(self) -> float:
@@ -42,6 +46,29 @@ class Detection:
         while self.next_s <= now_s:
             heapq.heappop(self._agenda)[2]()
         return list(hits)
+
+    def leave_sick_servers(self) -> None:
+        """Slurm only drains them."""
+        if not self._as_slurm:
+            self._scheduler.leave_sick_servers()
+
+    def _look_for_a_straggler(self, server: int, fault: Fault) -> None:
+        """Only a job's slowest server is named, and against the mean of the others."""
+        playback, hardware, now_s = self._playback, self._hardware, self._playback.now_s
+        if not fault.is_sick(now_s):
+            return
+        self._at(now_s + STRAGGLER_S / 2, partial(self._look_for_a_straggler, server, fault))
+        for job in playback.jobs_on({server}):
+            attempt = playback.attempts[job][-1]
+            if len(attempt.servers) == 1 or attempt.looped_s(now_s) < STRAGGLER_S:
+                continue
+            others = set(attempt.servers) - {server}
+            sick = [each.speed for each in hardware.faults_of(others) if each.is_sick(now_s)]
+            if fault.speed < min(sick, default=1.0):
+                mean = 1 + sum(1 / speed - 1 for speed in sick) / len(others)
+                slower_by, at_once = 1 / fault.speed / mean - 1, fault.begins_s <= attempt.loaded_s
+                name = playback.workload.jobs[job].name
+                self._scheduler.report_straggler(name, server, slower_by, at_once)
 
     def _at(self, at_s: float, action: Callable[[], None]) -> None:
         heapq.heappush(self._agenda, (float(at_s), next(self._order), action))

@@ -28,6 +28,7 @@ from hocket.scheduler.core.attempts import (
     checkpoints,
     lifecycle,
     save_advice,
+    sick_servers,
     stop_proposals,
     tasks,
     transitions,
@@ -42,6 +43,7 @@ from hocket.scheduler.core.state.commands import (
     Detached,
     Entry,
     Fence,
+    LeaveSlowServer,
     PartialRelease,
     Reported,
     SetLink,
@@ -158,8 +160,20 @@ class Scheduler:
         server = self.state.servers[number]
         agent = server.incarnation if server.fenced is None else f"after {server.incarnation}"
         problem = "" if is_healthy else "its health check fails"
-        status = Status(agent, server.incarnation, "simulated", 1, problem=problem)
+        status = Status(
+            agent, server.incarnation, "simulated", 1, problem=problem, sick=not is_healthy
+        )
         presence.report(self.state, Reported(number, 0, status))
+
+    def leave_sick_servers(self) -> None:
+        for command in list(sick_servers.sick_to_leave(self.state)):
+            sick_servers.leave_sick(self.state, command)
+
+    def report_straggler(self, name: str, number: int, slower_by: float, at_once: bool) -> None:
+        job = self._job(name)
+        node_rank = job.placement.servers.index(number)
+        command = LeaveSlowServer(job.id, job.attempt, node_rank, slower_by, at_once)
+        sick_servers.leave_slow(self.state, command)
 
     def lose_agent(self, number: int) -> None:
         presence.detach(self.state, Detached(0, (number,)))

@@ -393,6 +393,7 @@ class AgentState:
             tasks,
             launch_table=self._launch_table,
             problem=as_line(self._unaccounted or self._unready or self._health.problem),
+            sick=self._health.is_sick,
             incomplete=bool(self._unaccounted),
             released=() if self.registered else tuple(self._released),
             untold_attempt=0 if self.registered else self._untold_attempt,

@@ -9,21 +9,32 @@ import math
 from array import array
 from collections import Counter
 from statistics import median
+from typing import NamedTuple
 
 LOOPS = 40
 LEAST_SHARE = 0.9  # of those loops
 LEAST_EXCESS = 0.03  # of its compute over the other servers'
 SMOOTHING = 0.1  # the weight of the latest loop in the mean burst
+LOOPS_A_LOOK = 10
+LASTING_MS = 30_000.0  # for which a server must have been named, before anything is done about it
+
+
+class LastingLag(NamedTuple):
+    node_rank: int
+    slower_by: float
+    from_the_start: bool
 
 
 class Stragglers:
     """Finds the straggler of one attempt, from the loops that every server has reported."""
 
-    __slots__ = ("_delays_ms", "_node_ranks", "_others_ms", "best_burst_ms", "burst_ms")
-
     def __init__(self) -> None:
         self._node_ranks = array("i")  # this and the next two: of the latest loops
         self._delays_ms, self._others_ms = array("d"), array("d")
+        self.lasting: LastingLag | None = None
+        self._loops, self._looped_ms = 0, 0.0
+        self._named: int | None = None  # at the last look
+        self._since = 0, 0.0  # the loops, and their time, when that changed
         self.burst_ms, self.best_burst_ms = 0.0, math.inf  # the recent mean, and its lowest ever
 
     def add(self, node_rank: int, delay_ms: float, others_ms: float, burst_ms: float) -> None:
@@ -36,6 +47,19 @@ class Stragglers:
             self.best_burst_ms = min(self.best_burst_ms, self.burst_ms)
         if len(self._node_ranks) > LOOPS:
             del self._node_ranks[0], self._delays_ms[0], self._others_ms[0]
+        self._loops += 1
+        self._looped_ms += others_ms + delay_ms + burst_ms
+        if self._loops % LOOPS_A_LOOK == 0:
+            self._look()
+
+    def _look(self) -> None:
+        is_likely = self._node_ranks.count(self._node_ranks[-1]) >= LEAST_SHARE * LOOPS
+        found = self.find() if is_likely or self._named is not None else None
+        if (named := found and found[0]) != self._named:
+            self._named, self._since = named, (self._loops, self._looped_ms)
+        loops, since_ms = self._since
+        has_lasted = self._looped_ms - since_ms >= LASTING_MS
+        self.lasting = LastingLag(*found, loops < 2 * LOOPS) if found and has_lasted else None
 
     def find(self) -> tuple[int, float] | None:
         """The straggler's node rank, and by what share its compute is longer, if there is one."""

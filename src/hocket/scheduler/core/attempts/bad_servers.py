@@ -58,7 +58,7 @@ def blame(state: State, job: Job, number: int) -> None:
     if own.count >= FAILURES_TO_AVOID and own.avoided_until_s <= now_s:
         own = _confirmed_by_running(state, number, own) if is_repeat else own
         times = own.times_avoided if own.confirmed or own.count > FAILURES_BY_CHANCE else 0
-        until_s = now_s + _pause_s(FIRST_AVOIDANCE_S, times)
+        until_s = now_s + growing_pause_s(FIRST_AVOIDANCE_S, times)
         own = replace(own, times_avoided=times + 1, avoided_until_s=until_s)
     state.put_server(number, replace(server, failures=(*recent.values(), own)[-USERS_KEPT:]))
     _consider_avoiding(state, number)
@@ -87,12 +87,17 @@ def _consider_setting_aside(state: State, number: int) -> None:
         evidence = _against_server(state, number, confirmed)
     if not evidence:
         return
-    pause_s = _pause_s(FIRST_SET_ASIDE_S, server.times_set_aside)
-    reason = (
-        f"set aside for {words.duration(pause_s)}, because {sum(each.count for each in evidence)} "
-        f"jobs of {len(evidence)} users failed here in a row, and not elsewhere"
-    )
-    server = replace(server, set_aside=reason, set_aside_for=latest.user)
+    jobs = f"{sum(each.count for each in evidence)} jobs of {len(evidence)} users"
+    why = f"{jobs} failed here in a row, and not elsewhere"
+    set_aside(state, number, FIRST_SET_ASIDE_S, why, latest.user)
+
+
+def set_aside(state: State, number: int, first_s: float, why: str, user: str) -> None:
+    """Takes a server out of service, for longer each time in a row. The evidence is this user's."""
+    server = state.servers[number]
+    pause_s = growing_pause_s(first_s, server.times_set_aside)
+    reason = f"set aside for {words.duration(pause_s)}, because {why}"
+    server = replace(server, set_aside=reason, set_aside_for=user)
     server = replace(server, times_set_aside=server.times_set_aside + 1)
     state.put_server(number, replace(server, set_aside_until_s=state.ledger.uptime_s + pause_s))
     state.changes.notes.append(f"{state.server_name(number)} is {reason}.")
@@ -128,7 +133,7 @@ def _confirmed_by_running(state: State, number: int, failures: Failures) -> Fail
     return replace(failures, confirmed=confirmed)
 
 
-def _pause_s(first_s: float, times_before: int) -> float:
+def growing_pause_s(first_s: float, times_before: int) -> float:
     return min(first_s * 4.0 ** min(times_before, 10), LONGEST_PAUSE_S)
 
 
@@ -137,7 +142,8 @@ def acquit(state: State, job: Job) -> None:
     if job.stop_cause and job.latest.lasted_s < LASTING_S:
         return
     for number in job.placement.servers:
-        if (server := state.servers[number]).failures and not server.set_aside:
+        server = state.servers[number]
+        if (server.failures or server.times_set_aside) and not server.set_aside:
             state.put_server(number, cleared(server))
     account = state.ledger.accounts[job.user]
     account.failing_on = account.failing_on[-1:]

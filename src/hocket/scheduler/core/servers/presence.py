@@ -129,7 +129,8 @@ def has_news(state: State, server: Server, replica: int, status: Status) -> bool
     progress = any(seen and _differs(state, task, seen) for task, seen in pairs)
     progress = progress or bool(standby.changed_readiness(state, server, status))
     orphans_gone = bool(server.orphans) and not _orphans(server, status).issuperset(server.orphans)
-    return server.replica != replica or progress or orphans_gone or status.problem != server.problem
+    has_new_health = (status.problem, status.sick) != (server.problem, server.sick)
+    return server.replica != replica or progress or orphans_gone or has_new_health
 
 
 def _differs(state: State, task: Task, seen: TaskStatus) -> bool:
@@ -151,7 +152,7 @@ def report(state: State, command: Reported) -> None:
         return
     if status.problem and status.problem != server.problem:
         state.changes.notes.append(f"{state.server_name(number)} takes no jobs: {status.problem}.")
-    server = replace(server, problem=status.problem, incomplete=status.incomplete)
+    server = replace(server, problem=status.problem, sick=status.sick, incomplete=status.incomplete)
     if status.incomplete:
         state.put_server(number, server)
         standby.note_readiness(state, number, None)
@@ -266,6 +267,7 @@ def _register(state: State, number: int, status: Status) -> Server:
         launch_table=status.launch_table,
         machine=status.machine,
         problem=status.problem,
+        sick=status.sick,
         incomplete=False,
         orphans=tuple(sorted(orphans)),
         orphans_meeting=status.meeting if orphans and server.restored else None,

@@ -7,6 +7,7 @@ from collections.abc import Collection, Iterator
 from itertools import chain
 
 from hocket.scheduler.core.attempts.hangs import is_due_for_restart
+from hocket.scheduler.core.attempts.sick_servers import sick_to_leave
 from hocket.scheduler.core.attempts.standby import launch_obstacle
 from hocket.scheduler.core.attempts.stop_proposals import why_overdue
 from hocket.scheduler.core.state.commands import (
@@ -14,6 +15,7 @@ from hocket.scheduler.core.state.commands import (
     CallOffStop,
     Command,
     Detached,
+    LeaveSickServer,
     PartialRelease,
     RestartHung,
     in_groups,
@@ -26,6 +28,7 @@ PATIENCE_S: dict[type[Command], float] = {
     PartialRelease: 1.0,
     Detached: 1.0,  # for the agents of a replica that the leader cannot reach
     CallOffStop: 1.0,
+    LeaveSickServer: 5.0,
     AbortGang: 15.0,
     RestartHung: 10.0,  # long enough for a server with a stale report to correct it or go silent
 }
@@ -76,6 +79,7 @@ def _remedies(state: State, lost_replicas: Collection[int]) -> Iterator[Command]
     for job in map(state.jobs.__getitem__, sorted(state.hung)):
         if is_due_for_restart(state, job):
             yield RestartHung(job.id, job.attempt)
+    yield from sick_to_leave(state)
     for job in chain(state.by_state["starting"].values(), state.by_state["stopping"].values()):
         if launch_obstacle(state, job):
             yield AbortGang(job.id, job.attempt)

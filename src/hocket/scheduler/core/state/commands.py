@@ -168,6 +168,22 @@ class RestartHung(_Command, frozen=True):
     attempt: int
 
 
+class LeaveSickServer(_Command, frozen=True):
+    """Moves what jobs it may off a server whose health check keeps failing."""
+
+    server: int
+
+
+class LeaveSlowServer(_Command, frozen=True):
+    """A job's other servers have been waiting for this one."""
+
+    job: str
+    attempt: int
+    node_rank: int
+    slower_by: float  # the share by which its compute is longer
+    from_the_start: bool  # it was never seen to keep up in this attempt
+
+
 class CallOffStop(_Command, frozen=True):
     """Calls off a job's proposed stop, if the answers of its tasks are overdue."""
 
@@ -330,6 +346,8 @@ Command = (
     | Decided
     | AbortGang
     | RestartHung
+    | LeaveSickServer
+    | LeaveSlowServer
     | CallOffStop
     | PartialRelease
     | Reported

@@ -30,6 +30,8 @@ class Backoff(Struct, frozen=True, omit_defaults=True, gc=False):
     until_s: float = 0.0  # when that wait ends; 0 once it has
     avoid: tuple[int, ...] = ()  # servers on which it, or its user's other jobs, failed
     avoid_until_s: float = 0.0
+    moves: int = 0  # off bad hardware, since one last helped; see `attempts.moves`
+    moved_s: float = 0.0
 
 
 NO_BACKOFF = Backoff()

@@ -8,7 +8,7 @@ from hocket.model.job import RecipeStats
 from hocket.model.usage import FairShare
 from hocket.scheduler.core.state.fault_rate import FaultRate
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.server import PowerOff
+from hocket.scheduler.core.state.server import Lag, PowerOff
 
 NO_CLUSTER = Cluster(rack_of=(), link_gbps=(), spines=1)
 
@@ -82,6 +82,7 @@ class Ledger(Struct):
     power_offs: tuple[PowerOff, ...] = ()
     recipes: dict[str, dict[str, RecipeStats]] = {}  # by user, then recipe, oldest first
     failed_saves: dict[str, dict[str, str]] = {}  # likewise: the job, until another save succeeds
+    lags: dict[str, dict[str, Lag]] = {}  # likewise
     revoked_ms: dict[str, int] = {}  # by identity: what was issued up to then is void
     agenda: dict[str, dict[str, None]] = {}  # by user, the jobs that need a follow-up
     # By role and person, and then by request, recent answers for retries, oldest first.

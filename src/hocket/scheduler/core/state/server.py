@@ -48,6 +48,15 @@ class Failures(Struct, frozen=True, array_like=True, gc=False):
     confirmed: bool = False  # that recipe works on another server
 
 
+class Lag(Struct, frozen=True, array_like=True, gc=False):
+    """A recipe's latest straggler. See `sick_servers`."""
+
+    node_rank: int
+    server: int
+    slower_by: float
+    is_own: bool = False  # it follows the job from server to server
+
+
 class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     incarnation: str = ""
     address: str = ""
@@ -55,6 +64,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     launch_table: str = ""  # the id of its agent's record of the tasks that have begun
     machine: Machine = UNMEASURED
     problem: str = ""  # why its agent wants no new jobs
+    sick: bool = False  # its health check keeps failing, so its jobs should leave
     undersized: bool = False  # it has far less than most of its pool; see `resources`
     incomplete: bool = False  # its agent last said that it cannot account for some processes
     replica: int | None = None  # the one its agent is connected to

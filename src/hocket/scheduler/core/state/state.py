@@ -72,6 +72,7 @@ class State:
         self.asked_to_stop: set[str] = set()  # jobs with a proposed stop
         self.alarms: list[tuple[float, str]] = []  # a heap of jobs' `alarm_s`, some outdated
         self.set_aside: set[int] = set()  # servers
+        self.sick_and_busy: defaultdict[str, set[int]] = defaultdict(set)  # servers, by pool
         self.attached: defaultdict[int, set[int]] = defaultdict(set)  # servers, by replica
         self.unheard: set[int] = set()  # servers
         self.silent: set[int] = set()  # servers
@@ -220,6 +221,10 @@ class State:
         if server.orphans:
             self.orphans[number] = server.orphans
         rack, pool = self.ledger.cluster.rack_of[number], self.ledger.cluster.pool_of(number)
+        if server.sick and server.tasks:
+            self.sick_and_busy[pool.name].add(number)
+        elif old.sick:
+            self.sick_and_busy[pool.name].discard(number)
         self.counters.count(old, rack, pool, -1)
         self.counters.count(server, rack, pool, +1)
         if server.size != old.size:

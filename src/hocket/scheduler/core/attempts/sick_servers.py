@@ -1,0 +1,144 @@
+"""Leaving a server that still runs its jobs, but is slow or keeps failing its health check.
+
+A failed check already keeps new jobs away, until one passes. If many servers fail at once, the
+check is more likely at fault than they are, and no job is moved.
+
+A straggler is set aside for a while, as in `bad_servers`. If the same node rank of that recipe then
+lags on another server from its start, the job's own code is the cause: the first server is put
+back, and that lag is not acted on again.
+"""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from hocket.model import words
+from hocket.scheduler.core.attempts import bad_servers, moves
+from hocket.scheduler.core.state import recipes
+from hocket.scheduler.core.state.commands import LeaveSickServer, LeaveSlowServer
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.server import Lag
+from hocket.scheduler.core.state.state import State
+
+MOST_UNREADY = 0.1  # of a pool's servers
+FEW = 2  # servers, which are never too many
+LEAST_LAG = 0.1  # of the others' compute
+MUCH_WORSE = 1.25  # times the compute of a rank that lags by its own code
+MOVE_S = 300.0  # about what a move costs each of a job's servers
+
+
+def sick_to_leave(state: State) -> Iterator[LeaveSickServer]:
+    for pool in sorted(state.sick_and_busy):
+        for number in () if _is_widespread(state, pool) else sorted(state.sick_and_busy[pool]):
+            if any(_jobs_to_move(state, number)):
+                yield LeaveSickServer(number)
+
+
+def leave_sick(state: State, command: LeaveSickServer) -> None:
+    server, name = state.servers[command.server], state.server_name(command.server)
+    for job in _jobs_to_move(state, command.server) if server.sick else ():
+        moves.move(state, job, f"{name} is sick ({server.problem})")
+
+
+def why_it_stays(state: State, job: Job) -> str:
+    """Why the job is not moved off a server that fails its check. Empty if it may be."""
+    if _is_widespread(state, state.ledger.cluster.pool(job.spec.pool).name):
+        return "so many servers are unready that the check itself may be at fault"
+    return moves.obstacle(state, job) or _lack_of_servers(state, job, 0)
+
+
+def _jobs_to_move(state: State, number: int) -> Iterator[Job]:
+    server = state.servers[number]
+    jobs = (state.jobs[task.job] for task in server.tasks if server.replica is not None)
+    return (job for job in jobs if not why_it_stays(state, job))
+
+
+def _is_widespread(state: State, pool: str) -> bool:
+    by_state = state.counters.of_pool[pool].by_state
+    return by_state["unready"] > max(FEW, MOST_UNREADY * by_state.total())
+
+
+def _lack_of_servers(state: State, job: Job, more_to_lose: int) -> str:
+    pool = state.counters.of_pool[state.ledger.cluster.pool(job.spec.pool).name]
+    is_enough = pool.by_state["up"] - more_to_lose >= job.latest.width
+    return "" if is_enough else "too few sound servers would be left for it"
+
+
+def leave_slow(state: State, command: LeaveSlowServer) -> None:
+    if not is_news(state, command):
+        return
+    job = state.jobs[command.job]
+    number, known = job.placement.servers[command.node_rank], _lag_of(state, job)
+    lag = Lag(command.node_rank, number, command.slower_by)
+    if known and _follows_the_job(known, job, command):
+        recipes.put(state.ledger.lags, job.user, job.recipe, replace(lag, is_own=True))
+        _put_back(state, known.server, job)
+        state.put_job(job, f"stays, since its node rank {lag.node_rank} was slow elsewhere too")
+        return
+    if not (known and known.is_own):
+        recipes.put(state.ledger.lags, job.user, job.recipe, lag)
+    may_move = not why_it_stays_on_a_straggler(state, job, number)
+    longer = f"computes {words.percent(command.slower_by)} longer than the job's other servers"
+    if state.servers[number].usable:
+        first_s = max(bad_servers.FIRST_SET_ASIDE_S, MOVE_S * job.latest.width)
+        bad_servers.set_aside(state, number, first_s, f"in job {job.id} it {longer}", job.user)
+    if may_move:
+        is_repeat = known is not None and known.node_rank == lag.node_rank
+        moves.move(state, job, f"{state.server_name(number)} {longer}", is_repeat)
+
+
+def is_news(state: State, command: LeaveSlowServer) -> bool:
+    """Whether the command would change anything."""
+    job = state.by_state["running"].get(command.job)
+    if not job or job.attempt != command.attempt or job.is_ending or command.slower_by < LEAST_LAG:
+        return False
+    number, known = job.placement.servers[command.node_rank], _lag_of(state, job)
+    if known and _follows_the_job(known, job, command):
+        return not known.is_own
+    if not why_it_stays_on_a_straggler(state, job, number):
+        return True
+    # With no move to test the suspicion, only a server that was seen to turn slow is set aside.
+    may_go = state.servers[number].usable and not _lack_of_servers(state, job, 1)
+    return may_go and not command.from_the_start and not _are_many_set_aside(state)
+
+
+def why_it_stays_on_a_straggler(state: State, job: Job, number: int) -> str:
+    """A slow job is better than one that waits, so a server must be at hand for it."""
+    is_usable = state.servers[number].usable
+    if is_usable and _are_many_set_aside(state):
+        return "too many servers are set aside already"
+    why = moves.obstacle(state, job) or _lack_of_servers(state, job, is_usable)
+    return why or ("" if _has_a_spare(state, job) else "no server is free, or can be freed for it")
+
+
+def _are_many_set_aside(state: State) -> bool:
+    return len(state.set_aside) >= max(FEW, int(bad_servers.MOST_SET_ASIDE * len(state.servers)))
+
+
+def _has_a_spare(state: State, job: Job) -> bool:
+    cluster = state.ledger.cluster
+    pool = cluster.pool(job.spec.pool)
+    return state.counters.of_pool[pool.name].idle > 0 or any(
+        other.latest.width < job.latest.width
+        and other.spec.priority <= job.spec.priority
+        and cluster.pool(other.spec.pool) == pool
+        and state.ledger.planner_may_stop(other)
+        for other in state.by_state["running"].values()
+    )
+
+
+def _lag_of(state: State, job: Job) -> Lag | None:
+    return state.ledger.lags.get(job.user, {}).get(job.recipe)
+
+
+def _follows_the_job(known: Lag, job: Job, command: LeaveSlowServer) -> bool:
+    is_elsewhere = known.server != job.placement.servers[command.node_rank]
+    is_alike = 1 + command.slower_by < MUCH_WORSE * (1 + known.slower_by)
+    is_proven = known.is_own or (command.from_the_start and is_elsewhere)
+    return known.node_rank == command.node_rank and is_alike and is_proven
+
+
+def _put_back(state: State, number: int, job: Job) -> None:
+    if (server := state.servers[number]).set_aside and server.set_aside_for == job.user:
+        state.put_server(number, bad_servers.cleared(server))
+        state.changes.notes.append(f"{state.server_name(number)} is no longer set aside.")
