@@ -221,10 +221,8 @@ class State:
         if server.orphans:
             self.orphans[number] = server.orphans
         rack, pool = self.ledger.cluster.rack_of[number], self.ledger.cluster.pool_of(number)
-        if server.sick and server.tasks:
-            self.sick_and_busy[pool.name].add(number)
-        elif old.sick:
-            self.sick_and_busy[pool.name].discard(number)
+        sick = self.sick_and_busy[pool.name]
+        (sick.add if server.sick and server.tasks else sick.discard)(number)
         self.counters.count(old, rack, pool, -1)
         self.counters.count(server, rack, pool, +1)
         if server.size != old.size:
