@@ -143,11 +143,17 @@ class Launch(Struct, frozen=True, gc=False):
     cores: int = 0  # as `spines`
     withdrawn: int = 0  # earlier attempts that never ran
     advice: SaveAdvice | None = None  # if it is stoppable
+    unless_begun: bool = False  # with `stop`: a task that has begun runs on
 
     @property
     def earlier_runs(self) -> int:
         """After a restore nobody knows how many."""
         return self.attempt - 1 - self.withdrawn if self.attempt < RELEASED_ATTEMPTS else 1
+
+    @property
+    def must_end(self) -> bool:
+        """If it has begun."""
+        return self.save or (self.stop and not self.unless_begun)
 
     @property
     def settled_peers(self) -> Sequence[int]:
@@ -253,7 +259,7 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     code: Annotated[int, Meta(ge=0, le=255)] | None = None  # 128 + N for signal N
     detail: Line = ""
     rank: Natural | None = None  # of the first process to fail, unless it had been told to end
-    failed_s: Annotated[float, Meta(ge=0, le=1e12)] = 0.0  # and when, by its first server
+    failed_s: Annotated[float, Meta(ge=0, le=1e12)] = 0.0  # when that or its time limit came
     # If it failed or was cut short: those of its neighbours, by node rank, whose shims did not
     # answer as it ended. Each server is the neighbour of up to 14. None: it asked nobody.
     unreached: Annotated[tuple[Natural, ...], Meta(max_length=32)] | None = None

@@ -102,6 +102,12 @@ def test_a_stop_that_comes_before_the_start_is_reported_as_unstarted(state: Agen
     assert feed(state, desired(2, launch(stop=True))) == [status(unstarted)]
 
 
+def test_a_withdrawal_spares_a_task_that_has_begun(state: AgentState) -> None:
+    feed(state, desired(1, launch()), TaskStarted(ONE))
+    assert feed(state, desired(2, launch(stop=True, unless_begun=True))) == []
+    assert feed(state, desired(3, launch(stop=True))) == [StopTask(ONE, "the scheduler says so")]
+
+
 def test_orders_that_come_while_a_task_starts_follow_its_start(state: AgentState) -> None:
     later = launch(stop=True, version=2)
     assert feed(state, desired(1, launch()), desired(2, later)) == [CallOffStart(ONE)]

@@ -177,14 +177,42 @@ def test_a_script_runs_again_if_its_srun_fails_only_once_a_long_cut_is_over(site
     assert site.state_of(job) == "queued"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as the limit's effect")
-def test_a_crash_just_before_a_peer_reaches_its_time_limit_uses_a_restart(site):
-    job = site.run(JobSpec(("train",), 16, time_limit_s=1000, restarts=1), 0, 1)
-    site.wait(997)
-    site.report(0, job, CRASH)
-    site.wait(4)
-    site.report(1, job, OUT_OF_TIME)
+@pytest.mark.parametrize(("crashed_s", "state"), [(997.0, "queued"), (1000.1, "failed")])
+def test_a_crash_just_before_a_peer_reaches_its_time_limit_uses_a_restart(crashed_s, state):
+    """Unlike one just after, whichever of the two is heard first."""
+    ends = replace(CRASH, failed_s=crashed_s), replace(OUT_OF_TIME, failed_s=1000.0)
+    for first in 0, 1:
+        job = (site := Driver()).run(JobSpec(("train",), 16, time_limit_s=1000, restarts=1), 0, 1)
+        site.wait(997)
+        site.report(first, job, ends[first])
+        site.wait(4)
+        site.report(1 - first, job, ends[1 - first])
+        assert site.state_of(job) == state
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its own failure would look the same")
+def test_a_script_runs_again_if_a_cut_made_it_crash_long_after(site: Driver) -> None:
+    script = Batch("#!/bin/sh\n", only_if_lost=True)
+    job = site.run(JobSpec(("script",), 16, process_per="job", batch=script, restarts=3), 0, 1)
+    site.do(commands.Detached(0, (1,)))
+    site.wait(10)
+    site.report(1, job)
+    site.wait(60)
+    site.report(0, job, replace(CRASH, unreached=()))
+    site.report(1, job, TOLD)
     assert site.state_of(job) == "queued"
+
+
+@pytest.mark.parametrize("first", [0, 1])
+def test_a_requeue_that_a_shutdown_overtakes_is_not_told_as_a_save(site: Driver, first) -> None:
+    job = site.run(JobSpec(("train",), 16, stoppable=True, checkpoint="/run"), 0, 1)
+    site.do(commands.Requeue(job, "alice"))
+    for server in first, 1 - first:
+        site.report(server, job, (SHUT_DOWN, ON_A_WORD)[server])
+    ended = site.state.jobs[job]
+    told = " ".join(each.what for each in ended.history)
+    assert (ended.state, ended.stops[-1].outcome) == ("queued", "lost")
+    assert "told to save" not in told and "before it had agreed" in told
 
 
 @pytest.mark.parametrize(

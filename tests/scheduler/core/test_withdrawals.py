@@ -22,7 +22,17 @@ def test_a_job_that_has_finished_meanwhile_has_succeeded(site: Driver, restarts:
     assert (site.state_of(job), site.state.jobs[job].exit_code) == ("succeeded", 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an order to stop is unconditional")
 def test_a_job_that_is_at_work_goes_on(site: Driver) -> None:
-    site.report(0, job := withdraw(site))
+    job = withdraw(site)
+    assert desired(site.state, 0).launches[0].unless_begun
+    site.report(0, job)
     assert site.state_of(job) == "running" and not desired(site.state, 0).launches[0].stop
+    site.report(0, job, OK)
+    assert site.state_of(job) == "succeeded"
+
+
+def test_but_not_if_it_has_been_cancelled_meanwhile(site: Driver) -> None:
+    site.do(commands.Cancel(job := withdraw(site), "alice"))
+    assert not desired(site.state, 0).launches[0].unless_begun
+    site.report(0, job)
+    assert site.state_of(job) == "stopping"

@@ -341,7 +341,7 @@ class AgentState:
         if launch and launch.version >= least_version:
             task.version, task.planned = launch.version, True
             yield ApplyPlan(launch)
-        unwanted = (launch.stop or launch.save) if launch else not spared
+        unwanted = launch.must_end if launch else not spared
         if not (unwanted or task.stopping):
             yield from self._propose(name, task, launch)
         save = bool(launch and launch.save)

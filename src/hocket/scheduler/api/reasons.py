@@ -157,7 +157,8 @@ def _servers_in_view(job: JobDetail) -> Iterator[str]:
 
 def _stops(job: JobDetail) -> Iterator[str]:
     for stop in job.stops[-STOPS_TOLD:]:
-        yield f"Stop {stop.number}: it was told to save, because {stop.reason}. {stop.cost}."
+        told = "asked" if stop.outcome in ("declined", "lost") else "told"
+        yield f"Stop {stop.number}: it was {told} to save, because {stop.reason}. {stop.cost}."
     if job.stops and job.stops[-1].output:
         yield f"Its last lines of output then were:\n{job.stops[-1].output}"
     if job.objection:

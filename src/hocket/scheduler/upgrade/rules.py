@@ -46,6 +46,7 @@ def _not_found(state: State, task: Task, was_unheard: bool) -> None:
 
 FORMAT_5: Rules = {
     tasks.not_found: _not_found,
+    tasks.unwithdrawn: lambda state, job: job,
     admission.split_login: lambda state, user, spec: (spec, {}),  # each job paid for its own
     transitions.judge: exits.judge_in_format_5,
     transitions.stop: stops.stop,

@@ -21,6 +21,7 @@ class Orders(NamedTuple):
     all_started: bool
     proposed_stop: int
     stop: bool
+    unless_begun: bool
     command_ended: bool  # it runs once, so the other tasks are to end too
     save: bool
     all_held: bool
@@ -35,6 +36,7 @@ def orders_of(job: Job) -> Orders:
         all_started=attempt.all_started,
         proposed_stop=attempt.proposal.number if attempt.proposal else 0,
         stop=job.state == "stopping",
+        unless_begun=job.stop_cause == "withdrawal" and attempt.width == 1 and not rows.started,
         command_ended=job.spec.runs_once and rows[0].phase == "gone",
         save=save,
         all_held=bool(rows.held) and not awaits_a_hold,

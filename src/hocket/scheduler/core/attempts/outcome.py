@@ -20,7 +20,7 @@ from hocket.scheduler.core.state.attempt import NO_OUTCOME, Outcome, Row, StopCa
 from hocket.scheduler.core.state.job import Job
 
 BRIEF_SILENCE_S = 15.0  # an agent restarts within this
-LIMIT_SLACK_S = 5.0  # a failure that is heard this shortly before a time limit's exit is its effect
+LIMIT_SLACK_S = 5.0  # an undated failure that is heard this shortly before a limit is its effect
 AT_TIME_LIMIT = "it reached its time limit"
 
 Claim = Literal[
@@ -195,10 +195,13 @@ def _out_of_time(evidence: Evidence) -> Outcome | None:
     if not (task := evidence.first("limit")):
         return None
     heard_s = min(each.row.gone_s for each in evidence.claiming["limit"])
-    had_failed = any(
-        each.row.gone_s < heard_s - LIMIT_SLACK_S and not evidence.is_past_limit(each)
-        for each in (*evidence.claiming["lost"], *evidence.claiming["crash"])
-    )
+
+    def came_first(failed: EndedTask) -> bool:
+        if failed.exit.failed_s and task.exit.failed_s:  # by the job's own clock
+            return failed.exit.failed_s < task.exit.failed_s
+        return failed.row.gone_s < heard_s - LIMIT_SLACK_S and not evidence.is_past_limit(failed)
+
+    had_failed = any(map(came_first, (*evidence.claiming["lost"], *evidence.claiming["crash"])))
     waited_in_vain = evidence.claiming["forgotten"] and not evidence.job.spec.requeue_at_limit
     if (had_failed or waited_in_vain) and not evidence.attempt.order("checkpoint"):
         return None

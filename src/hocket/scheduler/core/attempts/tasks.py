@@ -9,10 +9,10 @@ from bisect import insort
 from msgspec.structs import replace
 
 from hocket.model.messages import Exit
-from hocket.model.planning import TaskLeft
+from hocket.model.planning import StopCalledOff, TaskLeft
 from hocket.scheduler.core.attempts import lifecycle, orders
 from hocket.scheduler.core.attempts.transitions import judge, move, stop
-from hocket.scheduler.core.state.attempt import Silence
+from hocket.scheduler.core.state.attempt import NO_OUTCOME, Silence
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import reintroduce
 from hocket.scheduler.core.state.replaceable import replaceable
@@ -25,7 +25,8 @@ _NOT_FOUND = Exit("lost", detail="its agent came back without it")
 
 
 def started(state: State, task: Task) -> None:
-    job = state.jobs[task.job].with_row(task.node_rank, phase="running", started=True)
+    job = unwithdrawn(state, state.jobs[task.job])
+    job = job.with_row(task.node_rank, phase="running", started=True)
     attempt = job.latest
     if attempt.standby:  # it began against its orders, so there is no proof left
         job = job.with_attempt(standby=False)
@@ -41,6 +42,16 @@ def started(state: State, task: Task) -> None:
             state.changes.facts += reintroduce(job, state.ledger)
     else:
         orders.put_job(state, job)
+
+
+@replaceable
+def unwithdrawn(state: State, job: Job) -> Job:
+    """Its only server has recovered, and started it before it heard of the withdrawal."""
+    if not orders.orders_of(job).unless_begun:
+        return job
+    state.changes.facts.append(StopCalledOff(job.id))
+    job = job.with_attempt(orders=(), outcome=NO_OUTCOME, stopped_uptime_s=0.0)
+    return move(state, replace(job, reason=""), "resume", "had been started after all")
 
 
 def held(state: State, task: Task) -> None:

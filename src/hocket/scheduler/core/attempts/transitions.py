@@ -16,7 +16,7 @@ Only `move` changes a job's state, and only `judge` gives it a cause.
 These modules decide when an event happens:
 
     place                       `validator`, on the planner's decision
-    run, and all of `ENDINGS`   `tasks` and `lifecycle`, on agents' reports
+    run, resume and `ENDINGS`   `tasks` and `lifecycle`, on agents' reports
     stop                        `tasks`, `hangs`, `stop_proposals`, `lifecycle`
     cancel, hold, release       `job_control` (a person), `dependencies`, `arrays`, `restore`
 """
@@ -37,7 +37,9 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
-Event = Literal["place", "run", "stop", "succeed", "fail", "cancel", "requeue", "hold", "release"]
+Event = Literal[
+    "place", "run", "stop", "resume", "succeed", "fail", "cancel", "requeue", "hold", "release"
+]
 
 TRANSITIONS: dict[JobState, dict[Event, JobState]] = {
     "queued": {"place": "starting", "cancel": "cancelled", "hold": "held"},
@@ -49,6 +51,7 @@ TRANSITIONS: dict[JobState, dict[Event, JobState]] = {
     "running": {"succeed": "succeeded", "stop": "stopping"},
     "stopping": {
         "stop": "stopping",  # for a new cause
+        "resume": "starting",  # it was being withdrawn, but had begun
         "succeed": "succeeded",  # it had ended by itself when it was told to save
         "fail": "failed",
         "cancel": "cancelled",
@@ -195,11 +198,14 @@ def judge(state: State, job: Job, *ended: int) -> Job:
     attempt, now_s = job.latest, state.ledger.uptime_s
     is_over = attempt.rows.gone == attempt.width
     some = (n for n in {0, *attempt.witnesses, *ended} if not attempt.rows[n].forgotten)
-    evidence = Evidence(job, range(attempt.width) if is_over else some, state.server_name)
+    node_ranks = range(attempt.width) if is_over else list(some)
+    evidence = Evidence(job, node_ranks, state.server_name)
     outcome = evidence.outcome()
+    is_overtaken, failure = bool(attempt.proposal) and outcome.cause == "failure", outcome.reason
     if attempt.proposal and not attempt.orders and (outcome.cause or _is_past_declining(job)):
-        order = StopOrder("checkpoint", attempt.proposal.reason)
-        return judge(state, job.with_attempt(orders=(order,)), *ended)
+        job = job.with_attempt(orders=(StopOrder("checkpoint", attempt.proposal.reason),))
+        attempt, evidence = job.latest, Evidence(job, node_ranks, state.server_name)
+        outcome = evidence.outcome()
     if not (outcome.cause or is_over):
         outcome = attempt.outcome  # an order to stop is never taken back
     elif attempt.order("failure") and _is_the_same_crash(outcome, attempt.outcome):
@@ -220,6 +226,8 @@ def judge(state: State, job: Job, *ended: int) -> Job:
     doing = "is told to save a checkpoint" if is_saving else "is stopping"
     job = replace(job, reason=outcome.reason)
     sentence = None if is_hearsay and not is_over else f"{doing}, because {outcome.reason}"
+    if is_overtaken and is_saving:  # so its trainers may have only their grace
+        sentence = f"is stopping, because {outcome.reason}, but before it had agreed, {failure}"
     return move(state, job, "stop", sentence)
 
 

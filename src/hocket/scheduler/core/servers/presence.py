@@ -97,6 +97,7 @@ def _launch(state: State, task: Task) -> Launch:
         version=job.version,
         plan=own_part(job.plan, row.server),
         stop=orders.stop or (row.started and orders.command_ended),
+        unless_begun=orders.unless_begun,
         spines=cluster.spines if steered or not cluster.paths_known else 0,
         cores=cluster.cores if steered or not cluster.paths_known else 0,
         steered=steered,
