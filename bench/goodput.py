@@ -7,7 +7,7 @@ import json
 from pathlib import Path
 from statistics import median
 
-from bench.runs import losses_text, median_losses, middle_and_range, parser, run_all
+from bench.runs import losses_text, median_losses, middle_and_range, parser, run_all, workload_for
 from hocket.cli.output import print_table
 from hocket.sim import SimulatedPolicy
 from hocket.sim.policies import slurm_settings, tuned_slurm
@@ -52,7 +52,9 @@ def row(runs: list[Summary], best_fit: list[Summary]) -> list[str]:
 def main() -> None:
     options = parser(__doc__, WORKLOADS, 5, POLICIES).parse_args()
     stops = not options.no_stops
-    table = run_all(options, dict.fromkeys([*options.policies, *slurm_settings(stops)]))
+    pods = any(workload_for(name, 0).cluster.pod_of for name in options.workloads)
+    settings = slurm_settings(stops, pods=pods)
+    table = run_all(options, dict.fromkeys([*options.policies, *settings]))
 
     result: dict[str, dict[str, object]] = {}
     rows = []

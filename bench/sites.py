@@ -67,9 +67,7 @@ class Site(NamedTuple):
         return self.standings[mode].median.goodput
 
     def slurm(self, stops: bool) -> Mode:
-        scores = {
-            setting: self.standings[Mode(setting)].median for setting in slurm_settings(stops)
-        }
+        scores = {mode.policy: each.median for mode, each in self.standings.items()}
         return Mode(tuned_slurm(scores, stops))
 
     def lead(self, mode: Mode) -> float:
@@ -110,11 +108,12 @@ def _workload(options: argparse.Namespace, name: str, seed: int) -> Workload:
 
 def run_sites(options: argparse.Namespace, names: list[str], pool: Executor) -> list[Site]:
     ours = [MODES[name] for name in options.modes]
-    modes = [*ours, *map(Mode, slurm_settings(stops=True)), *[Mode("ideal")] * bool(options.csv)]
+    ours += [Mode("ideal")] * bool(options.csv)
     runs: dict[str, dict[Mode, list[Future[Summary]]]] = {name: {} for name in names}
     limits = {name: pool.submit(limit_of, options, name) for name in names}
     for name in names:
-        for mode in modes:
+        has_pods = bool(workload_for(name, 0).cluster.pod_of)
+        for mode in *ours, *map(Mode, slurm_settings(stops=True, pods=has_pods)):
             runs[name][mode] = [
                 pool.submit(run_once, options, name, mode, seed) for seed in seeds_of(options)
             ]
@@ -122,7 +121,7 @@ def run_sites(options: argparse.Namespace, names: list[str], pool: Executor) -> 
     for name in names:
         done = {mode: [run.result() for run in by_seed] for mode, by_seed in runs[name].items()}
         limit, best_fit = limits[name].result(), done[Mode("best-fit")]
-        standings = {mode: Standing.of(done[mode], best_fit, limit) for mode in modes}
+        standings = {mode: Standing.of(done[mode], best_fit, limit) for mode in done}
         sites.append(Site(Path(name).name, limit, standings))
         note(f"Done with {len(sites)} of {len(names)} sites.")
     return sites

@@ -5,7 +5,8 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.planning import JobGone, JobQueued, Start, Stop
 from hocket.planner.planner import Planner
-from hocket.planner.policies.baselines import BACKFILL_DEPTH, BestFit, FirstFit, tightest_racks
+from hocket.planner.policies.baselines import BACKFILL_DEPTH, BestFit, FirstFit
+from hocket.planner.policies.choosing import tightest_racks
 from hocket.planner.policies.switches import PATIENCE_S, STOPS_AFTER_S, Switches, Tidy
 from hocket.sim.policies import planner_for
 

@@ -3,16 +3,23 @@
 import re
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import get_args
 
 import pytest
 from msgspec.structs import replace
 
 from hocket.cli.main import run
-from hocket.sim import SimulatedPolicy, comparison
+from hocket.sim import SimulatedPolicy, comparison, conclusion
 from hocket.sim.comparison import Curves
 from hocket.sim.workload import Workload
 
-GOODPUTS = {"hocket": 0.9, "tidy": 0.8, "hocket-no-stops": 0.625, "switches": 0.5}
+GOODPUTS = {
+    "hocket": 0.9,
+    "hocket-untimed": 0.87,
+    "tidy": 0.8,
+    "hocket-no-stops": 0.625,
+    "switches": 0.5,
+}
 
 
 @pytest.mark.parametrize(
@@ -41,3 +48,9 @@ def test_hocket_without_stops_is_set_against_slurm_without_stops(
     assert run(["compare", str(tmp_path), "--seeds=1", f"--out={tmp_path}/report.html"]) == 0
     opening = " ".join(capsys.readouterr().out.split())
     assert "(tidy)" in opening and re.search(f"If no job may be stopped, {said}", opening), opening
+    assert "queueing and placement give +7.0, and timing +3.0 more, which may be chance" in opening
+
+
+def test_the_report_can_explain_each_policy() -> None:
+    policies = get_args(SimulatedPolicy)
+    assert len(set(map(conclusion._meaning, policies))) == len(policies)

@@ -8,7 +8,7 @@ from hocket.model.plan import Pin
 from hocket.model.planning import JobQueued, Start
 from hocket.model.topology import flow_hash
 from hocket.planner.policies import make_planner
-from hocket.planner.policies.by_pod import tightest_pods, tree_racks
+from hocket.planner.policies.choosing import nested_racks, tree_racks
 from hocket.sim.network.network import Network
 from hocket.sim.network.routing import Router
 from hocket.sim.workload import JobSpec
@@ -134,7 +134,9 @@ def test_best_fit_stays_in_the_tightest_pod_that_holds_the_job():
 
 
 def test_switches_takes_the_tightest_pods_and_waits_for_the_fewest(cluster):
-    assert tightest_pods([3, 9, 5, 4], 13) == [1, 3]
+    pods = [[[0]], [[10, 11], [12, 13]], [[20, 21, 22]], [[30], [31]]]
+    assert nested_racks(pods, 6, by_racks=False) == [10, 11, 12, 13, 30, 31]
+    assert nested_racks(pods, 6, by_racks=True) == [10, 11, 12, 13, 20, 21]
     planner = make_planner("switches", cluster)
     assert start(planner, "a", 2).placement.servers == (0, 1)
     assert start(planner, "b", 2).placement.servers == (3, 4)

@@ -74,7 +74,9 @@ def compare(
 
     On a cluster that is not full, Slurm is tuned for efficiency instead of goodput.
     """
-    settings = slurm_settings(workload.has_stops, workload.faults is not None)
+    settings = slurm_settings(
+        workload.has_stops, workload.faults is not None, bool(workload.cluster.pod_of)
+    )
     everyone = dict.fromkeys([*policies, *settings])
     processes = min(len(everyone) * len(seeds), len(os.sched_getaffinity(0)))
     with ProcessPoolExecutor(processes, get_context("spawn")) as pool:

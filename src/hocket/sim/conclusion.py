@@ -2,9 +2,11 @@
 
 from collections.abc import Callable, Iterator
 from operator import attrgetter
+from statistics import median
 
 from hocket.sim import SimulatedPolicy
 from hocket.sim.comparison import BUSY, Comparison, Standing
+from hocket.sim.policies import BY_RACKS, EXPEDITE, plain_of
 from hocket.sim.score import Score, Wait
 
 HOUR_S = 3600
@@ -36,7 +38,9 @@ LOG_TERM = (
     "the waits that your log records. They may include holds, dependencies and quotas, which are"
     " not simulated"
 )
-_SWITCHES = "Slurm's --switches: a job waits up to {} for the fewest racks that can hold it"
+_SWITCHES = (
+    "Slurm's --switches: a job waits up to {} for the fewest pods, or else racks, that can hold it"
+)
 _TIDY = _SWITCHES + ", and the first in the queue may stop younger jobs to get them"
 POLICIES: dict[SimulatedPolicy, str] = {
     "hocket": "places jobs, times their bursts, and stops those that can checkpoint when it pays",
@@ -49,6 +53,8 @@ POLICIES: dict[SimulatedPolicy, str] = {
     "switches-16h": _SWITCHES.format("16 hours"),
     "tidy": _TIDY.format("4 hours"),
     "tidy-8h": _TIDY.format("8 hours"),
+    "nested": "best-fit's queue, each job in the tightest pod that fits",
+    "block": "Slurm's topology/block: a job waits for the fewest pods that can hold it",
     "best-fit": "first come, first served with backfill, each job in the tightest rack that fits",
     "first-fit": "the same queue, each job on the lowest free servers",
     "ideal": "best-fit on a network without limits",
@@ -84,8 +90,14 @@ def fault_rows(comparison: Comparison) -> list[list[str]]:
 
 
 def terms(comparison: Comparison) -> dict[str, str]:
-    policies: dict[str, str] = {policy: POLICIES[policy] for policy in comparison.standings}
+    policies: dict[str, str] = {policy: _meaning(policy) for policy in comparison.standings}
     return TERMS | policies | ({"log": LOG_TERM} if comparison.logged_wait else {})
+
+
+def _meaning(policy: SimulatedPolicy) -> str:
+    racks = ". In one pod it also seeks the fewest racks" * policy.endswith(BY_RACKS)
+    expedite = ". A failed job keeps its sound servers" * policy.endswith(EXPEDITE)
+    return POLICIES[plain_of(policy)] + racks + expedite
 
 
 def _sentences(comparison: Comparison) -> Iterator[str]:
@@ -97,13 +109,29 @@ def _sentences(comparison: Comparison) -> Iterator[str]:
     yield from _work_done(comparison, name) if full else _time_held(comparison, name)
     if len(by_seed(ours)) == 1:
         yield "That is one run of each, and another seed can move it by several points."
-    elif min(by_seed(ours)) <= max(by_seed(rival)) and min(by_seed(rival)) <= max(by_seed(ours)):
+    elif _overlap(by_seed(ours), by_seed(rival)):
         yield "Their runs overlap, so the difference may be chance."
+    if untimed := standings.get("hocket-untimed"):
+        yield _by_lever("goodput" if full else "efficiency", *map(by_seed, (rival, untimed, ours)))
     ours_s, rival_s = ours.median.wait.mean_s, rival.median.wait.mean_s
     yield f"Jobs wait {_time(ours_s)} on average, against {_time(rival_s)}."
     if logged := comparison.logged_wait:
         yield f"In your log they waited {_time(logged.mean_s)}."
     yield from _guard("It", ours)
+
+
+def _by_lever(measure: str, rival: list[float], untimed: list[float], ours: list[float]) -> str:
+    placing = 100 * (median(untimed) - median(rival))
+    timing = 100 * (median(ours) - median(untimed))
+    doubt = ", which may be chance" * (len(ours) == 1 or _overlap(ours, untimed))
+    return (
+        f"In points of {measure}, queueing and placement give {placing:+z.1f},"
+        f" and timing {timing:+z.1f} more{doubt}."
+    )
+
+
+def _overlap(some: list[float], others: list[float]) -> bool:
+    return min(some) <= max(others) and min(others) <= max(some)
 
 
 def _work_done(comparison: Comparison, name: SimulatedPolicy) -> Iterator[str]:

@@ -28,12 +28,16 @@ class ExpeditedBestFit(BestFit):
         starts: list[Decision] = []
         for name, (servers, until_s) in list(self._failed.items()):
             self._replace_lost(servers)
-            is_whole = self.slots.are_usable(servers)
+            is_whole = self.slots.are_usable(servers) and self._is_unsplit(name, servers)
             if is_whole or now_s + TICK_S > until_s:
                 self._set_kept(self._failed.pop(name)[0], False)
             if is_whole and (request := self.queue.get(name)):
                 starts.append(self._start_on(request, servers, now_s))
         return starts + super().decide(now_s)
+
+    def _is_unsplit(self, name: str, servers: list[int]) -> bool:
+        request = self.queue.get(name)
+        return not request or self.cluster.keeps_segments(servers, request.segment)
 
     def _replace_lost(self, servers: list[int]) -> None:
         slots = self.slots

@@ -9,6 +9,7 @@ from hocket.model.planning import Policy
 from hocket.planner.planner import Planner
 from hocket.planner.policies import make_planner
 from hocket.planner.policies.baselines import InOrder
+from hocket.planner.policies.nested import Block, Nested
 from hocket.planner.policies.switches import Switches, Tidy
 from hocket.sim import SimulatedPolicy
 from hocket.sim.expedite import ExpeditedBestFit, ExpeditedSwitches, ExpeditedTidy
@@ -22,7 +23,8 @@ _PATIENT: dict[SimulatedPolicy, tuple[type[Switches], float]] = {  # and for how
     "tidy": (Tidy, 4),
     "tidy-8h": (Tidy, 8),
 }
-EXPEDITE = "-expedite"
+_NESTED: dict[SimulatedPolicy, type[Nested]] = {"nested": Nested, "block": Block}
+EXPEDITE, BY_RACKS = "-expedite", "-racks"
 _EXPEDITED: dict[type[Switches], type[Switches]] = {
     Switches: ExpeditedSwitches,
     Tidy: ExpeditedTidy,
@@ -30,12 +32,19 @@ _EXPEDITED: dict[type[Switches], type[Switches]] = {
 _SAME_PLANNER: dict[SimulatedPolicy, Policy] = {"ideal": "best-fit", "hocket-no-stops": "hocket"}
 
 
+def plain_of(policy: SimulatedPolicy) -> SimulatedPolicy:
+    return cast(SimulatedPolicy, policy.removesuffix(EXPEDITE).removesuffix(BY_RACKS))
+
+
 def planner_for(policy: SimulatedPolicy, cluster: Cluster, seed: int) -> Planner:
     planner: Planner
-    plain = cast(SimulatedPolicy, policy.removesuffix(EXPEDITE))
+    plain, by_racks = plain_of(policy), policy.endswith(BY_RACKS)
     if plain in _PATIENT:
         kind, hours = _PATIENT[plain]
-        planner = (kind if policy == plain else _EXPEDITED[kind])(cluster, hours * 3600)
+        kind = _EXPEDITED[kind] if policy.endswith(EXPEDITE) else kind
+        planner = kind(cluster, hours * 3600, by_racks)
+    elif plain in _NESTED:
+        planner = _NESTED[plain](cluster, by_racks)
     elif policy != plain:
         planner = ExpeditedBestFit(cluster)
     else:
@@ -45,11 +54,15 @@ def planner_for(policy: SimulatedPolicy, cluster: Cluster, seed: int) -> Planner
     return planner
 
 
-def slurm_settings(stops: bool, faults: bool = False) -> list[SimulatedPolicy]:
+def slurm_settings(stops: bool, faults: bool = False, pods: bool = False) -> list[SimulatedPolicy]:
     """Those that a site could choose between."""
     patient = (name for name, (kind, _) in _PATIENT.items() if stops or kind is not Tidy)
-    plain: list[SimulatedPolicy] = ["best-fit", *patient]
-    return plain + [cast(SimulatedPolicy, name + EXPEDITE) for name in plain if faults]
+    names: list[str] = ["best-fit", *patient]
+    expedited = [name + EXPEDITE for name in names if faults]
+    if pods:
+        names += _NESTED
+        names += [name + BY_RACKS for name in names[1:]]
+    return cast(list[SimulatedPolicy], names + expedited)
 
 
 def tuned_slurm(
@@ -58,6 +71,6 @@ def tuned_slurm(
     merit: Callable[[Score], float] = attrgetter("goodput"),
 ) -> SimulatedPolicy:
     """The best setting, with hindsight, among those that keep the guard."""
-    settings = filter(scores.__contains__, slurm_settings(stops, faults=True))
+    settings = filter(scores.__contains__, slurm_settings(stops, faults=True, pods=True))
     fair = (s for s in settings if guard_use(scores[s], scores["best-fit"]) <= 1)
     return max(fair, key=lambda setting: merit(scores[setting]))

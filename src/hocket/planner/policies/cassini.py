@@ -151,11 +151,11 @@ class Cassini(BestFit):
     def _candidates(self, request: Request) -> Iterator[list[int]]:
         """Best-fit's choice, and others on as few racks that end in a different one."""
         wanted, rack_of = self.cluster.servers_for(request.accelerators), self.cluster.rack_of
-        idle, fewest = list(self.slots.idle_for(wanted)), math.inf
+        idle, fewest = list(self._idle_for(request)), math.inf
         for _ in range(CANDIDATES):
             if sum(map(len, idle)) < wanted:
                 return
-            servers = self._select(idle, wanted)
+            servers = self._select(idle, request)
             if (racks := len(self.cluster.racks_of(servers))) > fewest:
                 return
             yield servers

@@ -10,6 +10,7 @@ from dataclasses import replace
 from itertools import filterfalse
 
 from hocket.model.job import Request
+from hocket.planner.policies.choosing import in_whole_segments
 from hocket.planner.queueing.promise import Promise, Promises
 from hocket.planner.slots import Slots
 
@@ -37,6 +38,7 @@ def next_start(
         if strict and not strict.allows_idle(job):
             continue
         idle = slots.idle_for(wanted, closed | strict.kept_from(job) if strict else closed)
+        idle = in_whole_segments(idle, job.segment)
         if sum(map(len, idle)) >= wanted:
             return job, choose(idle, wanted)
     return None

@@ -3,14 +3,11 @@
 A job starts only in the fewest racks that could ever hold it, the largest such job first. Once the
 first in the queue has been passed over for its patience, best-fit's rules apply until it starts.
 
-On a site with pods it counts pods in place of racks. A *domain* is whichever it counts.
+On a site with pods it counts pods, and perhaps racks too: see `nested`.
 """
 
 from collections import defaultdict
 from collections.abc import Iterable
-
-import numpy as np
-from numpy.typing import NDArray
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
@@ -19,20 +16,20 @@ from hocket.planner.planner import Job
 from hocket.planner.policies.baselines import (
     BACKFILL_DEPTH,
     DECISIONS_PER_CALL,
-    BestFit,
-    tightest_racks,
 )
-from hocket.planner.policies.by_pod import tightest_pods
+from hocket.planner.policies.choosing import in_whole_segments
+from hocket.planner.policies.nested import Nested
 
 PATIENCE_S = 4 * 3600.0
 STOPS_AFTER_S = 1800.0  # of the first job's patience
 
 
-class Switches(BestFit):
-    def __init__(self, cluster: Cluster, patience_s: float = PATIENCE_S) -> None:
-        super().__init__(cluster)
+class Switches(Nested):
+    def __init__(
+        self, cluster: Cluster, patience_s: float = PATIENCE_S, by_racks: bool = False
+    ) -> None:
+        super().__init__(cluster, by_racks)
         self._patience_s = patience_s
-        self._domain_of = np.array(cluster.pod_of or range(cluster.racks))  # by rack
         self._seen_s: dict[str, float] = {}  # when each job came among those that are looked at
 
     def decide(self, now_s: float) -> list[Decision]:
@@ -44,7 +41,7 @@ class Switches(BestFit):
         while not self.busy and (front := self._look(now_s)):
             if now_s - self._seen_s[front[0].name] < self._patience_s:
                 chosen = self._largest_compact(front)
-            elif self.slots.fits(front[0].accelerators):
+            elif self._fits(front[0]):
                 chosen = front[0]
             else:
                 return decisions + self._backfill(front[0], now_s)
@@ -54,45 +51,31 @@ class Switches(BestFit):
             self.busy = len(decisions) >= DECISIONS_PER_CALL
         return decisions
 
-    def _select(self, idle: list[list[int]], wanted: int) -> list[int]:
-        if not self.cluster.pod_of:
-            return super()._select(idle, wanted)
-        pods: list[list[list[int]]] = [[] for _ in range(self.cluster.topology.pods)]
-        for pod, rack in zip(self.cluster.pod_of, idle, strict=True):
-            pods[pod].append(rack)
-        *whole, last = tightest_pods([sum(map(len, racks)) for racks in pods], wanted)
-        chosen = [server for pod in whole for rack in pods[pod] for server in rack]
-        return sorted(chosen + tightest_racks(pods[last], wanted - len(chosen)))
-
     def _look(self, now_s: float) -> list[Request]:
         front = self._front(BACKFILL_DEPTH)
         self._seen_s = {request.name: self._seen_s.get(request.name, now_s) for request in front}
         return front
 
     def _largest_compact(self, front: list[Request]) -> Request | None:
-        """The earliest of the largest jobs that fit in the fewest domains possible."""
-        idle = self._in_largest(self.slots.idle_counts)
-        for size in sorted({request.accelerators for request in front}, reverse=True):
-            servers = self.cluster.servers_for(size)
-            if self.slots.fits(size) and (
-                servers == 1 or idle[self._fewest_domains(servers) - 1] >= servers
+        """The earliest of the largest jobs that fit as compactly as on the empty site."""
+        kinds: dict[tuple[int, int], Request] = {}
+        for request in front:
+            kinds.setdefault((request.accelerators, request.segment), request)
+        for request in sorted(kinds.values(), key=lambda each: -each.accelerators):
+            if self._fits(request) and (
+                self._size(request) == 1 or self._is_compact(request, self.slots.idle_counts)
             ):
-                return next(request for request in front if request.accelerators == size)
+                return request
         return None
-
-    def _fewest_domains(self, servers: int) -> int:
-        return int(self._in_largest(self.slots.usable_by_rack).searchsorted(servers)) + 1
-
-    def _in_largest(self, by_rack: NDArray[np.int64]) -> NDArray[np.int64]:
-        """How many of these servers are in the domain with most, in the two with most, and on."""
-        return np.sort(np.bincount(self._domain_of, by_rack))[::-1].cumsum(dtype=np.int64)
 
 
 class Tidy(Switches):
     """`switches` with preemption. Nothing else starts in the moments for which jobs are saving."""
 
-    def __init__(self, cluster: Cluster, patience_s: float = PATIENCE_S) -> None:
-        super().__init__(cluster, patience_s)
+    def __init__(
+        self, cluster: Cluster, patience_s: float = PATIENCE_S, by_racks: bool = False
+    ) -> None:
+        super().__init__(cluster, patience_s, by_racks)
         self._saving: set[str] = set()
         self._room_for: str | None = None
 
@@ -116,23 +99,33 @@ class Tidy(Switches):
         return decisions
 
     def _make_room(self, first: Request, now_s: float) -> list[Decision]:
-        """Empties the domains with most to be had, and takes the rest where it stops least."""
-        wanted = self.cluster.servers_for(first.accelerators)
-        fewest = self._fewest_domains(wanted)
+        """Empties the pods or racks with most to be had, and takes the rest at least cost."""
+        wanted, (pods, racks) = self._size(first), self._fewest(first)
         on_server = self._stoppable_by_server(first, now_s)
-        domains: list[list[int]] = [[] for _ in range(self._domain_of[-1] + 1)]
-        for number, idle in zip(self._domain_of.tolist(), self.slots.idle, strict=True):
-            domains[number] += idle
-        for server in sorted(on_server, key=lambda server: _size(on_server[server])):
-            domains[self._domain_of[self.cluster.rack_of[server]]].append(server)
 
         def cost(servers: list[int]) -> int:
             return _size({job for server in servers for job in on_server.get(server, ())})
 
-        domains.sort(key=lambda domain: (-len(domain), cost(domain)))
-        whole = [server for domain in domains[: fewest - 1] for server in domain]
-        rest = wanted - len(whole)
-        options = [whole + domain[:rest] for domain in domains[fewest - 1 :] if len(domain) >= rest]
+        def ways(domains: list[list[int]], fewest: int) -> list[list[int]]:
+            domains.sort(key=lambda domain: (-len(domain), cost(domain)))
+            whole = [server for domain in domains[: fewest - 1] for server in domain]
+            rest = wanted - len(whole)
+            return [whole + each[:rest] for each in domains[fewest - 1 :] if len(each) >= rest]
+
+        def emptiest_first(domain: list[list[int]]) -> list[int]:
+            step = first.segment
+            runs = (rack[at : at + step] for rack in domain for at in range(0, len(rack), step))
+            return [server for run in sorted(runs, key=cost) for server in run]
+
+        by_rack = [list(idle) for idle in self.slots.idle]
+        for server in sorted(on_server, key=lambda server: _size(on_server[server])):
+            by_rack[self.cluster.rack_of[server]].append(server)
+        by_rack = in_whole_segments(by_rack, first.segment)
+        by_pod = [[by_rack[rack] for rack in own.tolist()] for own in self._pods]
+        if racks is None:
+            options = ways([emptiest_first(pod) for pod in by_pod], pods)
+        else:
+            options = [way for pod in by_pod for way in ways(pod, racks)]
         if not options:
             return []
         victims = {job for server in min(options, key=cost) for job in on_server.get(server, ())}
