@@ -318,16 +318,6 @@ def test_load_s_has_its_default_with_drawn_faults_too(tmp_path):
     assert run([*command, "--draw-faults"]) == run(["faults", str(tmp_path)]) == run(command) == 0
 
 
-def test_faults_are_refused_on_a_site_with_pods(tmp_path, capsys):
-    shape = "racks = 3\nservers_per_rack = 4\nracks_per_pod = 2\nspines = 4\noversubscription = 1"
-    (tmp_path / "cluster.toml").write_text(f"[cluster]\n{shape}\n[measure]\nto_s = 100")
-    write_lines(tmp_path / "jobs.jsonl", [JOB])
-    assert run(["faults", str(tmp_path)]) == run(["simulate", str(tmp_path), "--draw-faults"]) == 1
-    write_lines(tmp_path / "faults.jsonl", [crash()])
-    assert run(["simulate", str(tmp_path)]) == 1
-    assert capsys.readouterr().err.count("racks_per_pod") == 3
-
-
 def test_drawn_faults_have_the_statistics_of_the_trace():
     cluster, until_s = Cluster.regular(100, 20, spines=8, oversubscription=1), 300 * DAY_S
     faults = [fault for fault in draw_faults(cluster, until_s, seed=1) if fault.how]

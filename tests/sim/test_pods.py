@@ -147,3 +147,15 @@ def test_hocket_pins_no_flow_between_pods(cluster):
     pins = start(make_planner("hocket", replace(cluster, routing="probed")), "a", 7).plan.pins
     assert pins
     assert all((pin.source < 3) == (pin.destination < 3) for pin in pins)
+
+
+def test_flows_go_round_a_link_that_is_out_in_both_tiers(cluster):
+    router, topology = Router(replace(cluster, flows_per_pair=8)), cluster.topology
+    router.link_speeds[0] = 0, 0.5
+    shares = router.link_shares(router.flows(range(7), mesh_of("all_to_all", 7), ()))
+    carried = {topology.link(link).name: share for link, share in enumerate(shares)}
+    assert carried["rack0>spine0"] == carried["spine0>rack0"] == 0
+    assert carried["rack0>spine1"] == pytest.approx(2 * 5 / 6)
+    assert sum(carried[f"pod0>core{core}"] for core in range(4)) == pytest.approx(3 * 4 / 6)
+    assert min(carried["pod0>core1"], carried["pod0>core3"]) > 0.5
+    assert router.link_gbps().tolist() == [400, 400, 200, 200] + [400] * 12 + [100] * 16

@@ -14,8 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
-from hocket.model.errors import HocketError
-from hocket.sim.faults import NOT_WITH_PODS, Fault, How
+from hocket.sim.faults import Fault, How
 
 HOUR_S, DAY_S = 3600, 86_400
 HISTORY_S = 200 * DAY_S  # drawn before time 0, so that the usual share starts under repair
@@ -45,8 +44,6 @@ CAUSES: dict[tuple[How, str], int] = {
 
 def draw_faults(cluster: Cluster, until_s: float, seed: int, rate: float = 1) -> tuple[Fault, ...]:
     """At `rate` times the usual rate. Repairs are as much faster, so the same share is broken."""
-    if cluster.pod_of:
-        raise HocketError(NOT_WITH_PODS)
     draw = _Draw(Random(seed), until_s, rate)
     faults = [fault for server in range(cluster.servers) for fault in draw.of_server(server)]
     for rack in range(cluster.racks):

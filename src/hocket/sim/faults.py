@@ -10,10 +10,8 @@ from msgspec import Meta, Struct
 
 from hocket.model.cluster import Cluster
 from hocket.sim.json_lines import bad_line, read_lines
-from hocket.site.files import BadFile
 
 FAULTS_FILE = "faults.jsonl"
-NOT_WITH_PODS = "faults cannot be simulated on a site with pods (racks_per_pod)"
 
 How = Literal["crash", "hang", "dead"]
 Cause = Literal[How, "rack"]
@@ -53,8 +51,6 @@ class Fault(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_
 
 
 def load_faults(path: Path, cluster: Cluster) -> tuple[Fault, ...]:
-    if cluster.pod_of:
-        raise BadFile(f"{path}: {NOT_WITH_PODS}")
     faults = dict(read_lines(path, msgspec.json.Decoder(Fault)))
     for number, fault in faults.items():
         for field, problem in _misfits(fault, cluster):
