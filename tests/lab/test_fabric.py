@@ -56,6 +56,28 @@ def test_packets_take_the_links_that_the_model_names(routing: Routing, mesh: Mes
         assert_links_carry_their_shares(bare, cluster, (4, 0, 1, 3), mesh)
 
 
+@pytest.mark.parametrize("routing", ["hashed", "sprayed"])
+def test_packets_between_pods_take_the_cores_that_the_model_names(routing: Routing) -> None:
+    shape = {"spines": 2, "racks_per_pod": 2, "cores": 4, "link_gbps": 0.5, "hash_known": True}
+    cluster = lab_cluster(4, 1, routing=routing, **shape)
+    with bare_fabric(cluster) as bare:
+        assert_links_carry_their_shares(bare, cluster, range(4), mesh_of("all_to_all", 4))
+
+
+def test_a_pin_between_pods_names_a_core_whose_link_holds_a_burst_to_its_rate() -> None:
+    shape = {"spines": 2, "racks_per_pod": 1, "cores": 4, "link_gbps": 1, "core_link_gbps": 0.05}
+    cluster = lab_cluster(2, 1, routing="pinned", **shape)
+    with bare_fabric(cluster) as bare:
+        for source, core in (0, 3), (1, 2):
+            line = f"{1 - source} {wiring.address(1 - source)} {core}\n"
+            subprocess.run(bare.fabric.route_hook(source), input=line, text=True, check=True)
+        pins = Pin(0, 1, (3,)), Pin(1, 0, (2,))
+        assert_links_carry_their_shares(bare, cluster, (0, 1), pins=pins)
+        bare.start("again", (0, 1), ONE_BURST, Timing())
+        (loop,) = bare.finish()["again"].loops
+    assert loop.burst_ms > 0.95 * 4 * 200
+
+
 def test_by_default_the_kernel_spreads_two_servers_connections_over_the_spines() -> None:
     cluster = lab_cluster(2, 1, spines=2)
     knock = f"for port in range(1, 65): socket().connect_ex(({wiring.address(1)!r}, port))"

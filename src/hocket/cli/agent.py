@@ -91,7 +91,7 @@ def agent(
     spine_addresses: Annotated[
         str,
         typer.Option(
-            help="Those from which spines answer probes, in order, with commas. By default learned."
+            help="From which this pod's spines answer probes, in order, with commas; or learned."
         ),
     ] = "",
     enter_network: Annotated[

@@ -36,6 +36,15 @@ def up(
     servers_per_rack: Annotated[int, typer.Option(min=1, max=32)] = 2,
     spines: Annotated[int, typer.Option(min=1, max=16)] = 2,
     link_mbps: Annotated[float, typer.Option(min=1, help="Each spine link, each way.")] = 100,
+    racks_per_pod: Annotated[
+        int | None, typer.Option(min=1, max=32, help="Makes pods, each with its own spines.")
+    ] = None,
+    cores: Annotated[
+        int | None, typer.Option(min=1, max=32, help="That join pods. By default one a spine.")
+    ] = None,
+    core_link_mbps: Annotated[
+        float | None, typer.Option(min=1, help="By default as a spine link.")
+    ] = None,
     routing: Routing = "hashed",
     flows_per_pair: Annotated[
         int, typer.Option(min=1, max=64, help="Connections from one server of a job to another.")
@@ -58,6 +67,8 @@ def up(
     from hocket.lab.power import enable_fencing
     from hocket.site.cluster_file import load_cluster
 
+    if (cores or core_link_mbps) and not racks_per_pod:
+        raise typer.BadParameter("--cores and --core-link-mbps need --racks-per-pod")
     if cluster:
         shape = load_cluster(cluster)
     else:
@@ -69,6 +80,9 @@ def up(
             link_gbps=link_mbps / 1000,
             flows_per_pair=flows_per_pair,
             flows_seen=flows_seen,
+            racks_per_pod=racks_per_pod or 0,
+            cores=cores or 0,
+            core_link_gbps=core_link_mbps and core_link_mbps / 1000,
         )
     let_go = _fork() if detach else None
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -137,6 +151,7 @@ def _welcome(lab: "Lab", first_step: str) -> str:
         first_step,
         f"hocket submit --accelerators {accelerators} -- hocket-emulate --gbps {gbps:g}",
         "hocket pools" if len(cluster.pools) > 1 else "",
+        "hocket pods" if cluster.pod_of else "",
         "hocket jobs",
         "hocket down",
     ]

@@ -7,6 +7,7 @@ whoever started the lab is root.
 
 import json
 import os
+import shlex
 import shutil
 import subprocess
 import time
@@ -31,6 +32,9 @@ _ROUTER_SETTINGS = {
 # Hash on addresses, protocol and ports. Policy 1 claims to, but over veth it takes the random hash
 # of the sender's socket, so a probe and a connection with the same ports would go different ways.
 _ECMP_SETTINGS = {"fib_multipath_hash_policy": "3", "fib_multipath_hash_fields": "0x37"}
+# All namespaces share one secret, so with the same fields a spine's choice would follow the rack's,
+# and most cores would get nothing. This leaves out the protocol.
+_SPINE_ECMP_SETTINGS = _ECMP_SETTINGS | {"fib_multipath_hash_fields": "0x33"}
 
 # The queues hold a whole window, so nothing is lost, and TCP has no reason to slow down or to take
 # a packet that was overtaken on another spine for a lost one.
@@ -57,29 +61,35 @@ class Fabric:
         self._holders = _hold(wiring.namespaces(cluster), reaper, log)
         for name in self._holders:
             self._set(name, _SERVER_SETTINGS if name.startswith("server") else _ROUTER_SETTINGS)
-        self._batch("spine0", "ip", wiring.cables(cluster, self._holders))
+        self._batch("rack0", "ip", wiring.cables(cluster, self._holders))
         for server in range(cluster.servers):
             self._batch(f"server{server}", "ip", wiring.server_routes(server))
             # An address is the one name that every server can look up without a name server.
             self._run(f"server{server}", [tool("hostname"), wiring.address(server)])
-        for rack in range(cluster.racks):
-            if cluster.spines > 1:
-                self._set(f"rack{rack}", _ECMP_SETTINGS)
-            self._batch(f"rack{rack}", "ip", wiring.rack_routes(cluster, rack))
-            self._batch(f"rack{rack}", "tc", wiring.rack_queues(cluster, rack))
-        for spine in range(cluster.spines):
-            self._batch(f"spine{spine}", "ip", wiring.spine_routes(cluster, spine))
-            self._batch(f"spine{spine}", "tc", wiring.spine_queues(cluster, spine))
+        self._switches = wiring.switches(cluster)
+        for number, switch in enumerate(self._switches):
+            if len(switch.ways_up) > 1:
+                is_rack = number < cluster.racks
+                self._set(switch.name, _ECMP_SETTINGS if is_rack else _SPINE_ECMP_SETTINGS)
+            self._batch(switch.name, "ip", wiring.switch_routes(cluster, switch))
+            self._batch(switch.name, "tc", wiring.switch_queues(cluster, switch))
 
     def enter(self, namespace: str) -> list[str]:
-        """What to put before a command to run it in `server3`, `rack1` or `spine0`."""
+        """What to put before a command to run it in `server3`, `rack1` or `spine0`.
+
+        With pods there are `pod1spine0` and `core2`.
+        """
         return _enter(self._holders[namespace])
 
     def route_hook(self, server: int) -> list[str]:
-        """The command with which this server's agent pins its flows to spines."""
-        rack = f"rack{self._cluster.rack_of[server]}"
-        script = f"sed -E '{wiring.pin_script(server)}' | {tool('ip')} -batch -"
-        return [*self.enter(rack), "sh", "-c", script]
+        """The command with which this server's agent pins its flows to spines and cores."""
+        steps = ["pins=$(cat)"]
+        for switch in self._switches:
+            if switch.above and server in switch.servers:
+                awk = shlex.join([tool("awk"), wiring.pin_script(server, switch)])
+                batch = shlex.join([*self.enter(switch.name), tool("ip"), "-batch", "-"])
+                steps.append(f'echo "$pins" | {awk} | {batch}')
+        return ["sh", "-c", " && ".join(steps)]
 
     def limit_servers(self) -> None:
         """Hold what each server sends to its own rate. Emulated jobs pace themselves without."""
@@ -88,18 +98,31 @@ class Fabric:
 
     def rehash(self, rack: int, spines: Iterable[int]) -> None:
         """Spread a rack's flows over these spines, in this order, as when a link comes or goes."""
-        self._batch(f"rack{rack}", "ip", [wiring.multipath_route(spines)])
+        self._batch(f"rack{rack}", "ip", [wiring.multipath_route(f"spine{n}" for n in spines)])
+
+    def add_ways_down(self) -> None:
+        """Let each core come down through every spine, as some real ones do. None is limited."""
+        cluster, holders = self._cluster, self._holders
+        for core in self._switches[len(self._switches) - cluster.cores :]:
+            self._set(core.name, _ECMP_SETTINGS | {"fib_multipath_hash_fields": "0x36"})
+            for pod, servers in enumerate(core.below.values()):
+                spines = [wiring.spine_name(cluster, pod, n) for n in range(cluster.spines)]
+                for spine in spines:
+                    end = f"from{core.name}"
+                    cable = wiring.cable(holders[core.name], spine, holders[spine], end)
+                    self._batch(core.name, "ip", [cable, *wiring.raise_ends([spine])])
+                    self._batch(spine, "ip", wiring.raise_ends([end]))
+                routes = (wiring.multipath_route(spines, wiring.address(n)) for n in servers)
+                self._batch(core.name, "ip", routes)
 
     def sent_bytes(self) -> list[int]:
         """By link, all that it has carried, headers included."""
-        cluster = self._cluster
-        sent = [0] * len(cluster.link_gbps)
-        for spine in range(cluster.spines):
-            listing = self._run(f"spine{spine}", [tool("ip"), "-json", "-stats", "link"])
+        sent = [0] * len(self._cluster.link_gbps)
+        for switch in self._switches:
+            listing = self._run(switch.name, [tool("ip"), "-json", "-stats", "link"])
             counters = {end["ifname"]: end["stats64"] for end in json.loads(listing)}
-            for rack in range(cluster.racks):
-                sent[cluster.uplink(rack, spine)] = counters[f"rack{rack}"]["rx"]["bytes"]
-                sent[cluster.downlink(rack, spine)] = counters[f"rack{rack}"]["tx"]["bytes"]
+            for end, link in switch.links.items():
+                sent[link] = counters[end]["tx"]["bytes"]
         return sent
 
     def _set(self, namespace: str, settings: Mapping[str, str]) -> None:

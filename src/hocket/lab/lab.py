@@ -27,7 +27,7 @@ from hocket.lab.teardown import claim_folder
 from hocket.model.cluster import Cluster, Routing
 from hocket.model.errors import HocketError
 from hocket.model.planning import Policy
-from hocket.model.topology import Topology
+from hocket.model.topology import Topology, pods_problem
 from hocket.site.config import SITE_FILES, ReplicaAddress
 from hocket.site.create import create_site, local_replicas
 
@@ -50,9 +50,12 @@ def lab_cluster(
     hash_known: bool = False,
     flows_per_pair: int = 1,
     flows_seen: bool = True,
+    racks_per_pod: int = 0,
+    cores: int = 0,
+    core_link_gbps: float | None = None,
 ) -> Cluster:
-    """A cluster with links slow enough for one machine to fill."""
-    return Cluster(
+    """A cluster with links slow enough for one machine to fill. `racks_per_pod` adds a core."""
+    cluster = Cluster(
         rack_of=tuple(server // servers_per_rack for server in range(racks * servers_per_rack)),
         link_gbps=(link_gbps,) * Topology(racks, spines).links,
         spines=spines,
@@ -63,6 +66,13 @@ def lab_cluster(
         flows_per_pair=flows_per_pair,
         flows_seen=flows_seen,
     )
+    if not racks_per_pod:
+        return cluster
+    pod_of = [rack // racks_per_pod for rack in range(racks)]
+    cluster = cluster.with_pods(pod_of, cores or spines, core_link_gbps or link_gbps)
+    if problem := pods_problem(cluster.topology):
+        raise HocketError(problem)
+    return cluster
 
 
 def _with_sizes(cluster: Cluster) -> Cluster:
@@ -82,6 +92,7 @@ class Lab:
     """Making one writes the site and builds the network. `start`, or `with`, runs the nodes.
 
     `folder` must be new or empty. What the lab made is deleted, unless `keep_folder` is given.
+    `cabled_as` builds another network than the scheduler is told of.
     """
 
     def __init__(
@@ -94,16 +105,16 @@ class Lab:
         replicas: int | Sequence[ReplicaAddress] = 3,
         users: Sequence[str] = (),
         keep_folder: bool = False,
+        cabled_as: Cluster | None = None,
     ) -> None:
-        if cluster.pod_of:
-            raise HocketError("a lab needs two tiers; only the simulator takes a site with pods")
         self.cluster = cluster
         self.folder = folder = folder.absolute()
         self._reaper = claim_folder(folder, keep_folder, _OWN_FILES)
         try:
             addresses = local_replicas(replicas) if isinstance(replicas, int) else replicas
             self.site = create_site(folder, _with_sizes(cluster), addresses, users=users)
-            self.fabric = None if loopback else Fabric(cluster, self._reaper, folder / "fabric.log")
+            real, log = cabled_as or cluster, folder / "fabric.log"
+            self.fabric = None if loopback else Fabric(real, self._reaper, log)
             self.replicas = [self._replica(number, policy) for number in range(len(addresses))]
             self.agents = [self.agent_for(server) for server in range(cluster.servers)]
         except BaseException:

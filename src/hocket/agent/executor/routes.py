@@ -2,8 +2,9 @@
 
 The command gets one line on its standard input for each destination whose spines have changed:
 `SERVER ADDRESS SPINES`. That is a list with commas, which the flows to it should take in turn, or
-`none` to leave them to the fabric's hash. A new job names all its peers, pinned or not, which also
-clears whatever an earlier agent left behind.
+`none` to leave them to the fabric's hash. For a server in another pod, the numbers are those of
+cores. A new job names all its peers, pinned or not, which also clears whatever an earlier agent
+left behind.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""Which spine each of a job's connections takes."""
+"""Which path, a spine or a core, each of a job's connections takes."""
 
 import asyncio
 import heapq
@@ -8,7 +8,7 @@ from collections.abc import Mapping
 from hocket.agent.network.conntrack import Conntrack
 from hocket.agent.network.outflows import NEGLIGIBLE, Flow
 from hocket.agent.network.packets import Ends
-from hocket.agent.network.probes import Prober
+from hocket.agent.network.switches import Switches
 from hocket.model.messages import Launch, Peer
 
 FIRST_PROBES = 32  # at one look, of connections whose spine has not been asked for
@@ -55,32 +55,34 @@ class SpineFinder:
         self,
         launch: Launch,
         peers: Mapping[bytes, Peer],
-        prober: Prober | None,
+        switches: Switches | None,
         conntrack: Conntrack | None,
     ) -> None:
         """`peers` are the job's other servers, by address."""
-        rack = launch.peers[launch.node_rank].rack
-        self._peers, self._spines = peers, launch.spines
-        self._far = {address for address, peer in peers.items() if peer.rack != rack}
-        self._prober, self._conntrack = prober, conntrack
+        here = launch.peers[launch.node_rank]
+        self._launch, self._peers = launch, peers
+        self._choices = {  # how many paths lead to each peer in another rack
+            address: launch.spines if peer.pod == here.pod else launch.cores
+            for address, peer in peers.items()
+            if peer.rack != here.rack
+        }
+        self._switches, self._conntrack = switches, conntrack
         self._paths = Paths()
 
     async def flows_of(self, sent: Mapping[Ends, float]) -> dict[Ends, Flow]:
-        crossing = {ends: sent[ends] for ends in sent if ends.destination in self._far}
-        spines = await self._find_spines(crossing)
-        return {ends: (self._peers[ends.destination].server, spines.get(ends, -1)) for ends in sent}
+        choices = {ends: self._choices.get(ends.destination, 0) for ends in sent}
+        paths = {ends: 0 for ends in sent if choices[ends] == 1}
+        paths |= await self._find_paths({ends: sent[ends] for ends in sent if choices[ends] > 1})
+        return {ends: (self._peers[ends.destination].server, paths.get(ends, -1)) for ends in sent}
 
-    async def _find_spines(self, sent: Mapping[Ends, float]) -> Mapping[Ends, int]:
-        prober = self._prober
-        if self._spines == 1:
-            return dict.fromkeys(sent, 0)
-        if not (sent and self._spines and prober):
+    async def _find_paths(self, sent: Mapping[Ends, float]) -> Mapping[Ends, int]:
+        if not (sent and (switches := self._switches)):
             return {}
-        if not await prober.knows_spines(self._spines, list(self._far)):
+        if not await switches.learn(self._launch, self._peers):
             self._paths = Paths()
             return {}
         due = self._paths.due(sent)
         on_the_wire = map(self._conntrack.on_the_wire, due) if self._conntrack else due
-        probes = (prober.spine_of(socket.IPPROTO_TCP, ends) for ends in on_the_wire)
+        probes = (switches.path_of(socket.IPPROTO_TCP, ends) for ends in on_the_wire)
         self._paths.note(dict(zip(due, await asyncio.gather(*probes), strict=True)))
         return self._paths.spines

@@ -35,6 +35,7 @@ from hocket.agent.network.paths import SpineFinder
 from hocket.agent.network.probes import Prober
 from hocket.agent.network.reports import TrafficReports
 from hocket.agent.network.steering import Rules, Steering
+from hocket.agent.network.switches import Switches
 from hocket.agent.telemetry.loops import Progress
 from hocket.agent.timeouts import STEER_WITHIN_S
 from hocket.model.messages import (
@@ -82,7 +83,7 @@ class NetworkRunner:
         self._using_rules: set[TaskId] = set()  # or that may be, if an earlier agent started them
         self._changing_rules = asyncio.Lock()
         self._opening = asyncio.Lock()
-        self._prober: Prober | None = None
+        self._switches: Switches | None = None
         self._sock_diag: socket.socket | None = None
         self._steering: Steering | None = None
 
@@ -137,10 +138,10 @@ class NetworkRunner:
         ]
 
     async def check_rack(self, request: CheckRack) -> RackChecked:
-        crosses_spine = None
-        if address := await asyncio.to_thread(_resolve, request.address):
-            crosses_spine = await (await self._open_prober()).crosses_spine(address)
-        return RackChecked(request.server, crosses_spine)
+        if (address := await asyncio.to_thread(_resolve, request.address)) is None:
+            return RackChecked(request.server, None)
+        prober = (await self._open_switches()).prober
+        return RackChecked(request.server, *await prober.crossings(address))
 
     async def _start_steered(self, launch: Launch) -> None:
         name, variables = TaskId(launch.job, launch.attempt), {}
@@ -171,12 +172,12 @@ class NetworkRunner:
         peers = await asyncio.to_thread(
             _by_address, (p for p in launch.peers if p.server in planned)
         )
-        prober = await self._open_prober()
+        switches = await self._open_switches()
         if self._steering is None:
-            self._steering = await Steering.open(self._namespace, prober)
+            self._steering = await Steering.open(self._namespace, switches)
         spines = {address: planned[peer.server] for address, peer in peers.items()}
         self._steering.follow(spines, await self._open_files(launch))
-        if not await prober.knows_spines(launch.spines, list(peers)):
+        if not await switches.learn(launch, peers):
             raise ConnectionError("not every spine answers probes")
         return self._steering, list(peers)
 
@@ -189,14 +190,16 @@ class NetworkRunner:
 
     def _watch(self, launch: Launch, adopted: bool = True) -> None:
         name = TaskId(launch.job, launch.attempt)
-        if name in self._watched:
-            self._watched[name].launch = launch
+        if (watched := self._watched.get(name)) and _layout(watched.launch) == _layout(launch):
+            watched.launch = launch
         elif len(launch.peers) > 1:
+            if watched:  # the site's pods have changed, and with them the numbers of paths
+                watched.task.cancel()
             task = self._group.create_task(self._measure(launch, adopted))
             self._watched[name] = _Watched(launch, task)
 
     async def _measure(self, launch: Launch, adopted: bool) -> None:
-        name, prober = TaskId(launch.job, launch.attempt), None
+        name, switches = TaskId(launch.job, launch.attempt), None
         others = (
             peer for node_rank, peer in enumerate(launch.peers) if node_rank != launch.node_rank
         )
@@ -204,14 +207,14 @@ class NetworkRunner:
         if launch.steered and launch.plan.pins and not launch.flows_seen:
             log.warning("Not steering %s, because the cluster file has flows_seen = false.", name)
         try:
-            if peers and launch.flows_seen and launch.spines > 1:
-                prober = await self._open_prober()
+            if peers and launch.flows_seen and _has_a_choice(launch):
+                switches = await self._open_switches()
             if peers and adopted and _planned_spines(launch):
                 await self._steer(launch)
         except OSError as error:
             log.warning("Cannot find the spines of %s: %s.", name, error)
         conntrack = self._steering.conntrack if self._steering else None
-        spines = SpineFinder(launch, peers, prober, conntrack)
+        spines = SpineFinder(launch, peers, switches, conntrack)
         reports = TrafficReports(launch, partial(self._inner.gate_file, name))
         try:
             with ExitStack() as sockets:
@@ -232,10 +235,11 @@ class NetworkRunner:
         for_surveys = sockets.enter_context(await self._namespace.open(*_SOCK_DIAG))
         return [TcpCounters(sock_diag, for_surveys, peers), PortCounters()]
 
-    async def _open_prober(self) -> Prober:
+    async def _open_switches(self) -> Switches:
         async with self._opening:
-            self._prober = self._prober or await Prober.open(self._namespace, self._spine_addresses)
-            return self._prober
+            if self._switches is None:
+                self._switches = Switches(await Prober.open(self._namespace), self._spine_addresses)
+            return self._switches
 
     def _drop(self, name: TaskId) -> None:
         if watched := self._watched.pop(name, None):
@@ -252,9 +256,18 @@ class NetworkRunner:
                     log.info("Removed the steering rules, which no job uses any more.")
 
 
+def _layout(launch: Launch) -> tuple[int, list[int]]:
+    return launch.cores, [peer.pod for peer in launch.peers]
+
+
+def _has_a_choice(launch: Launch) -> bool:
+    """Whether there are paths for probes to tell apart."""
+    return max(launch.spines, launch.cores) > 1
+
+
 def _planned_spines(launch: Launch) -> dict[int, tuple[int, ...]]:
     """By destination server, for the flows from this one that the agent must steer."""
-    if not (launch.steered and launch.flows_seen) or launch.spines < 2:
+    if not (launch.steered and launch.flows_seen and _has_a_choice(launch)):
         return {}
     here = launch.peers[launch.node_rank].server
     return {pin.destination: pin.spines for pin in launch.plan.pins if pin.source == here}

@@ -1,6 +1,7 @@
 """`probed` routing: each new TCP connection gets a source port that takes a planned spine.
 
-The connections to one peer take its spines in turn, in the order in which they are opened.
+The connections to one peer take its spines in turn, in the order in which they are opened. For a
+peer in another pod, the plan's numbers are those of cores.
 
 The hash covers the destination port, which nobody knows until the job connects. So an nftables rule
 drops the first SYN of each of the job's connections to a planned peer, and hands the agent a copy.
@@ -27,7 +28,7 @@ from hocket.agent.network.conntrack import Conntrack
 from hocket.agent.network.namespace import Namespace
 from hocket.agent.network.owners import OpenFiles, cgroup_match
 from hocket.agent.network.packets import ANY_ADDRESS, Ends, ends_of, with_tcp_checksum
-from hocket.agent.network.probes import Prober
+from hocket.agent.network.switches import Switches
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.timeouts import CHOOSE_WITHIN_S, ROCE_WITHIN_S
 
@@ -100,12 +101,12 @@ class Rules:
 
 
 class Steering:
-    def __init__(self, prober: Prober, held: socket.socket, conntrack: Conntrack) -> None:
+    def __init__(self, switches: Switches, held: socket.socket, conntrack: Conntrack) -> None:
         self._spines: Mapping[bytes, Sequence[int]] = {}
         self._next_spines: dict[bytes, Iterator[int]] = {}
         self._files: OpenFiles | None = None
         self.conntrack = conntrack
-        self._prober = prober
+        self._switches = switches
         self._held = held
         self._releases: set[asyncio.Task[None]] = set()
         self._ports = itertools.islice(itertools.cycle(PORTS), random.randrange(len(PORTS)), None)
@@ -113,14 +114,14 @@ class Steering:
         asyncio.get_running_loop().add_reader(held, self._hear)
 
     @classmethod
-    async def open(cls, namespace: Namespace, prober: Prober) -> Self:
+    async def open(cls, namespace: Namespace, switches: Switches) -> Self:
         kind = socket.AF_NETLINK, socket.SOCK_RAW, netlink.NETFILTER
         conntrack, held = Conntrack(await namespace.open(*kind)), await namespace.open(*kind)
         settings = {_COMMAND: _BIND, _COPY_MODE: _WHOLE_PACKET, _QUEUE_LENGTH: (1).to_bytes(4)}
         body = b"".join(itertools.starmap(netlink.attribute, settings.items()))
         header = netlink.netfilter_header(_LOG_GROUP)
         netlink.ask(held, _CONFIGURE_LOG, header + body, netlink.ACKNOWLEDGE)
-        return cls(prober, held, conntrack)
+        return cls(switches, held, conntrack)
 
     def follow(self, spines: Mapping[bytes, Sequence[int]], files: OpenFiles | None) -> None:
         """Sets the planned spines, by destination. `files` are the job's, if it has no cgroup."""
@@ -134,7 +135,7 @@ class Steering:
             async with asyncio.timeout(ROCE_WITHIN_S):
                 for destination, spines in self._spines.items():
                     flow = socket.IPPROTO_UDP, Ends(ANY_ADDRESS, 0, destination, ROCE_PORT)
-                    found = [await self._prober.port_for(n, *flow, self._ports) for n in spines]
+                    found = [await self._switches.port_for(n, *flow, self._ports) for n in spines]
                     if all(found):
                         ports[destination] = list(filter(None, found))
         return ports
@@ -154,7 +155,7 @@ class Steering:
             async with asyncio.timeout(CHOOSE_WITHIN_S):
                 port = await self._choose(ends_of(syn))
         with suppress(OSError):
-            self._prober.send(with_tcp_checksum(syn), _MARK + port if port else 0)
+            self._switches.prober.send(with_tcp_checksum(syn), _MARK + port if port else 0)
 
     async def _choose(self, ends: Ends) -> int | None:
         if (spines := self._next_spines.get(ends.destination)) is None:
@@ -170,6 +171,6 @@ class Steering:
         if knocks_again:  # as a job does until its peer listens
             return port
         free = filter(is_free, itertools.islice(self._ports, len(PORTS)))
-        chosen = await self._prober.port_for(next(spines), socket.IPPROTO_TCP, ends, free)
+        chosen = await self._switches.port_for(next(spines), socket.IPPROTO_TCP, ends, free)
         self._latest = ends._replace(source_port=chosen) if chosen else None
         return chosen
