@@ -69,6 +69,7 @@ MAX_OBJECTION_LETTERS = 512
 MAX_LOST_PEERS = 64  # in one launch; if a job loses more, its shims wait for `all_held`
 
 NOT_CHECKED_YET = "its health check has not finished yet"  # every new agent's first problem
+FAILED_CHECK = "health check: "  # begins the problem of a server whose check has failed
 
 RELEASED_ATTEMPTS = 10**12  # a job that is released after a restore has attempts above this
 
@@ -307,6 +308,7 @@ class TaskStatus(Struct, frozen=True, omit_defaults=True, gc=False):
     attempt: Natural
     exit: Exit | None = None  # none: it has started, and some process may still be alive
     stalled_s: Annotated[float, Meta(ge=0, le=1e10)] = 0.0  # so long with no loop; 0: not stalled
+    looped: bool = False  # it has looped often enough to be expected to go on
     held: bool = False  # it is ending for good, and its wrappers are frozen
     answered_stop: Natural = 0  # the `proposed_stop` that it has prepared for, or declined
     declined: Objection = ""  # why it declined that stop; empty: it has prepared

@@ -87,6 +87,18 @@ class RoomKept(Struct, frozen=True, tag=True):
 
     job: str
     servers: tuple[int, ...]  # none: the room is given up
+    is_mended: bool = False  # these are `ServersKept`, some of which the planner has replaced
+
+
+class ServersKept(Struct, frozen=True, tag=True):
+    """A job's last servers are its room, though it may be in its backoff, and not queued yet.
+
+    The planner replaces those that it cannot use. A `RoomKept` with none ends that.
+    """
+
+    request: Request
+    servers: tuple[int, ...]  # by node rank
+    until_s: float
 
 
 class Standing(Struct, frozen=True, tag=True):
@@ -162,6 +174,7 @@ Fact = (
     | FlowsMeasured
     | RecipeLearned
     | RoomKept
+    | ServersKept
     | Standing
     | ServerChanged
     | ServersSized

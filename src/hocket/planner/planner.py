@@ -22,6 +22,7 @@ from hocket.model.planning import (
     QuotaSet,
     Running,
     ServerChanged,
+    ServersKept,
     ServersSized,
     Standing,
     StoppableChanged,
@@ -72,6 +73,7 @@ class Planner(ABC):
         self.short_of_quota: Container[str] = ()  # tenants whose jobs in all pools want more
         self.held: Counter[str] = Counter()  # accelerators, by tenant
         self._lingering: dict[int, str] = {}  # the tenant, by server
+        self._in_backoff: dict[str, Request] = {}  # jobs that keep servers, and so their quota
         self._sizes = Sizes(cluster.pool(None), cluster.servers)
         self._with_needs: dict[str, None] = {}  # jobs that ask for cores or memory
         self._is_resized = False  # since those were last compared with the servers
@@ -94,10 +96,16 @@ class Planner(ABC):
     def tell(self, fact: Fact) -> None:
         match fact:
             case JobQueued(request):
+                self._end_backoff(request.name)
                 self.queue.add(self._sized(request))
+            case ServersKept(request) if not self.queue.get(request.name):
+                self._end_backoff(request.name)
+                self._in_backoff[request.name] = request
+                self.held[request.tenant] += request.accelerators
             case JobAdopted(request, placement, started_s, plan, profile):
                 self._run(Job(self._sized(request), placement, started_s, plan, profile))
             case JobGone(name):
+                self._end_backoff(name)
                 self.queue.discard(name)
                 self._promises.forget(name)
                 self._with_needs.pop(name, None)
@@ -118,6 +126,10 @@ class Planner(ABC):
                 self.held[self._lingering.pop(server)] -= self.slots.width
             case _:
                 self._change_site(fact)
+
+    def _end_backoff(self, name: str) -> None:
+        if request := self._in_backoff.pop(name, None):
+            self.held[request.tenant] -= request.accelerators
 
     def _change_site(self, fact: Fact) -> None:
         match fact:

@@ -93,6 +93,8 @@ class Detection:
         if self._as_slurm:
             scheduler.requeue_at_once(name)
             return
+        if attempt.looped_s(playback.now_s):
+            scheduler.note_looping(name)
         broken = set(self._hardware.servers_of(fault))
         silent, fenced_s = self._silent_servers(attempt)
         if fault.cause == "crash":
@@ -101,7 +103,9 @@ class Detection:
             scheduler.stop_hung(name)
         if fenced_s > playback.now_s:  # the other ranks time out
             scheduler.crash(name, set(attempt.servers) - silent)
-            scheduler.release_partly(name)
+            held_s = scheduler.holds_idle_servers_s(name)
+            if playback.now_s + held_s < fenced_s:
+                self._at(playback.now_s + held_s, partial(scheduler.release_partly, name))
             self._at(fenced_s, partial(scheduler.end_tasks, name, lost=silent))
         else:
             scheduler.end_tasks(name, lost=silent)

@@ -11,13 +11,14 @@ from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
-from hocket.model.messages import Exit, Status, TaskStatus
+from hocket.model.messages import FAILED_CHECK, Exit, Status, TaskStatus
 from hocket.model.planning import (
     Decision,
     Fact,
     JobAdopted,
     JobQueued,
     RecipeLearned,
+    ServersKept,
     Start,
     Stop,
 )
@@ -27,6 +28,7 @@ from hocket.scheduler.core.attempts import (
     backoff,
     checkpoints,
     lifecycle,
+    rooms,
     save_advice,
     sick_servers,
     stop_proposals,
@@ -159,7 +161,7 @@ class Scheduler:
     def report_health(self, number: int, is_healthy: bool) -> None:
         server = self.state.servers[number]
         agent = server.incarnation if server.fenced is None else f"after {server.incarnation}"
-        problem = "" if is_healthy else "its health check fails"
+        problem = "" if is_healthy else FAILED_CHECK + "it fails"
         status = Status(
             agent, server.incarnation, "simulated", 1, problem=problem, sick=not is_healthy
         )
@@ -183,6 +185,10 @@ class Scheduler:
         for link in cluster.uplink(rack, spine), cluster.downlink(rack, spine):
             operations.set_link(self.state, SetLink(link, None if is_up else 0.0))
 
+    def note_looping(self, name: str) -> None:
+        if not (job := self._job(name)).latest.looped:
+            self.state.put_job(job.with_attempt(looped=True))
+
     def note_hit(self, name: str) -> None:
         """The job can no longer be stopped. It gets its restart back, so that it never runs out."""
         self.state.put_job(replace(self._job(name), restarts_used=0))
@@ -194,6 +200,11 @@ class Scheduler:
         for task in self._tasks(name):
             if self.state.row_of(task).server in servers:
                 tasks.gone(self.state, task, CRASHED)
+
+    def holds_idle_servers_s(self, name: str) -> float:
+        """How much longer the watchdog leaves a failed job the servers of its ended tasks."""
+        until_s = rooms.awaits_tasks_until_s(self.state, self._job(name))
+        return max(0.0, until_s - self.state.ledger.uptime_s)
 
     def release_partly(self, name: str) -> None:
         job = self._job(name)
@@ -252,7 +263,7 @@ class Scheduler:
         return [task for server in servers if (task := server.task_of(job.id))]
 
     def _named(self, fact: Fact) -> Fact:
-        if isinstance(fact, JobQueued | JobAdopted):
+        if isinstance(fact, JobQueued | JobAdopted | ServersKept):
             now = fact.request
             asked = self._requests[now.name]
             request = replace(

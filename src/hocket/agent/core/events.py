@@ -50,6 +50,12 @@ class TaskPutOff(Struct, frozen=True):
     task: TaskId
 
 
+class TaskLooped(Struct, frozen=True):
+    """It has looped often enough to be expected to go on."""
+
+    task: TaskId
+
+
 class TaskStalled(Struct, frozen=True):
     task: TaskId
     stalled_s: float  # it has made no loop for this long at least; 0: it goes on again
@@ -105,7 +111,7 @@ class HealthChecked(Struct, frozen=True):
 
 HealthEvent = HealthCheckDue | HealthChecked
 StopEvent = TaskAnswered | TaskObjects | TaskHeld
-TaskEvent = TaskStarted | TaskLasted | TaskPutOff | TaskStalled | StopEvent | TaskGone
+TaskEvent = TaskStarted | TaskLasted | TaskPutOff | TaskLooped | TaskStalled | StopEvent | TaskGone
 Event = Desired | Pong | NewEpoch | Disconnected | TaskEvent | Unready | Unaccounted | HealthEvent
 
 

@@ -6,7 +6,7 @@ and of a failed check together, and places nothing in between.
 """
 
 from hocket.agent.core.events import Event, HealthCheckDue, HealthChecked, TaskGone, TaskId
-from hocket.model.messages import NOT_CHECKED_YET, Exit
+from hocket.model.messages import FAILED_CHECK, NOT_CHECKED_YET, Exit
 
 _NEVER_RAN = "spawn_failed", "unstarted"
 
@@ -28,7 +28,7 @@ class Health:
             case HealthCheckDue():
                 self._due = True
             case HealthChecked(failure):
-                self.problem = failure and f"health check: {failure}"
+                self.problem = failure and FAILED_CHECK + failure
                 self.is_sick, self._has_failed = self._has_failed and bool(failure), bool(failure)
                 self._for_current = None
 

@@ -45,6 +45,7 @@ from hocket.agent.core.events import (
     TaskGone,
     TaskHeld,
     TaskId,
+    TaskLooped,
     TaskObjects,
     TaskPutOff,
     TaskStalled,
@@ -89,6 +90,7 @@ class _Task:
     settled_peers: Sequence[int] = ()  # of which its shim has been told
     may_await_peers: bool = True  # until this boot has let it begin
     stopping: bool = False
+    looped: bool = False
     stalled_s: float = 0.0
     saving: bool = False  # it was stopped with time to save, which a plain stop cuts short
     held: bool = False
@@ -104,6 +106,7 @@ class _Task:
             name.job,
             name.attempt,
             stalled_s=self.stalled_s,
+            looped=self.looped,
             held=self.held,
             answered_stop=self.answer.stop if self.answer else 0,
             declined=as_line(self.answer.declined, MAX_OBJECTION_LETTERS) if self.answer else "",
@@ -219,6 +222,8 @@ class AgentState:
                 self._tasks[name].starting, self._tasks[name].listed = False, True
             case TaskPutOff(name):
                 del self._tasks[name]
+            case TaskLooped(name) if name in self._tasks:
+                self._tasks[name].looped = True
             case TaskStalled(name, stalled_s) if name in self._tasks:
                 self._tasks[name].stalled_s = stalled_s
             case TaskHeld(name):

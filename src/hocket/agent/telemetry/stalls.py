@@ -11,7 +11,7 @@ import logging
 from collections.abc import Callable, Iterable
 from typing import Protocol
 
-from hocket.agent.core.events import TaskId, TaskStalled
+from hocket.agent.core.events import TaskId, TaskLooped, TaskStalled
 from hocket.agent.shim.launch_table import StallNote
 from hocket.agent.telemetry.loops import Progress, gate_progress
 from hocket.agent.timeouts import ABSENCE_S
@@ -79,9 +79,9 @@ class Stalls:
         self._began_s = now_s
         self._watches: dict[TaskId, Watch] = {}
 
-    def look(self, launches: Iterable[Launch], now_s: float) -> list[TaskStalled]:
-        """Looks at every task, and returns those that have stalled or resumed."""
-        watches, self._watches, news = self._watches, {}, []
+    def look(self, launches: Iterable[Launch], now_s: float) -> list[TaskLooped | TaskStalled]:
+        """Looks at every task, and returns those that have begun to loop, stalled or resumed."""
+        watches, self._watches, news = self._watches, {}, list[TaskLooped | TaskStalled]()
         for launch in launches:
             name = TaskId(launch.job, launch.attempt)
             contents = self._tasks.gate_file(name)
@@ -92,8 +92,10 @@ class Stalls:
             watch = self._watches[name] = watches.get(name) or Watch(
                 launch.spec.hung_after_s, self._tasks.stall_note(name), self._began_s
             )
-            stalled_s = watch.stalled_s
+            stalled_s, had_looped = watch.stalled_s, name in watches and watch.longest_pause_s
             watch.look(progress, now_s)
+            if watch.longest_pause_s and not had_looped:
+                news.append(TaskLooped(name))
             if progress and (note := watch.note(has_gate=bool(by_gate))):
                 self._tasks.keep_stall_note(name, note)
             if watch.stalled_s != stalled_s:

@@ -1,7 +1,10 @@
-"""Servers that are being emptied for one job, and the jobs that are leaving.
+"""Servers that are kept for one job, and the jobs that are leaving.
 
 The log keeps each room, so the next planner is told of it. A room is given up as soon as it could
 not be ready: when one of its servers fails, or a job on it is not leaving after all.
+
+But a room of servers that a job has *kept* has *vacancies* then, which `mending` fills. It is in
+the order of the job's ranks, and the log says when it has expired.
 """
 
 from collections import Counter
@@ -10,12 +13,14 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from hocket.model.job import Request
-from hocket.model.planning import RoomKept, Waiting
+from hocket.model.planning import RoomKept, ServersKept, Waiting
 from hocket.planner.planner import Job
+from hocket.planner.queueing.promise import Promises
 from hocket.planner.queueing.queue import Queue
 from hocket.planner.slots import Slots
 
 LONGEST_S = 1800.0  # a room is given up so long after its jobs should have left it
+LATE_S = 15.0  # kept servers are given up so long after they expired, if the log has not said so
 
 
 class Leaving(NamedTuple):
@@ -36,8 +41,9 @@ class _Room:
 
 
 class Rooms:
-    def __init__(self, slots: Slots) -> None:
-        self._slots = slots
+    def __init__(self, slots: Slots, promises: Promises) -> None:
+        self._slots, self._promises = slots, promises
+        self.kept: dict[str, float] = {}  # the jobs whose rooms are their last servers: until when
         self._rooms: dict[str, _Room] = {}
         self._given_up: list[str] = []
         self.leaving: dict[str, Leaving] = {}
@@ -57,6 +63,11 @@ class Rooms:
     def note_leaving(self, job: Job, since_s: float, saving: bool) -> None:
         self.leaving.setdefault(job.request.name, Leaving(job, since_s, saving))
 
+    def note_gone(self, name: str) -> Leaving | None:
+        if name in self.kept:
+            self._drop(name)
+        return self.leaving.pop(name, None)
+
     def note_staying(self, name: str) -> None:
         """The next `release` gives up the rooms that needed this job to leave."""
         self.leaving.pop(name, None)
@@ -74,8 +85,42 @@ class Rooms:
             for server in servers:
                 self._slots.set_kept(server, True)
 
+    def note_kept(self, kept: ServersKept) -> None:
+        name = kept.request.name
+        self.keep(name, kept.servers, logged=True)
+        if name in self._rooms:
+            self.kept[name] = kept.until_s
+            self._promises.restarts[name] = kept.servers, kept.request.killed_s(kept.until_s)
+        else:  # another job was to have some of them
+            self._given_up.append(name)
+
+    def vacancies(self, name: str, avoided: frozenset[int]) -> set[int]:
+        """The ranks whose servers the job cannot use, or that are not being left."""
+        slots, being_left = self._slots, self.slots_being_left()
+        return {
+            rank
+            for rank, server in enumerate(self._rooms[name].servers)
+            if server in avoided
+            or not slots.are_usable((server,))
+            or slots.free_on(server) + being_left[server] < slots.width
+        }
+
+    def is_empty(self, name: str) -> bool:
+        return all(self._slots.free_on(s) == self._slots.width for s in self._rooms[name].servers)
+
+    def mend(self, name: str, servers: tuple[int, ...]) -> None:
+        if servers != (old := self._rooms[name].servers):
+            for server in (new := set(servers)).symmetric_difference(old):
+                self._slots.set_kept(server, server in new)
+            self._rooms[name] = _Room(servers, logged=False)
+            self._promises.restarts[name] = servers, self._promises.restarts[name][1]
+
+    def note_start(self, name: str) -> None:
+        """The log is not told of servers that were kept, in case it hands the start back."""
+        (self._drop if name in self.kept else self.give_up)(name)
+
     def give_up(self, name: str) -> tuple[int, ...]:
-        if name in self._rooms and self._rooms[name].logged:
+        if name in self.kept or (name in self._rooms and self._rooms[name].logged):
             self._given_up.append(name)
         return self._drop(name)
 
@@ -83,6 +128,10 @@ class Rooms:
         """The rooms that are ready, each with its job. Those that cannot be are given up."""
         slots, being_left = self._slots, self.slots_being_left() if self._rooms else Counter()
         for name, room in list(self._rooms.items()):
+            if name in self.kept:
+                if now_s > self.kept[name] + LATE_S:
+                    self.give_up(name)
+                continue
             request, leaving = queue.get(name), self.leaving.get(name)
             since_s, until_s = room.span_s = room.span_s or self._span_s(room, now_s)
             wanted = min(slots.width, request.accelerators) if request else slots.width
@@ -99,7 +148,8 @@ class Rooms:
     def among(self, front: Iterable[Request], queue: Queue) -> tuple[Request, ...]:
         """A stopped job that has a room goes early, to get back the part of a quota it held."""
         have_rooms = list(filter(None, map(queue.get, self._rooms)))
-        return *(request for request in have_rooms if request.stops), *front, *have_rooms
+        early = (each for each in have_rooms if each.stops or each.name in self.kept)
+        return *early, *front, *have_rooms
 
     def why_no_room(self, name: str) -> Waiting:
         """It may be behind some job for which slots are kept that are free already."""
@@ -115,7 +165,7 @@ class Rooms:
         for name, room in self._rooms.items():
             if not room.logged:
                 room.logged = True
-                news.append(RoomKept(name, room.servers))
+                news.append(RoomKept(name, room.servers, is_mended=name in self.kept))
         return news
 
     def _span_s(self, room: _Room, now_s: float) -> tuple[float, float]:
@@ -129,4 +179,6 @@ class Rooms:
         servers = self._rooms.pop(name).servers if name in self._rooms else ()
         for server in servers:
             self._slots.set_kept(server, False)
+        if self.kept.pop(name, None) is not None:
+            del self._promises.restarts[name]
         return servers

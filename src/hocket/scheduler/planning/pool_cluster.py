@@ -26,6 +26,7 @@ from hocket.model.planning import (
     RoomKept,
     Running,
     ServerChanged,
+    ServersKept,
     ServersSized,
     Start,
     TaskLeft,
@@ -80,11 +81,11 @@ class PoolCluster:
                 return replace(fact, recipe=name) if pool + slash == self._recipe_prefix else None
             case FlowsMeasured(job, outflows):
                 return FlowsMeasured(job, tuple(filter(None, map(self._outflows, outflows))))
-            case RoomKept(job, servers):
-                return RoomKept(job, tuple(map(own, servers)))
+            case RoomKept(_, servers) | ServersKept(_, servers):
+                fact = replace(fact, servers=tuple(map(own, servers)))
             case JobAdopted(_, placement, _, plan):
                 fact = replace(fact, placement=_placement(placement, own), plan=_plan(plan, own))
-        if isinstance(fact, JobQueued | JobAdopted) and fact.request.avoid:
+        if isinstance(fact, JobQueued | JobAdopted | ServersKept) and fact.request.avoid:
             return replace(
                 fact, request=replace(fact.request, avoid=tuple(map(own, fact.request.avoid)))
             )
@@ -99,8 +100,8 @@ class PoolCluster:
                 )
             case Replan(_, plan):
                 return replace(decision, plan=_plan(plan, outer))
-            case RoomKept(job, servers):
-                return RoomKept(job, tuple(map(outer, servers)))
+            case RoomKept(_, servers):
+                return replace(decision, servers=tuple(map(outer, servers)))
             case RecipeLearned(_, recipe):
                 return replace(decision, recipe=self._recipe_prefix + recipe)
         return decision

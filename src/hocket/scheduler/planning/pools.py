@@ -31,6 +31,7 @@ from hocket.model.planning import (
     JobQueued,
     Policy,
     QuotaSet,
+    ServersKept,
     Standing,
     Start,
     UsageCounted,
@@ -77,7 +78,7 @@ class Pools:
 
     def tell(self, fact: Fact) -> None:
         match fact:
-            case JobQueued(request) | JobAdopted(request):
+            case JobQueued(request) | JobAdopted(request) | ServersKept(request):
                 self._pool_of[request.name] = self._pools[self._cluster.pool(request.pool).name]
                 self._tell_of_job(request.name, fact)
             case JobGone(name):

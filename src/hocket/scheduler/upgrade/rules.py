@@ -17,6 +17,7 @@ from hocket.scheduler.core import restore
 from hocket.scheduler.core.attempts import (
     earlier_servers,
     gang_ports,
+    hardware,
     holds,
     lifecycle,
     resources,
@@ -47,6 +48,8 @@ def _not_found(state: State, task: Task, was_unheard: bool) -> None:
 FORMAT_5: Rules = {
     tasks.not_found: _not_found,
     tasks.unwithdrawn: lambda state, job: job,
+    hardware.fault: lambda state, job: None,
+    hardware.outlives_faults: lambda state, job: False,
     admission.split_login: lambda state, user, spec: (spec, {}),  # each job paid for its own
     transitions.judge: exits.judge_in_format_5,
     transitions.stop: stops.stop,

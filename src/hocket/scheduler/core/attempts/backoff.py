@@ -5,7 +5,7 @@ could wait for ever beside an idle one.
 """
 
 from hocket.model.plan import Placement
-from hocket.scheduler.core.attempts import bad_servers
+from hocket.scheduler.core.attempts import bad_servers, hardware, rooms
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import introduce
 from hocket.scheduler.core.state.state import State
@@ -19,6 +19,22 @@ MOST_AVOIDED = 8
 def avoiding(job: Job, server: int) -> Job:
     others = (other for other in job.backoff.avoid if other != server)
     return job.with_backoff(avoid=(*others, server)[-MOST_AVOIDED:])
+
+
+def after_attempt(job: Job, keeps_servers: bool) -> Job:
+    """Notes the server to avoid. A job that keeps its servers first tries a suspect once more."""
+    outcome = job.latest.outcome
+    if keeps_servers and outcome.suspect not in (None, job.backoff.retried):
+        return job.with_backoff(retried=outcome.suspect)
+    job = job.with_backoff(retried=None)
+    return job if outcome.avoid is None else avoiding(job, outcome.avoid)
+
+
+def before_recovery(state: State, job: Job) -> Job:
+    """A wide job meets faults of the hardware every few minutes, which is not early for it."""
+    if hardware.came_soon(job):
+        return before_restart(state, job.with_backoff(soon_faults=job.backoff.soon_faults + 1))
+    return before_restart(state, job.with_backoff(wait_s=0.0))
 
 
 def before_restart(state: State, job: Job) -> Job:
@@ -61,9 +77,11 @@ def steer_away(state: State, job: Job, placement: Placement) -> bool:
 
 
 def expire(state: State, job: Job) -> None:
-    """Ends a queued job's backoff, or else its avoidance of servers."""
+    """Ends a queued job's backoff, or else its room or its avoidance of servers."""
     if job.backoff.until_s:
         state.changes.facts += introduce(state.put_job(job.with_backoff(until_s=0.0)), state.ledger)
+    elif job.alarm_s != job.backoff.avoid_until_s:
+        rooms.expire(state, job)
     else:
         state.put_job(job.with_backoff(avoid=(), avoid_until_s=0.0))
         state.changes.new_requests.append(job.id)

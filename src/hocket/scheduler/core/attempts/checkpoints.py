@@ -11,7 +11,7 @@ trainers left, and the first row that holds for any task applies:
 
     facts                                                         outcome      at its time limit
     it was never started, or was refused a step                   unstarted    it is renewed
-    its server was lost                                           lost         it is renewed
+    its server was lost, or the `hardware` spoilt the save        lost         it is renewed
     a trainer left with an error                                  failed       it fails
     a trainer, or a script's trap, was there at the save limit    killed       it fails
     its trainers left well, and then `_WITHOUT_EVIDENCE` applies
@@ -35,6 +35,7 @@ from hocket.model.api import UNSAVED, JobStop, StopOutcome
 from hocket.model.arrays import id_order
 from hocket.model.messages import Exit
 from hocket.model.planning import StoppableChanged
+from hocket.scheduler.core.attempts import hardware
 from hocket.scheduler.core.attempts.outcome import AT_TIME_LIMIT
 from hocket.scheduler.core.attempts.verdicts import EndedTask, Verdict, ended_tasks
 from hocket.scheduler.core.state import recipes
@@ -131,6 +132,8 @@ def _judged(state: State, job: Job, tasks: list[EndedTask]) -> Job:
     for holds, instead, why in _WITHOUT_EVIDENCE:
         if outcome == "saved" and holds(job, ends):
             outcome, fault = instead, why
+    if outcome in ("failed", "killed") and (broken := hardware.fault(state, job)) is not None:
+        outcome, fault = "lost", f"{state.server_name(broken)} had a fault of its hardware"
     return _amend(job, outcome=outcome, fault=fault, output=end.output)
 
 

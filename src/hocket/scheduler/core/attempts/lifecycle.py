@@ -17,7 +17,9 @@ from hocket.scheduler.core.attempts import (
     backoff,
     bad_servers,
     checkpoints,
+    hardware,
     holds,
+    rooms,
     save_advice,
     stop_proposals,
 )
@@ -117,7 +119,10 @@ def _run_again(state: State, job: Job, batch: Batch, by: str) -> Done:
 
 
 def end_attempt(state: State, job: Job) -> None:
-    job = _settle(state, job)
+    keeps_servers = rooms.is_earned(state, job)
+    job = backoff.after_attempt(_settle(state, job), keeps_servers)
+    if not hardware.came_soon(job):
+        job = job.with_backoff(soon_faults=0)
     if (end := ending(state, job)) == "succeed":
         job = replace(job.with_attempt(outcome=NO_OUTCOME), reason="")
     elif end in ("fail", "cancel"):
@@ -133,17 +138,21 @@ def end_attempt(state: State, job: Job) -> None:
             holds.hold(state, job, "restore")
         case "hold_cancelled":
             holds.hold_cancelled(state, job)
+        case "recover":
+            job = backoff.before_recovery(state, replace(job, limit_used_s=0.0))
+            sentence = "is queued again with no restart used, since its hardware failed"
+            _requeue(state, job, sentence, keeps_servers)
         case "restart":
             job = replace(job, restarts_used=job.restarts_used + 1, limit_used_s=0.0)
-            number = f"{job.restarts_used} of {job.spec.restarts}"
-            _requeue(state, backoff.before_restart(state, job), f"is queued for restart {number}")
+            sentence = f"is queued for restart {job.restarts_used} of {job.spec.restarts}"
+            _requeue(state, backoff.before_restart(state, job), sentence, keeps_servers)
         case "renew":
             job = replace(job, queued_uptime_s=state.ledger.uptime_s, ran_s=0.0, limit_used_s=0.0)
             if job.stop_cause == "requeue":  # or a script could go round as fast as the log
                 job = backoff.before_restart(state, job)
             _requeue(state, job, "is queued again, with a new time limit")
         case "requeue":
-            _requeue(state, job, "is queued again")
+            _requeue(state, job, "is queued again", keeps_servers)
 
 
 def _what_was_left_out(state: State, job: Job) -> str:
@@ -160,8 +169,6 @@ def _settle(state: State, job: Job) -> Job:
     save_advice.count_fault(state, job)
     if (suspect := job.latest.outcome.suspect) is not None:
         bad_servers.blame(state, job, suspect)
-    if (server := job.latest.outcome.avoid) is not None:
-        job = backoff.avoiding(job, server)
     if job.stop_cause != "withdrawal":
         job = replace(job, standing=None)
     return conclude_stop(state, job)
@@ -172,12 +179,14 @@ def conclude_stop(state: State, job: Job) -> Job:
     return checkpoints.conclude(state, job) if checkpoints.is_under_way(job) else job
 
 
-def _requeue(state: State, job: Job, sentence: str) -> None:
+def _requeue(state: State, job: Job, sentence: str, keeps_servers: bool = False) -> None:
     if job.restored:
         holds.hold(state, job, "restore")
     elif job.is_element and elements.array_of(state, job).state == "held":
         holds.hold(state, job, None)
     else:
+        job = rooms.keep(state, job) if keeps_servers else job
+        sentence += ", and keeps its sound servers" * bool(job.keeps_until_s)
         holds.enqueue(state, backoff.renew_avoidance(state, job), "requeue", sentence)
 
 

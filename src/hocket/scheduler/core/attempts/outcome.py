@@ -234,14 +234,15 @@ def _lost(evidence: Evidence) -> Outcome | None:
     reason = evidence.in_words(task)
     if crash := evidence.first("crash"):
         reason += f", which may be why {evidence.in_words(crash)}"
-    return Outcome("failure", reason, avoid=evidence.server_at_fault(task))
+    server = evidence.server_at_fault(task)
+    return Outcome("failure", reason, avoid=server, lost=server)
 
 
 def _cut_off(evidence: Evidence) -> Outcome | None:
     if not ((crash := evidence.first("crash")) and (row := evidence.silent_at_the_crash())):
         return None
     reason = f"{evidence.name_of(row.server)} went silent, and then {evidence.in_words(crash)}"
-    return Outcome("failure", reason, crash.code, avoid=row.server)
+    return Outcome("failure", reason, crash.code, avoid=row.server, lost=row.server)
 
 
 def _crashed(evidence: Evidence) -> Outcome | None:

@@ -5,7 +5,8 @@ has the formula, and corrects the advice by the stalls that the attempt then mea
 """
 
 from hocket.gate.save_timer import best_interval_s
-from hocket.model.messages import NOT_CHECKED_YET, SaveAdvice, TaskStatus
+from hocket.model.messages import SaveAdvice, TaskStatus
+from hocket.scheduler.core.attempts import hardware
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import Task
@@ -47,10 +48,6 @@ def count_time(state: State, until_s: float) -> None:
 @replaceable
 def count_fault(state: State, job: Job) -> None:
     """Counts an attempt that is over, if the hardware ended it. A job's own crash says nothing."""
-    has_failed = job.stop_cause in ("failure", "hang")
-    for row in job.latest.rows:
-        is_lost = row.exit and row.exit.cause == "lost" and not row.forgotten
-        is_broken = has_failed and state.servers[row.server].problem not in ("", NOT_CHECKED_YET)
-        if row.started and (is_lost or is_broken):
-            state.ledger.fault_rate.count_fault(state.counters.tasks + job.latest.width)
-            return
+    was_hit = job.stop_cause in ("failure", "hang") or job.latest.lost_peers
+    if was_hit and job.latest.rows.started and hardware.fault(state, job) is not None:
+        state.ledger.fault_rate.count_fault(state.counters.tasks + job.latest.width)

@@ -38,8 +38,11 @@ def is_too_late(state: State, job: Job) -> bool:
 
 
 @replaceable
-def propose(state: State, job: Job, reason: str, by_planner: bool = False) -> None:
+def propose(
+    state: State, job: Job, reason: str, by_planner: bool = False, returns: bool = False
+) -> None:
     """A job that is still on standby has nothing to lose, and is not asked."""
+    job = job.with_attempt(returns=returns)
     if job.latest.standby:
         transitions.stop(state, job, "checkpoint", reason)
         return

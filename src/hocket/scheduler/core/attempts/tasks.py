@@ -8,7 +8,7 @@ from bisect import insort
 
 from msgspec.structs import replace
 
-from hocket.model.messages import Exit
+from hocket.model.messages import FAILED_CHECK, Exit
 from hocket.model.planning import StopCalledOff, TaskLeft
 from hocket.scheduler.core.attempts import lifecycle, orders
 from hocket.scheduler.core.attempts.transitions import judge, move, stop
@@ -54,6 +54,10 @@ def unwithdrawn(state: State, job: Job) -> Job:
     return move(state, replace(job, reason=""), "resume", "had been started after all")
 
 
+def looped(state: State, task: Task) -> None:
+    state.put_job(state.jobs[task.job].with_attempt(looped=True))
+
+
 def held(state: State, task: Task) -> None:
     job = state.jobs[task.job].with_row(task.node_rank, phase="held")
     orders.put_job(state, judge(state, job) if job.latest.proposal else job)
@@ -69,6 +73,8 @@ def gone(state: State, task: Task, end: Exit, loss: float = 0.0) -> None:
         job = lifecycle.stop_billing(state, job, tasks=1)
     now_s, silence = state.ledger.uptime_s, _silence(state, job, number)
     job = job.with_row(task.node_rank, phase="gone", exit=end, gone_s=now_s, silence=silence)
+    if server.problem.startswith(FAILED_CHECK):
+        job = job.with_row(task.node_rank, unhealthy=True)
     job = job.with_attempt(loss=loss) if loss else job
     if end.code and not job.stop_cause:
         job = _with_a_silent_peer(state, job)

@@ -9,8 +9,9 @@
 tasks are gone.
 
 Every placement begins a new numbered *attempt*. A *restart* is an attempt that follows a failure,
-and only those count against the number that the user allowed. A job that waits for anything but
-room is `held`: see `holds`. An array's own record never runs, and has a table of its own.
+and only those count against the number that the user allowed, unless the `hardware` failed. A job
+that waits for anything but room is `held`: see `holds`. An array's own record never runs, and has a
+table of its own.
 
 Only `move` changes a job's state, and only `judge` gives it a cause.
 These modules decide when an event happens:
@@ -28,7 +29,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import UNSAVED, JobState
 from hocket.model.planning import JobStopping
-from hocket.scheduler.core.attempts import orders
+from hocket.scheduler.core.attempts import hardware, orders
 from hocket.scheduler.core.attempts.outcome import Evidence
 from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.scheduler.core.state import elements
@@ -78,13 +79,14 @@ OVERRIDES: dict[StopCause, set[StopCause]] = {
     "requeue": {"time_limit", "failure", "checkpoint"},
 }
 
-# The last three put the job back in the queue. If it comes from a backup, they hold it instead.
+# The last four put the job back in the queue. If it comes from a backup, they hold it instead.
 Ending = Literal[
     "succeed",
     "fail",
     "cancel",
     "hold",
     "hold_cancelled",  # it becomes `cancelled` once it is known to run nowhere
+    "recover",  # from a fault of the hardware, after a backoff
     "restart",  # uses one of its restarts, after a backoff
     "renew",  # with a new time limit, at the back of the queue
     "requeue",  # in its old place
@@ -127,7 +129,8 @@ def _may_have_run_again(state: State, job: Job) -> bool:
     """Whether the job may have had a later attempt, which the restored backup does not know of."""
     may_be_requeued = job.spec.stoppable or bool(job.spec.batch and job.spec.batch.requeue)
     may_be_withdrawn = not job.latest.all_started
-    return job.restored and (job.has_restarts_left or may_be_requeued or may_be_withdrawn)
+    may_restart = job.has_restarts_left or hardware.outlives_faults(state, job)
+    return job.restored and (may_restart or may_be_requeued or may_be_withdrawn)
 
 
 def _may_have_been_renewed(state: State, job: Job) -> bool:
@@ -142,6 +145,7 @@ def _may_still_be_running(state: State, job: Job) -> bool:
 
 
 _AFTER_FAILURE: list[tuple[Condition, Ending]] = [
+    (hardware.excuses, "recover"),
     (_may_restart, "restart"),
     (_may_have_run_again, "hold"),
     (_always, "fail"),

@@ -26,6 +26,7 @@ from hocket.scheduler.core.attempts import (
     gang_ports,
     holds,
     resources,
+    rooms,
     save_advice,
     stop_proposals,
     transitions,
@@ -73,8 +74,8 @@ def carry_out(state: State, command: Decided) -> None:
             state="starting" | "running", latest=Attempt(partly_released=False)
         ) as job:
             _stop(state, job, stop)
-        case RoomKept(_, servers), Job() as job if job.state in _WANTS_ROOM or job.latest.proposal:
-            _keep_room(state, job, servers)
+        case RoomKept() as room, Job() as job if job.state in _WANTS_ROOM or job.latest.proposal:
+            rooms.note_decision(state, job, room)
         case Standing() as standing, Job(state="queued") as job:
             state.put_job(replace(job, standing=standing))
 
@@ -180,31 +181,18 @@ def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> 
         placed_s=ledger.at_s,
         placed_uptime_s=ledger.uptime_s,
         standby=is_gang,
+        in_kept_room=bool(job.keeps_until_s),
     )
 
 
 def _stop(state: State, job: Job, stop: Stop) -> None:
     if reason := _objection_to_stop(state, job):
         _hand_back(state, job, f"it may not be stopped: {reason}")
-        _give_up_room(state, stop.for_job)
+        rooms.note_refused_stop(state, stop.for_job)
     else:
         other = f"job {stop.for_job}" if stop.for_job else "another job"
         reason = _STOP_REASONS[stop.reason].format(other=other)
         stop_proposals.propose(state, job, reason, by_planner=True)
-
-
-def _keep_room(state: State, job: Job, servers: tuple[int, ...]) -> None:
-    if not all(pools.may_use(state.ledger.cluster, job.spec, number) for number in servers):
-        servers = ()
-        state.changes.facts.append(RoomKept(job.id, ()))
-    state.put_job(replace(job, room=servers))
-
-
-def _give_up_room(state: State, name: str | None) -> None:
-    """Stops keeping servers for a job, since it cannot have the rest of those that it needs."""
-    if name and (job := state.jobs.get(name)) and job.room:
-        state.put_job(replace(job, room=()))
-        state.changes.facts.append(RoomKept(name, ()))
 
 
 def _objection_to_stop(state: State, job: Job) -> str | None:

@@ -78,7 +78,8 @@ def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> boo
     if asks_more := is_longer or new.priority > old.priority:
         job = replace(job, queued_uptime_s=ledger.uptime_s)
     if is_revised := asks_more or new.priority < old.priority:
-        job = replace(job, standing=None, room=(), revised=ledger.position)
+        room = job.room if job.keeps_until_s else ()
+        job = replace(job, standing=None, room=room, revised=ledger.position)
     job = state.put_job(job, event)
     if job.is_placed:  # it has a new trainer, which may be the cure for a declined stop
         job = stop_proposals.end_pause(state, job.with_attempt(declines=0))

@@ -140,7 +140,8 @@ def _differs(state: State, task: Task, seen: TaskStatus) -> bool:
         return True
     row = state.row_of(task)
     has_changed = row.stalled != bool(seen.stalled_s) or (seen.held and row.phase != "held")
-    return bool(seen.exit) or not row.started or has_changed
+    is_first_to_loop = seen.looped and not state.jobs[task.job].latest.looped
+    return bool(seen.exit) or not row.started or has_changed or is_first_to_loop
 
 
 def report(state: State, command: Reported) -> None:
@@ -219,6 +220,8 @@ def _note_progress(state: State, task: Task, seen: TaskStatus, loss: float) -> N
     if end:
         tasks.gone(state, task, end, loss)
         return
+    if seen.looped and not state.jobs[task.job].latest.looped:
+        tasks.looped(state, task)
     if row.started and row.stalled != bool(seen.stalled_s):
         hangs.task_stalled(state, task, seen.stalled_s)
     if seen.held and row.phase != "held":

@@ -7,6 +7,7 @@ from collections.abc import Collection, Iterator
 from itertools import chain
 
 from hocket.scheduler.core.attempts.hangs import is_due_for_restart
+from hocket.scheduler.core.attempts.rooms import awaits_tasks_until_s
 from hocket.scheduler.core.attempts.sick_servers import sick_to_leave
 from hocket.scheduler.core.attempts.standby import launch_obstacle
 from hocket.scheduler.core.attempts.stop_proposals import why_overdue
@@ -71,8 +72,9 @@ def _remedies(state: State, lost_replicas: Collection[int]) -> Iterator[Command]
         if servers := state.attached[replica]:
             yield from (Detached(replica, some) for some in in_groups(servers))
     for job_id in sorted(state.partly_gone):
-        if not _is_saving(state, state.jobs[job_id]):
-            yield PartialRelease(job_id, state.jobs[job_id].attempt)
+        job = state.jobs[job_id]
+        if state.ledger.uptime_s >= awaits_tasks_until_s(state, job) and not _is_saving(state, job):
+            yield PartialRelease(job_id, job.attempt)
     for job_id in sorted(state.asked_to_stop):
         if why_overdue(state, state.jobs[job_id]):
             yield CallOffStop(job_id)

@@ -59,6 +59,13 @@ class Row(Struct, frozen=True, omit_defaults=True, gc=False):
     gone_s: float = 0.0  # the uptime when the exit was recorded
     silence: Silence | None = None  # its server's latest during the attempt, noted with the exit
     forgotten: bool = False  # a restore lost its real exit, so it counts as lost
+    unhealthy: bool = False  # its server's health check was failing when it was gone
+
+    @property
+    def is_broken(self) -> bool:
+        """Whether its task is gone, and its server was lost or is unhealthy."""
+        is_lost = self.exit is not None and self.exit.cause == "lost" and not self.forgotten
+        return is_lost or self.unhealthy
 
     @property
     def progress(self) -> TaskProgress:
@@ -142,6 +149,7 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     failed_rank: int | None = None  # the first process to fail, if the failure is the job's own
     suspect: int | None = None  # that process's server; see `bad_servers`
     avoid: int | None = None  # a server that the next attempt should keep off
+    lost: int | None = None  # a server that was lost or cut off, if that is why it failed
 
 
 NO_OUTCOME = Outcome()
@@ -167,10 +175,13 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     placed_uptime_s: float = 0.0
     late_launch_s: float = 0.0  # by so much at most, a lost connection put off a task's start
     standby: bool = False  # no task may start yet; see `standby`
+    in_kept_room: bool = False  # its job had kept servers until it was placed; see `rooms`
+    looped: bool = False  # some task has looped often enough to be expected to go on
     last_loop_s: float = 0.0  # while it is hung, about when it last looped
     lost_peers: tuple[int, ...] = ()  # the node ranks whose servers were fenced or rebooted
 
     proposal: ProposedStop | None = None
+    returns: bool = False  # after the stop that was last proposed, it is to keep its servers
     declines: int = 0  # of stops, since it was placed or its trainer was named
     resumed_s: float = 0.0  # the uptime of the latest decline
     ask_again_s: float = 0.0  # the uptime until which the planner leaves it alone; 0 after that

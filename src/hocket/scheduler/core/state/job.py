@@ -32,6 +32,9 @@ class Backoff(Struct, frozen=True, omit_defaults=True, gc=False):
     avoid_until_s: float = 0.0
     moves: int = 0  # off bad hardware, since one last helped; see `attempts.moves`
     moved_s: float = 0.0
+    room_until_s: float = 0.0  # read it as `Job.keeps_until_s`
+    retried: int | None = None  # the server of its last crash, if it was to restart there
+    soon_faults: int = 0  # of the hardware, in a row; see `hardware`
 
 
 NO_BACKOFF = Backoff()
@@ -91,7 +94,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     queued_uptime_s: float = 0.0  # its submission, or when it last went to the back of the queue
     ran_s: float = 0.0  # in the attempts that ended with a checkpoint
     limit_used_s: float = 0.0  # of its time limit, by stopped attempts since it last failed
-    room: tuple[int, ...] = ()  # servers that the planner is emptying for it
+    room: tuple[int, ...] = ()  # servers that are kept for it; see `rooms`
     # Its place in the queue and promised start, until all its tasks have started.
     standing: Standing | None = None
 
@@ -219,10 +222,16 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         return limit_s and max(0.1, limit_s - self.limit_used_s)
 
     @property
+    def keeps_until_s(self) -> float:
+        """The uptime until which its last servers are its room. 0 if they are not."""
+        return self.backoff.room_until_s if self.room else 0.0
+
+    @property
     def alarm_s(self) -> float:
-        """The uptime when its backoff, its avoidance or its pause of stops ends. 0 if none."""
+        """The uptime when its backoff, avoidance, room or pause of stops ends. 0 if none."""
         if self.state == "queued":
-            return self.backoff.until_s or self.backoff.avoid_until_s
+            later_s = filter(None, (self.backoff.avoid_until_s, self.keeps_until_s))
+            return self.backoff.until_s or min(later_s, default=0.0)
         return self.latest.ask_again_s if self.is_placed else 0.0
 
     @property

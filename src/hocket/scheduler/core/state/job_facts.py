@@ -5,7 +5,15 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from hocket.model.job import Request
-from hocket.model.planning import Fact, JobAdopted, JobGone, JobQueued, JobStopping, RoomKept
+from hocket.model.planning import (
+    Fact,
+    JobAdopted,
+    JobGone,
+    JobQueued,
+    JobStopping,
+    RoomKept,
+    ServersKept,
+)
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.state import State
@@ -26,7 +34,9 @@ def introduce(job: Job, ledger: Ledger) -> list[Fact]:
             facts.append(JobStopping(job.id, job.latest.stopped_uptime_s, saving))
         elif proposal := job.latest.proposal:
             facts.append(JobStopping(job.id, proposal.uptime_s))
-    if facts and job.room:
+    if job.keeps_until_s:
+        facts.append(ServersKept(_request(job, ledger), job.room, job.keeps_until_s))
+    elif facts and job.room:
         facts.append(RoomKept(job.id, job.room))
     return facts
 

@@ -1,0 +1,133 @@
+"""Making whole the room of a job that has kept its servers, and starting it there.
+
+With nothing missing it starts in place. Otherwise the cheapest of these is taken, by what the job
+would lose there for the rest of its run, and what the stops and the wait for them would cost:
+
+- idle servers, or those of smaller jobs that are stopped, take the ranks that are vacant
+- it is placed afresh, on any of those and its own. That is dear to work out, so it is tried only if
+  no swap gives a fair place.
+
+If none is to be had, it waits, and takes servers as they come free, before any other job.
+"""
+
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from hocket.planner.estimation.estimator import Estimator
+from hocket.planner.network.senders import Network
+from hocket.planner.packing.selection import Choice, Selector
+from hocket.planner.packing.window import Entry
+from hocket.planner.placement.placer import NEGLIGIBLE, Candidate
+from hocket.planner.stops.eviction import Evictor
+from hocket.planner.stops.mover import URGENT_RETRY_S, Mover
+from hocket.planner.stops.occupants import Occupant
+from hocket.planner.stops.rooms import Rooms
+from hocket.planner.stops.swaps import Offers
+
+
+class _Option(NamedTuple):
+    total_s: float  # in server-seconds
+    candidate: Candidate
+    occupants: list[Occupant]
+
+
+class Mender:
+    def __init__(
+        self, selector: Selector, rooms: Rooms, mover: Mover, network: Network, estimator: Estimator
+    ) -> None:
+        self._selector, self._rooms, self._mover = selector, rooms, mover
+        self._slots, self._window, self._placer = selector.slots, selector.window, selector.placer
+        self._network, self._estimator = network, estimator
+        self._evictor = Evictor(network, self._placer)
+
+    def starts(self) -> Iterator[Choice]:
+        """The highest priority first, and then the largest job, whose wait idles most."""
+        entries = filter(None, map(self._window.get, self._rooms.kept))
+        for entry in sorted(entries, key=lambda each: (-each.request.priority, -each.servers)):
+            if candidate := self._mend(entry):
+                yield Choice(entry, candidate)
+
+    def _mend(self, entry: Entry) -> Candidate | None:
+        name, servers = entry.request.name, self._rooms.servers_of(entry.request.name)
+        vacant = self._rooms.vacancies(name, self._window.avoided(entry))
+        sound = [server for rank, server in enumerate(servers) if rank not in vacant]
+        if not self._is_allowed(entry, sound):
+            self._rooms.give_up(name)
+        elif vacant:
+            return self._fill(entry, sound, vacant)
+        elif self._rooms.is_empty(name):
+            if option := self._priced(entry, servers, []):
+                return option.candidate
+            self._rooms.give_up(name)
+        return None
+
+    def _fill(self, entry: Entry, sound: list[int], vacant: set[int]) -> Candidate | None:
+        name, now_s, occupants = entry.request.name, self._window.now_s, []
+        idle = self._slots.idle_but(self._window.avoided(entry))
+        if abs(now_s - entry.stops_tried_s) >= URGENT_RETRY_S:
+            entry.stops_tried_s, occupants = now_s, self._occupants(entry)
+        elif entry.mended_at == self._slots.changes:
+            return None
+        cluster, servers = self._network.cluster, self._rooms.servers_of(name)
+        offers, segment = Offers(cluster, idle, occupants), entry.request.segment
+        whole = (swap for swap in offers.swaps(servers, vacant, segment) if swap.is_whole)
+        options = list(filter(None, (self._priced(entry, s.servers, s.occupants) for s in whole)))
+        if len(offers) >= len(vacant) and not any(self._is_fair(entry, each) for each in options):
+            options += self._afresh(entry, sound, idle, occupants)
+        if best := min(options, key=lambda each: each.total_s, default=None):
+            self._rooms.mend(name, tuple(best.candidate.servers.tolist()))
+            self._mover.stop_for(entry.request, best.occupants)
+            return best.candidate if self._rooms.is_empty(name) else None
+        for swap in Offers(cluster, idle).swaps(servers, vacant, segment):
+            if not swap.is_whole:
+                self._rooms.mend(name, swap.servers)
+        entry.mended_at = self._slots.changes
+        return None
+
+    def _occupants(self, entry: Entry) -> list[Occupant]:
+        """Those that are expected to have left before the room expires."""
+        left_s = self._rooms.kept[entry.request.name] - self._window.now_s
+        yielding = self._mover.yielding(entry.request, self._window.now_s)
+        return [each for each in yielding if self._save_s([each]) < left_s]
+
+    def _afresh(
+        self, entry: Entry, sound: list[int], idle: Sequence[list[int]], occupants: list[Occupant]
+    ) -> Iterator[_Option]:
+        shape, offered = self._window.shape(entry), [list[int]() for _ in idle]
+        for server in (*sound, *(server for own in idle for server in own)):
+            offered[self._network.cluster.rack_of[server]].append(server)
+        evictions = sorted(
+            self._evictor.options(shape, offered, occupants),
+            key=lambda each: each.total_s(shape) + entry.servers * self._save_s(each.occupants),
+        )
+        for eviction in evictions[:1]:
+            with self._network.without(job.request.name for job in eviction.jobs):
+                placed = self._placer.on(shape, eviction.servers)
+            if placed and (
+                option := self._priced(entry, placed.servers.tolist(), eviction.occupants)
+            ):
+                yield option
+
+    def _priced(
+        self, entry: Entry, servers: Sequence[int], occupants: list[Occupant]
+    ) -> _Option | None:
+        if not self._is_allowed(entry, servers):
+            return None
+        shape = self._window.shape(entry)
+        with self._network.without(job.request.name for each in occupants for job in each.jobs):
+            if (candidate := self._placer.as_ordered(shape, servers)) is None:
+                return None
+        stops_s = sum(each.cost_s for each in occupants) + entry.servers * self._save_s(occupants)
+        return _Option(candidate.draft.cost * shape.job.run_s + stops_s, candidate, occupants)
+
+    def _is_fair(self, entry: Entry, option: _Option) -> bool:
+        shape = self._window.shape(entry)
+        return option.candidate.draft.cost - shape.fair_cost <= NEGLIGIBLE * entry.servers
+
+    def _is_allowed(self, entry: Entry, servers: Sequence[int]) -> bool:
+        promise = self._selector.review()
+        return not promise or promise.allows(entry.request, list(servers))
+
+    def _save_s(self, occupants: list[Occupant]) -> float:
+        requests = (job.request for each in occupants for job in each.jobs)
+        return max(map(self._estimator.save_s, requests), default=0.0)

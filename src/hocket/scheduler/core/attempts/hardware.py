@@ -1,0 +1,40 @@
+"""Faults of the hardware, which use none of a job's restarts and are not held against its recipe.
+
+An attempt has met one if a server of its own was lost or cut off, or failed the health check that
+follows each task. Exit codes and a job's output prove nothing.
+
+A job can also be what breaks its servers, and it must not work its way through the cluster. A sound
+server fails once in some hundred days, so many faults in a row that each came within a server-day
+are put down to the job.
+"""
+
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.replaceable import replaceable
+from hocket.scheduler.core.state.state import State
+
+SOON_SERVER_S = 86_400.0
+MOST_SOON = 10  # in a row; a further one is a failure like any other
+
+
+@replaceable
+def fault(state: State, job: Job) -> int | None:
+    """The server whose fault ended the job's attempt, if one did. Every task must be gone."""
+    if (server := job.latest.outcome.lost) is not None:
+        return server
+    return next((row.server for row in job.latest.rows if row.is_broken), None)
+
+
+@replaceable
+def outlives_faults(state: State, job: Job) -> bool:
+    """Whether its user has said that it can safely run again."""
+    return bool(job.spec.restarts or job.spec.checkpoint)
+
+
+def excuses(state: State, job: Job) -> bool:
+    """Whether the job runs again after its failed attempt without using a restart."""
+    is_likely = job.backoff.soon_faults < MOST_SOON or not came_soon(job)
+    return is_likely and outlives_faults(state, job) and fault(state, job) is not None
+
+
+def came_soon(job: Job) -> bool:
+    return job.latest.lasted_s * job.latest.width < SOON_SERVER_S

@@ -1,0 +1,88 @@
+"""A job's room: the servers that are kept for it while it waits.
+
+The planner makes one by stopping other jobs. And a job that failed, or saved to leave a server that
+takes no jobs, *keeps* the servers that it had, in their order, through its backoff and any change
+of leader. The planner replaces those that it can no longer use. A room reserves no slot, so it has
+no part in what keeps attempts and jobs apart.
+
+Only an attempt that has looped earns that, or a job that always crashes would hold servers for
+ever. One that began in such a room hands it on, if its servers failed it before it could loop.
+"""
+
+from msgspec.structs import replace
+
+from hocket.model.planning import RoomKept
+from hocket.scheduler.core.attempts import hardware
+from hocket.scheduler.core.state import pools
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.state import State
+
+KEEP_S = 600.0
+
+
+def is_earned(state: State, job: Job) -> bool:
+    """Whether the job is to keep its servers if it runs again. Every task must be gone."""
+    attempt, cause = job.latest, job.stop_cause
+    if job.room or not _could_keep(state, job):
+        return False
+    if cause == "checkpoint":
+        servers = (state.servers[number] for number in job.placement.servers)
+        if not attempt.returns and all(server.usable for server in servers):
+            return False
+    elif cause not in ("failure", "hang", "withdrawal"):
+        return False
+    is_blameless = cause == "withdrawal" or hardware.fault(state, job) is not None
+    return attempt.looped or is_blameless
+
+
+def awaits_tasks_until_s(state: State, job: Job) -> float:
+    """Until when a failed job's idle servers wait for its last tasks to go, as for a fence.
+
+    Never past its time limit, on which a promised start may rest.
+    """
+    attempt, is_cut_short = job.latest, job.stop_cause in ("failure", "hang", "checkpoint")
+    if not (is_cut_short and _could_keep(state, job) and hardware.outlives_faults(state, job)):
+        return 0.0
+    return min(attempt.stopped_uptime_s + KEEP_S, job.request.killed_s(attempt.placed_uptime_s))
+
+
+def _could_keep(state: State, job: Job) -> bool:
+    attempt, pool = job.latest, state.ledger.cluster.pool(job.spec.pool)
+    has_whole_servers = len(job.placement.slots) == pool.accelerators_per_server
+    is_trusted = (attempt.looped or attempt.in_kept_room) and not job.restored
+    return has_whole_servers and is_trusted and not attempt.partly_released
+
+
+def keep(state: State, job: Job) -> Job:
+    """The time that a job took to save does not count against its room."""
+    now_s = state.ledger.uptime_s
+    until_s = KEEP_S + (now_s if job.stop_cause == "checkpoint" else job.latest.stopped_uptime_s)
+    if until_s <= max(now_s, job.backoff.until_s):
+        return job
+    return replace(job, room=job.placement.servers).with_backoff(room_until_s=until_s)
+
+
+def expire(state: State, job: Job) -> None:
+    state.put_job(_without_room(job), "gave up its servers, since it could not start in time")
+    state.changes.facts.append(RoomKept(job.id, ()))
+
+
+def note_decision(state: State, job: Job, room: RoomKept) -> None:
+    if room.is_mended and not job.keeps_until_s:  # the planner is about to hear that it expired
+        return
+    if not all(pools.may_use(state.ledger.cluster, job.spec, number) for number in room.servers):
+        state.put_job(_without_room(job))
+        state.changes.facts.append(RoomKept(job.id, ()))
+    else:
+        state.put_job(replace(job if room.is_mended else _without_room(job), room=room.servers))
+
+
+def note_refused_stop(state: State, for_job: str | None) -> None:
+    """Gives up the room that it was for. Kept servers wait for another way to make them whole."""
+    if for_job and (job := state.jobs.get(for_job)) and job.room and not job.keeps_until_s:
+        state.put_job(_without_room(job))
+        state.changes.facts.append(RoomKept(for_job, ()))
+
+
+def _without_room(job: Job) -> Job:
+    return replace(job, room=()).with_backoff(room_until_s=0.0)
