@@ -1,5 +1,6 @@
 """The promises hold in simulation, and the simulation notices when they are broken on purpose."""
 
+from collections import Counter
 from collections.abc import Callable
 from contextlib import closing
 from functools import partial
@@ -12,10 +13,12 @@ from hocket.model.plan import Plan
 from hocket.model.planning import JobQueued
 from hocket.model.spec import JobSpec
 from hocket.planner import slots
+from hocket.planner.stops.rooms import Rooms
 from hocket.scheduler.core import machine
 from hocket.scheduler.core.attempts import (
     backoff,
     checkpoints,
+    rooms,
     stop_proposals,
     tasks,
     transitions,
@@ -40,6 +43,7 @@ from tests.scheduler.simulation.world import (
     simulate,
     simulate_limits,
     simulate_pools,
+    simulate_rooms,
 )
 
 
@@ -61,6 +65,23 @@ def test_the_first_job_starts_by_its_latest_start(seed: int) -> None:
 @pytest.mark.parametrize("seed", [*range(4), 39])
 def test_promises_hold_with_pools_and_exclusions(seed: int) -> None:
     assert simulate_pools(seed).counts["tasks with exclusions"] > 0
+
+
+def test_failed_jobs_keep_their_servers_through_changes_of_leader() -> None:
+    counts = sum((simulate_rooms(seed).counts for seed in range(4)), Counter())
+    assert counts["restarts in place"] and counts["restarts with a swap"]
+    assert counts["rooms that outlasted a leader"]
+
+
+@pytest.mark.parametrize("bug", ["forgotten", "unearned"])
+def test_a_planted_bug_in_kept_servers_is_caught(bug: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    if bug == "forgotten":
+        monkeypatch.setattr(Rooms, "note_kept", lambda rooms, kept: None)
+    else:
+        monkeypatch.setattr(rooms, "is_earned", lambda state, job: True)
+    with pytest.raises(AssertionError, match="rooms:"):
+        for seed in range(10):
+            simulate_rooms(seed)
 
 
 def test_a_job_on_a_server_that_it_excludes_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -105,8 +105,7 @@ def test_a_job_waits_for_the_fence_of_a_second_fault(first, second, fails_s, sta
 
 @pytest.mark.parametrize("cause", ["crash", "hang", "dead", "rack"])
 @pytest.mark.parametrize("recipe", [None, "shared"])
-def test_a_fault_during_a_save_bars_no_stop_of_another_recipe(cause, recipe):
-    """The scheduler takes a crash or a hang there for a recipe that cannot save."""
+def test_a_fault_during_a_save_bars_no_later_stop(cause, recipe):
     low = replace(JOB, accelerators=48, iterations=20_000, save_s=30, recipe=recipe)
     high = replace(low, name="c", submit_s=2000, priority=1, save_s=None, recipe=None)
     jobs = low, replace(low, name="b"), high, replace(high, name="d", submit_s=7000)
@@ -117,7 +116,7 @@ def test_a_fault_during_a_save_bars_no_stop_of_another_recipe(cause, recipe):
     result = simulate(replace(sound, faults=(brief(cause, server, first.t + 1),)), "hocket")
     assert result.summary.faults.hits == 1
     stopped = {event.job for event in result.playback.events if isinstance(event, Stopped)}
-    assert (second.job in stopped) == (recipe is None or cause in ("dead", "rack"))
+    assert second.job in stopped
 
 
 def test_every_second_of_a_crash_is_accounted_for():

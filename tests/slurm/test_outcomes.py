@@ -38,7 +38,8 @@ def test_a_script_that_loses_a_server_goes_no_further_and_runs_again(
     os.kill(second_shim(), fault)
     output(client, job)
     assert Path("published").read_text() == "whole\n"
-    assert client.status(job).restarts_used == 1
+    status = client.status(job)
+    assert (status.attempt, status.restarts_used) == (2, 0)
 
 
 def test_a_step_that_the_script_never_saw_end_keeps_it_from_covering_a_lost_server(

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from hocket.agent.core.events import TaskId, TaskStalled
+from hocket.agent.core.events import TaskId, TaskLooped, TaskStalled
 from hocket.agent.shim.launch_table import LaunchEntry, LaunchTable, StallNote, write_entry
 from hocket.agent.telemetry.loops import Progress
 from hocket.agent.telemetry.stalls import Stalls
@@ -22,7 +22,7 @@ class Server:
         self.traffic: Progress | None = None
         self._table, self._entry = table, LaunchEntry("1", 1, [0], 7, None)
         self._memory = bytearray(CHANNEL_BYTES)
-        self._loops = 0
+        self._loops = self.said_looped = 0
         self._now_s = 0.0
         self.restart_agent()
 
@@ -53,7 +53,8 @@ class Server:
             self._now_s += 2
             said += self._stalls.look([self.launch], self._now_s)
         assert all(event.task == TaskId("1", 1) for event in said)
-        return [event.stalled_s for event in said]
+        self.said_looped += said.count(TaskLooped(TaskId("1", 1)))
+        return [event.stalled_s for event in said if isinstance(event, TaskStalled)]
 
     def look_away(self, seconds: int) -> None:
         self._now_s += seconds
@@ -70,6 +71,17 @@ def test_a_steady_loop_stalls_after_40_s_and_may_go_on(server: Server) -> None:
     assert server.wait(600) + server.loop() + server.loop() + server.wait(40) == []
     assert server.wait(2) == [40]
     assert server.wait(600) + server.loop() == [0]
+
+
+def test_each_agent_says_once_that_a_task_has_looped(server: Server) -> None:
+    server.loop(5)
+    assert server.said_looped == 0
+    server.loop()
+    server.loop()
+    assert server.said_looped == 1
+    server.restart_agent()
+    server.wait(10)
+    assert server.said_looped == 2
 
 
 def test_a_job_that_has_hardly_looped_never_stalls(server: Server) -> None:

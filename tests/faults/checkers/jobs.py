@@ -1,5 +1,6 @@
 """P1 to P3: a job is never lost, never started twice, and never shares a slot."""
 
+import math
 from collections import Counter
 from collections.abc import Iterator
 
@@ -9,9 +10,11 @@ from tests.faults.checkers.deadlines import TOLERATING_S
 from tests.faults.checkers.limits import reached_its_limit, was_sent_back
 from tests.faults.checkers.waits import is_doomed
 from tests.faults.history import History, Process, grouped
-from tests.faults.records import Call, FaultKind, Seen
+from tests.faults.records import Call, FaultKind, Order, Seen
 
 DESTROYING: frozenset[FaultKind] = frozenset({"power cut", "shutdown", "kill job"})
+CUTTING: frozenset[FaultKind] = frozenset({"partition"})
+ALIVE_S = 1.0  # a process that loops gives a sign more often
 FULL: frozenset[FaultKind] = frozenset({"full disk"})
 SPARING_AGENTS: frozenset[FaultKind] = frozenset({"pause job", "no telemetry"})
 SILENCING: frozenset[FaultKind] = frozenset({"kill", "pause", "partition", "full disk"})
@@ -49,6 +52,8 @@ def _judge_end(history: History, acknowledged: Call, end: Seen) -> str | None:
             pass  # `sound saves` judges whether it should have gone on
         case "failed" if end.attempt <= order.restarts:
             return f"failed with restarts left: {end.reason}"
+        case "failed" if _outlives_faults(order) and _lost_power(history, key, end.attempt):
+            return f"failed with its server, though it may run again: {end.reason}"
         case "failed" if 1 not in codes and not _lost_a_host(history, acknowledged, end):
             return f"failed on servers {end.servers}, though none was lost: {end.reason}"
     return None if end.state in FINISHED else f"is still {end.state} at the end"
@@ -99,9 +104,36 @@ def _is_allowed(history: History, key: str, attempt: int, allowed: int) -> bool:
         _was_stopped(history, key, job, earlier)
         or _was_withdrawn(history, key, job, earlier)
         or was_sent_back(history, key, earlier)
+        or _may_have_lost_a_server(history, key, job, earlier)
         for earlier in range(1, attempt)
     )
     return attempt <= allowed or attempt - sum(free) <= allowed
+
+
+def _outlives_faults(order: Order) -> bool:
+    return bool(order.restarts or (order.stoppable and order.names_checkpoint))
+
+
+def _may_have_lost_a_server(history: History, key: str, job: str, attempt: int) -> bool:
+    """A server of its own died, was cut off or lost its task, and the job may outlive that."""
+    if not any(call.order and _outlives_faults(call.order) for call in history.calls_of[key]):
+        return False
+    span_s = _span_s(history, key, attempt)
+    return bool(history.struck(history.ordered_to[job, attempt], *span_s, DESTROYING | CUTTING))
+
+
+def _lost_power(history: History, key: str, attempt: int) -> bool:
+    """A process of it was seen to live until just before its server's power was cut."""
+    if attempt > RELEASED_ATTEMPTS:
+        return False
+    unended = (
+        p for p in history.processes_of[key] if p.started.attempt == attempt and not p.exited
+    )
+    return any(
+        p.started.at_s < fault.began_s < p.last_sign_s + ALIVE_S
+        for p in unended
+        for fault in history.struck([p.started.server], p.started.at_s, math.inf, {"power cut"})
+    )
 
 
 def _was_stopped(history: History, key: str, job: str, attempt: int) -> bool:

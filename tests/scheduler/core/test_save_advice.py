@@ -57,7 +57,7 @@ def test_only_the_hardware_s_faults_count(how, faults):
     if how == "fenced":
         site.fence(0)
     else:
-        site.report(0, job, CRASH, problem="a GPU is lost" * (how == "unhealthy"))
+        site.report(0, job, CRASH, problem="health check: a GPU is lost" * (how == "unhealthy"))
     site.report(1, job, CRASH)
     rate = site.state.ledger.fault_rate
     assert (rate.faults, rate.task_s) == (faults, 200)

@@ -13,7 +13,7 @@ from hocket.scheduler.core.state.state import State
 ENDS = {
     "finish": (lambda _: Exit("exited", 0), "succeeded"),
     "crash": (lambda server: Exit("exited", 1, rank=server, failed_s=1e6 - server), "failed"),
-    "reboot": (lambda _: None, "failed"),
+    "reboot": (lambda _: None, "queued"),
     "save": (lambda _: Exit("exited", 0, save="in_time", checkpoint_changed=True), "queued"),
 }
 

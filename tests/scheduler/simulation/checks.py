@@ -9,6 +9,7 @@ from hocket.agent.core.events import Audit
 from hocket.model.messages import Launch
 from hocket.model.plan import Plan
 from hocket.model.planning import Start
+from hocket.model.spec import JobSpec
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import elements, snapshot
 from hocket.scheduler.core.state.commands import Decided, Entry, Requeue
@@ -18,6 +19,7 @@ from hocket.scheduler.replication.log import decode_entry
 from hocket.store.client import Put
 from hocket.store.layout import open_entry
 from tests.scheduler.invariants import contents, loaded, validate
+from tests.scheduler.simulation.kept_servers import KeptServers
 from tests.scheduler.simulation.latest_starts import LatestStarts
 from tests.scheduler.simulation.loops import Timeline
 from tests.scheduler.simulation.waits import Waits, jobs_of
@@ -31,6 +33,10 @@ def _run_key(key: str, job: str) -> str:
     return " ".join([key, *job.split("_")[1:]])
 
 
+def _outlives_faults(spec: JobSpec) -> bool:
+    return bool(spec.restarts or (spec.stoppable and spec.checkpoint))
+
+
 class Checks:
     def __init__(self, timeline: Timeline) -> None:
         self._timeline = timeline
@@ -38,6 +44,7 @@ class Checks:
         self.written_s = 0.0  # when its last entry was
         self.counts: Counter[str] = Counter()
         self.latest_starts = LatestStarts(self.counts)
+        self.kept_servers = KeptServers(self.truth, self.counts)
         self._waits = Waits(self.truth, self.counts)
         self.acknowledged: dict[str, str] = {}  # job by key
         self.refused: set[str] = set()
@@ -50,6 +57,10 @@ class Checks:
         self._requeued = set()  # jobs that a person has asked to stop, until that is settled
         self._withdrawn: set[tuple[str, int]] = set()  # attempts, of which no task may ever start
         self._unheard: set[tuple[str, int]] = set()  # attempts that have a reason to be withdrawn
+        self._powerless: set[tuple[str, int]] = (
+            set()
+        )  # attempts that lost a process with its server
+        self._suspect: set[tuple[str, int]] = set()  # attempts of which a server may have been lost
         self._completed: set[tuple[str, int, int]] = set()  # tasks that did all their work
         self._started: dict[tuple[str, int, int], str] = {}
         self._placements: dict[tuple[str, int], object] = {}
@@ -81,6 +92,7 @@ class Checks:
         self._waits.after(command, next(iter(results.values()), None))
         if isinstance(command, Decided) and isinstance(command.decision, Start):
             self.latest_starts.decided(self.truth, command.decision)
+        self.kept_servers.check(command)
         self.latest_starts.check(self.truth, self._waits.demoted)
         for job in self.truth.placed():
             first = self._plans.setdefault((job.id, job.version), job.plan)
@@ -134,6 +146,8 @@ class Checks:
                 rebooted = self.agents.get(number) != server.incarnation
                 if rebooted and attempt not in self._alive[number] and not standby:
                     self._harmed.add(attempt)
+                if (rebooted or server.replica is None) and not standby:
+                    self._suspect.add(attempt)
                 if standby and (rebooted or server.replica is None):
                     self._unheard.add(attempt)
 
@@ -143,7 +157,10 @@ class Checks:
         assert (key, attempt, launch.node_rank) not in self._started, "P2: a task started twice"
         self._started[key, attempt, launch.node_rank] = launch.job
         assert (launch.job, attempt) not in self._withdrawn, "P2: a withdrawn attempt began"
-        free = sum(self._is_free(launch.job, earlier) for earlier in range(attempt))
+        excused = self._suspect if _outlives_faults(launch.spec) else ()
+        free = sum(
+            self._is_free(launch.job, n) or (launch.job, n) in excused for n in range(attempt)
+        )
         assert attempt <= launch.spec.restarts + free + 1, "P2: a restart that nobody asked for"
         placement = launch.slots, [peer.server for peer in launch.peers]
         assert self._placements.setdefault((key, attempt), placement) == placement, "P2: placement"
@@ -178,6 +195,10 @@ class Checks:
         del self._alive[server][launch.job, launch.attempt]
         if failed:
             self._harmed.add((launch.job, launch.attempt))
+
+    def lost_power(self, server: int, launch: Launch) -> None:
+        self._powerless.add((launch.job, launch.attempt))
+        self.exited(server, launch, failed=True)
 
     def completed(self, launch: Launch) -> None:
         self._completed.add((_run_key(launch.key, launch.job), launch.attempt, launch.node_rank))
@@ -229,7 +250,9 @@ class Checks:
                 (key, job.attempt, node_rank) in self._completed for node_rank in range(tasks)
             )
             assert done or job.state != "succeeded", "P13: a job succeeded with work left to do"
-            failures = sum(not self._is_free(job_id, n + 1) for n in range(job.attempt))
+            excused = self._powerless if _outlives_faults(job.spec) else ()
+            attempts = ((job_id, n + 1) for n in range(job.attempt))
+            failures = sum(not (self._is_free(*each) or each in excused) for each in attempts)
             is_out_of_time = job.stop_cause == "time_limit" and job.spec.time_limit_s
             failed = job.state == "failed" and not is_out_of_time
             assert not failed or failures > job.spec.restarts, "P13: a restart was lost"

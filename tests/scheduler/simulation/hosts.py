@@ -19,6 +19,7 @@ from tests.scheduler.simulation.loops import Loop
 from tests.scheduler.simulation.nodes import Network, Node
 
 KILLED, AT_ITS_LIMIT = 137, -1
+LOOPS = "loops"  # the name of a job whose tasks do
 SAVES = {0: "in_time", 255: "failed", 1: "failed", 143: "failed", KILLED: "too_late"}
 
 
@@ -134,7 +135,7 @@ class Host:
         self._table.clear()
         self._power_cuts += 1
         for name in list(self.processes):
-            self._checks.exited(self.number, self.processes.pop(name).launch, failed=True)
+            self._checks.lost_power(self.number, self.processes.pop(name).launch)
 
     def replay(self) -> None:
         """Something that was once said, to or by this boot or an earlier one, arrives again."""
@@ -233,6 +234,15 @@ class Host:
         if limit_s := launch.spec.time_limit_s:
             self.loop.call_later(limit_s + launch.spec.grace_s, self._end, name, AT_ITS_LIMIT)
         self._handle(events.TaskStarted(name))
+        if launch.spec.name == LOOPS:
+            self.loop.call_later(1.0, self._loop, name)
+
+    def _loop(self, name: TaskId) -> None:
+        if process := self.processes.get(name):
+            self._checks.kept_servers.looped.add((name.job, name.attempt))
+            self._handle(events.TaskLooped(name))
+            if not process.ending:
+                self.loop.call_later(messages.PING_EVERY_S, self._loop, name)
 
     def _apply(self, launch: Launch) -> None:
         if process := self.processes.get(TaskId(launch.job, launch.attempt)):

@@ -19,7 +19,7 @@ from hocket.scheduler.replication import compaction
 from hocket.scheduler.timeouts import until
 from tests.scheduler.pooled_jobs import POOLS, in_any_pool
 from tests.scheduler.simulation.checks import Checks
-from tests.scheduler.simulation.hosts import Host
+from tests.scheduler.simulation.hosts import LOOPS, Host
 from tests.scheduler.simulation.loops import Loop, Timeline
 from tests.scheduler.simulation.nodes import REPLICAS, START_S, Network, Node
 from tests.scheduler.simulation.store import Store
@@ -42,6 +42,12 @@ def simulate(seed: int, stops: bool = False, decline_chance: float = 0.0) -> Che
 
 def simulate_limits(seed: int) -> Checks:
     with closing(LimitedWorld(seed)) as world:
+        world.run()
+    return world.checks
+
+
+def simulate_rooms(seed: int) -> Checks:
+    with closing(LoopingWorld(seed)) as world:
         world.run()
     return world.checks
 
@@ -296,6 +302,29 @@ class LimitedWorld(World):
         command, grace_s = ("sleep", str(run_s)), self.random.choice([0, 8])
         size = self.random.choice([2, 4, 8, 8, 8, 16, 32, 48])
         return JobSpec(command, size, time_limit_s=limit_s, grace_s=grace_s)
+
+
+class LoopingWorld(World):
+    """Hocket's own planner, jobs that loop and restart, and a new leader as they keep servers."""
+
+    policy = "hocket"
+
+    def run(self) -> None:
+        self.checks.kept_servers.on_kept = self._perhaps_depose
+        for _ in range(4):
+            self.loop.call_at(self.random.uniform(5, FAULTS_S), self._lose_a_server)
+        super().run()
+
+    def _lose_a_server(self) -> None:
+        self.loop.call_later(self.random.uniform(1, 25), self._power_off())
+
+    def _perhaps_depose(self) -> None:
+        if self.timeline.now_s < FAULTS_S and self.timeline.chance(0.5):
+            self.loop.call_soon(lambda: self.loop.call_later(5.0, self._crash_replica()))
+
+    def _spec(self) -> JobSpec:
+        command, size = ("sleep", str(self.random.uniform(1, 8))), self.random.choice([8, 16, 24])
+        return JobSpec(command, size, LOOPS * self.timeline.chance(0.8), restarts=2)
 
 
 class PooledWorld(World):

@@ -8,6 +8,7 @@ server fails once in some hundred days, so many faults in a row that each came w
 are put down to the job.
 """
 
+from hocket.model.messages import RELEASED_ATTEMPTS
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
@@ -26,8 +27,11 @@ def fault(state: State, job: Job) -> int | None:
 
 @replaceable
 def outlives_faults(state: State, job: Job) -> bool:
-    """Whether its user has said that it can safely run again."""
-    return bool(job.spec.restarts or job.spec.checkpoint)
+    """Whether its user has said that it can safely run again.
+
+    A release after a restore leaves a job no restarts, since nobody knows how many it has had.
+    """
+    return bool(job.spec.checkpoint or (job.spec.restarts and job.attempt < RELEASED_ATTEMPTS))
 
 
 def excuses(state: State, job: Job) -> bool:
