@@ -1,7 +1,7 @@
 """The real state machine and the real planner, while users, agents and operators act at random.
 
 The planner knows only the facts that it is sent. It must still agree with a new planner that is
-briefed from a snapshot, and it must never leave an idle cluster waiting.
+briefed from a snapshot, and it must never leave an idle cluster waiting. So must a follower's.
 """
 
 import itertools
@@ -21,6 +21,7 @@ from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import commands, snapshot
 from hocket.scheduler.core.state.commands import Command, Entry, Proposal
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.planning.following import Untold
 from tests.scheduler.core.driver import OK, START_S
 from tests.scheduler.invariants import loaded, validate
 
@@ -36,8 +37,10 @@ class Site:
         self._names = map(str, itertools.count())
         self._facts: list[Fact] = []
         self.cluster = Cluster.regular(random.randint(1, 4), random.randint(1, 4), spines=2)
+        self._untold = Untold()
         self.do(commands.Bootstrap(self.cluster))
         self.planner, self._facts = self.briefed(self.state), []
+        self.follower, self._untold = self.briefed(self.state), Untold()
 
     def briefed(self, state: State) -> Planner:
         planner = make_planner(self._policy, self.cluster)
@@ -48,7 +51,13 @@ class Site:
     def do(self, *some: Command) -> None:
         position, proposals = self.state.ledger.position + 1, tuple(Proposal(0, c) for c in some)
         self._facts += apply(self.state, Entry(1, position, 0, 0.0, proposals, self.now_s)).facts
+        self._untold.note(self.state.changes)
         validate(self.state)
+
+    def follow(self) -> None:
+        for fact in filter(None, self._untold.take(self.state)):
+            self.follower.tell(fact)
+        self.follower.stand_by()
 
     def think(self) -> list[Command]:
         facts, self._facts = self._facts, []
@@ -111,6 +120,13 @@ def beliefs(planner: Planner) -> object:
     return placements, waiting, planner.slots.idle, planner.slots.free_accelerators
 
 
+def memories(planner: Planner) -> object:
+    """What the log says in more detail than a leader's planner knows."""
+    running = {n: (j.request, j.started_s, j.plan, j.profile) for n, j in planner.running.items()}
+    waiting = [(each, planner._promises.standing(each.name)) for each in planner.queue]
+    return beliefs(planner), running, waiting, planner.slots.kept, +planner.held
+
+
 @pytest.mark.parametrize("policy", ["hocket", "best-fit"])
 @pytest.mark.parametrize("seed", range(SEEDS))
 def test_the_planner_agrees_with_the_state_and_never_stalls(policy: Policy, seed: int) -> None:
@@ -119,10 +135,14 @@ def test_the_planner_agrees_with_the_state_and_never_stalls(policy: Policy, seed
         site.now_s += random.choice([0, 1, 300])
         decided = site.think()
         site.do(site.anything(), *decided, site.anything())
+        if random.random() < 0.3:
+            site.follow()
         if step % 10 == 0:
             site.settle()
             fresh = site.briefed(loaded(snapshot.encode(site.state)))
             assert beliefs(site.planner) == beliefs(fresh)
+            site.follow()
+            assert memories(site.follower) == memories(fresh)
             assert site.state.ledger.timing or not any(j.plan.turns for j in site.state.placed())
 
     site.do(*(commands.SetLink(link, None) for link in site.state.ledger.link_gbps))

@@ -82,6 +82,10 @@ class Planner(ABC):
     def decide(self, now_s: float) -> list[Decision]:
         """Do a bounded amount of work."""
 
+    def stand_by(self) -> None:
+        """In place of `decide`, while another planner decides. Drops the work that facts left."""
+        return
+
     def catch_up(self, now_s: float) -> None:
         """Works out where jobs could go, once for many facts. `decide` begins with this."""
         for name in self._with_needs if self._is_resized else ():

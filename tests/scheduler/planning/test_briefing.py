@@ -22,7 +22,7 @@ class Briefed(Exception):
 def test_other_work_has_its_turn_after_every_few_jobs(monkeypatch: pytest.MonkeyPatch) -> None:
     made, told, seen = 0, 0, [0]
 
-    def briefing(_: object) -> Iterator[Fact]:
+    def standing_facts(_: object) -> Iterator[Fact]:
         nonlocal made
         for made in range(1, FACTS + 1):  # noqa: B007
             yield QuotaSet("tenant", 1)
@@ -43,7 +43,7 @@ def test_other_work_has_its_turn_after_every_few_jobs(monkeypatch: pytest.Monkey
         with suppress(Briefed):
             await task
 
-    monkeypatch.setattr(driver, "briefing", briefing)
+    monkeypatch.setattr(driver, "standing_facts", standing_facts)
     asyncio.run(lead())
     assert sum(seen) == FACTS
     assert max(seen) <= 250

@@ -1,9 +1,13 @@
-"""How the leader drives its planner: facts from the log go in, and decisions come out to the log.
+"""How a replica drives its planner: facts from the log go in, and decisions come out to the log.
 
 The planner assumes that its decisions take effect, so each is either applied or answered by a fact
-that undoes it. A new epoch or a changed cluster raises the state's *generation*: decisions that are
-still on their way are then ignored, and the planner is briefed anew. A *round* of planning begins
-only when the last one's decisions are in the log, so a planner that dies leaves none pending.
+that undoes it. A new epoch or a changed setting raises the state's *generation*: decisions that are
+still on their way are then ignored, so a planner that has made any is briefed anew. A *round* of
+planning begins only when the last one's decisions are in the log, so a planner that dies leaves
+none pending.
+
+A follower's planner decides nothing, and is kept up to date (see `following`). So an election does
+not outdate it, and it places jobs as soon as its replica leads.
 
 The planner runs in another process, where `planner_host` calls its `decide`. All of its times are
 uptimes, so no wall clock can mislead it.
@@ -17,7 +21,7 @@ import logging
 import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
-from itertools import accumulate, chain, islice, takewhile
+from itertools import accumulate, chain, takewhile
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -35,7 +39,7 @@ from hocket.model.planning import (
     Waiting,
 )
 from hocket.scheduler import timeouts
-from hocket.scheduler.core.attempts.briefing import briefing
+from hocket.scheduler.core.attempts.briefing import overdue_switches, standing_facts
 from hocket.scheduler.core.jobs import arrays
 from hocket.scheduler.core.state.commands import Decided
 from hocket.scheduler.core.state.job import Job
@@ -43,12 +47,19 @@ from hocket.scheduler.core.state.job_facts import with_new_requests
 from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.state import Changes
 from hocket.scheduler.planning.explanations import Explanations
+from hocket.scheduler.planning.following import Untold
 from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
 from hocket.scheduler.replication.leadership import Leadership
 from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.replication.proposals import Proposals
 from hocket.scheduler.telemetry.flows import MeasuredFlows
-from hocket.scheduler.timeouts import BEST_FIT_S, LOADING_BORNE_S, PLANNER_TICK_S, RETRY_S
+from hocket.scheduler.timeouts import (
+    BEST_FIT_S,
+    FOLLOWING_S,
+    LOADING_BORNE_S,
+    PLANNER_TICK_S,
+    RETRY_S,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -72,7 +83,10 @@ class Planning:
         self._leadership = leadership
         self._proposals = proposals
         self._flows = flows
-        self._generation: int | None = None  # that the planner has been briefed for
+        self._epoch, self._elections = log_follower.state.ledger.epoch, 0
+        self._briefed: tuple[int, int] | None = None  # for which `_settings`
+        self._deciding_in: int | None = None  # the epoch, once the planner has taken over
+        self._untold = Untold()  # until then
         self._failed_s: deque[float] = deque([-math.inf] * FAILURES_BORNE, FAILURES_BORNE)
         self.plainly = False
         self._is_loading = True
@@ -84,10 +98,17 @@ class Planning:
         self._wake = asyncio.Event()
 
     def changed(self, changes: Changes | None) -> None:
-        if not self._is_current():
+        epoch = self._log_follower.state.ledger.epoch
+        self._epoch, self._elections = epoch, self._elections + (epoch != self._epoch)
+        if changes is None or not self._is_briefed():
+            self._briefed = None
             self._note_waiting()
             self._wake.set()
-        elif changes and (changes.facts or changes.new_requests):
+        elif self._deciding_in is None:
+            self._untold.note(changes)
+            if self._leadership.leading:
+                self._wake.set()
+        elif changes.facts or changes.new_requests:
             self._facts += changes.facts
             self._new_requests += changes.new_requests
             self._wake.set()
@@ -109,19 +130,19 @@ class Planning:
                 await self._serve()
             except PlannerFailed as failure:
                 logger.error("Starting a new planner, because %s.", failure)
-                self._generation, self._is_loading, self._awaited_s = None, True, math.inf
+                self._briefed, self._is_loading, self._awaited_s = None, True, math.inf
                 self._failed_s.append(timeouts.now_s())
                 await asyncio.sleep(PLANNER_TICK_S)
 
     async def _serve(self) -> None:
-        await self._play(Round())  # a follower's planner is loaded and waiting
+        await self._play(Round())
         while True:
             plainly = self._keeps_failing() or self._loads_slowly()
-            if self._is_current() and self.plainly == plainly:
-                await self._plan()
+            if self._is_briefed() and self.plainly == plainly:
+                await (self._plan() if self._is_current() else self._follow())
                 continue
-            self._generation, self._facts, self._measured, self.plainly = None, [], {}, False
-            if self._leadership.leading and (plainly or not self._is_loading):
+            self._briefed, self._facts, self._measured, self.plainly = None, [], {}, False
+            if self._may_brief(plainly):
                 await self._brief(plainly)
             elif self._is_loading:
                 await asyncio.sleep(RETRY_S)
@@ -134,9 +155,24 @@ class Planning:
         self._is_loading = reply.is_loading
         return reply
 
+    def _settings(self) -> tuple[int, int]:
+        """It changes whenever the state does in a way that no fact tells."""
+        ledger = self._log_follower.state.ledger
+        return ledger.generation - self._elections, ledger.restored_s
+
+    def _is_briefed(self) -> bool:
+        epoch = self._log_follower.state.ledger.epoch
+        leads_on = self._leadership.leading and self._deciding_in == epoch
+        return self._briefed == self._settings() and (leads_on or self._deciding_in is None)
+
     def _is_current(self) -> bool:
-        generation = self._log_follower.state.ledger.generation
-        return self._generation == generation and self._leadership.leading
+        return self._deciding_in is not None and self._is_briefed()
+
+    def _may_brief(self, plainly: bool) -> bool:
+        """Only a leader needs a stand-in."""
+        if plainly:
+            return self._leadership.leading
+        return not self._is_loading and bool(self._log_follower.state.servers)
 
     def _keeps_failing(self) -> bool:
         """Whether to fall back on best-fit.
@@ -155,16 +191,37 @@ class Planning:
 
     async def _brief(self, plainly: bool) -> None:
         state = self._log_follower.state
-        self._generation = state.ledger.generation
-        facts = chain(briefing(state), self._flows.take_all())
+        self._briefed, self._deciding_in, self._untold = self._settings(), None, Untold()
+        facts = chain(standing_facts(state), self._flows.take_all())
         self.plainly = plainly
         if plainly and self._keeps_failing():
             logger.error("Placing jobs by best-fit for a while, because the planner keeps failing.")
         elif plainly:
             logger.warning("Placing jobs by best-fit until the planner has loaded or compiled.")
         await self._play(Round(cluster=state.ledger.cluster, plainly=self.plainly))
-        while self._is_current() and (some := await _next_round_of(facts)):
-            await self._play(Round(facts=some))
+        await self._tell(facts)
+
+    async def _follow(self) -> None:
+        """Tells the planner what the log has changed. On a leader, it then takes over."""
+        state, leading = self._log_follower.state, self._leadership.leading
+        facts = self._untold.take(state)
+        if leading:
+            self._deciding_in = state.ledger.epoch
+            await self._tell(chain(self._noting_adoptions(facts), overdue_switches(state)))
+            return
+        await self._tell(self._noting_adoptions(facts))
+        await self._tell(iter(self._flows.take_news()))
+        if not self._leadership.leading:
+            await timeouts.wait(self._wake, FOLLOWING_S)
+
+    def _noting_adoptions(self, facts: Iterator[Fact | None]) -> Iterator[Fact | None]:
+        for fact in facts:
+            self._flows.note_told([fact] if fact else ())
+            yield fact
+
+    async def _tell(self, facts: Iterator[Fact | None]) -> None:
+        while self._is_briefed() and (some := await _next_round_of(facts)):
+            await self._play(Round(facts=some, follows=not self._leadership.leading))
 
     async def _plan(self) -> None:
         ledger = self._log_follower.state.ledger
@@ -225,12 +282,15 @@ class Planning:
             await results[-1]
 
 
-async def _next_round_of(facts: Iterator[Fact]) -> list[Fact]:
+async def _next_round_of(facts: Iterator[Fact | None]) -> list[Fact]:
     some: list[Fact] = []
-    for fact in islice(facts, FACTS_A_ROUND):
-        some.append(fact)
-        if len(some) % FACTS_A_SLICE == 0:
+    for steps, fact in enumerate(facts, 1):
+        if fact:
+            some.append(fact)
+        if steps % FACTS_A_SLICE == 0:
             await asyncio.sleep(0)
+        if len(some) == FACTS_A_ROUND:
+            break
     return some
 
 

@@ -40,6 +40,8 @@ class PlannerHost:
                 planner.tell(replace(fact, request=interned_request(fact.request)))
             else:
                 planner.tell(fact)
+        if round_.follows:
+            planner.stand_by()
         decisions = [] if round_.decide_at_s is None else planner.decide(round_.decide_at_s)
         if round_.explain == WHOLE_QUEUE:
             return PlannerReply(decisions, planner.busy, planner.forecast(round_.backlogs))

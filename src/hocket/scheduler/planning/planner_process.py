@@ -19,6 +19,7 @@ class Round(Struct, frozen=True):
     decide_at_s: float | None = None
     explain: str | None = None  # a job, or `WHOLE_QUEUE`
     plainly: bool = False  # with `cluster`: plan by best-fit, whatever the policy
+    follows: bool = False  # the leader's planner answers these facts; see `Planner.stand_by`
     backlogs: dict[str, int] = {}  # with `WHOLE_QUEUE`: see `Planner.forecast`
 
 

@@ -121,6 +121,10 @@ class Pools:
         self.busy = any(pool.planner.busy for pool in claims) or bool(decisions and any(changed))
         return decisions
 
+    def stand_by(self) -> None:
+        for pool in self._pools.values():
+            pool.planner.stand_by()
+
     def explain(self, name: str) -> Explanation | None:
         pool = self._pool_of.get(name)
         return pool.part.explanation_outside(pool.planner.explain(name)) if pool else None

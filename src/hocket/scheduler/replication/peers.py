@@ -32,6 +32,7 @@ class Greeting(Struct, frozen=True, tag=True):
     ready: bool = False  # it is up with the log, and so knows the jobs that reports are about
     switches_off: bool = False  # it has a power command
     digests: dict[tuple[int, int], int] = {}  # of its state, by epoch and position
+    hung_up: tuple[int, ...] = ()  # those that closed their connection, and have not greeted since
 
 
 class Forward(Struct, frozen=True, tag=True):
@@ -125,6 +126,7 @@ class Peers:
         self.digests: dict[tuple[int, int], int] = {}  # this one's latest
         self.greetings: dict[int, Greeting] = {}
         self._heard_s: dict[int, float] = {}
+        self._hung_up_s: dict[int, float] = {}
 
     def broadcast(self, message: PeerMessage) -> None:
         for peer in self.others:
@@ -135,12 +137,23 @@ class Peers:
     ) -> None:
         hears = tuple(filter(self._hears, self.others))
         reaches = tuple(filter(self.reaches, hears))
-        own = self.switches_off, self.digests
+        own = self.switches_off, self.digests, tuple(self._hung_up_s)
         self.broadcast(Greeting(position, hears, reaches, clock_errors_ms, racks, ready, *own))
 
     def greeted(self, peer: int, greeting: Greeting) -> None:
         self.greetings[peer] = greeting
         self._heard_s[peer] = now_s()
+        self._hung_up_s.pop(peer, None)
+
+    def hung_up(self, peer: int) -> None:
+        self._hung_up_s.setdefault(peer, now_s())
+
+    def left_most_s(self, replica: int) -> float:
+        """When it hung up on this one, if it has on a majority, as a process does that dies."""
+        reached = (peer for peer in self.others if peer != replica and self.reaches(peer))
+        agreeing = sum(replica in self.greetings[peer].hung_up for peer in reached)
+        is_most = 2 * (1 + agreeing) > self.replicas
+        return self._hung_up_s.get(replica, math.inf) if is_most else math.inf
 
     def reaches(self, replica: int) -> bool:
         return replica == self.me or (

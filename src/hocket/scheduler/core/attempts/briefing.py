@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from copy import copy
+from itertools import chain
 
 from hocket.model import planning
 from hocket.model.arrays import id_order
@@ -16,6 +17,22 @@ from hocket.scheduler.core.state.state import State
 
 def briefing(state: State) -> Iterator[planning.Fact]:
     """The facts as of this call, however much later they are read."""
+    return chain(standing_facts(state), overdue_switches(state))
+
+
+def overdue_switches(state: State) -> list[planning.Fact]:
+    """For a planner that is about to decide for the first time.
+
+    The last leader may have died between a switch and the plans that it calls for. And a planner
+    adopts jobs as they are, so it must be told to time those of its stand-in.
+    """
+    stale = (j for j in state.placed() if j.latest.untimed or (j.plan.turns and not j.timing))
+    facts: list[planning.Fact] = [planning.TimingSwitched(job.id, job.timing) for job in stale]
+    return facts if state.ledger.timing else [*facts, planning.TimingSwitched(None, on=False)]
+
+
+def standing_facts(state: State) -> Iterator[planning.Fact]:
+    """The part of a briefing that calls for no decision."""
     ledger = state.ledger
     site: list[planning.Fact] = [
         *remembered(state),
@@ -52,11 +69,5 @@ def _facts(
     yield from site
     for job in placed:
         yield from introduce(job, ledger)
-    # The last leader may have died between a switch and the plans that it calls for.
-    # And a planner adopts jobs as they are, so it must be told to time those of its stand-in.
-    stale = (job for job in placed if job.latest.untimed or (job.plan.turns and not job.timing))
-    yield from (planning.TimingSwitched(job.id, job.timing) for job in stale)
-    if not ledger.timing:
-        yield planning.TimingSwitched(None, on=False)
     for job in sorted(queued, key=lambda job: id_order(job.id)):
         yield from introduce(job, ledger)

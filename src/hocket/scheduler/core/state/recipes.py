@@ -46,6 +46,7 @@ def recipe_of(spec: JobSpec) -> str:
 
 def remember(state: State, learned: RecipeLearned) -> None:
     put(state.ledger.recipes, learned.user, learned.recipe, learned.stats)
+    state.changes.recipes.append(learned)
 
 
 def put(by_user: dict[str, dict[str, Known]], user: str, recipe: str, known: Known) -> None:

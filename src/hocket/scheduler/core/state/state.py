@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import JobEvent, JobState
 from hocket.model.arrays import split_id
-from hocket.model.planning import Fact, QuotaSet, ServerChanged, ServersSized
+from hocket.model.planning import Fact, QuotaSet, RecipeLearned, ServerChanged, ServersSized
 from hocket.scheduler.core.state.array_index import ArrayIndex
 from hocket.scheduler.core.state.attempt import Row
 from hocket.scheduler.core.state.commands import Refused, Result
@@ -38,6 +38,8 @@ class Changes:
     servers: set[int] = field(default_factory=set)  # whose desired state may differ
     facts: list[Fact] = field(default_factory=list)
     new_requests: list[str] = field(default_factory=list)  # queued jobs whose request changed
+    replaced: dict[str, Job | None] = field(default_factory=dict)  # jobs, as they were before
+    recipes: list[RecipeLearned] = field(default_factory=list)  # that the planner has learned
     ended: list[str] = field(default_factory=list)  # jobs whose attempt is over
     waits_s: list[tuple[str, float]] = field(default_factory=list)  # of first placements; by tenant
     notes: list[str] = field(default_factory=list)  # what happened and why, as sentences
@@ -149,6 +151,7 @@ class State:
             job = self.with_event(job, event)
             self.changes.notes.append(f"Job {job.id} {event}.")
         old = self.jobs.get(job.id)
+        self.changes.replaced.setdefault(job.id, old)
         job = _stored(job)
         if old is None:
             job = self._admit(job)

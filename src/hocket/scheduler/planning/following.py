@@ -1,0 +1,81 @@
+"""Keeps a follower's planner as it would be after a briefing, so that it can take over at once.
+
+The facts of the log are not enough for that, since a leader's planner is not told of its own
+decisions. So each job whose record has changed is compared with what was last told of it, and is
+introduced afresh if that differs. The other facts are passed on as they are.
+"""
+
+from collections.abc import Iterator
+
+from hocket.model.planning import (
+    Fact,
+    JobAdopted,
+    JobGone,
+    JobQueued,
+    JobStopping,
+    RoomKept,
+    Standing,
+    StopCalledOff,
+    StoppableChanged,
+)
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.job_facts import introduce
+from hocket.scheduler.core.state.ledger import Ledger
+from hocket.scheduler.core.state.state import Changes, State
+
+_Change = tuple[str, Job | None, Job | None]  # a job, with its record as it was told, and as it is
+
+
+class Untold:
+    """What the log has changed since the planner last heard."""
+
+    def __init__(self) -> None:
+        self._told: dict[str, Job | None] = {}
+        self._facts: list[Fact] = []
+
+    def note(self, changes: Changes) -> None:
+        for name, old in changes.replaced.items():
+            self._told.setdefault(name, old)
+        self._facts += (fact for fact in changes.facts if not _is_in_a_record(fact))
+        self._facts += changes.recipes
+
+    def take(self, state: State) -> Iterator[Fact | None]:
+        """The facts as of this call, however much later they are read. None marks work done."""
+        jobs = [(name, old, state.jobs.get(name)) for name, old in self._told.items()]
+        others, self._told, self._facts = self._facts, {}, []
+        return _facts(jobs, others, state.ledger)
+
+
+def _is_in_a_record(fact: Fact) -> bool:
+    """Whether a job is stoppable also depends on how others of its recipe have saved."""
+    is_of_a_job = isinstance(fact, JobQueued | JobAdopted) or bool(getattr(fact, "job", None))
+    return is_of_a_job and not isinstance(fact, StoppableChanged)
+
+
+def _facts(jobs: list[_Change], others: list[Fact], ledger: Ledger) -> Iterator[Fact | None]:
+    """All that is taken back goes first, so that no slot is ever held twice."""
+    news: list[Fact] = []
+    for name, *records in jobs:
+        old, new = (introduce(job, ledger) if job and not job.array else [] for job in records)
+        if old != new:
+            yield from (details := list(map(_taken_back, old[1:])))
+            if old[:1] == new[:1] and all(details):  # it keeps its place among equals in the queue
+                del new[0]
+            elif old:
+                yield JobGone(name, ledger.uptime_s, finished=False)
+            news += new
+        yield None
+    yield from others
+    yield from news
+
+
+def _taken_back(detail: Fact) -> Fact | None:
+    """A planner learns from a job that is gone after it was stopping. Only the leader's should."""
+    match detail:
+        case JobStopping(job):
+            return StopCalledOff(job)
+        case RoomKept(job):
+            return RoomKept(job, ())
+        case Standing(job):
+            return Standing(job)
+    return None
