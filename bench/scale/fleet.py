@@ -6,6 +6,7 @@ import logging
 import random
 import sys
 import time
+from collections.abc import Callable
 from functools import lru_cache
 from ipaddress import IPv4Address
 from pathlib import Path
@@ -14,8 +15,9 @@ import uvloop
 from msgspec import Struct, json
 
 from bench.scale.fake_jobs import FakeRunner
-from bench.scale.records import Audited, Recorder
+from bench.scale.records import Audited, Left, Recorder
 from hocket.agent.agent import Agent
+from hocket.agent.connection import Connection
 from hocket.model import peer_lists
 from hocket.model.messages import PING_EVERY_S
 from hocket.site.config import load_site
@@ -32,12 +34,21 @@ class Orders(Struct):
     replicas: list[tuple[str, int]]
 
 
+class RecordedAgent(Agent):
+    left: Callable[[], None]
+
+    async def _converse(self, connection: Connection) -> str:
+        why = await super()._converse(connection)
+        self.left()
+        return why
+
+
 async def serve(orders: Orders) -> None:
     site, recorder = load_site(Path(orders.site)), Recorder(Path(orders.records))
 
     def make(server: int) -> Agent:
         runner = FakeRunner(server, recorder)
-        return Agent(
+        agent = RecordedAgent(
             orders.replicas,
             client_context(site, Identity.server(server)),
             str(IPv4Address("127.1.0.0") + server),
@@ -46,6 +57,8 @@ async def serve(orders: Orders) -> None:
             lambda audit: recorder.write(Audited(time.time(), server, audit)),
             network=runner,
         )
+        agent.left = lambda: recorder.write(Left(time.time(), server))
+        return agent
 
     async def boot(agent: Agent) -> None:
         await asyncio.sleep(random.uniform(0, PING_EVERY_S))

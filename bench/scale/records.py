@@ -48,7 +48,11 @@ class Ended(_Record, frozen=True):
     code: int
 
 
-Record = Audited | Began | Planned | Ended
+class Left(_Record, frozen=True):
+    """The agent's connection to a replica has ended."""
+
+
+Record = Audited | Began | Planned | Ended | Left
 _DECODER: "msgpack.Decoder[Record]" = msgpack.Decoder(Record)
 
 

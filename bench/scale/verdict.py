@@ -13,7 +13,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from bench.scale import records
-from bench.scale.rig import Rig, say
+from bench.scale.rig import ACCELERATORS, Rig, say
 from bench.scale.traffic import USERS
 from bench.scale.users import WITHIN_S, Call
 from hocket.model import api, routes
@@ -115,7 +115,9 @@ def _client_records(calls: list[Call[Any]]) -> Iterator[checked.Call]:
     for call in calls:
         answer, times_s = call.answer, (call.sent_s, call.answered_s)
         if isinstance(call.given, api.Submission):
-            order = checked.Order(restarts=call.given.spec.restarts)
+            spec = call.given.spec
+            servers = math.ceil(spec.accelerators / ACCELERATORS)
+            order = checked.Order(servers=servers, restarts=spec.restarts)
             record = checked.Call("submit", call.given.key, *times_s, order=order)
         else:
             record = checked.Call(_VERBS[call.route], keys[call.job], *times_s, job=call.job)
@@ -146,6 +148,9 @@ def _server_records(all_: list[records.Record]) -> Iterator[checked.Record | che
             it = one.audit
             stamp = it.incarnation, it.epoch, it.position
             yield checked.Verdict(one.server, one.at_s, it.verdict, *stamp, it.launches)
+            continue
+        if isinstance(one, records.Left):  # only this excuses an attempt that was withdrawn
+            yield checked.Fault("partition", one.at_s, one.at_s, (one.server,))
             continue
         process = alive.setdefault(place := (one.server, one.job, one.attempt), str(number))
         match one:

@@ -6,7 +6,7 @@ from typing import Any
 import pytest
 
 from bench.scale import verdict
-from bench.scale.records import Audited, Began, Ended, Planned, Record
+from bench.scale.records import Audited, Began, Ended, Left, Planned, Record
 from bench.scale.users import Call
 from bench.scale.verdict import judge
 from hocket.agent.core.events import Audit, AuditedLaunch
@@ -85,3 +85,31 @@ def test_a_busy_user_keeps_the_history_that_the_others_leave_unused(
 )
 def test_a_broken_promise_is_named(promise: str, then: list[Record]) -> None:
     assert {line.split(":")[0] for line in judge([SUBMITTED], [FOUND], RUNNING + then)} == {promise}
+
+
+@pytest.mark.parametrize(
+    ("left", "is_told_to_start", "has_begun", "is_sound"),
+    [
+        ([Left(3.5, 1)], False, False, True),
+        ([], False, False, False),
+        ([Left(3.5, 2)], False, False, False),
+        ([Left(9.0, 1)], False, False, False),
+        ([Left(3.5, 1)], True, False, False),
+        ([Left(3.5, 1)], True, True, False),
+    ],
+)
+def test_an_attempt_is_free_only_if_one_of_its_agents_went_away_while_it_was_on_standby(
+    left, is_told_to_start, has_begun, is_sound
+):
+    gang = api.Submission("key", JobSpec(("train",), 16))
+    first = AuditedLaunch("1", 1, 1, None, stop=False, standby=not is_told_to_start)
+    second, seen = AuditedLaunch("1", 2, 2, None, stop=False), [*left]
+    for server in 0, 1:
+        seen.append(Audited(3.0, server, Audit("accept", "boot", 2, 5, (first,))))
+        if has_begun:
+            seen.append(Began(3.1, server, "1", 1, "key", server, (0, 1), (0,)))
+            seen.append(Ended(3.2, server, "1", 1, 0))
+        seen.append(Audited(4.0, server, Audit("accept", "boot", 2, 6, (second,))))
+        seen.append(Began(5.0, server, "1", 2, "key", server, (0, 1), (0,)))
+    broken = [] if is_sound else ["P2: job 1, attempt 2, ran, though its user allowed 1"]
+    assert judge([replace(SUBMITTED, given=gang)], [FOUND], seen) == broken
