@@ -16,6 +16,7 @@ import uvloop
 
 from bench.scale import failovers, floods, starts
 from bench.scale.dashboard import dashboard
+from bench.scale.placing import placing
 from bench.scale.replicas import Replicas
 from bench.scale.rig import Rig, make_site, say, use_all_files
 from bench.scale.soak import soak
@@ -64,6 +65,7 @@ PARTS: dict[str, Callable[[Rig, Replicas], Awaitable[Figures]]] = {
     "failovers": _failovers,
     "overload": _overload,
     "wide": wide,
+    "placing": placing,
     "soak": soak,
     "dashboard": dashboard,
 }

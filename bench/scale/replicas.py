@@ -46,6 +46,10 @@ class Replicas:
         """The processor time of each replica's own process."""
         return [sum(node.process.cpu_times()[:2]) for node in self.nodes.values() if node.process]
 
+    def planner_cpu_s(self) -> list[float]:
+        planners = filter(_is_planner, self.processes(self.nodes, store=False))
+        return [sum(each.cpu_times()[:2]) for each in sorted(planners, key=lambda each: each.pid)]
+
     def store_disk_mib(self) -> int:
         def size_bytes(node: Node) -> int:
             with suppress(OSError):

@@ -54,7 +54,10 @@ PACKAGES["framework_checks"] = ["datasets", "peft"]
 
 # Run apart, since they take minutes each.
 PARTS = {
-    "scale": [f" --parts {part}" for part in ("starts", "acks", "failovers", "overload", "wide")]
+    "scale": [
+        f" --parts {part}"
+        for part in ("starts", "acks", "failovers", "overload", "wide", "placing")
+    ]
 }
 
 

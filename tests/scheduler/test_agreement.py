@@ -9,6 +9,7 @@ from random import Random
 
 import pytest
 
+from hocket.model.api import NewServer
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile
 from hocket.model.messages import Exit, Status, TaskStatus
@@ -36,11 +37,15 @@ class Site:
         self._random, self._policy = random, policy
         self._names = map(str, itertools.count())
         self._facts: list[Fact] = []
-        self.cluster = Cluster.regular(random.randint(1, 4), random.randint(1, 4), spines=2)
+        cluster = Cluster.regular(random.randint(1, 4), random.randint(1, 4), spines=2)
         self._untold = Untold()
-        self.do(commands.Bootstrap(self.cluster))
+        self.do(commands.Bootstrap(cluster))
         self.planner, self._facts = self.briefed(self.state), []
         self.follower, self._untold = self.briefed(self.state), Untold()
+
+    @property
+    def cluster(self) -> Cluster:
+        return self.state.ledger.cluster
 
     def briefed(self, state: State) -> Planner:
         planner = make_planner(self._policy, self.cluster)
@@ -108,7 +113,8 @@ class Site:
             commands.SetQuota(tenant, choose([None, 8, 32])),
             commands.SwitchTiming(None, choose([True, False])),
         ]
-        return choose(options)
+        new = NewServer(f"new{next(self._names)}", random.randint(0, self.cluster.racks))
+        return commands.AddServer(new) if random.random() < 0.01 else choose(options)
 
     def _partly_gone(self) -> list[str]:
         return sorted(self.state.partly_gone) * 4
@@ -127,7 +133,7 @@ def memories(planner: Planner) -> object:
     return beliefs(planner), running, waiting, planner.slots.kept, +planner.held
 
 
-@pytest.mark.parametrize("policy", ["hocket", "best-fit"])
+@pytest.mark.parametrize("policy", ["hocket", "best-fit", "switches"])
 @pytest.mark.parametrize("seed", range(SEEDS))
 def test_the_planner_agrees_with_the_state_and_never_stalls(policy: Policy, seed: int) -> None:
     site = Site(random := Random(seed), policy)
@@ -141,6 +147,8 @@ def test_the_planner_agrees_with_the_state_and_never_stalls(policy: Policy, seed
             site.settle()
             fresh = site.briefed(loaded(snapshot.encode(site.state)))
             assert beliefs(site.planner) == beliefs(fresh)
+            assert all(map(site.planner.explain, site.planner.running))
+            assert all(site.planner.explain(each.name) for each in site.planner.queue)
             site.follow()
             assert memories(site.follower) == memories(fresh)
             assert site.state.ledger.timing or not any(j.plan.turns for j in site.state.placed())

@@ -5,6 +5,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from hocket.model.cluster import Cluster
 from hocket.model.job import Outflows, Profile, RecipeStats, Report, Request
 from hocket.model.plan import Placement, Plan
 
@@ -119,6 +120,12 @@ class ServerChanged(Struct, frozen=True, tag=True):
     silent_s: float | None = None  # when its agent was lost, if that is all that is wrong
 
 
+class ClusterGrew(Struct, frozen=True, tag=True):
+    """Servers were added, and perhaps racks and pods. They are not usable yet."""
+
+    cluster: Cluster  # whose links have the capacities that they have now
+
+
 class ServersSized(Struct, frozen=True, tag=True):
     """What their agents have found. With 0, and until this is told, they are as their pool says."""
 
@@ -177,6 +184,7 @@ Fact = (
     | ServersKept
     | Standing
     | ServerChanged
+    | ClusterGrew
     | ServersSized
     | LinkChanged
     | TimingSwitched

@@ -11,6 +11,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import Profile, Request
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import (
+    ClusterGrew,
     Decision,
     Explanation,
     Fact,
@@ -140,6 +141,8 @@ class Planner(ABC):
             case ServerChanged(server, usable):
                 self.slots.set_usable(server, usable)
                 self._promises.note(fact)
+            case ClusterGrew(cluster):
+                self._grow(cluster)
             case ServersSized():
                 self._sizes.note(fact)
                 self._is_resized = True
@@ -158,6 +161,12 @@ class Planner(ABC):
                 self._amend(name, timing=on)
             case StoppableChanged(name, stoppable):
                 self._amend(name, stoppable=stoppable)
+
+    def _grow(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.slots.grow(cluster)
+        self._promises.grow(cluster.servers)
+        self._sizes.grow(cluster.servers)
 
     def explain(self, name: str) -> Explanation | None:
         if (request := self.queue.get(name)) is None:

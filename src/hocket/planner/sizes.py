@@ -19,6 +19,11 @@ class Sizes:
         self._sizes = [self._declared] * servers
         self._too_small: dict[tuple[int, int], frozenset[int]] = {}  # by how many sizes fall short
 
+    def grow(self, servers: int) -> None:
+        added = tuple(range(len(self._sizes), servers))
+        self._sizes += [self._declared] * len(added)
+        self.note(ServersSized(added, 0, 0.0))
+
     def note(self, fact: ServersSized) -> None:
         size = self._declared.capped(fact.cores, fact.memory_gib)
         for server in fact.servers:

@@ -24,6 +24,13 @@ class Nested(BestFit):
     def __init__(self, cluster: Cluster, by_racks: bool = False) -> None:
         super().__init__(cluster)
         self._by_racks = by_racks or not cluster.pod_of
+        self._lay_out(cluster)
+
+    def _grow(self, cluster: Cluster) -> None:
+        super()._grow(cluster)
+        self._lay_out(cluster)
+
+    def _lay_out(self, cluster: Cluster) -> None:
         self._pod_of = np.array(cluster.pod_of or [0] * cluster.racks)  # by rack
         self._pods = [np.flatnonzero(self._pod_of == pod) for pod in np.unique(self._pod_of)]
         self._fewest_known: dict[tuple[int, int], tuple[int, int | None]] = {}

@@ -42,7 +42,11 @@ class Eviction(NamedTuple):
 
 class Evictor:
     def __init__(self, network: Network, placer: Placer) -> None:
-        self._network, self._placer, self._rack_of = network, placer, network.cluster.rack_of
+        self._network, self._placer = network, placer
+
+    @property
+    def _rack_of(self) -> tuple[int, ...]:
+        return self._network.cluster.rack_of
 
     def options(
         self, shape: Shape, idle: Sequence[list[int]], occupants: list[Occupant]

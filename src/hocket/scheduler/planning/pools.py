@@ -22,6 +22,7 @@ from functools import partial
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.planning import (
+    ClusterGrew,
     Decision,
     Explanation,
     Fact,
@@ -57,6 +58,12 @@ class _Pool:
         self.part = PoolCluster(cluster, name)
         self.planner = make(self.part.cluster)
         self.quotas: dict[str, int] = {}  # as its planner has been told them
+
+    def grow(self, part: PoolCluster) -> None:
+        """Another pool's server changes this one's share of a rack's links too."""
+        if part.cluster != self.part.cluster:
+            self.planner.tell(ClusterGrew(part.cluster))
+        self.part = part
 
 
 _Claims = dict[_Pool, dict[str, list[Request]]]  # and then by tenant
@@ -98,11 +105,7 @@ class Pools:
                 self._note(fact)
                 self._tell_of_job(job, fact)
             case _:
-                if isinstance(fact, UsageCounted):
-                    self._max_wait_s = fact.max_wait_s if fact.on else math.inf
-                for pool in self._pools.values():
-                    if own := pool.part.fact_within(fact):
-                        pool.planner.tell(own)
+                self._tell_of_site(fact)
 
     def decide(self, now_s: float) -> list[Decision]:
         decisions: list[Decision] = []
@@ -132,6 +135,15 @@ class Pools:
     def forecast(self, backlogs: Mapping[str, int]) -> Forecast:
         each = (pool.planner.forecast(backlogs).starts_s for pool in self._pools.values())
         return Forecast({job: at_s for starts_s in each for job, at_s in starts_s.items()})
+
+    def _tell_of_site(self, fact: Fact) -> None:
+        if isinstance(fact, UsageCounted):
+            self._max_wait_s = fact.max_wait_s if fact.on else math.inf
+        for name, pool in self._pools.items():
+            if isinstance(fact, ClusterGrew):
+                pool.grow(PoolCluster(fact.cluster, name))
+            elif own := pool.part.fact_within(fact):
+                pool.planner.tell(own)
 
     def _tell_of_job(self, name: str, fact: Fact) -> None:
         if (pool := self._pool_of.get(name)) and (own := pool.part.fact_within(fact)):

@@ -45,7 +45,12 @@ def _not_found(state: State, task: Task, was_unheard: bool) -> None:
     unreplaced(tasks.not_found)(state, task, was_unheard and is_running)
 
 
+def _ignore_pending_decisions(state: State) -> None:
+    state.ledger.generation += 1
+
+
 FORMAT_5: Rules = {
+    operations.tell_of_growth: _ignore_pending_decisions,
     tasks.not_found: _not_found,
     tasks.unwithdrawn: lambda state, job: job,
     hardware.fault: lambda state, job: None,

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from hocket.model import words
 from hocket.model.api import Done
-from hocket.model.planning import LinkChanged, TimingSwitched
+from hocket.model.planning import ClusterGrew, LinkChanged, TimingSwitched
 from hocket.scheduler.core.attempts import bad_servers, gang_ports, stop_proposals
 from hocket.scheduler.core.servers import layout
 from hocket.scheduler.core.servers.presence import account_for, disowned
@@ -85,11 +85,24 @@ def add_server(state: State, command: commands.AddServer) -> Done:
     )
     forgotten = tuple(islice((one for one in orders if one.replica == FORGOTTEN_REPLICA), 1))
     added = Server(restored=bool(state.ledger.restored_s), power_orders=forgotten)
+    tell_of_growth(state)
     state.put_server(cluster.servers, added)
     state.ledger.unlisted = tuple(n for n in state.ledger.unlisted if n != cluster.servers)
-    state.ledger.generation += 1
     in_pool = f" and the pool {pool.name}" if len(cluster.pools) > 1 else ""
     return Done(f"{new.name} is server {cluster.servers}, in rack {new.rack}{in_pool}.")
+
+
+@replaceable
+def tell_of_growth(state: State) -> None:
+    """A pool's first server needs a new planner. Any other is a fact."""
+    ledger, cluster = state.ledger, state.ledger.cluster
+    if cluster.pool_numbers and cluster.pool_numbers.count(cluster.pool_numbers[-1]) == 1:
+        ledger.generation += 1
+        return
+    link_gbps = list(cluster.link_gbps)
+    for link, gbps in ledger.link_gbps.items():
+        link_gbps[link] = gbps
+    state.changes.facts.append(ClusterGrew(replace(cluster, link_gbps=tuple(link_gbps))))
 
 
 def remove_server(state: State, command: commands.RemoveServer) -> Done:

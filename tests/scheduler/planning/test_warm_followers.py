@@ -1,0 +1,86 @@
+"""Neither an election nor an added server makes jobs wait for a briefing."""
+
+from contextlib import closing
+
+import pytest
+
+from hocket.model.api import NewServer
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.state import commands
+from hocket.scheduler.planning.planner_host import PlannerHost
+from hocket.scheduler.timeouts import ELECTION_S
+from tests.scheduler.simulation.world import World
+
+
+class Site:
+    def __init__(self, world):
+        self.world, self.nodes = world, world.network.nodes
+        for host in world.hosts:
+            host.boot()
+        self.wait(10.0)
+
+    @property
+    def state(self):
+        return self.world.checks.truth
+
+    def wait(self, seconds):
+        self.world.timeline.run_until(self.world.timeline.now_s + seconds)
+
+    def write(self, command):
+        node = next(node for node in self.nodes if node.alive)
+        node.deliver(0.0, lambda replica: replica.proposals.propose(command, None))
+
+    def submit(self, key, accelerators):
+        self.write(commands.Submit("alice", key, JobSpec(("sleep", "1000"), accelerators)))
+
+    def hang_up(self, leader, on):
+        for number in on:
+            self.nodes[number].deliver(0.0, lambda replica: replica.hung_up(leader))
+
+
+@pytest.fixture
+def site():
+    with closing(World(seed=0)) as world:
+        yield Site(world)
+
+
+def forbid_briefings(monkeypatch):
+    play = PlannerHost.play
+
+    def checked(host, round_):
+        assert round_.cluster is None
+        return play(host, round_)
+
+    monkeypatch.setattr(PlannerHost, "play", checked)
+
+
+def test_a_follower_places_jobs_as_soon_as_its_leader_has_hung_up(site, monkeypatch):
+    forbid_briefings(monkeypatch)
+    site.submit("first", 16)
+    site.wait(5.0)
+    leader = site.state.ledger.leader
+    site.nodes[leader].crash()
+    site.wait(0.01)  # for its last words, which on a real connection come first
+    site.hang_up(leader, {0, 1, 2} - {leader})
+    site.submit("second", 8)
+    site.wait(ELECTION_S / 3)
+    assert len(list(site.state.placed())) == 2
+
+
+def test_a_leader_that_has_hung_up_on_only_one_follower_stays(site):
+    leader, epoch = site.state.ledger.leader, site.state.ledger.epoch
+    follower = (leader + 1) % 3
+    site.world.network.cuts.append((f"replica{leader}", f"replica{follower}"))
+    site.hang_up(leader, [follower])
+    site.wait(10.0)
+    assert site.state.ledger.epoch == epoch
+
+
+def test_no_planner_is_briefed_for_an_added_rack(site, monkeypatch):
+    forbid_briefings(monkeypatch)
+    for name in "abc":
+        site.write(commands.AddServer(NewServer(name, rack=2)))
+    site.submit("first", 48)
+    site.wait(2.0)
+    assert len(site.state.servers) == 9
+    assert site.state.jobs["1"].state == "running"
