@@ -6,7 +6,7 @@ from itertools import islice
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from hocket.model.cluster import Cluster
+from hocket.model.cluster import Cluster, Routing
 from hocket.model.flows import seen_link_shares
 from hocket.model.job import Profile, Request
 from hocket.model.mesh import Mesh, mesh_of
@@ -33,6 +33,20 @@ LINK_GBPS = 400.0
 def one_spine(racks: int, servers_per_rack: int) -> Cluster:
     """A cluster whose links carry just one server's flow."""
     return Cluster.regular(racks, servers_per_rack, oversubscription=servers_per_rack)
+
+
+def with_pods(
+    pod_of: tuple[int, ...],
+    servers_per_rack: int,
+    spines: int = 1,
+    cores: int = 1,
+    routing: Routing = "hashed",
+) -> Cluster:
+    """Its racks' links carry all that their servers send, and a core link just one flow."""
+    racks = Cluster.regular(len(pod_of), servers_per_rack, spines=spines, routing=routing)
+    link_gbps = (servers_per_rack * LINK_GBPS,) * len(racks.link_gbps)
+    link_gbps += (LINK_GBPS,) * (2 * cores * len(set(pod_of)))
+    return replace(racks, link_gbps=link_gbps, pod_of=pod_of, cores=cores)
 
 
 def new_estimator(cluster: Cluster) -> Estimator:

@@ -143,12 +143,6 @@ def test_switches_takes_the_tightest_pods_and_waits_for_the_fewest(cluster):
     assert start(planner, "c", 3) is None
 
 
-def test_hocket_pins_no_flow_between_pods(cluster):
-    pins = start(make_planner("hocket", replace(cluster, routing="probed")), "a", 7).plan.pins
-    assert pins
-    assert all((pin.source < 3) == (pin.destination < 3) for pin in pins)
-
-
 def test_flows_go_round_a_link_that_is_out_in_both_tiers(cluster):
     router, topology = Router(replace(cluster, flows_per_pair=8)), cluster.topology
     router.link_speeds[0] = 0, 0.5

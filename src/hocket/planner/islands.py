@@ -1,6 +1,7 @@
 """Which racks can hold one job together, when links are down.
 
 Two racks reach each other if each has a working way up to a spine that has a way down to the other.
+Between pods that way leads through a core.
 That is not transitive: two racks that have lost different spines may both reach a third. An
 *island* is a set of racks that all reach each other. Islands may overlap.
 
@@ -48,14 +49,25 @@ class Islands:
         return bool(new)
 
 
-def islands_of(link_down: Flags, sizes: Ints) -> Islands | None:
-    """Given [rack, spine, direction]. None if all racks reach each other."""
-    if not link_down.any():
+def islands_of(link_down: Flags, core_down: Flags, pod_of: Ints, sizes: Ints) -> Islands | None:
+    """Given [rack, spine, direction] and [pod, core, direction]. None if no rack is cut off."""
+    if not (link_down.any() or core_down.any()):
         return None
-    up, down = (~link_down).transpose(2, 0, 1)
-    reaches = (up @ down.T) & (down @ up.T)
+    reaches = _joined(link_down)
+    if len(core_down) > 1:
+        to_cores = np.tile(link_down, (1, core_down.shape[1] // link_down.shape[1], 1))
+        reaches = np.where(
+            pod_of[:, None] == pod_of, reaches, _joined(to_cores | core_down[pod_of])
+        )
     np.fill_diagonal(reaches, True)
     return None if reaches.all() else Islands(reaches, sizes)
+
+
+def _joined(path_down: Flags) -> Flags:
+    """[rack, rack], given [rack, path, direction]."""
+    up, down = (~path_down).transpose(2, 0, 1)
+    reaches = up @ down.T
+    return np.asarray(reaches & reaches.T)
 
 
 def _split(islands: Flags, racks: Flags, reached: Flags) -> Flags:

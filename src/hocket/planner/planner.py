@@ -36,7 +36,7 @@ from hocket.planner.island_search import Want
 from hocket.planner.queueing.promise import Promises
 from hocket.planner.queueing.queue import LONGEST_FRONT, Queue
 from hocket.planner.sizes import Sizes
-from hocket.planner.slots import Slots
+from hocket.planner.slots import Slots, whole_segments
 
 TICK_S = 60.0
 SEEKING_DEPTH = 30  # jobs of each line, for which islands are searched
@@ -203,7 +203,7 @@ class Planner(ABC):
             for each in (*self._promises.promised(self.queue), *front)
             if (
                 slots.could_hold(each, returning)
-                if each.is_restricted
+                if each.is_restricted or each.segment > 1
                 else each.accelerators <= most
             )
         }
@@ -220,7 +220,7 @@ class Planner(ABC):
         return self._could_fit(request) and self.within_quota(request)
 
     def _could_fit(self, request: Request) -> bool:
-        if request.is_restricted:
+        if request.is_restricted or request.segment > 1:
             return self.slots.could_hold(request)
         return self._is_small_enough(request)
 
@@ -235,17 +235,16 @@ class Planner(ABC):
         """The servers that would keep a promise, start a job now, or let it be first."""
         slots, queue, wants = self.slots, self.queue, dict[Hashable, Want]()
         for job in self._promises.promised(queue):
-            in_time = self._promises.free_in_time(job, now_s)
+            in_time = whole_segments(self._promises.free_in_time(job, now_s), job.segment)
             wants[job.name] = Want(in_time, slots.servers_for(job.accelerators))
         for user in queue.users:
             for job in queue.front(SEEKING_DEPTH, LONGEST_FRONT // len(queue.users), user):
                 servers, barred = slots.servers_for(job.accelerators), slots.barred(job)
-                if servers > 1 and ("idle", servers, barred) not in wants:
-                    idle = slots.idle_counts_but(barred).copy()
-                    wants["idle", servers, barred] = Want(idle, servers)
-                    wants["usable", servers, barred] = Want(
-                        slots.usable_counts_but(barred), servers
-                    )
+                if servers > 1 and ("idle", kind := (servers, barred, job.segment)) not in wants:
+                    idle = whole_segments(slots.idle_counts_but(barred), job.segment)
+                    usable = whole_segments(slots.usable_counts_but(barred), job.segment)
+                    wants["idle", kind] = Want(idle.copy(), servers)
+                    wants["usable", kind] = Want(usable.copy(), servers)
         return wants
 
     def _found_an_island(self) -> None:

@@ -41,6 +41,7 @@ def warm_up() -> None:
     _join_a_group()
     _lend()
     _dodge()
+    _span_pods()
 
 
 def warm_up_the_stand_in() -> None:
@@ -81,6 +82,13 @@ def _lend() -> None:
 def _dodge() -> None:
     planner = make_planner("hocket", Cluster.regular(2, 2, spines=2))
     planner.tell(JobQueued(Request("on a known hash", 32)))
+    planner.decide(0.0)
+
+
+def _span_pods() -> None:
+    cluster = Cluster((0, 1), (400.0,) * 8, spines=1, pod_of=(0, 1), cores=1)
+    planner = make_planner("hocket", cluster)
+    planner.tell(JobQueued(Request("in two pods", 16)))
     planner.decide(0.0)
 
 

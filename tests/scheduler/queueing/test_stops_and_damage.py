@@ -1,7 +1,6 @@
 """The streams of `test_every_feature`, with many stops, or with lost links and shrunken servers."""
 
 from collections.abc import Callable
-from typing import Any
 
 import pytest
 from msgspec.structs import replace
@@ -167,9 +166,9 @@ def have_a_job_with_a_room_give_way(patch: pytest.MonkeyPatch) -> None:
 
 
 def take_any_racks_with_a_link_to_reach_each_other(patch: pytest.MonkeyPatch) -> None:
-    def by_each_rack_alone(link_down: Any, sizes: Any) -> object:
+    def by_each_rack_alone(link_down, *others) -> object:
         is_cut_off = link_down.all(axis=1).any(axis=1)
-        return islands_of(link_down & is_cut_off[:, None, None], sizes)
+        return islands_of(link_down & is_cut_off[:, None, None], *others)
 
     patch.setattr(slots, "islands_of", by_each_rack_alone)
 

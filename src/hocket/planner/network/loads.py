@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hocket.planner.compiled import Floats, Ints, compiled
+from hocket.planner.network.fabric import Fabric
 
 EXACT_SENDERS = 4
 STATES = 2**EXACT_SENDERS
@@ -33,6 +34,13 @@ class Loads(NamedTuple):
     load: Floats  # [rack, state, lane]
     exposed: Floats  # [rack, state, lane]: the servers of the jobs that are sending on it
     scratch: Floats  # three rows for `collisions` to work in, so that it allocates nothing
+
+
+class Tier(NamedTuple):
+    """The racks' links or the pods', and what is on them."""
+
+    fabric: Fabric
+    loads: Loads
 
 
 def no_loads(racks: int, lanes: int, most_senders: int, rows: int) -> Loads:
@@ -103,10 +111,11 @@ def _find_states(loads: Loads, rack: int) -> None:
     loads.chance[rack, :states] = 1
     loads.peak[rack], loads.bursting[rack] = 0, 0
     loads.load[rack], loads.exposed[rack] = 0, 0
+    totals = loads.sent[rack, :senders].sum(axis=1)
     for sender in range(senders):
         sent, job = loads.sent[rack, sender], loads.jobs[loads.row[rack, sender]]
         duty = min(0.999, job[BURST_MS] / job[PERIOD_MS])
-        place = _heavier_than(loads, rack, sender)
+        place = _heavier_than(totals, sender)
         for state in range(states):
             if place < EXACT_SENDERS:
                 bursts = state >> place & 1 == 1
@@ -123,10 +132,9 @@ def _find_states(loads: Loads, rack: int) -> None:
 
 
 @compiled
-def _heavier_than(loads: Loads, rack: int, sender: int) -> int:
+def _heavier_than(totals: Floats, sender: int) -> int:
     """How many of a rack's senders send more than this one."""
-    own, heavier = loads.sent[rack, sender].sum(), 0
-    for other in range(loads.senders[rack]):
-        theirs = loads.sent[rack, other].sum()
+    own, heavier = totals[sender], 0
+    for other, theirs in enumerate(totals):
         heavier += theirs > own or (theirs == own and other < sender)
     return heavier

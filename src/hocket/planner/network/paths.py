@@ -3,21 +3,17 @@
 Jobs can only be timed on links that they are known to share. That is so when their spines are
 known, and also when they have so many flows that they load all of a rack's links about evenly,
 whatever the hash does. Then they take turns by rack.
-
-Core links are not modelled. A flow between pods counts on its two racks' links, and is never
-pinned: spines that suit the racks may all lead to the same cores.
 """
 
 from dataclasses import dataclass, replace
 
 import numpy as np
 
-from hocket.model.cluster import Cluster
 from hocket.model.plan import Pin
 from hocket.planner.compiled import Flags, Ints
-from hocket.planner.network.fabric import CHOSEN, Fabric
+from hocket.planner.network.fabric import CHOSEN
 from hocket.planner.network.features import flows_in
-from hocket.planner.network.loads import Loads
+from hocket.planner.network.loads import Tier
 from hocket.planner.network.routes import (
     BALANCE,
     HASH,
@@ -51,7 +47,8 @@ class Paths:
     timeable: bool  # it is exact, or even
 
     def is_like(self, other: "Paths") -> bool:
-        same_load = np.allclose(self.route.sent, other.route.sent, rtol=0.1, atol=0.02)
+        tiers = zip(self.route.by_tier, other.route.by_tier, strict=True)
+        same_load = all(np.allclose(one[1], two[1], rtol=0.1, atol=0.02) for one, two in tiers)
         return (self.exact, self.timeable) == (other.exact, other.timeable) and same_load
 
     def plan_pins(self) -> tuple[Pin, ...]:
@@ -59,15 +56,13 @@ class Paths:
 
 
 class Router:
-    def __init__(self, cluster: Cluster, fabric: Fabric, loads: Loads) -> None:
-        self._topology, self._rack_of = cluster.topology, cluster.rack_of
-        self._spine_of = np.array(self._topology.spines_by_path())
-        self._fabric, self._loads = fabric, loads
+    def __init__(self, edge: Tier, core: Tier) -> None:
+        self._edge, self._core, self._fabric = edge, core, edge.fabric
 
     def expected(self, gbps: float, belief: Belief, servers: Ints, pins: Pins) -> Paths:
         """If the job has its likeliest matrix."""
         fabric, flows = self._fabric, self._pinned(belief.likeliest, servers, pins)
-        routed = fabric.width == 1 or fabric.hash_known or _mostly_set(flows)
+        routed = self._has_one_path(servers) or fabric.hash_known or _mostly_set(flows)
         even = not routed and self._is_even(belief.likeliest, servers)
         if even:
             flows = flows._replace(spine=np.where(flows.spine == UNSET, SPREAD, flows.spine))
@@ -80,11 +75,8 @@ class Router:
         """On the spines that were seen, if they were."""
         servers, racks = old.servers, self._fabric.rack_of[old.servers]
         flows = seen.at(racks[seen.source] != racks[seen.destination])
-        if self._fabric.width == 1 or not _mostly_set(flows):
+        if self._has_one_path(servers) or not _mostly_set(flows):
             return self.expected(gbps, belief, servers, old.pins)
-        if self._topology.cores:
-            spines = self._spine_of.take(flows.spine, mode="clip")
-            flows = flows._replace(spine=np.where(flows.spine < 0, flows.spine, spines))
         return Paths(servers, flows, self._route(gbps, flows, servers), old.pins, True, True)
 
     def redrawn(self, gbps: float, old: Paths) -> Paths:
@@ -98,7 +90,8 @@ class Router:
         """
         pins: Pins = {}
         how = PACK if rate_known and belief.is_sure else BALANCE
-        for matrix in _in_order_of_need(belief) if self._fabric.steering == CHOSEN else ():
+        is_steered = self._core.fabric.steering == CHOSEN and not self._has_one_path(servers)
+        for matrix in _in_order_of_need(belief) if is_steered else ():
             flows = self._pinned(matrix, servers, pins)
             new = flows.spine == UNSET
             if pins and len(pins) + new.sum() // self._fabric.flows_per_pair > MOST_PINS:
@@ -106,12 +99,11 @@ class Router:
             spines = self._route(gbps, flows, servers, how).spines[new]
             by_pair = map(tuple, spines.reshape(-1, self._fabric.flows_per_pair).tolist())
             pins.update(zip(self._pairs(flows, servers, new), by_pair, strict=True))
-        if self._topology.cores:
-            pins = {pair: named for pair, named in pins.items() if not self._crosses_core(*pair)}
         return self.expected(gbps, belief, servers, pins)
 
-    def _crosses_core(self, source: int, destination: int) -> bool:
-        return self._topology.crosses_core(self._rack_of[source], self._rack_of[destination])
+    def _has_one_path(self, servers: Ints) -> bool:
+        core = self._core.fabric
+        return self._fabric.width == 1 and (core.width == 1 or not np.ptp(core.rack_of[servers]))
 
     def _with_doubt(self, flows: Flows, belief: Belief, servers: Ints) -> Flows:
         """Ranks suit the likeliest matrix, so any other sends more. Count the mean of them all."""
@@ -121,7 +113,7 @@ class Router:
         return flows._replace(share=flows.share * more[piece_of[flows.source]])
 
     def _route(self, gbps: float, flows: Flows, servers: Ints, how: int = HASH) -> Route:
-        return route(self._fabric, self._loads, gbps, flows, servers, how)
+        return route(self._edge, self._core, gbps, flows, servers, how)
 
     def _pinned(self, matrix: Matrix, servers: Ints, pins: Pins) -> Flows:
         flows, each = flows_of(self._fabric, matrix, servers), self._fabric.flows_per_pair
@@ -137,10 +129,13 @@ class Router:
         return list(zip(*ends, strict=True))
 
     def _is_even(self, matrix: Matrix, servers: Ints) -> bool:
-        """Judged by the rack that sends most."""
-        cuts = cuts_of(matrix, np.unique(self._fabric.rack_of[servers], return_inverse=True)[1])
-        flows, _, _ = flows_in(cuts[cuts[:, 0].argmax()], self._fabric.flows_per_pair)
-        return flows >= MANY * self._fabric.width
+        """Judged by the rack that sends most, and by the pod that does."""
+        for fabric in self._fabric, self._core.fabric:
+            cuts = cuts_of(matrix, np.unique(fabric.rack_of[servers], return_inverse=True)[1])
+            flows, _, _ = flows_in(cuts[cuts[:, 0].argmax()], fabric.flows_per_pair)
+            if len(cuts) > 1 and fabric.width > 1 and flows < MANY * fabric.width:
+                return False
+        return True
 
 
 def _in_order_of_need(belief: Belief) -> list[Matrix]:

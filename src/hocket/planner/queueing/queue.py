@@ -15,7 +15,7 @@ from hocket.model.job import Request
 LONGEST_FRONT = 4096  # jobs
 
 _Place = tuple[int, float, int, int, str]  # -priority, submit time, number, arrival, and name
-_Line = tuple[int, int, str]  # a priority, a size, and a tenant if it has a quota
+_Line = tuple[int, int, str]  # a priority, a size, and any segment and tenant with a quota
 User = tuple[str, str]  # a tenant, and a user's name
 EVERYBODY: User = "", ""
 
@@ -115,6 +115,8 @@ class Queue:
 
     def line_of(self, request: Request) -> _Line:
         tenant = request.tenant if request.tenant in self._apart else ""
+        if request.segment > 1:
+            tenant += f" {request.segment}"
         if request.is_restricted:  # it may wait beside room, so it must hide only its user's like
             whose = f"{tenant} {request.owner} {len(request.too_small)}"
             size = -request.accelerators.bit_length() if request.exclude else request.accelerators

@@ -16,7 +16,8 @@ import numpy as np
 
 from hocket.planner.compiled import Floats, Ints, compiled
 from hocket.planner.network.senders import Network
-from hocket.planner.placement.placer import Draft, Placer, Shape
+from hocket.planner.placement.drafts import Draft
+from hocket.planner.placement.placer import Placer, Shape
 from hocket.planner.planner import Job
 from hocket.planner.stops.occupants import Occupant
 

@@ -17,7 +17,8 @@ from hocket.planner.estimation.estimator import Estimator
 from hocket.planner.network.senders import Network
 from hocket.planner.packing.selection import Choice, Selector
 from hocket.planner.packing.window import Entry
-from hocket.planner.placement.placer import NEGLIGIBLE, Candidate
+from hocket.planner.placement.drafts import NEGLIGIBLE
+from hocket.planner.placement.placer import Candidate
 from hocket.planner.stops.eviction import Evictor
 from hocket.planner.stops.mover import URGENT_RETRY_S, Mover
 from hocket.planner.stops.occupants import Occupant

@@ -6,7 +6,7 @@ from functools import cached_property, lru_cache
 import numpy as np
 
 from hocket.planner.compiled import Floats, Ints
-from hocket.planner.traffic.cuts import best_orders, cuts_of, in_rank_order, weight
+from hocket.planner.traffic.cuts import Orders, best_orders, cuts_of, in_rank_order, weight
 from hocket.planner.traffic.matrix import Graph, Matrix, graph_of
 from hocket.planner.traffic.prior import Chances
 
@@ -19,6 +19,7 @@ class Belief:
     chances: Chances  # likeliest first
     rack_size: int
     lumpiness: float
+    segment: int = 1
 
     @property
     def likeliest(self) -> Matrix:
@@ -35,8 +36,13 @@ class Belief:
     @property
     def orders(self) -> Ints:
         if self.has_favourite:
-            return best_orders(self.likeliest, self.rack_size, self.lumpiness).orders
+            return self._best.orders
         return in_rank_order(self.likeliest, self.rack_size).orders
+
+    @cached_property
+    def places(self) -> Ints:
+        """[order, node rank]: its position."""
+        return self.orders.argsort(axis=1)
 
     @cached_property
     def graph(self) -> Graph:
@@ -52,12 +58,16 @@ class Belief:
         """[band, servers in a rack, power]: the cut that such a piece will probably have."""
         curves = [in_rank_order(matrix, self.rack_size).curve for matrix in self.chances]
         if self.has_favourite:
-            curves[0] = best_orders(self.likeliest, self.rack_size, self.lumpiness).curve
+            curves[0] = self._best.curve
         return self._banded(np.array(curves))
 
     def cuts(self, piece_of: Ints) -> Floats:
         """[band, piece, power]: the cuts once each node rank has its piece."""
         return self._banded(np.array([cuts_of(matrix, piece_of) for matrix in self.chances]))
+
+    @property
+    def _best(self) -> Orders:
+        return best_orders(self.likeliest, self.rack_size, self.lumpiness, self.segment)
 
     def _banded(self, cuts: Floats) -> Floats:
         if len(cuts) <= len(BANDS):
@@ -73,16 +83,23 @@ class Belief:
         return np.ascontiguousarray(banded)
 
 
-def belief_of(chances: Chances, rack_size: int, lumpiness: float) -> Belief:
+def belief_of(chances: Chances, rack_size: int, lumpiness: float, segment: int = 1) -> Belief:
     """Chances are rounded to percents, so that jobs that are much alike share one belief."""
     percents = ((matrix, round(100 * chance)) for matrix, chance in chances.items())
     likely = sorted((each for each in percents if each[1]), key=lambda each: -each[1])
-    return shared_belief(tuple(likely), rack_size, lumpiness)
+    return shared_belief(tuple(likely), rack_size, lumpiness, segment)
 
 
 @lru_cache(maxsize=1024)
 def shared_belief(
-    percents: tuple[tuple[Matrix, int], ...], rack_size: int, lumpiness: float
+    percents: tuple[tuple[Matrix, int], ...], rack_size: int, lumpiness: float, segment: int
 ) -> Belief:
     total = sum(percent for _, percent in percents)
-    return Belief({matrix: percent / total for matrix, percent in percents}, rack_size, lumpiness)
+    chances = {matrix: percent / total for matrix, percent in percents}
+    return Belief(chances, rack_size, lumpiness, segment)
+
+
+@lru_cache(maxsize=1024)
+def resized_belief(belief: Belief, rack_size: int, lumpiness: float) -> Belief:
+    """For another tier."""
+    return Belief(belief.chances, rack_size, lumpiness, belief.segment)

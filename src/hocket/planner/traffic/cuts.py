@@ -40,8 +40,9 @@ def in_rank_order(matrix: Matrix, most: int) -> Orders:
 
 
 @lru_cache(maxsize=1024)
-def best_orders(matrix: Matrix, most: int, lumpiness: float) -> Orders:
-    orders = [np.arange(matrix.servers), _grown(matrix.graph), *_tilings(matrix)]
+def best_orders(matrix: Matrix, most: int, lumpiness: float, segment: int = 1) -> Orders:
+    """Each keeps the ranks of a segment together."""
+    orders = [_in_segments(order, segment) for order in orders_of(matrix)]
     curves = np.array([_curve_of(matrix, order, most) for order in orders])
     best = np.round(weight(curves, lumpiness), 6).argmin(axis=0)
     sizes = np.arange(len(best))
@@ -68,6 +69,19 @@ def _curve_of(matrix: Matrix, order: Ints, most: int) -> Floats:
     first = np.searchsorted(matrix.source, np.arange(matrix.servers + 1))
     _add_curve(first, matrix.destination, matrix.share, order, curve)
     return curve
+
+
+@lru_cache(maxsize=4)  # for the job in hand, whose racks and pods both ask
+def orders_of(matrix: Matrix) -> list[Ints]:
+    return [np.arange(matrix.servers), _grown(matrix.graph), *_tilings(matrix)]
+
+
+def _in_segments(order: Ints, segment: int) -> Ints:
+    """Each segment comes where its first rank did."""
+    if segment == 1:
+        return order
+    segments = order[order % segment == 0]
+    return np.ravel(segments[:, None] + np.arange(segment))
 
 
 def _tilings(matrix: Matrix) -> list[Ints]:
@@ -112,18 +126,29 @@ def _add_curve(first: Ints, destination: Ints, share: Floats, order: Ints, curve
     servers, position = len(order), np.empty_like(order)
     for index in range(servers):
         position[order[index]] = index
-    for taken in range(1, len(curve)):
-        step = taken
-        while servers % step:
-            step += 1
-        windows = min(WINDOWS, servers // step)
+    least = 1
+    for step in range(1, servers + 1):
+        if servers % step or least >= len(curve):
+            continue
+        windows, most = min(WINDOWS, servers // step), min(step, len(curve) - 1)
+        changes = np.zeros((most + 2, 4))  # by size of piece: in the three sums, and in the pairs
         for window in range(windows):
             begin = window * (servers // step) // windows * step
-            for rank in order[begin : begin + taken]:
+            for place, rank in enumerate(order[begin : begin + most]):
                 for edge in range(first[rank], first[rank + 1]):
-                    if not 0 <= position[destination[edge]] - begin < taken:
-                        for power in range(3):
-                            curve[taken, power] += share[edge] ** (power + 1) / windows
+                    peer = position[destination[edge]] - begin
+                    if not 0 <= peer <= place:  # it crosses until the piece has reached the peer
+                        part, until = 1.0, peer + 1 if 0 <= peer < most else most + 1
+                        for power in range(4):
+                            part = part * share[edge] if power < 3 else 1.0
+                            changes[place + 1, power] += part
+                            changes[until, power] -= part
+        for taken in range(1, most + 1):
+            for power in range(4):
+                changes[taken, power] += changes[taken - 1, power]
+            for power in range(3 if taken >= least and changes[taken, 3] else 0):
+                curve[taken, power] += max(1e-30, changes[taken, power]) / windows
+        least = step + 1
 
 
 @compiled

@@ -30,6 +30,21 @@ class Graph(NamedTuple):
     share: Floats
     square: Floats  # of the share
 
+    def among(self, ranks: Ints, segment: int) -> "Graph":
+        """Between the segments of these ranks, which are in order, numbered from 0."""
+        count, node_of = len(ranks) // segment, np.full(len(self.first) - 1, -1)
+        if count == len(node_of):
+            return self
+        node_of[ranks] = np.arange(len(ranks)) // segment
+        degrees = self.first[ranks + 1] - self.first[ranks]
+        edges = np.arange(degrees.sum()) + (self.first[ranks + 1] - degrees.cumsum()).repeat(
+            degrees
+        )
+        one, other = node_of[ranks].repeat(degrees), node_of[self.peer[edges]]
+        kept = (other >= 0) & (one != other)
+        edges = edges[kept]
+        return _summed(count, (one * count + other)[kept], self.share[edges], self.square[edges])
+
 
 @dataclass(frozen=True, eq=False)
 class Matrix:
@@ -130,10 +145,12 @@ def graph_of(chances: dict[Matrix, float]) -> Graph:
             keys.append(one * servers + other)
             shares.append(matrix.share * chance / 2)
             squares.append(matrix.share**2 * chance / 2)
-    pairs, index = np.unique(np.concatenate(keys), return_inverse=True)
-    share, square = (
-        np.bincount(index, np.concatenate(each)).astype(np.float64) for each in (shares, squares)
-    )
+    return _summed(servers, np.concatenate(keys), np.concatenate(shares), np.concatenate(squares))
+
+
+def _summed(servers: int, keys: Ints, shares: Floats, squares: Floats) -> Graph:
+    pairs, index = np.unique(keys, return_inverse=True)
+    share, square = (np.bincount(index, each).astype(np.float64) for each in (shares, squares))
     first = np.searchsorted(pairs // servers, np.arange(servers + 1))
     return Graph(first, pairs % servers, share, square)
 

@@ -12,6 +12,7 @@ MOST_PAIRS = 3_000_000  # that are only cached, at about 50 bytes each
 def forget_matrices() -> None:
     for cache in (
         *(matrix.matrix_of, matrix.unpacked, cuts.in_rank_order, cuts.best_orders),
-        *(belief.shared_belief, prior.closest_layout),
+        cuts.orders_of,
+        *(belief.shared_belief, belief.resized_belief, prior.closest_layout),
     ):
         cache.cache_clear()
