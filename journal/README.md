@@ -17,6 +17,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [steering-by-source-ports](steering-by-source-ports.md) | Flows are steered over spines by their source ports, with no hook into switches. |
 | [a-queue-with-a-promise](a-queue-with-a-promise.md) | The first job in the queue has a latest start, and the planner is free within that. |
 | [when-a-stop-pays](when-a-stop-pays.md) | When it pays to stop a job and move it. |
+| [how-often-to-save](how-often-to-save.md) | Each attempt is advised an interval, which the library corrects by the stalls that it measures. |
 | [launches-and-incarnations](launches-and-incarnations.md) | How the scheduler knows what a server runs, without trusting its disk. |
 | [proving-a-job-gone](proving-a-job-gone.md) | A slot is freed only on proof that every process of its job is gone. |
 | [fencing-without-a-person](fencing-without-a-person.md) | When a silent server may be switched off. |

@@ -161,3 +161,33 @@ def test_a_job_that_declines_says_why_in_advance_and_is_cured_by_an_update(
     eventually(lambda: not hocket.json(f"status {job}")["objection"])
     assert outcome_of_a_requeue() == "saved" and not (tmp_path / "published").exists()
     hocket.run(f"cancel {job}")
+
+
+ADVISED = """
+import os, time
+from hocket.gate.stops import Stops
+
+print("advised", os.environ["HOCKET_SAVE_EVERY_S"], os.environ["HOCKET_FAULT_EVERY_S"])
+if os.environ["HOCKET_ATTEMPT"] == "1":
+    os.environ["HOCKET_SAVE_EVERY_S"] = "0.1"  # and not hours
+    stops = Stops()
+    while not os.path.exists("crash"):
+        time.sleep(0.1)
+        stops.save_if_asked(lambda: (time.sleep(0.5), print("saved")))
+    raise SystemExit(1)
+"""
+
+
+def test_a_restart_is_advised_by_the_stall_that_the_library_measured(
+    hocket: Terminal, tmp_path: Path
+) -> None:
+    (tmp_path / "train.py").write_text(ADVISED)
+    options = f"--stoppable --restarts 1 --checkpoint at --workdir {tmp_path}"
+    job = hocket.run(f"submit {options} -- {sys.executable} train.py")
+    eventually(lambda: hocket.json(f"status {job}").get("save_stall_s"))
+    stall_s = hocket.json(f"status {job}")["save_stall_s"]
+    (tmp_path / "crash").touch()
+    hocket.run(f"wait {job}")
+    every_s, fault_every_s = map(int, hocket.run(f"logs {job}").split()[-2:])
+    assert stall_s >= 0.5 and every_s == round((2 * stall_s * fault_every_s) ** 0.5)
+    assert hocket.run(f"logs {job} --attempt 1").count("saved") == 1

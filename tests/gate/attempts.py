@@ -105,7 +105,10 @@ def _serve():
         print(json.dumps(asdict(_run(Path(folder), script, stops_at, **options))), flush=True)
 
 
-def _run(folder, script, stops_at, ranks=1, force=False, calls_off=False, crashes=True):  # noqa: C901
+def _run(  # noqa: C901
+    folder, script, stops_at, ranks=1, force=False, calls_off=False, crashes=True, advised=False
+):
+    """An `advised` job saves at every step, and crashes where another would be stopped."""
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "train.py").write_text(script)
     job, due = Job(), set(stops_at)
@@ -118,6 +121,7 @@ def _run(folder, script, stops_at, ranks=1, force=False, calls_off=False, crashe
                 "HOCKET_STOPS": shim.path,
                 "HOCKET_ATTEMPT": job.attempts,
                 "CRASHES": crashes,
+                "HOCKET_SAVE_EVERY_S": 1e-9 * advised,
             }
             if ranks > 1:
                 variables |= {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": port.getsockname()[1]}
@@ -134,6 +138,10 @@ def _run(folder, script, stops_at, ranks=1, force=False, calls_off=False, crashe
                         break
                     if kind == "step" and not rank:
                         extra_steps, job.steps = extra_steps + value, job.steps + (not value)
+                        if job.steps in due and advised:
+                            due.remove(job.steps)
+                            is_over = True
+                            break
                         if job.steps in due:
                             due.remove(job.steps), shim.ask(force)
                     elif kind == "decline":

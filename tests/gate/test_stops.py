@@ -48,10 +48,11 @@ class Job:
         self.folder, self._stack = folder, stack
         self.shims = [stack.enter_context(FakeShim()) for _ in range(2)]
 
-    def start(self, in_hocket=True):
+    def start(self, in_hocket=True, save_every_s=("", "")):
         self.ranks = []
         for rank, end in enumerate(socket.socketpair()):
             variables = {"HOCKET_STOPS": self.shims[rank].path * in_hocket, "PYTHONUNBUFFERED": ""}
+            variables["HOCKET_SAVE_EVERY_S"] = save_every_s[rank]
             with end, (self.folder / f"log-{rank}").open("w") as log:
                 process = subprocess.Popen(
                     [sys.executable, "-c", TRAINER, str(rank), str(end.fileno())],
@@ -90,6 +91,14 @@ def test_all_save_once_at_one_step_and_flush_whichever_is_asked_first(job):
     first.wait_for("parked", ask=first.ask(force=True))
     assert job.lines("saves-0") == job.lines("saves-1") == job.lines("metrics-0")[-1:]
     assert job.lines("log-1") == ["Saved"]
+
+
+def test_all_save_at_the_same_steps_when_any_is_due_and_a_stop_still_comes(job):
+    (job.folder / "saves-0").touch()
+    first, _ = job.start(save_every_s=("1000", "0.02"))
+    eventually(lambda: len(job.lines("saves-0")) > 3)
+    first.wait_for("parked", ask=first.ask())
+    assert job.lines("saves-0") == job.lines("saves-1")
 
 
 def test_they_train_on_once_every_server_has_called_the_stop_off(job):

@@ -228,6 +228,8 @@ def _stop_fields(job: JobDetail) -> dict[str, object]:
         and (not_now or f"on {job.spec.warning_signal}, with {limit} to save"),
         "Trainer": job.spec.trainer,
         "Checkpoint": job.spec.checkpoint,
+        "Advice": job.save_every_s and f"save every {words.duration(job.save_every_s)}",
+        "A save takes": job.save_stall_s and words.duration(job.save_stall_s),
         "Spared": job.failed_save
         and f"until a job of its recipe saves, because job {job.failed_save} did not",
         **{f"Stop {stop.number}": f"because {stop.reason}. {stop.cost}" for stop in job.stops},

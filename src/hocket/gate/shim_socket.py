@@ -32,8 +32,9 @@ class ShimSocket:
         self._unread = b""
         _open.add(self)
 
-    def send(self, state: str, ask: int = 0, **texts: str) -> None:
-        message = {"state": state, "ask": ask} | {key: _line(text) for key, text in texts.items()}
+    def send(self, state: str, ask: int = 0, **more: str | float) -> None:
+        fields = {key: _line(it) if isinstance(it, str) else it for key, it in more.items()}
+        message = {"state": state, "ask": ask} | fields
         with suppress(OSError):  # a shim that has died takes its job with it
             line = json.dumps(message, ensure_ascii=False) + "\n"
             self._socket.sendall(line.encode(), socket.MSG_NOSIGNAL)

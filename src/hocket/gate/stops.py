@@ -9,6 +9,8 @@ When any process is asked, all save at the same step and then *park*: they wait 
 on only if the stop is called off. So no `finally`, and no line after the loop, takes a stop for the
 end of training. `hocket.gate.pytorch_saving` has the form for PyTorch.
 
+They also save, and train on, as often as Hocket advises: see `hocket.gate.save_timer`.
+
 In a job no signal handler is set. Outside Hocket, SIGTERM asks for the save, and the processes then
 exit with 143.
 """
@@ -17,11 +19,12 @@ import os
 import threading
 import time
 import traceback
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import NamedTuple, NoReturn
 
 from hocket.gate.flushing import flush_output
+from hocket.gate.save_timer import SaveTimer
 from hocket.gate.saving import AnyOf, collective
 from hocket.gate.shim_socket import ShimSocket, connect
 from hocket.gate.warning_signal import WarningSignal, in_main_thread
@@ -36,6 +39,15 @@ class Ask(NamedTuple):
     force: bool  # the job ends whatever the answer, as at a cancellation or a time limit
 
 
+class _Said(NamedTuple):
+    state: str
+    ask: int = 0
+    error: str = ""
+    objection: str = ""
+    saving: bool = False
+    stall_s: float = 0.0
+
+
 class Stops:
     def __init__(self, any_of: AnyOf | None = None) -> None:
         """Make it just before the loop: from now on Hocket counts on this process to save.
@@ -47,27 +59,49 @@ class Stops:
         self._is_closed = False
         self._seen_ask = 0  # the shim's number for the last that `asked` has returned
         self._is_forced = False  # likewise
+        self._timer, self._is_saving = SaveTimer(), False
         self._signal = WarningSignal()
         self._register()
 
     def save_if_asked(self, save: Callable[[], object]) -> None:
-        """Every process calls this after the same steps. After a save it rarely returns.
+        """Every process calls this after the same steps. After a stop's save it rarely returns.
 
         It does if the stop is called off, as when `save` has raised an error in any process.
         `save` needs no barrier at its end, at which the others would wait for one that failed.
         """
-        if not self.asked():
-            return
-        failure = ""
+        ask, is_due = self.asked_or_due()
+        if ask:
+            self.park(_failure_of(save))
+        elif is_due:
+            with self.saving():
+                self._any_of(bool(_failure_of(save)))  # so that each measures the slowest
+
+    def note_saved(self) -> None:
+        """Every process calls this after a save of the job's own, which puts the next off."""
+        self._timer.restart()
+
+    @contextmanager
+    def saving(self) -> Iterator[None]:
+        """Times a save after which training goes on, and keeps it from being taken for a hang."""
+        began_s, self._is_saving = time.monotonic(), True
+        self._say(*self._said[:3])
         try:
-            save()
-        except Exception as error:
-            traceback.print_exc()
-            failure = f"its save raised {type(error).__name__}: {error}; the job's log has more"
-        self.park(failure)
+            yield
+            self._timer.note_stall(time.monotonic() - began_s)
+        finally:
+            self._is_saving = False
+            self._say(*self._said[:3])
+            self._timer.restart()
 
     def asked(self) -> Ask | None:
         """Whether to save now. It is a collective, and after an `Ask` each process must `park`."""
+        return self._agree(is_due=False)[0]
+
+    def asked_or_due(self) -> tuple[Ask | None, bool]:
+        """`asked`, and if there is no ask, whether the advised time to save has come for any."""
+        return self._agree(self._timer.is_due)
+
+    def _agree(self, is_due: bool) -> tuple[Ask | None, bool]:
         if self._pid != os.getpid() and not self._is_closed:
             self._register()  # this fork trains
         is_asked = force = self._signal.has_come
@@ -77,10 +111,12 @@ class Stops:
                 self._say("ready")
             is_asked, self._seen_ask = shim.ask not in (0, self._seen_ask), shim.ask
             force = is_asked and shim.force
+        if not self._any_of(is_asked or is_due):
+            return None, False
         if not self._any_of(is_asked):
-            return None
+            return None, True
         self._is_forced = bool(self._any_of(force))
-        return Ask(self._is_forced)
+        return Ask(self._is_forced), False
 
     def park(self, failure: str = "") -> None:
         """Says that this process has saved, and waits. It returns if the stop is called off.
@@ -120,15 +156,16 @@ class Stops:
             self._signal.release()
 
     def _register(self) -> None:
-        self._pid, self._shim, self._said = os.getpid(), connect(), ("", 0, "", "")
+        self._pid, self._shim, self._said = os.getpid(), connect(), _Said("")
         self._say("ready")
         if not self._shim and in_main_thread():
             self._signal.catch()
 
     def _say(self, state: str, ask: int = 0, error: str = "") -> None:
-        if self._shim and (news := (state, ask, error, self._objection)) != self._said:
+        news = _Said(state, ask, error, self._objection, self._is_saving, self._timer.stall_s)
+        if self._shim and news != self._said:
             self._said = news
-            self._shim.send(state, ask, error=error, objection=self._objection)
+            self._shim.send(**news._asdict())
 
     def _stay_while_any_is_asked(self, shim: ShimSocket) -> None:
         """A process answers an ask only while its own flag is sure to keep all of them parked.
@@ -169,6 +206,15 @@ class Stops:
                 shim.receive()
                 self._say("failed" if failure else "parked", shim.ask, failure)
                 time.sleep(PARKED_POLL_S)
+
+
+def _failure_of(save: Callable[[], object]) -> str:
+    try:
+        save()
+    except Exception as error:
+        traceback.print_exc()
+        return f"its save raised {type(error).__name__}: {error}; the job's log has more"
+    return ""
 
 
 def leave(code: int) -> NoReturn:

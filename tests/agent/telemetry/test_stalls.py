@@ -23,6 +23,7 @@ class Server:
         self._table, self._entry = table, LaunchEntry("1", 1, [0], 7, None)
         self._memory = bytearray(CHANNEL_BYTES)
         self._loops = self.said_looped = 0
+        self.saves = False
         self._now_s = 0.0
         self.restart_agent()
 
@@ -32,6 +33,9 @@ class Server:
 
     def gate_file(self, name: TaskId) -> bytes:
         return bytes(self._memory)
+
+    def is_saving(self, name: TaskId) -> bool:
+        return self.saves
 
     def stall_note(self, name: TaskId) -> StallNote | None:
         return self._table.stall_note(self._entry)
@@ -82,6 +86,15 @@ def test_each_agent_says_once_that_a_task_has_looped(server: Server) -> None:
     server.restart_agent()
     server.wait(10)
     assert server.said_looped == 2
+
+
+def test_a_save_is_no_stall_and_excuses_no_later_one(server: Server) -> None:
+    assert server.loop() + server.loop() == []
+    server.saves = True
+    assert server.wait(200) == []
+    server.saves = False
+    assert server.wait(6) + server.loop() + server.wait(40) == []
+    assert server.wait(2) == [40]
 
 
 def test_a_job_that_has_hardly_looped_never_stalls(server: Server) -> None:

@@ -82,6 +82,13 @@ class TaskObjects(Struct, frozen=True):
     why: str
 
 
+class TaskSaves(Struct, frozen=True):
+    """Each save after which it trains on stalls it for about this long."""
+
+    task: TaskId
+    stall_s: float
+
+
 class TaskGone(Struct, frozen=True):
     """Every process of the task is proven gone. It may never have started."""
 
@@ -110,7 +117,7 @@ class HealthChecked(Struct, frozen=True):
 
 
 HealthEvent = HealthCheckDue | HealthChecked
-StopEvent = TaskAnswered | TaskObjects | TaskHeld
+StopEvent = TaskAnswered | TaskObjects | TaskSaves | TaskHeld
 TaskEvent = TaskStarted | TaskLasted | TaskPutOff | TaskLooped | TaskStalled | StopEvent | TaskGone
 Event = Desired | Pong | NewEpoch | Disconnected | TaskEvent | Unready | Unaccounted | HealthEvent
 

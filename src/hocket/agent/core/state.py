@@ -48,6 +48,7 @@ from hocket.agent.core.events import (
     TaskLooped,
     TaskObjects,
     TaskPutOff,
+    TaskSaves,
     TaskStalled,
     TaskStarted,
     Unaccounted,
@@ -98,6 +99,7 @@ class _Task:
     trainer: str | None = None  # of which its shim has been told
     proposed_stop: int = 0  # likewise
     answer: TaskAnswered | None = None  # to that stop
+    save_stall_s: float = 0.0
     objection: str | None = None
 
     def status(self, name: TaskId) -> TaskStatus:
@@ -108,6 +110,7 @@ class _Task:
             stalled_s=self.stalled_s,
             looped=self.looped,
             held=self.held,
+            save_stall_s=self.save_stall_s,
             answered_stop=self.answer.stop if self.answer else 0,
             declined=as_line(self.answer.declined, MAX_OBJECTION_LETTERS) if self.answer else "",
             objection=self.objection and as_line(self.objection, MAX_OBJECTION_LETTERS),
@@ -230,6 +233,8 @@ class AgentState:
                 self._tasks[name].held = True
             case TaskAnswered(name, stop) if stop and stop == self._tasks[name].proposed_stop:
                 self._tasks[name].answer = event
+            case TaskSaves(name, stall_s):
+                self._tasks[name].save_stall_s = stall_s
             case TaskObjects(name, why):
                 self._tasks[name].objection = why
             case TaskGone(name, exit):

@@ -195,6 +195,9 @@ class ProcessRunner:
         task = self._tasks.get(name)
         return task.channel.contents() if task and task.channel else None
 
+    def is_saving(self, name: TaskId) -> bool:
+        return name in self._tasks and self._tasks[name].stops.is_saving
+
     def stall_note(self, name: TaskId) -> StallNote | None:
         task = self._tasks.get(name)
         return self._host.table.stall_note(task.entry) if task else None

@@ -6,7 +6,7 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
-from hocket.agent.core.events import Event, TaskAnswered, TaskHeld, TaskId, TaskObjects
+from hocket.agent.core.events import Event, TaskAnswered, TaskHeld, TaskId, TaskObjects, TaskSaves
 from hocket.agent.executor.shims import ShimHandle
 from hocket.agent.executor.steps import exchange_stop_orders
 from hocket.agent.shim.orders import Json
@@ -21,6 +21,7 @@ class StopLink:
     def __init__(self) -> None:
         self._wanted: Json = {}  # what this agent has ordered, of a `stop_orders.Wanted`
         self._is_due = asyncio.Event()
+        self.is_saving = False
 
     def exchange(self, **wanted: object) -> None:
         """Has these orders sent soon, and the shim's report fetched."""
@@ -53,7 +54,9 @@ class StopLink:
             if report.answered != last.answered:
                 what = f"declines it: {report.declined}" if report.declined else "has prepared"
                 log.info("Stop %d of %s is proposed, and it %s.", report.answered, name, what)
-            last = report
+            if report.save_stall_s != last.save_stall_s:
+                tell(TaskSaves(name, report.save_stall_s))
+            last, self.is_saving = report, report.is_saving
             if report.objection is not None:
                 tell(TaskObjects(name, report.objection))
             if report.answered:

@@ -71,8 +71,11 @@ class Ending:
         self._is_between_steps = False  # its srun has ended since the save was forced
 
     def report_objection(self) -> None:
-        """Tells the agent whether a stop would be declined. Call it often."""
+        """Tells the agent whether a stop would be declined, and of saves. Call it often."""
         now_s = time.monotonic()
+        is_saving, stall_s = self._trainers.saves(self._save_limit_s)
+        stall_s = stall_s or self._stop_orders.report.save_stall_s
+        self._stop_orders.tell(is_saving=is_saving, save_stall_s=stall_s)
         subject = self._stop_orders.wanted.trainer, self._children.workers()
         if self._is_stoppable and (self._trainers.has_news or subject != self._surveyed):
             self._trainers.has_news, self._surveyed, self._changed_s = False, subject, now_s

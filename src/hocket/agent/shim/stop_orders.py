@@ -28,6 +28,8 @@ class Report(NamedTuple):
     answered: int = 0  # the latest stop that it has prepared for, or declined
     declined: str = ""  # why; empty if it has prepared
     objection: str | None = None  # why it would decline a stop now; none until it has looked
+    is_saving: bool = False  # unasked, and within its save limit
+    save_stall_s: float = 0.0  # what such a save takes; 0 until that is known
 
 
 class StopOrders:

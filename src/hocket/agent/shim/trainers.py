@@ -8,6 +8,8 @@ JSON. A line is the sender's whole state, and nothing is acknowledged.
               {"state": "parked", "ask": N}                 every rank has saved, and it waits
               {"state": "failed", "ask": N, "error": ...}   it did not save
               with any of these, "objection": ...           why it must not be stopped for now
+              "saving": true                                it saves unasked, and will train on
+              "stall_s": ...                                what such a save takes, if it knows
     shim      {"ask": N, "force": ...}                      save and park; with 0, train on
 
 With "force" the end cannot be declined, so objections do not count.
@@ -33,6 +35,7 @@ from hocket.agent.timeouts import ENDING_POLL_S, PEERS_WAIT_S
 TRAINERS_VARIABLE = "HOCKET_STOPS"
 MOST_TRAINERS = 256
 MOST_LINE_BYTES = 1 << 16
+LONGEST_STALL_S = 86_400.0
 _CREDENTIALS = struct.Struct("3i")  # a process id, and its account and group
 
 
@@ -41,12 +44,15 @@ class Registration(NamedTuple):
     objection: str = ""
     ask: int = 0
     error: str = ""
+    is_saving: bool = False
+    stall_s: float = 0.0
 
 
 @dataclass
 class _Trainer:
     pid: int
     said: Registration | None = None
+    said_s: float = 0.0
     unfinished: bytes = b""  # line
 
 
@@ -83,6 +89,14 @@ class Trainers:
         self._take_in()
         with self._lock:
             return {each.pid: each.said for each in self._trainers.values() if each.said}
+
+    def saves(self, limit_s: float) -> tuple[bool, float]:
+        """Whether any has been saving unasked for less than this long, and the longest stall."""
+        since_s = time.monotonic() - limit_s
+        with self._lock:
+            known = [(each.said, each.said_s) for each in self._trainers.values() if each.said]
+        is_saving = any(said.is_saving and said_s > since_s for said, said_s in known)
+        return is_saving, max((said.stall_s for said, _ in known), default=0.0)
 
     def answer_of(self, pid: int) -> Registration | None:
         """To the present request.
@@ -155,8 +169,15 @@ class Trainers:
                 objection, error = (
                     readable(str(said.get(name) or "")) for name in ("objection", "error")
                 )
+                is_saving, stall_s = bool(said.get("saving")), float(said.get("stall_s", 0))
                 trainer.said = Registration(
-                    str(said["state"]), objection, said.get("ask", 0), error
+                    str(said["state"]),
+                    objection,
+                    said.get("ask", 0),
+                    error,
+                    is_saving,
+                    stall_s if 0 <= stall_s <= LONGEST_STALL_S else 0.0,
                 )
+                trainer.said_s = time.monotonic()
             return bool(data) and len(trainer.unfinished) < MOST_LINE_BYTES
         return False

@@ -26,6 +26,9 @@ class Tasks(Protocol):
     def gate_file(self, name: TaskId) -> bytes | None:
         """The file's contents. None if the task does not run, or the file cannot be read."""
 
+    def is_saving(self, name: TaskId) -> bool:
+        """Whether its trainer says that it saves, which is no stall."""
+
     def stall_note(self, name: TaskId) -> StallNote | None: ...
 
     def keep_stall_note(self, name: TaskId, note: StallNote) -> None: ...
@@ -93,7 +96,7 @@ class Stalls:
                 launch.spec.hung_after_s, self._tasks.stall_note(name), self._began_s
             )
             stalled_s, had_looped = watch.stalled_s, name in watches and watch.longest_pause_s
-            watch.look(progress, now_s)
+            watch.look(None if self._tasks.is_saving(name) else progress, now_s)
             if watch.longest_pause_s and not had_looped:
                 news.append(TaskLooped(name))
             if progress and (note := watch.note(has_gate=bool(by_gate))):

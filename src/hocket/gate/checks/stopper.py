@@ -1,4 +1,7 @@
-"""What both callbacks do about a stop: check, save, take one more step to record it, and park."""
+"""What both callbacks do about a stop: check, save, take one more step to record it, and park.
+
+An advised save is checked and recorded likewise, but training goes on.
+"""
 
 import re
 import sys
@@ -14,6 +17,7 @@ from torch import distributed
 
 from hocket.gate.checks.replay import Replay
 from hocket.gate.checks.watch import CHANGED, Objections, Watch, explain
+from hocket.gate.draws import get_draws, set_draws
 from hocket.gate.pytorch_saving import pytorch_stops
 from hocket.gate.stops import Ask
 
@@ -38,20 +42,31 @@ class Stopper:
         self._replay: Replay | None = None
         self._has_ended = False
         self._is_saved = False  # and is yet to park
+        self._is_recording = False  # the step after a save
+        self._owes_a_save = False  # an advised one, which a check has put off
+        self.saving = self._stops.saving
 
     def resume(self, saved: dict[str, Any], folder: Path) -> None:
         self._watch.begin(saved)
         if saved.get("token") and "replay" not in self._watch.harmless:
             self._begin_replay(folder, saved["token"])
 
-    def between_steps(self, is_between_epochs: bool, save: Save) -> None:
-        """Every rank calls it, wherever a checkpoint could be made."""
+    def between_steps(self, is_between_epochs: bool, save: Save, as_advised: Save | None) -> None:
+        """Every rank calls it, wherever a checkpoint could be made.
+
+        `as_advised` is None where the script has a checkpoint of its own.
+        """
         if self._replay is not None:
             return
         self._steps += 1
-        self._ask = self._stops.asked() or self._ask
+        ask, is_due = self._stops.asked_or_due()
+        self._ask = ask or self._ask
+        if self._owes_a_save and is_between_epochs:
+            is_due = any_rank(is_due or time.monotonic() > self._next_check_s)
         if self._ask:
             self._answer(self._ask.force, is_between_epochs, save)
+        elif is_due and as_advised:
+            self._save_as_advised(as_advised)
         elif self._is_check_due(is_between_epochs):
             objections = self._check()
             if not (objections and self._may_pass(objections, is_between_epochs)):
@@ -68,10 +83,11 @@ class Stopper:
             return
         reads_clock = any(map(_CLOCK.fullmatch, self._watch.snapshot.words))
         with_results = not any_rank(not replay.end(is_mixed_precision or reads_clock))
-        if self._is_saved:
-            self._is_saved = False
+        if self._is_recording:
+            must_park, self._is_saved, self._is_recording = self._is_saved, False, False
             replay.write()
-            self._park()
+            if must_park:
+                self._park()
         elif names := replay.differences(with_results):
             raise ValueError(
                 f"the step after the checkpoint has other {' and '.join(names)} than before the "
@@ -81,7 +97,7 @@ class Stopper:
 
     def end_epoch(self) -> None:
         """If no step followed the save, it parks before the epoch's end can write anything."""
-        if self._is_saved:
+        if self._is_recording:
             self.end_step()
 
     def save_last(self, save: Save) -> None:
@@ -111,21 +127,39 @@ class Stopper:
                 self._announce(objections)
                 self._park(explain(objections))
             return
-        failure, token = (
-            objections and f"the checkpoint is incomplete: {explain(objections)}",
-            uuid.uuid4().hex,
-        )
+        failure = self._save(save, objections)
+        self._is_saved = self._is_recording
+        if not self._is_saved:
+            self._park(failure)
+
+    def _save_as_advised(self, save: Save) -> None:
+        """Never a checkpoint that the next attempt would refuse: it would replace a sound one."""
+        objections = self._check() or self._watch.sample_data()
+        had_owed, self._owes_a_save = self._owes_a_save, any_rank(bool(objections))
+        if self._owes_a_save:
+            if objections and not had_owed:
+                print(f"hocket: an advised save is put off: {explain(objections)}", file=sys.stderr)
+            self._stops.note_saved()
+            return
+        draws = get_draws([torch.default_generator])
+        with self._stops.saving():
+            self._save(save, objections)
+        set_draws([torch.default_generator], draws)  # no result may depend on when it saved
+
+    def _save(self, save: Save, objections: Objections) -> str:
+        """Returns this rank's failure. If no rank has one, the next step is recorded."""
+        failure = f"the checkpoint is incomplete: {explain(objections)}" if objections else ""
+        token = uuid.uuid4().hex
         try:
             save(self._watch.state(objections) | {"token": token})
             self._flush()
         except Exception as error:
             traceback.print_exc()
             failure = f"the save failed with {error!r}; see the job's log"
-        if any_rank(bool(failure)) or "replay" in self._watch.harmless:
-            self._park(failure or "")
-        else:
-            self._is_saved = True
+        if not (any_rank(bool(failure)) or "replay" in self._watch.harmless):
+            self._is_recording = True
             self._begin_replay(self._replay_folder(), token)
+        return failure
 
     def _park(self, failure: str = "") -> None:
         self._ask = self._patient_until_s = None

@@ -276,6 +276,8 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         straggler=_straggler(replica, job),
         stops=checkpoints.stops_of(replica.state, job),
         objection=stop_proposals.objection(replica.state, job),
+        save_every_s=job.latest.advice.every_s if job.latest.advice else 0,
+        save_stall_s=job.latest.save_stall_s,
         failed_save=replica.state.ledger.failed_save(job),
         backoff_s=max(0.0, job.backoff.until_s - replica.state.ledger.uptime_s),
         avoids=tuple(

@@ -1,0 +1,54 @@
+"""The Trainer's checkpoints that were saved on Hocket's advice, and not by the script's settings.
+
+Each has a usual name, since a script's hooks may write and read there. It is kept only until the
+next save of any kind, and never counts against `save_total_limit`.
+"""
+
+import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+EARLIER = "earlier-"  # before a checkpoint's name, so that `save_total_limit` does not count it
+MARK = "hocket_advised"  # a file in the checkpoint
+
+
+def mark(folder: Path) -> None:
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / MARK).touch()
+
+
+def is_advised(folder: Path) -> bool:
+    return (folder / MARK).exists()
+
+
+def set_aside(folder: Path) -> None:
+    """Before a save into `folder`. The others stay whole, and `last_checkpoint` finds them."""
+    for each in list(folder.parent.glob(f"checkpoint-*/{MARK}")):
+        if each.parent != folder:
+            aside = each.parent.with_name(EARLIER + each.parent.name)
+            shutil.rmtree(aside, ignore_errors=True)
+            each.parent.rename(aside)
+    (folder / MARK).unlink(missing_ok=True)
+
+
+def drop_earlier(folder: Path) -> None:
+    """Once every rank has saved into `folder`."""
+    for each in list(folder.parent.glob(f"{EARLIER}checkpoint-*/{MARK}")):
+        shutil.rmtree(each.parent, ignore_errors=True)
+
+
+@contextmanager
+def saving(folder: Path, args: Any) -> Iterator[None]:
+    """Meanwhile the Trainer deletes and publishes nothing. A save that fails takes no room."""
+    limit, pushes = args.save_total_limit, args.push_to_hub
+    args.save_total_limit, args.push_to_hub = None, False
+    try:
+        yield
+    except Exception:
+        if args.should_save:
+            shutil.rmtree(folder, ignore_errors=True)
+        raise
+    finally:
+        args.save_total_limit, args.push_to_hub = limit, pushes

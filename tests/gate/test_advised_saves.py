@@ -1,0 +1,117 @@
+"""Saves on Hocket's advice, by the library and by both callbacks."""
+
+import pytest
+
+from hocket.gate import save_timer
+from hocket.gate.save_timer import SaveTimer
+from hocket.gate.stops import Stops
+from tests.gate.attempts import run
+from tests.gate.corpus import script
+from tests.gate.fake_shim import FakeShim
+from tests.gate.test_checked_stops import COUNT, FULL_DISK
+from tests.installed import needs
+
+frameworks = needs("lightning", "transformers")
+both = pytest.mark.parametrize("framework", ["Lightning", "Trainer"])
+
+
+class Clock:
+    now_s = 0.0
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    monkeypatch.setattr(save_timer.time, "monotonic", lambda: clock.now_s)
+    monkeypatch.setenv("HOCKET_SAVE_EVERY_S", "400")
+    monkeypatch.setenv("HOCKET_FAULT_EVERY_S", "8000")
+    clock = Clock()
+    with FakeShim() as clock.shim:
+        monkeypatch.setenv("HOCKET_STOPS", clock.shim.path)
+        yield clock
+
+
+def saves_at(clock, stall_s, steps):
+    stops, began_s = Stops(), []
+
+    def save():
+        began_s.append(clock.now_s)
+        assert clock.shim.said[0]["saving"]
+        clock.now_s += stall_s
+
+    for _ in range(steps):
+        clock.now_s += 1
+        stops.save_if_asked(save)
+    said = clock.shim.said[0]
+    assert (said["saving"], said["stall_s"]) == (False, stall_s * bool(began_s))
+    return began_s
+
+
+@pytest.mark.parametrize(("stall_s", "every_s"), [(90, 1200), (2.5, 200), (0.125, 60)])
+def test_the_first_save_corrects_the_advice(clock, stall_s, every_s):
+    found = saves_at(clock, stall_s, 400 + 2 * every_s)
+    assert found == [400 + n * (stall_s + every_s) for n in range(3)]
+
+
+@pytest.mark.parametrize(("chosen", "found"), [("100", [100, 290]), ("0", [])])
+def test_the_user_s_own_interval_stays(clock, monkeypatch, chosen, found):
+    monkeypatch.setenv("HOCKET_SAVE_EVERY_S", chosen)
+    monkeypatch.delenv("HOCKET_FAULT_EVERY_S")
+    assert saves_at(clock, 90, 250) == found
+
+
+def test_a_script_that_saves_often_enough_by_itself_saves_no_more(clock):
+    stops, saves = Stops(), []
+    for _ in range(5):
+        clock.now_s += 300
+        stops.save_if_asked(lambda: saves.append(clock.now_s))
+        stops.note_saved()
+    assert saves == []
+
+
+@pytest.mark.parametrize("text", ["10m", "-1", "nan"])
+def test_a_bad_interval_is_refused(monkeypatch, text):
+    monkeypatch.setenv("HOCKET_SAVE_EVERY_S", text)
+    with pytest.raises(ValueError, match="HOCKET_SAVE_EVERY_S must be a number of seconds"):
+        SaveTimer()
+
+
+@frameworks
+@pytest.mark.slow
+@both
+def test_a_crash_loses_one_step_and_changes_no_result(tmp_path, framework):
+    text = script("everyday", framework)
+    whole = run(tmp_path / "whole", text, ranks=2)
+    job = run(tmp_path / "advised", text, [3, 8], ranks=2, advised=True)
+    assert (job.error, job.attempts, job.steps) == ("", 3, whole.steps + 2)
+    assert job.results == whole.results
+
+
+@frameworks
+@pytest.mark.slow
+@both
+def test_what_could_not_be_resumed_is_not_saved(tmp_path, framework):
+    text = script("habits", framework, COUNT)
+    job = run(tmp_path / "advised", text, [5], advised=True)
+    assert (job.error, job.steps, job.results) == ("", 14, run(tmp_path / "whole", text).results)
+    assert "advised save is put off: model.count" in (tmp_path / "advised/output").read_text()
+
+
+@frameworks
+@pytest.mark.slow
+@both
+def test_a_save_that_fails_on_one_rank_harms_nothing(tmp_path, framework):
+    text = script("everyday", framework, FULL_DISK)
+    job = run(tmp_path / "advised", text, [5], ranks=2, advised=True)
+    whole = run(tmp_path / "whole", text, ranks=2, crashes=False)
+    assert (tmp_path / "advised/was full").exists()
+    assert (job.error, job.results) == ("", whole.results)
+
+
+@frameworks
+@pytest.mark.slow
+@pytest.mark.parametrize(("limit", "steps"), [(3, [4, 8, 9]), (None, [4, 8, 9]), (1, [9])])
+def test_the_trainer_keeps_the_checkpoints_that_it_would_have_kept(tmp_path, limit, steps):
+    text = script("habits", "Trainer", f"options = dict(save_steps=4, save_total_limit={limit})")
+    assert not run(tmp_path, text, [3, 8], advised=True).error
+    found = {each.name for each in tmp_path.glob("*checkpoint-*")}
+    assert found == {f"checkpoint-{step}" for step in steps}
