@@ -9,9 +9,7 @@ from collections.abc import Iterator
 
 from hocket.model.planning import (
     Fact,
-    JobAdopted,
     JobGone,
-    JobQueued,
     JobStopping,
     RoomKept,
     Standing,
@@ -48,7 +46,7 @@ class Untold:
 
 def _is_in_a_record(fact: Fact) -> bool:
     """Whether a job is stoppable also depends on how others of its recipe have saved."""
-    is_of_a_job = isinstance(fact, JobQueued | JobAdopted) or bool(getattr(fact, "job", None))
+    is_of_a_job = hasattr(fact, "request") or bool(getattr(fact, "job", None))
     return is_of_a_job and not isinstance(fact, StoppableChanged)
 
 
