@@ -3,10 +3,15 @@
 import pytest
 
 from hocket.site.files import BadFile
-from hocket.site.topology import import_topology
+from hocket.site.topology_import.building import Given, build
+from hocket.site.topology_import.slurm import read_conf
 
 TOP = "SwitchName=top Switches=leaf[0-1]\n"
 LEAVES = "SwitchName=leaf0 Nodes=n[1-2]\nSwitchName=leaf1 Nodes=n[3-4]\n"
+
+
+def import_topology(path, link_gbps, spines=None):
+    return build(path, read_conf(path), Given(link_gbps=link_gbps, spines=spines))
 
 
 @pytest.fixture

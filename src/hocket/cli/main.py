@@ -53,7 +53,8 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
         "pools": ["pool"],
     },
     "Set up a site": {
-        "site": ["import-topology", "init", "issue", "revoke"],
+        "import_topology": ["import-topology"],
+        "site": ["init", "issue", "revoke"],
         "scheduler": ["scheduler"],
         "agent": ["agent"],
         "store": ["store"],

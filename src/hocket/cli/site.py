@@ -5,7 +5,6 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 import typer
-from msgspec import structs
 from typer import Argument, Option
 
 from hocket.cli.options import SiteFolder, host_names
@@ -14,14 +13,12 @@ from hocket.client import Client
 from hocket.client.errors import Refused, Unavailable
 from hocket.client.timeouts import CONNECT_WITHIN_S, WITHIN_S
 from hocket.model import words
-from hocket.model.cluster import Routing
 from hocket.model.errors import HocketError
 from hocket.site import authenticator
-from hocket.site.cluster_file import format_cluster, load_cluster
+from hocket.site.cluster_file import load_cluster
 from hocket.site.config import ReplicaAddress, Site, find_site, site_folder
 from hocket.site.identity import Identity, Role
 from hocket.site.stays import note_stays
-from hocket.site.topology import import_topology as read_topology
 from hocket.site.unissued import read_unissued, write_unissued
 
 FIRST_ISSUE_WAIT_S = 3.0  # for a scheduler, which a new site does not have yet
@@ -153,32 +150,6 @@ def revoke(
             "releases or cancels them. Running ones go on, but are held instead of starting "
             f"again. To end them all: `hocket cancel --user {identities[0].name}`."
         )
-
-
-def import_topology(
-    file: Annotated[Path, Argument(help="Slurm's topology.conf.")],
-    link_gbps: Annotated[
-        float, Option(min=0.001, max=1e6, help="From a rack to one spine; Slurm does not know it.")
-    ],
-    spines: Annotated[
-        int | None, Option(min=1, max=256, help="By default as many as the file lists.")
-    ] = None,
-    accelerators_per_server: Annotated[int, Option(min=1, max=64)] = 8,
-    server_gbps: Annotated[float, Option(min=0.001, max=1e6)] = 400.0,
-    routing: Routing = "hashed",
-) -> None:
-    """Print a cluster file made from a Slurm topology.conf."""
-    topology = read_topology(file, link_gbps, spines)
-    cluster = structs.replace(
-        topology.cluster,
-        accelerators_per_server=accelerators_per_server,
-        server_gbps=server_gbps,
-        routing=routing,
-        hash_known=False,  # a real switch's hash is its own
-    )
-    typer.echo(format_cluster(cluster), nl=False)
-    for each in topology.notes:
-        note(each)
 
 
 def _identities(site: Site, role: Role, names: list[str]) -> list[Identity]:

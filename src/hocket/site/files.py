@@ -1,5 +1,6 @@
 """Reading the files that people write, so that a mistake is told in one line."""
 
+import json
 import os
 import re
 import tomllib
@@ -12,6 +13,8 @@ import msgspec
 from hocket.model.errors import HocketError
 
 T = TypeVar("T")
+
+YAML_SUFFIXES = ".yaml", ".yml"
 
 Field = Sequence[str | int]  # the path to a value, such as ("servers", 2, "rack")
 
@@ -41,6 +44,32 @@ def read_toml(path: Path, shape: type[T]) -> T:
         field = [key or int(index) for key, index in re.findall(r"\.(\w+)|\[(\d+)\]", where)]
         field += re.findall(r"field `(.*)`", problem)
         raise bad_field(path, field, problem[0].lower() + problem[1:]) from None
+
+
+def read_json(path: Path, shape: type[T]) -> T:
+    try:
+        return _as(shape, json.loads(path.read_bytes()), path)
+    except OSError as error:
+        raise BadFile(f"{path}: {error.strerror}") from None
+    except (ValueError, RecursionError) as error:
+        raise BadFile(f"{path}: this is not JSON: {error}") from None
+
+
+def read_yaml(path: Path, shape: type[T]) -> T:
+    """Every value is read as text, so that a name such as `no` or `010` stays what it is."""
+    import yaml
+
+    try:
+        return _as(shape, yaml.load(read_text(path), yaml.BaseLoader), path)
+    except (yaml.YAMLError, RecursionError) as error:
+        raise BadFile(f"{path}: this is not YAML: {' '.join(str(error).split())}") from None
+
+
+def _as(shape: type[T], content: object, path: Path) -> T:
+    try:
+        return msgspec.convert(content, shape)
+    except msgspec.ValidationError as error:
+        raise BadFile(f"{path}: {error}") from None
 
 
 def bad_field(path: Path, field: Field, problem: str) -> BadFile:
