@@ -9,17 +9,22 @@ import { badge, card, choices, empty, jobLink, poolColumn, table } from "./parts
 const ROWS = 100;
 const ORPHANS = "takes no jobs while a forgotten one runs";
 
-export async function serversPage({ rack, show = "all", from = 0 }) {
+export async function serversPage({ rack, pod, show = "all", from = 0 }) {
   const { servers } = await get("servers");
   const found = servers.filter((server) =>
-    (!rack || server.rack === Number(rack)) && (show === "all" || server.state !== "up"));
+    (!rack || server.rack === Number(rack)) && (!pod || server.pod === Number(pod))
+    && (show === "all" || server.state !== "up"));
   const next = Number(from) + ROWS;
-  const hrefOf = (value) => `#/servers?show=${value}&rack=${rack ?? ""}`;
-  return card(rack ? `Servers in rack${rack}` : "Servers",
+  const hrefOf = (value) => `#/servers?show=${value}&rack=${rack ?? ""}&pod=${pod ?? ""}`;
+  const place = (rack && `rack${rack}`) || (pod && `pod${pod}`);
+  return card(place ? `Servers in ${place}` : "Servers",
     choices({ all: "All", out: "Out of service" }, show, hrefOf),
     found.length === 0 ? empty("There are no such servers.") : table({
       Server: (server) => server.name,
       ...poolColumn(servers),
+      ...(servers[0].pod !== null && {
+        Pod: (server) => h("a", { href: `#/servers?pod=${server.pod}` }, `pod${server.pod}`),
+      }),
       Rack: (server) => h("a", { href: `#/servers?rack=${server.rack}` }, `rack${server.rack}`),
       State: (server) => badge(server.state),
       "Busy slots#": (server) => server.busy_slots,

@@ -27,17 +27,32 @@ export function contention(link) {
 }
 
 export function rackMap(cluster, links) {
-  const linksOf = cluster.racks.map(() => []);
-  links.forEach((link) => linksOf[link.rack]?.push(link));
+  const [ofRack, ofPod] = [cluster.racks, cluster.pods].map((places) => places.map(() => []));
+  links.forEach((link) => (link.rack === null ? ofPod[link.pod] : ofRack[link.rack])?.push(link));
   const size = cluster.racks.length <= LARGE_TILES_UP_TO && "large";
-  return card("Racks and links", legend(CONTENTION),
-    h("div.racks", { class: size, "--spines": cluster.spines },
-      cluster.racks.map((rack, index) => tile(rack, linksOf[index]))),
+  const tiles = (racks) => h("div.racks", { class: size, "--spines": cluster.spines },
+    racks.map((rack) => tile(rack, ofRack[rack.rack])));
+  const hasPods = cluster.pods.length > 0;
+  return card(hasPods ? "Pods, racks and links" : "Racks and links", legend(CONTENTION),
+    hasPods
+      ? cluster.pods.map((pod) => h("div.pod", { class: size },
+        podHead(pod, ofPod[pod.pod]), tiles(pod.racks.map((rack) => cluster.racks[rack]))))
+      : tiles(cluster.racks),
     h("p.caption",
       "The bar is the share of a rack's accelerators that jobs hold. ",
       "Below it, a column for each spine: the link up, and under that the link down. ",
+      hasPods && "A pod likewise has a column for each core. ",
       "The deeper the red, the more that its jobs ask beyond what it carries. ",
       "Links are not measured: capacities are as configured, and loads are estimates."));
+}
+
+function podHead(pod, links) {
+  const held = format.percent(pod.busy_slots / (pod.slots || 1), 0);
+  return [
+    h("div.head", h("a", { href: `#/servers?pod=${pod.pod}` }, `pod${pod.pod}`),
+      ` ${held} held, ${format.rate(pod.core_gbps)} to the core`),
+    h("div.links", links.map(cell)),
+  ];
 }
 
 function tile(rack, links) {
