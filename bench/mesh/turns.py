@@ -11,6 +11,7 @@ from statistics import fmean, median
 
 from bench.mesh.jobs import WARM_UP_STEPS, submit, unseen_lab
 from bench.torch import SPELLS, next_steps_ms, run_spell, use_only
+from hocket.client import Client
 
 COMPUTES_MS = (400, 520)  # one for each pair of racks
 JOBS_A_PAIR = 3
@@ -34,8 +35,13 @@ def run(seed: int, steps: int) -> dict[str, float]:
                 )
                 while client.status(jobs[-1]).state == "queued":
                     time.sleep(0.05)
-        next_steps_ms(client, jobs, WARM_UP_STEPS)
-        spells = [(timed, run_spell(client, jobs, timed, steps)) for timed in SPELLS]
+        return timed_and_free(client, jobs, steps)
+
+
+def timed_and_free(client: Client, jobs: list[str], steps: int) -> dict[str, float]:
+    """The mean, the least and the most that timing gains these running jobs."""
+    next_steps_ms(client, jobs, WARM_UP_STEPS)
+    spells = [(timed, run_spell(client, jobs, timed, steps)) for timed in SPELLS]
 
     def mean_ms(job: int, timed: bool) -> float:
         steps_ms = [ms for is_timed, spell in spells if is_timed == timed for ms in spell[job]]

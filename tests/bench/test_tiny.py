@@ -23,6 +23,7 @@ SLOW = {
     "hangs",
     "lab",
     "mesh",
+    "pods",
     "scale",
     "steps",
     "store",
@@ -39,6 +40,7 @@ IN_NAMESPACES = {
     "hangs",
     "lab",
     "mesh",
+    "pods",
     "steps",
     "stream",
     "torch",
@@ -46,6 +48,7 @@ IN_NAMESPACES = {
 PACKAGES = {
     "framework_scripts": ["lightning", "transformers"],
     "mesh": ["torch"],
+    "pods": ["torch"],
     "torch": ["torch"],
     "gpu": ["torch", "torchvision"],
 }
