@@ -15,6 +15,8 @@ from functools import partial
 from pathlib import Path
 from typing import get_args
 
+from msgspec import structs
+
 from hocket.agent.agent import Agent
 from hocket.agent.background import BackgroundHandler
 from hocket.agent.checks.health_check import HealthCheck
@@ -30,6 +32,7 @@ from hocket.agent.executor.routes import Routes
 from hocket.agent.executor.runner import ProcessRunner
 from hocket.agent.executor.shim_code import shim_code
 from hocket.agent.network.namespace import Namespace
+from hocket.agent.network.own_address import own_ipv4
 from hocket.agent.network.rdma import uncounted_ports
 from hocket.agent.network.runner import NetworkRunner
 from hocket.agent.shim.cgroups import Cgroup, folder_of, own_cgroup
@@ -81,6 +84,7 @@ async def serve(settings: AgentSettings) -> None:
     if await disk_calls.answers(opened := disk_calls.quick(AgentDisk(settings.data_folder).open)):
         opened.result()
     host = replace(_host(settings, tls), disk_calls=disk_calls)
+    ipv4 = await own_ipv4(settings.address, site.replicas[0].host)
     audit = AuditFile(settings.audit_file, settings.server)
     audit.handler = audit_lines = BackgroundHandler([audit.handler])
     async with asyncio.TaskGroup() as group:
@@ -107,7 +111,7 @@ async def serve(settings: AgentSettings) -> None:
             ramp_up_s=settings.ramp_up_s,
             stalls=Stalls(processes, runner.progress, time.monotonic()),
             steps=processes,
-            machine=_machine(host),
+            machine=structs.replace(_machine(host), ipv4=ipv4),
         )
         noting = group.create_task(_recall_earlier_tasks(host, agent))
         await (host.disk_calls.answers(noting) if host.table.is_complete else noting)

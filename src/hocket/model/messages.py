@@ -87,6 +87,7 @@ class Peer(Struct, frozen=True, array_like=True, gc=False):
     port: int  # its agent's `first_port` plus the job's lowest slot
     rack: int = 0
     pod: int = 0
+    ipv4: str = ""  # if `address` is a name, and its agent has looked that up
 
 
 class Meeting(Struct, frozen=True, array_like=True, gc=False):

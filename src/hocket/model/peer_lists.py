@@ -20,7 +20,7 @@ LISTS_CACHED = 64
 
 Peers = tuple[Peer, ...]
 
-_COLUMNS = msgpack.Decoder(tuple[list[int], list[str], list[int], list[int], list[int]])
+_COLUMNS = msgpack.Decoder(tuple[list[int], list[str], list[int], list[int], list[int], list[str]])
 # By the tuple's id(), since hashing reads every peer. The tuple is kept, so its id is not reused.
 _packed: dict[int, tuple[Peers, bytes]] = {}
 
@@ -34,6 +34,7 @@ def pack(peers: Peers) -> bytes:
             [peer.port for peer in peers],
             _differences([peer.rack for peer in peers]),
             _differences([peer.pod for peer in peers]),
+            [peer.ipv4 for peer in peers],
         )
         if len(_packed) >= LISTS_CACHED:
             del _packed[next(iter(_packed))]
@@ -43,11 +44,11 @@ def pack(peers: Peers) -> bytes:
 
 def unpack(packed: bytes) -> Peers:
     try:
-        servers, addresses, ports, racks, pods = _COLUMNS.decode(zlib.decompress(packed))
+        servers, addresses, ports, racks, pods, ipv4s = _COLUMNS.decode(zlib.decompress(packed))
     except (zlib.error, DecodeError, UnicodeDecodeError) as error:
         raise FrameError(f"a list of peers cannot be read: {error}") from error
     places = accumulate(racks), accumulate(pods)
-    return tuple(map(Peer, accumulate(servers), addresses, ports, *places))
+    return tuple(map(Peer, accumulate(servers), addresses, ports, *places, ipv4s))
 
 
 def _differences(numbers: list[int]) -> list[int]:

@@ -68,6 +68,7 @@ class Machine(Struct, frozen=True, omit_defaults=True, gc=False):
     unenforced: dict[Limit, Line] = {}  # with the reason
     container_runtime: Line = ""
     uncounted_ports: Line = ""  # the RDMA ports whose bytes sent cannot be read
+    ipv4: Annotated[str, Meta(max_length=15)] = ""  # of the name that it goes by, if it is known
 
 
 UNMEASURED = Machine()

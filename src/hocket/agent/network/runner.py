@@ -274,7 +274,13 @@ def _planned_spines(launch: Launch) -> dict[int, tuple[int, ...]]:
 
 
 def _by_address(peers: Iterable[Peer]) -> dict[bytes, Peer]:
-    return {address: peer for peer in peers if (address := _resolve(peer.address))}
+    return {address: peer for peer in peers if (address := _address_of(peer))}
+
+
+def _address_of(peer: Peer) -> bytes | None:
+    with suppress(ValueError):
+        return IPv4Address(peer.ipv4).packed
+    return _resolve(peer.address)
 
 
 def _resolve(host: str) -> bytes | None:

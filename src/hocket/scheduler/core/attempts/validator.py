@@ -165,7 +165,8 @@ def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> 
     for node_rank, number in enumerate(placement.servers):
         server = state.servers[number]
         port = server.first_port + min(placement.slots)
-        peers.append(Peer(number, server.address, port, *ledger.cluster.place_of(number)))
+        rack, pod = ledger.cluster.place_of(number)
+        peers.append(Peer(number, server.address, port, rack, pod, server.machine.ipv4))
         task = Task(job.id, attempt, node_rank, placement.slots)
         state.put_server(number, replace(server, tasks=(*server.tasks, task)))
     return Attempt(
