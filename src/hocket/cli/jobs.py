@@ -202,6 +202,7 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "Time limit": spec.time_limit_s
         and words.duration(spec.time_limit_s) + ", then requeued" * spec.requeue_at_limit,
         "Servers": words.listing([task.server_name for task in job.tasks], most=12),
+        "Keeps": job.keeps and job.keeps.in_words,
         "Silent": words.listing(silent),
     }
 

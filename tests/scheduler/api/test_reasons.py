@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from hocket.model.api import JobDetail, JobState, SharedLink, TaskView, Why
+from hocket.model.api import JobDetail, JobState, KeptServers, SharedLink, TaskView, Why
 from hocket.model.job import Profile, Report
 from hocket.model.plan import Plan, Turns
 from hocket.model.planning import Explanation, Running, Waiting
@@ -159,8 +159,14 @@ def test_an_estimated_loss_gives_way_to_a_measured_one(plan: Plan) -> None:
 
 def test_a_backoff_an_avoided_server_and_a_kept_room_are_told() -> None:
     words = told("queued", None, backoff_s=3.2, restarts_used=2, avoids=("gpu7",), room=("gpu1",))
-    for expected in "waits 4s more before restart 2", "avoids gpu7", "kept for it on gpu1":
+    for expected in "waits 4s more before it runs again", "avoids gpu7", "kept for it on gpu1":
         assert expected in words
+
+
+def test_a_job_is_told_what_it_keeps_and_waits_for() -> None:
+    words = told("queued", Waiting("stops"), keeps=KeptServers(3, ("gpu7",), ("gpu2",), 539.5))
+    assert "keeps 3 idle servers for up to 9m" in words and "replacement for gpu7" in words
+    assert "jobs on gpu2 to save" in words and "leave it their servers" not in words
 
 
 @pytest.mark.parametrize("free_loops", [0, 5])

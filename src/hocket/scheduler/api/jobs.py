@@ -16,7 +16,7 @@ from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.job_lists import summary
 from hocket.scheduler.api.reasons import Circumstances, explain
 from hocket.scheduler.api.sharing import estimated_starts
-from hocket.scheduler.core.attempts import checkpoints, resources, stop_proposals
+from hocket.scheduler.core.attempts import checkpoints, resources, rooms, stop_proposals
 from hocket.scheduler.core.attempts.earlier_servers import servers_of
 from hocket.scheduler.core.state import commands, elements, pools
 from hocket.scheduler.core.state.commands import Refused
@@ -283,7 +283,8 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         avoids=tuple(
             map(replica.state.server_name, job.backoff.avoid if job.state == "queued" else ())
         ),
-        room=tuple(map(replica.state.server_name, job.room)),
+        room=() if job.keeps_until_s else tuple(map(replica.state.server_name, job.room)),
+        keeps=rooms.view(replica.state, job),
         first_s=first_s and replica.state.ledger.date_of(first_s),
         lost_output=job.lost_output,
         failed_rank=job.latest.outcome.failed_rank,

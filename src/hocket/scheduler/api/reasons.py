@@ -41,7 +41,7 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
     elif job.state == "held" or (job.state == "queued" and job.reason):
         yield from waits.of_job(job)
     elif job.state == "queued":
-        yield _backoff(job) if job.backoff_s else _waiting(job, why.explanation, cluster)
+        yield from _queued(job, why.explanation, cluster)
         if cluster.has_pools:
             yield f"It asks for the pool {job.pool}, which has its own queue and servers."
         yield from _promise(why.explanation, cluster.now_s)
@@ -54,6 +54,7 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
     elif job.state == "stopping":
         yield f"Job {job.job} is stopping: {job.reason}."
         yield _awaited(job)
+        yield from _kept(job)
     else:
         if job.hung_since_s is not None:
             yield _hung(job, cluster.now_s - job.hung_since_s)
@@ -95,7 +96,24 @@ def _spare_slots(job: JobDetail) -> Iterator[str]:
 
 def _backoff(job: JobDetail) -> str:
     left = words.duration(math.ceil(job.backoff_s))
-    return f"Job {job.job} failed, and waits {left} more before restart {job.restarts_used}."
+    return f"Job {job.job} failed, and waits {left} more before it runs again."
+
+
+def _queued(
+    job: JobDetail, explanation: Waiting | Running | None, cluster: Circumstances
+) -> Iterator[str]:
+    if job.backoff_s:
+        yield _backoff(job)
+    elif not job.keeps or (isinstance(explanation, Waiting) and explanation.reason == "quota"):
+        yield _waiting(job, explanation, cluster)
+    yield from _kept(job)
+
+
+def _kept(job: JobDetail) -> Iterator[str]:
+    if job.keeps:
+        yield f"Job {job.job} keeps {job.keeps.in_words}."
+    if job.keeps and job.keeps.missing and job.state == "queued":
+        yield "It takes the next server that comes free, or that of a smaller job that can save."
 
 
 def _promise(explanation: Waiting | Running | None, now_s: float) -> Iterator[str]:

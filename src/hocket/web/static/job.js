@@ -69,6 +69,7 @@ function jobFacts(job, explanation) {
     Trainer: spec.trainer && h("code", spec.trainer),
     Attempt: job.attempt > 1 && `${job.attempt}`,
     Restarts: spec.restarts && `${job.restarts_used} of ${spec.restarts} used`,
+    Keeps: job.keeps && `${job.keeps.ready} of its servers, for up to ${format.duration(job.keeps.left_s)} more`,
     "Exit code": job.exit_code?.toString(),
     Plan: plan.turns && `version ${job.version}: a turn every ${format.ms(plan.turns.period_ms)}, `
       + `at a shift of ${format.ms(plan.turns.shift_ms)}`,

@@ -89,7 +89,7 @@ def _reason(job: Job) -> str:
     """Why the attempt is to save and run again. At a time limit the shims begin that unasked."""
     if order := job.latest.order("checkpoint"):
         return order.reason
-    if job.stop_cause == "time_limit" and job.spec.requeue_at_limit:
+    if job.stop_cause == "time_limit" and job.is_renewable:
         return AT_TIME_LIMIT
     return job.latest.outcome.reason if job.stop_cause == "checkpoint" else ""
 
@@ -183,6 +183,11 @@ def charge(state: State, job: Job, counts_s: list[float]) -> Job:
         return job  # at its time limit, what earlier attempts used decides what follows
     elif not counts_s:
         ran_s = max(0.0, attempt.stopped_uptime_s - attempt.launched_uptime_s) * attempt.all_started
+    return with_limit_used(job, ran_s)
+
+
+def with_limit_used(job: Job, ran_s: float) -> Job:
+    """Less the time that the next attempt may need to load."""
     limit_used_s = job.limit_used_s + ran_s - min(job.spec.save_limit_s, ran_s / 2)
     return replace(job, limit_used_s=limit_used_s)
 

@@ -139,20 +139,37 @@ def end_attempt(state: State, job: Job) -> None:
         case "hold_cancelled":
             holds.hold_cancelled(state, job)
         case "recover":
-            job = backoff.before_recovery(state, replace(job, limit_used_s=0.0))
+            job = backoff.before_recovery(state, _after_a_fault(job))
             sentence = "is queued again with no restart used, since its hardware failed"
             _requeue(state, job, sentence, keeps_servers)
         case "restart":
-            job = replace(job, restarts_used=job.restarts_used + 1, limit_used_s=0.0)
+            job = _with_a_new_limit(replace(job, restarts_used=job.restarts_used + 1))
             sentence = f"is queued for restart {job.restarts_used} of {job.spec.restarts}"
             _requeue(state, backoff.before_restart(state, job), sentence, keeps_servers)
         case "renew":
-            job = replace(job, queued_uptime_s=state.ledger.uptime_s, ran_s=0.0, limit_used_s=0.0)
+            job = _with_a_new_limit(replace(job, queued_uptime_s=state.ledger.uptime_s, ran_s=0.0))
             if job.stop_cause == "requeue":  # or a script could go round as fast as the log
                 job = backoff.before_restart(state, job)
             _requeue(state, job, "is queued again, with a new time limit")
         case "requeue":
             _requeue(state, job, "is queued again", keeps_servers)
+
+
+def _after_a_fault(job: Job) -> Job:
+    """A job that resumes from its checkpoint goes on within its time limit, as after a stop.
+
+    With a new one it could break a start that was promised meanwhile, and would lose its servers.
+    Since it has lost work, it gets the new one later if it must.
+    """
+    if not job.spec.lasting_checkpoint:
+        return _with_a_new_limit(job)
+    ran_s = max(0.0, job.latest.stopped_uptime_s - job.latest.launched_uptime_s)
+    job = checkpoints.with_limit_used(replace(job, ran_s=job.ran_s + ran_s), ran_s)
+    return job.with_backoff(is_owed_time=True)
+
+
+def _with_a_new_limit(job: Job) -> Job:
+    return replace(job, limit_used_s=0.0).with_backoff(is_owed_time=False)
 
 
 def _what_was_left_out(state: State, job: Job) -> str:

@@ -202,7 +202,7 @@ def _out_of_time(evidence: Evidence) -> Outcome | None:
         return failed.row.gone_s < heard_s - LIMIT_SLACK_S and not evidence.is_past_limit(failed)
 
     had_failed = any(map(came_first, (*evidence.claiming["lost"], *evidence.claiming["crash"])))
-    waited_in_vain = evidence.claiming["forgotten"] and not evidence.job.spec.requeue_at_limit
+    waited_in_vain = evidence.claiming["forgotten"] and not evidence.job.is_renewable
     if (had_failed or waited_in_vain) and not evidence.attempt.order("checkpoint"):
         return None
     detail = task.exit.detail if task.exit.cause == "time_limit" else ""

@@ -11,6 +11,7 @@ ever. One that began in such a room hands it on, if its servers failed it before
 
 from msgspec.structs import replace
 
+from hocket.model.api import KeptServers
 from hocket.model.planning import RoomKept
 from hocket.scheduler.core.attempts import hardware
 from hocket.scheduler.core.state import pools
@@ -82,6 +83,28 @@ def note_refused_stop(state: State, for_job: str | None) -> None:
     if for_job and (job := state.jobs.get(for_job)) and job.room and not job.keeps_until_s:
         state.put_job(_without_room(job))
         state.changes.facts.append(RoomKept(for_job, ()))
+
+
+def view(state: State, job: Job) -> KeptServers | None:
+    """Also of a job whose last tasks are awaited."""
+    if job.is_placed:
+        until_s, servers = awaits_tasks_until_s(state, job), job.placement.servers
+    else:
+        until_s, servers = job.keeps_until_s, job.room
+    if (left_s := until_s - state.ledger.uptime_s) <= 0:
+        return None
+    ready, missing, emptying = 0, list[str](), list[str]()
+    for number in servers:
+        server = state.servers[number]
+        if not server.usable or number in job.backoff.avoid:
+            missing.append(state.server_name(number))
+        elif not server.tasks:
+            ready += 1
+        elif not job.is_placed:
+            is_left = all(state.jobs[task.job].is_ending for task in server.tasks)
+            (emptying if is_left else missing).append(state.server_name(number))
+    is_shown = ready or not job.is_placed
+    return KeptServers(ready, tuple(missing), tuple(emptying), left_s) if is_shown else None
 
 
 def _without_room(job: Job) -> Job:

@@ -113,7 +113,7 @@ def _saved_to_go_on(state: State, job: Job) -> bool:
     Nor is one whose limit came before it had started its work, twice in a row.
     """
     never_starts = [stop.outcome for stop in job.completed_stops[-2:]] == ["unstarted"] * 2
-    if not job.spec.requeue_at_limit or never_starts:
+    if not job.is_renewable or never_starts:
         return False
     outcome = job.stops[-1].outcome
     return outcome not in UNSAVED or outcome == "unconfirmed"
@@ -122,7 +122,7 @@ def _saved_to_go_on(state: State, job: Job) -> bool:
 def _had_little_time(state: State, job: Job) -> bool:
     """Earlier attempts had used most of its limit, so this one may have had no time to start."""
     had_little = job.limit_used_s > (job.time_left_s or 0.0)
-    return job.spec.requeue_at_limit and had_little
+    return job.is_renewable and had_little
 
 
 def _may_have_run_again(state: State, job: Job) -> bool:

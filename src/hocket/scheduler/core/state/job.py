@@ -35,6 +35,7 @@ class Backoff(Struct, frozen=True, omit_defaults=True, gc=False):
     room_until_s: float = 0.0  # read it as `Job.keeps_until_s`
     retried: int | None = None  # the server of its last crash, if it was to restart there
     soon_faults: int = 0  # of the hardware, in a row; see `hardware`
+    is_owed_time: bool = False  # its time limit has run on across such a fault
 
 
 NO_BACKOFF = Backoff()
@@ -214,6 +215,11 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     def is_stoppable(self) -> bool:
         """Whether it may be told to save. Not if it comes from a backup, since it would be held."""
         return self.spec.stoppable and not self.restored
+
+    @property
+    def is_renewable(self) -> bool:
+        """Whether it saves at its time limit, and is queued with a new one."""
+        return self.spec.requeue_at_limit or self.backoff.is_owed_time
 
     @property
     def time_left_s(self) -> float | None:

@@ -1,0 +1,177 @@
+"""The planner restarts a failed job on its own servers, and replaces those that it has lost."""
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.cluster import Cluster
+from hocket.model.job import Profile
+from hocket.model.messages import Exit, Status, TaskStatus
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.attempts import rooms
+from hocket.scheduler.core.state import commands
+from tests.scheduler.pooled_jobs import POOLS
+from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct, Site
+
+TRAINING = JobSpec(("train",), 32, restarts=100, pattern="ring")
+SMALL = JobSpec(("small",), 8)
+SAVES = replace(SMALL, stoppable=True, checkpoint="/run")
+LONG = Conduct(30 * DAY_S)
+
+
+class Breaking(Site):
+    def train(self, spec=TRAINING):
+        self.job = self.submit(spec, LONG)
+        self.run(60)
+        return self.servers
+
+    def fill(self, count, spec=SMALL):
+        jobs = [self.submit(spec, LONG, "bob") for _ in range(count)]
+        self.run(HOUR_S)
+        return jobs
+
+    @property
+    def record(self):
+        return self.state.jobs[self.job]
+
+    @property
+    def servers(self):
+        return self.record.placement.servers
+
+    def crash(self):
+        self._say(self.servers[-1], looped=True)
+        self._say(self.servers[-1], exit=Exit("exited", 1, rank=0))
+        self.settle()
+
+    def kill(self, *servers):
+        self._say(servers[0], looped=True)
+        for number in servers:
+            self.silence(number)
+            since_s = self.state.servers[number].silent_since_s
+            self.do(commands.Fence(number, "boot", "it is off", since_s))
+        self.settle()
+
+    def _say(self, server, **news):
+        tasks = (TaskStatus(self.job, self.record.attempt, **news),)
+        self.do(commands.Reported(server, 0, Status("boot", "", "host", 9000, tasks)))
+
+
+def changed(before, after):
+    return [rank for rank, (old, new) in enumerate(zip(before, after, strict=True)) if old != new]
+
+
+@pytest.mark.parametrize("leader", ["the same", "a new one", "a stand-in"])
+@pytest.mark.parametrize("limit_s", [None, 20 * HOUR_S])
+def test_after_a_crash_it_restarts_in_place_ahead_of_the_queue(leader, limit_s):
+    site = Breaking(Cluster.regular(3, 2))
+    before = site.train(replace(TRAINING, time_limit_s=limit_s))
+    site.fill(5, replace(SMALL, time_limit_s=limit_s))
+    site.crash()
+    if leader != "the same":
+        site.stands_in = leader == "a stand-in"
+        site.elect()
+    site.run(2)
+    assert (site.record.state, site.record.attempt, site.servers) == ("running", 2, before)
+
+
+def test_it_keeps_its_part_of_a_quota_through_the_backoff():
+    site = Breaking(Cluster.regular(3, 4).with_pools(POOLS, [0] * 8 + [1] * 4))
+    site.do(commands.SetQuota("default", 32))
+    before = site.train()
+    site.fill(4)
+    site.crash()
+    site.run(2)
+    assert (site.record.attempt, site.servers) == (2, before)
+
+
+@pytest.mark.parametrize("stands_in", [False, True])
+def test_an_idle_server_of_its_rack_takes_the_lost_rank(stands_in):
+    site = Breaking(Cluster.regular(3, 5))
+    before = site.train()
+    site.stands_in = stands_in
+    site.elect()
+    site.kill(before[1])
+    site.run(2)
+    assert changed(before, site.servers) == [1]
+    assert len(site.state.ledger.cluster.racks_of(site.servers)) == 1
+
+
+def test_a_small_job_is_stopped_for_it_across_a_change_of_leader():
+    site = Breaking(Cluster.regular(1, 6))
+    before, others = site.train(), site.fill(5, SAVES)
+    site.kill(before[2])
+    site.run(2)
+    kept = rooms.view(site.state, site.record)
+    assert (kept.ready, kept.missing, len(kept.emptying)) == (3, (), 1)
+    site.elect()
+    site.run(31)
+    assert changed(before, site.servers) == [2]
+    assert sum(len(site.state.jobs[job].stops) for job in others) == 1
+
+
+def test_it_gathers_servers_as_they_come_free():
+    site = Breaking(Cluster.regular(1, 6))
+    before, others = site.train(), site.fill(5)
+    site.kill(*before[:2])
+    for job in others[:2]:
+        site.run(120)
+        assert site.record.state == "queued"
+        site.do(commands.Cancel(job, "bob"))
+    site.run(1)
+    assert changed(before, site.servers) == [0, 1]
+
+
+def test_with_no_replacement_its_servers_go_to_others_in_the_end():
+    site = Breaking(Cluster.regular(1, 6))
+    before, others = site.train(), site.fill(5, replace(SMALL, time_limit_s=2 * HOUR_S))
+    site.kill(before[0])
+    site.run(rooms.KEEP_S - 10)
+    assert others[2] not in site.started_s
+    site.run(20)
+    assert others[2] in site.started_s and not site.record.room
+
+
+def test_it_is_placed_afresh_rather_than_straddle_a_thin_link():
+    site = Breaking(Cluster.regular(2, 4, oversubscription=16))
+    before = site.train(replace(TRAINING, declared=Profile(300, 0.8, 400)))
+    site.kill(before[0])
+    site.run(2)
+    assert site.record.attempt == 2 and set(site.servers).isdisjoint(before)
+
+
+def test_a_segment_is_replaced_whole_if_its_rack_has_no_server_left():
+    site = Breaking(Cluster.regular(3, 2))
+    before = site.train(replace(TRAINING, segment=2))
+    site.kill(before[3])
+    site.run(2)
+    assert changed(before, site.servers) == [2, 3]
+
+
+def test_a_job_that_keeps_crashing_cannot_put_off_a_latest_start():
+    site = Breaking(Cluster.regular(1, 5))
+    site.train(replace(TRAINING, time_limit_s=5 * HOUR_S))
+    (waiting,) = site.fill(1, JobSpec(("large",), 24, time_limit_s=HOUR_S))
+    _, latest_s = site.first()
+    while waiting not in site.started_s:
+        assert site.now_s < latest_s
+        site.crash()
+        site.run(4 * HOUR_S, until=lambda: waiting in site.started_s)
+    assert site.record.attempt > 2 and site.started_s[waiting] <= latest_s
+
+
+def test_a_higher_priority_takes_its_servers():
+    site = Breaking(Cluster.regular(1, 4))
+    site.train()
+    (urgent,) = site.fill(1, replace(SMALL, priority=1))
+    site.crash()
+    site.run(2)
+    assert urgent in site.started_s
+
+
+def test_a_cancellation_frees_them_at_once():
+    site = Breaking(Cluster.regular(1, 4))
+    site.train()
+    (waiting,) = site.fill(1)
+    site.crash()
+    site.do(commands.Cancel(site.job, "alice"))
+    site.settle()
+    assert waiting in site.started_s
