@@ -113,7 +113,8 @@ def test_a_fault_during_a_save_bars_no_later_stop(cause, recipe):
     events = simulate(sound, "hocket").playback.events
     first, second = (event for event in events if isinstance(event, Stopped))
     server = next(event for event in events if event.job == first.job).servers[0]
-    result = simulate(replace(sound, faults=(brief(cause, server, first.t + 1),)), "hocket")
+    fault = replace(brief(cause, server, first.t + 1), back_s=first.t + 100)  # until it has failed
+    result = simulate(replace(sound, faults=(fault,)), "hocket")
     assert result.summary.faults.hits == 1
     stopped = {event.job for event in result.playback.events if isinstance(event, Stopped)}
     assert second.job in stopped
@@ -330,7 +331,7 @@ def test_drawn_faults_have_the_statistics_of_the_trace():
 def test_a_run_with_many_faults_scores_the_same_again(policy, routing):
     sound = generate(replace(PRESETS["tiny"], spines=4, routing=routing), seed=1)
     jobs = tuple(replace(job, save_s=60, load_s=60, checkpoint_s=600) for job in sound.jobs)
-    faulty = replace(sound, jobs=jobs, faults=draw_faults(sound.cluster, sound.to_s, 1, rate=1000))
+    faulty = replace(sound, jobs=jobs, faults=draw_faults(sound.cluster, sound.to_s, 1, rate=1500))
     result = simulate(faulty, policy, stride=1)
     summary, again = result.summary, replay(faulty, result.playback.events).score
     assert summary.faults.hits == again.faults.hits > 10
