@@ -105,7 +105,6 @@ def test_copies_that_are_meant_succeed(hocket):
         assert client.wait(job).state == "succeeded"
 
 
-@pytest.mark.xfail(strict=True, reason="copies are known by having the same command line")
 def test_copies_that_differ_by_a_random_number_fail_too(hocket):
     status, _ = run(hocket, "torchrun --standalone --nnodes 1 worker.py --save run-$(date +%N)")
     assert status.state == "failed"

@@ -173,20 +173,49 @@ def test_a_file_that_only_the_end_uses_fails_by_name_if_it_was_emptied(tmp_path,
     assert not run(tmp_path / "kept", text, [4]).error
 
 
+UNNAMED = """
+import signal
+def count_up():  # in a variable that no reference leads to, and whose setter has no telling name
+    signal.alarm(1000 * (count := round(signal.alarm(0) / 1000) + 1))
+    return count
+"""
+
+
 @both
 def test_a_hidden_variable_that_the_next_step_shows_fails_the_replay(tmp_path, framework):
-    habit = "import csv\ncsv.field_size_limit(1)\n"
-    habit += "def in_step(model): return csv.field_size_limit(csv.field_size_limit() + 1)"
+    habit = UNNAMED + "def in_step(model): return count_up()"
     assert "other results" in run(tmp_path, script("habits", framework, habit), [4]).error
 
 
-OPEN = {
-    "a file that the replayed step adds to twice": SCRATCH.replace('write_text("")', "touch()"),
-    "a library's hidden variable": """
+SETTINGS = {
+    "csv.field_size_limit": """
 import csv
 def at_epoch_end(model): csv.field_size_limit(csv.field_size_limit() + 1)
 def after(model): return csv.field_size_limit()
 """,
+    "setrecursionlimit": """
+from sys import setrecursionlimit
+def at_epoch_end(model): setrecursionlimit(5000)
+""",
+    "enable_math_sdp": "def at_epoch_end(model): torch.backends.cuda.enable_math_sdp(False)",
+    "set_flush_denormal": "def at_epoch_end(model): torch.set_flush_denormal(True)",
+}
+
+
+@pytest.mark.parametrize("name", SETTINGS)
+def test_a_library_s_setting_that_has_changed_or_cannot_be_read_is_named(tmp_path, name):
+    verdict, why = judge(tmp_path, script("habits", "Lightning", SETTINGS[name]), [[4]])
+    assert verdict == "declined" and name in why
+
+
+def test_but_not_one_that_is_as_it_was(tmp_path):
+    habit = "def at_epoch_end(model): numpy.seterr(**numpy.seterr(all='ignore'))"
+    assert judge(tmp_path, script("habits", "Lightning", habit), [[4]]) == ("exact", "")
+
+
+OPEN = {
+    "a file that the replayed step adds to twice": SCRATCH.replace('write_text("")', "touch()"),
+    "a library's hidden variable": UNNAMED + "at_epoch_end = after = lambda model: count_up()",
 }
 
 
@@ -194,6 +223,24 @@ def after(model): return csv.field_size_limit()
 @pytest.mark.parametrize("habit", OPEN)
 def test_state_that_no_reference_leads_to_is_not_lost(tmp_path, habit):
     assert judge(tmp_path, script("habits", "Lightning", OPEN[habit]), [[4]])[0] != "wrong"
+
+
+def test_the_replay_passes_a_step_that_asks_a_service(tmp_path):
+    habit = """
+import os, socket
+def in_step(model):
+    with socket.create_server(("127.0.0.1", 0)) as service:
+        with socket.create_connection(service.getsockname()) as asking, service.accept()[0] as it:
+            it.send(os.urandom(4))
+            return int.from_bytes(asking.makefile("rb").read(4)) / 1e7
+"""
+    assert not run(tmp_path, script("habits", "Lightning", habit), [4]).error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="lost state would look the same")
+def test_the_replay_passes_a_step_that_reads_what_another_program_writes(tmp_path):
+    habit = "def in_step(model): return int.from_bytes(open('/dev/urandom', 'rb').read(4)) / 1e7"
+    assert not run(tmp_path, script("habits", "Lightning", habit), [4]).error
 
 
 def test_the_replay_passes_a_step_that_depends_on_the_clock(tmp_path):

@@ -1,7 +1,7 @@
 """A job that release 0.2 stopped goes on, with no change to its script, to that release's result.
 
-release_0_2/ has what that release's callbacks wrote for HABIT after step 5, and the result that
-they gave with no stop. It must never be made anew with later code.
+release_0_2/ has what that release's callbacks wrote for HABIT after step 5, and for some of the habits
+in scripts/, with the result that they gave with no stop. It must never be made anew with later code.
 """
 
 import shutil
@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from tests.gate.attempts import run
-from tests.gate.corpus import script
+from tests.gate.corpus import read, script
 from tests.installed import needs
 
 pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
@@ -47,3 +47,29 @@ def test_it_resumes_exactly_and_can_be_stopped_again(tmp_path, framework, name):
     assert (job.error, job.results, job.steps) == ("", [(tmp_path / "result").read_text()], 4)
     if name == "plain":
         assert (job.declines, job.attempts) == ([], 3)
+
+
+def resume(folder, archive, case, stops_at=(), more=""):
+    shutil.unpack_archive(Path(__file__).parent / f"release_0_2/{archive}.zip", folder)
+    framework, habits = archive.partition("-")[0], read("habits")
+    text = script("habits", framework, **(habits["Both"] | habits[framework])[case])
+    return run(folder, more + text, stops_at), (folder / "result").read_text()
+
+
+@pytest.mark.parametrize(
+    ("archive", "case", "stops_at"),
+    [
+        ("Lightning-second-training", "a second training, after a changed number", []),
+        ("Lightning-second-training", "a second training, after a changed number", [1]),
+        ("Lightning-stages", "stages that are counted", []),
+    ],
+)
+def test_later_data_is_drawn_as_that_release_drew_it(tmp_path, archive, case, stops_at):
+    job, result = resume(tmp_path, archive, case, stops_at)
+    assert (job.error, job.results, job.attempts) == ("", [result], 1 + len(stops_at))
+
+
+def test_a_generator_that_it_seeded_for_each_batch_is_refused_by_name(tmp_path):
+    given = tmp_path, "Trainer-own-generators", "own generators"
+    assert "harmless=['train_dataset.rng" in resume(*given)[0].error
+    assert not resume(*given, more="harmless.append('train_dataset.rng')\n")[0].error

@@ -124,8 +124,7 @@ at_epoch_end = at_epoch_start
     assert (job.error, job.attempts, job.results) == ("", 2, whole.results)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the step's results are not compared")
-def test_a_hidden_variable_fails_the_replay_of_a_step_that_only_prints_the_time(tmp_path):
+def test_a_hidden_variable_is_not_lost_by_a_step_that_prints_the_time(tmp_path):
     habit = """
 import csv, time
 csv.field_size_limit(1)

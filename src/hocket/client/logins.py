@@ -94,6 +94,8 @@ def given_by_hocket() -> list[str]:
 def _as_given() -> dict[str, str]:
     """The caller's variables. In the locale C, Python has changed one of its own copy."""
     variables = dict(os.environ)
+    if variables.get("BASH_ENV", "") == variables.get("HOCKET_PRELUDE"):  # its shim's
+        variables["BASH_ENV"] = variables.get("HOCKET_BASH_ENV", "")
     if variables.get("LC_CTYPE") in _PYTHON_S_LOCALES:
         with suppress(OSError):
             given = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")

@@ -11,7 +11,6 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from hocket.agent.shim.traps import prelude_variables
 from hocket.model.batch import Batch
 from hocket.model.messages import Exit, Launch
 from hocket.model.resources import ServerSize
@@ -118,9 +117,10 @@ def test_a_container_can_read_the_file_of_its_jobs_servers(server, scheduler):
 
 
 def test_an_images_bash_env_follows_the_shims_prelude(server, scheduler):
-    scheduler.desire(server.job("1", 'printf %s "$BASH_ENV"', login_env={"BASH_ENV": "/lmod"}))
+    script = '[ "$BASH_ENV" = "$HOCKET_PRELUDE" ] && printf %s "$HOCKET_BASH_ENV"'
+    scheduler.desire(server.job("1", script, login_env={"BASH_ENV": "/lmod"}))
     assert scheduler.exit_of("1").is_success
-    assert {"BASH_ENV": scheduler.log("1")} == prelude_variables({"BASH_ENV": "/etc/bashrc"})
+    assert scheduler.log("1") == "/etc/bashrc"
 
 
 @pytest.mark.parametrize("runtime", ["apptainer --nv"])

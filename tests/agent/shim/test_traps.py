@@ -8,9 +8,9 @@ import pytest
 
 from hocket.agent.executor.batch import script_command
 from hocket.agent.shim.batch_folder import SCRIPT_FILE
-from hocket.agent.shim.traps import PRELUDE_VARIABLE, prelude_variables, write_prelude
+from hocket.agent.shim.traps import prelude_variables, write_prelude
 from hocket.model.batch import Batch
-from tests.agent.shim.ends import COPY, LOUD, TRAIN, driver, short, train, with_program
+from tests.agent.shim.ends import COPY, LOUD, TRAIN, driver, python, short, train, with_program
 from tests.agent.shim.test_wrappers import STAYS, UNTIL_UP, in_each_way
 
 SLOWLY = train("time.sleep(0.3)")
@@ -129,7 +129,8 @@ def test_a_script_notices_nothing_of_the_prelude(start):
         "f() { 'trap' 'echo returns' RETURN; echo inside; }; f; echo outside",
         "'trap' 'echo failed' ERR; false; echo on",
         "set -e; ('trap' 'echo inner' EXIT); 'trap' : NONE 2>&- || echo $?",
-        pytest.param('. "$BASH_ENV"', marks=pytest.mark.xfail(reason="it is no plain path")),
+        '. "$BASH_ENV"',
+        """set -eu; echo 'echo again' >own; [ -f "$BASH_ENV" ] && source "$BASH_ENV"; bash -c :""",
     ],
 )
 def test_a_command_runs_as_it_does_without_the_prelude(tmp_path, command):
@@ -143,12 +144,13 @@ def test_a_command_runs_as_it_does_without_the_prelude(tmp_path, command):
     write_prelude(tmp_path / "prelude")
     (tmp_path / "own").touch()
     own = {"BASH_ENV": "./own"}
-    assert run(prelude_variables(own) | {PRELUDE_VARIABLE: "./prelude"}) == run(own)
+    assert run(prelude_variables(own, "./prelude")) == run(own)
 
 
 def test_the_jobs_own_bash_env_is_read_too(start, tmp_path):
     (tmp_path / "own").write_text(f"keep() {{ {COPY}; }}")
-    job = start(f"trap keep TERM; {TRAIN}; publish", env={"BASH_ENV": "$PWD/own"})
+    script = f'trap keep TERM; source "$BASH_ENV" && {TRAIN}; publish'
+    job = start(script, env={"BASH_ENV": "$PWD/own"})
     assert job.saves() and job.has("kept")
 
 
@@ -183,10 +185,19 @@ def test_a_trap_that_tells_its_trainer_to_save_needs_a_name_and_the_status_says_
     assert job.saves("cancel") if trainer else "give --trainer bash" in job.cancel().fault
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gets the plain signal")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its next command may be its save")
 @pytest.mark.parametrize(
     ("shell", "options"),
     [with_program("dash", "dash", {"stoppable": False}), ("bash", {"trainer": "bash"})],
 )
 def test_a_script_that_is_itself_warned_does_not_go_on_after_its_trap(start, shell, options):
     start(f"exec {shell} -c 'trap : TERM; sleep 9 & : >ready; wait; publish'", **options).cancel()
+
+
+@pytest.mark.parametrize("shell", [with_program("dash", "dash")])
+def test_but_one_that_is_not_named_never_goes_on_after_work_that_the_warning_ends(start, shell):
+    work = python(
+        "import time\nwhile time.process_time() < 1: pass\nopen('ready', 'w')\ntime.sleep(600)"
+    )
+    script = shlex.quote(f"trap : TERM; {work}; publish")
+    assert "use bash" in start(f"exec {shell} -c {script}", stoppable=False).cancel().fault

@@ -17,7 +17,7 @@ from pathlib import Path
 
 from hocket.agent.executor.launcher import find_program
 from hocket.agent.shim.launcher import PREFIX
-from hocket.agent.shim.traps import PRELUDE_VARIABLE
+from hocket.agent.shim.traps import OWN_VARIABLE, PRELUDE_VARIABLE
 from hocket.model import words
 from hocket.model.errors import HocketError
 
@@ -96,7 +96,8 @@ done
 case ${{{_LIBRARIES}+set}}:$LD_LIBRARY_PATH in set*:/.singularity.d/libs)
     {_LIBRARIES}=${{{_LIBRARIES}:+${_LIBRARIES}:}}/.singularity.d/libs
 esac
-[ -z "$BASH_ENV" ] || BASH_ENV='${{{PRELUDE_VARIABLE}:-'$BASH_ENV'}}'
+[ "${{{PREFIX}BASH_ENV+set}}" ] ||
+    export {PREFIX}{OWN_VARIABLE}="$BASH_ENV" {PREFIX}BASH_ENV="${PRELUDE_VARIABLE}"
 shift; exec "$@"
 """
 

@@ -15,6 +15,7 @@ from pathlib import Path
 from hocket.agent.shim.family import Member
 
 PRELUDE_VARIABLE = "HOCKET_PRELUDE"
+OWN_VARIABLE = "HOCKET_BASH_ENV"  # the job's own BASH_ENV, which the prelude reads next
 
 PRELUDE = r"""# Hocket ends this script by SIGRTMAX, so that only its traps run.
 { _hocket_last=$_ _hocket_options=$-; set +a; } 2>/dev/null  # `bash -x` shows none of this file
@@ -50,7 +51,7 @@ _hocket_wait() { ((!$#)) || builtin wait "$@" || :; }  # a bare wait would hang 
     else
         trap '_hocket_end "$@"' RTMAX
     fi
-    HOCKET_PRELUDE= eval "_hocket_next=\"${BASH_ENV-}\""  # the job's own BASH_ENV
+    eval "_hocket_next=\"${HOCKET_BASH_ENV-}\""  # as bash expands BASH_ENV
     export -n _hocket_last _hocket_options
     [[ $_hocket_options != *a* ]] || set -a
     [[ -f $_hocket_next && ! $_hocket_next -ef ${BASH_SOURCE[0]} ]]
@@ -65,10 +66,11 @@ def write_prelude(path: Path) -> None:
         file.write(PRELUDE)
 
 
-def prelude_variables(variables: Mapping[str, str]) -> dict[str, str]:
-    """Bash expands BASH_ENV, so this value holds on any server, and outside Hocket too."""
-    own, start = variables.get("BASH_ENV", ""), f"${{{PRELUDE_VARIABLE}:-"
-    return {"BASH_ENV": own if own.startswith(start) else f"{start}{own}}}"}
+def prelude_variables(variables: Mapping[str, str], prelude: str) -> dict[str, str]:
+    """The variables may be a copy of another task's."""
+    is_copy = variables.get("BASH_ENV", "") == variables.get(PRELUDE_VARIABLE)
+    own = variables.get(OWN_VARIABLE if is_copy else "BASH_ENV", "")
+    return {"BASH_ENV": prelude, OWN_VARIABLE: own}
 
 
 def has_trap(member: Member, number: int) -> bool:

@@ -100,15 +100,17 @@ class WindingUp:
     def _not_to_be_warned(self) -> set[Member]:
         """Shells, and what would pass the warning on to one, or would die of it above one.
 
-        Where nothing could save, a shell that has its own way with the signal is left to that.
+        A shell that has its own way with the signal is left to that, if it runs no trainer and no
+        other work after which it could go on.
         """
         survey, found = self._survey, set[Member]()
-        could_save = {it.root for it in (*survey.trainers, *survey.services, *survey.clients)}
+        work = (it for it in survey.members if it.role != "shell" and it.process.has_worked)
+        busy = {it.root for it in (*survey.trainers, *survey.services, *survey.clients, *work)}
         for member in reversed(survey.members):
             dies = member.process.dies_of(self._number)
             if member.role == "shell":
                 has_own_way = member in survey.unsafe_traps or member.process.ignores(self._number)
-                found.update([member] if member.root in could_save or not has_own_way else [])
+                found.update([member] if member.root in busy or not has_own_way else [])
             elif member.role == "wrapper" or (
                 (dies or member.role == "launcher") and not found.isdisjoint(member.children)
             ):

@@ -58,7 +58,7 @@ def sample_rows(
     def load() -> Any:
         if snapshot:
             snapshot.add(roots.copy)
-        rows = {name: _repeated_rows(it, collate) for name, it in indexed.items()}
+        rows = {name: repeated_rows(it, collate) for name, it in indexed.items()}
         return rows, list(snapshot.changes()) if snapshot else []
 
     return in_a_fork(load) or (dict.fromkeys(indexed), list(indexed) if snapshot else [])
@@ -89,7 +89,7 @@ def _is_indexed(dataset: Any) -> bool:
     return has_rows and not isinstance(dataset, IterableDataset)
 
 
-def _repeated_rows(dataset: Any, collate: Any) -> Fingerprint | None:
+def repeated_rows(dataset: Any, collate: Any) -> Fingerprint | None:
     found: list[Fingerprint] = []
     vars(random)["_urandom"] = None  # so rows that make a generator with no seed fail to load
     with suppress(Exception):  # its indices may not be numbers

@@ -1,6 +1,7 @@
 """The allow-lists: what is known about libraries. Other packages are read like the script."""
 
 import functools
+import re
 import sys
 from collections.abc import Callable
 from types import BuiltinFunctionType, FunctionType, ModuleType
@@ -33,7 +34,11 @@ CACHES = {
     "transformers.modeling_utils": "_output_capturing_hooks_installed",
     "transformers.tokenization_utils_base": "deprecation_warnings",
 }
-
+# A function that sets a hidden variable is known by its name, and so is the one that reads it.
+_SETTER = re.compile(r"(?:set_|enable_|disable_)(\w+)|set(\w+)")
+_READERS = "get_{}", "get{}", "is_{}_enabled", "{}_enabled"
+_ODD_READERS = {"field_size_limit": "field_size_limit", "chdir": "getcwd", "setlocale": ""}
+_SETS_NO_RESULT = re.compile("_seed|state|grad|threads|Threads|verbosity|progress|print|log|warn")
 
 F = TypeVar("F", bound=Callable[..., Any])
 
@@ -53,6 +58,19 @@ def module_of(thing: Any) -> str:
 def is_of_library(thing: Any) -> bool:
     """Whether a module, class, function or method is from a library on the lists."""
     return is_known(module_of(getattr(thing, "__func__", thing) if callable(thing) else thing))
+
+
+def reader_of(function: Any) -> Callable[[], object] | None:
+    """If a library's function sets a hidden variable. The reader raises if the library has none."""
+    name, module = function.__name__, sys.modules.get(module_of(function))
+    if name in _ODD_READERS:
+        return lambda: getattr(module, _ODD_READERS[name])()
+    if not (match := _SETTER.fullmatch(name)) or _SETS_NO_RESULT.search(name):
+        return None
+    if module_of(function).partition(".")[0] in (*_IGNORED.split(), "builtins"):
+        return None
+    found = [it for form in _READERS if hasattr(module, it := form.format(match[1] or match[2]))]
+    return (lambda: getattr(module, found[0])()) if found or match[1] else None
 
 
 @cache

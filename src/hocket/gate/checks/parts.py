@@ -22,7 +22,14 @@ from typing import Any
 import torch
 from torch.utils._pytree import tree_leaves
 
-from hocket.gate.checks.packages import cache, is_ignored, is_known, is_of_library, module_of
+from hocket.gate.checks.packages import (
+    cache,
+    is_ignored,
+    is_known,
+    is_of_library,
+    module_of,
+    reader_of,
+)
 
 Parts = dict[Any, Any]
 
@@ -33,7 +40,8 @@ VALUES: tuple[type, ...] = (
 )
 _HOLDERS = types.MethodType, types.MappingProxyType, property, staticmethod, classmethod
 _FIELDS = {int, float, str, list, tuple, torch.Tensor}
-_CODE = type, types.FunctionType, types.BuiltinFunctionType, types.ModuleType
+_FUNCTIONS = types.FunctionType, types.BuiltinFunctionType
+_CODE = type, types.ModuleType, *_FUNCTIONS
 _CACHED: Any = type(cache(int))
 _CLASS_NOTES = re.compile(r"__(annotations|slotnames|dataclass_\w+|pydantic_\w+|signature)__")
 _MANY_ITEMS, _CHUNK_ITEMS, _CHUNK_BYTES = 1000, 4096, 1 << 22
@@ -168,7 +176,13 @@ def _of_many(items: list[Any], is_whole: bool = False) -> Parts:
     return {"<sum>": total} | {f"<{at}>": it for at, it in enumerate(others.values())}
 
 
+def _is_setter(thing: Any) -> bool:
+    return isinstance(thing, _FUNCTIONS) and is_of_library(thing) and bool(reader_of(thing))
+
+
 def _of_code(thing: Any) -> Parts:
+    if _is_setter(thing) and (read := reader_of(thing)):
+        return {"<setting>": repr(read())}
     if type(thing) is types.FunctionType:
         return _of_function(thing)
     if is_of_library(thing):  # which may have derived a class from one of the script's
@@ -199,6 +213,7 @@ def _of_function(function: Any) -> Parts:
     for each in [*parts.values(), *imported.values()]:
         if isinstance(each, types.ModuleType) and is_of_library(each):
             parts.update(_variables_of_library(each, names))
+            parts.update(_setters_in(each, names))
     parts |= {f"={name}": it for name, it in imported.items() if not is_known(name)}
     if names & {"environ", "getenv"}:
         parts |= {f"=os.environ.{it}": os.environ.get(it) for it in names if it.isidentifier()}
@@ -215,6 +230,15 @@ def _variables_of_library(module: Any, names: frozenset[str]) -> Iterator[tuple[
             it = None if own_name.endswith(name) else own_name  # as after `F.relu = F.silu`
         if it is not None and not is_ignored(type(it)):
             yield f"={module.__name__}.{name}", it
+
+
+def _setters_in(module: Any, names: frozenset[str]) -> Iterator[tuple[str, Any]]:
+    """Those that the script names, also in submodules."""
+    for name in sorted(names & vars(module).keys()):
+        if _is_setter(it := vars(module)[name]):
+            yield f"={module.__name__}.{name}", it
+        elif isinstance(it, types.ModuleType) and it.__name__.startswith(f"{module.__name__}."):
+            yield from _setters_in(it, names)
 
 
 def _is_array(thing: Any) -> bool:

@@ -1,14 +1,18 @@
 """The check after a stop: the run takes a step past its checkpoint, which the next must repeat.
 
 The weights, generators, rates and batch that go into the step are always compared. What comes out
-is compared only where it repeats: in full precision, on like processors, if no clock is read.
+is compared only where it repeats: in full precision, on like processors, and if the step reads
+no clock, no entropy and no answer from the network.
 """
 
 import json
 import math
 import random
+import socket
+import ssl
+import threading
 import zlib
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +23,10 @@ from hocket.gate.checks.snapshot import saved_buffers
 from hocket.gate.draws import get_draws
 
 _TOLERANCE = 1e-4  # threads and ranks may add in another order
+_SOURCES_OF_CHANGE = (
+    (random, "_urandom"),  # which a generator with no seed calls
+    *((kind, name) for kind in (socket.socket, ssl.SSLSocket) for name in ("recv", "recv_into")),
+)
 
 
 class Replay:
@@ -27,7 +35,7 @@ class Replay:
         self._file, self._model, self._optimizers = file, model, optimizers
         self._found: dict[str, Any] = {"token": token, "hardware": hardware(), "inputs": {}}
         self.expected: dict[str, Any] | None = None
-        self._urandom = vars(random)["_urandom"]
+        self._watching = ExitStack()
         with suppress(OSError, ValueError):
             if (record := json.loads(file.read_text()))["token"] == token:
                 self.expected = record
@@ -42,12 +50,13 @@ class Replay:
             "learning rates": fingerprint([[it.get("lr", 0)] for it in groups]),
         } | ({"data": fingerprint(batch)} if is_repeatable else {})
         self._found["is_repeatable"] = is_repeatable
-        vars(random)["_urandom"] = self._draw_entropy
+        for owner, name in _SOURCES_OF_CHANGE:
+            self._watch(owner, name)
 
     def end(self, may_vary: bool) -> bool:
         """Whether the results of this rank's step can be compared."""
-        vars(random)["_urandom"], found = self._urandom, self._found
-        weights = list(self._model.parameters())
+        self._watching.close()
+        found, weights = self._found, list(self._model.parameters())
         is_plain = all(
             it.is_cpu and it.element_size() >= 4 and type(it.data) is torch.Tensor for it in weights
         )
@@ -87,10 +96,18 @@ class Replay:
             return ["results"] * (is_far or old["after"] != new["after"])
         return names
 
-    def _draw_entropy(self, size: int) -> Any:
-        """A generator that is made with no seed gets here, and then no step repeats."""
-        self._found["is_repeatable"] = False
-        return self._urandom(size)
+    def _watch(self, owner: Any, name: str) -> None:
+        """A step that calls it does not repeat. A logger's thread or local socket is no such call."""
+        usual, own, thread = getattr(owner, name), vars(owner).get(name), threading.current_thread()
+
+        def watched(first: Any, *rest: Any, **more: Any) -> Any:
+            is_local = getattr(first, "family", None) == socket.AF_UNIX
+            if owner is random or (threading.current_thread() is thread and not is_local):
+                self._found["is_repeatable"] = False
+            return usual(first, *rest, **more)
+
+        setattr(owner, name, watched)
+        self._watching.callback(lambda: setattr(owner, name, own) if own else delattr(owner, name))
 
 
 def _generators(model: Any) -> str:

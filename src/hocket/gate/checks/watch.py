@@ -23,6 +23,7 @@ Objections = dict[str, str]  # the cause and the cure, by the name that `harmles
 CHANGED = "changed outside the checkpoint, or cannot be compared"
 FIRST_HOOK = "changes what the checkpoint holds, and runs in every attempt; do that before training"
 of_finished_trainings: dict[str, Objections] = {}  # in this process, by their checkpoints
+begun_by_0_2: set[str] = set()  # likewise, since later trainings must draw as that release did
 
 
 @dataclass(frozen=True)
@@ -50,6 +51,8 @@ class Watch:
         self._adopted: list[tuple[str, str]] = []
         self._rows: dict[str, Any] = {}
         files.watch()
+        if "attributes" in saved or saved.get("begun_by_0_2"):
+            begun_by_0_2.add(checkpoint)
         for earlier in of_finished_trainings.values():
             self.lasting |= earlier
         if checkpoint in of_finished_trainings:
@@ -85,6 +88,7 @@ class Watch:
             "unsaved": objections,
             "kept": self.kept.state_if_any(),
             "adopted": self._adopted,
+            "begun_by_0_2": bool(begun_by_0_2),
             "tensors": own_tensors(self.model, self.is_left_out),
             "files": files.sizes(self.snapshot.things()),
             "clocks": self._ages,

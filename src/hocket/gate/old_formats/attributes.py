@@ -42,7 +42,7 @@ class OldAttributes:
         for key in (*saved.get("adopted", ()), *saved.get("attributes", ())):
             with self._refusing(key) if "adopted" in saved else suppress(Exception):
                 owner, name = self._place(key)
-                if _is_generator(owner):
+                if is_generator(owner):
                     watch.snapshot.leave_out([owner])
                     owner = {name: owner}
                 if name not in caches_of(type(owner)):
@@ -109,7 +109,7 @@ class OldAttributes:
             _fill_optimizer(owner, unpack(packed, self._device))
         elif (value := unpack(packed, self._device, old)) is old:
             pass
-        elif _is_generator(owner):
+        elif is_generator(owner):
             with_state(owner, value)
         elif is_in_place and type(old) is type(value) is count:
             for _ in range(*_range_between(old, value)):
@@ -155,7 +155,7 @@ class OldAttributes:
         for key in self._saved.get("attributes", ()):
             with suppress(Exception):  # `restore` names what cannot be found
                 place = self._place(key)
-                found[key] = pickle.dumps(place[0] if _is_generator(place[0]) else get_at(place))
+                found[key] = pickle.dumps(place[0] if is_generator(place[0]) else get_at(place))
         return found
 
     def _hooks(self) -> Counter[Any]:
@@ -187,7 +187,7 @@ def _items(it: Any) -> list[Any]:
     return list(it.values() if isinstance(it, dict) else it)
 
 
-def _is_generator(it: Any) -> bool:
+def is_generator(it: Any) -> bool:
     return type(it).__name__ in _GENERATORS and is_of_library(type(it))
 
 
@@ -209,6 +209,6 @@ def _is_overwritten(*pickles: bytes) -> bool:
     """Unlike a cache, which only fills its empty places."""
     old, new = map(pickle.loads, pickles)
     if not isinstance(old, (dict, list)):
-        return not _is_generator(old)
+        return not is_generator(old)
     pairs = old.items() if isinstance(old, dict) else enumerate(old)
     return any(it is not None and repr(it) != repr(new[at]) for at, it in pairs)

@@ -10,9 +10,12 @@ from typing import Any
 import torch
 from torch.utils.data import IterableDataset
 
+from hocket.gate.checks.data import in_a_fork, repeated_rows
+from hocket.gate.checks.kept import get_at
 from hocket.gate.checks.packages import is_of_library
+from hocket.gate.checks.snapshot import Snapshot
 from hocket.gate.draws import SeededBatches, set_draws
-from hocket.gate.old_formats.attributes import OldAttributes
+from hocket.gate.old_formats.attributes import OldAttributes, is_generator
 
 
 def under_lightning(watch: Any, trainer: Any, saved: Any, generators: list[Any]) -> None:
@@ -33,7 +36,7 @@ def under_lightning(watch: Any, trainer: Any, saved: Any, generators: list[Any])
         old.restore()
 
     old.restore("attributes_before_hooks")
-    if trainer.reload_dataloaders_every_n_epochs:  # then the loader depends on those attributes
+    if trainer.reload_dataloaders_every_n_epochs and trainer.current_epoch:  # from those attributes
         trainer.fit_loop._last_train_dl_reload_epoch = float("-inf")
         trainer.fit_loop.setup_data()
     elif trainer.current_epoch:
@@ -51,6 +54,8 @@ def under_the_trainer(watch: Any, trainer: Any, saved: Any, folder: Any) -> None
     roots["loader"] = dataset.parts() if isinstance(dataset, SeededBatches) else [loader]
     old = OldAttributes(watch, saved, roots)
     if "attributes" in saved and not saved.get("is_last"):
+        if isinstance(dataset, SeededBatches):
+            watch.refuse(_own_generators(watch, *dataset.parts()))
         _once(handler, "on_step_end", old.check_first_step)
     if "draws_before_hooks" not in saved or saved["is_epoch_over"] or saved.get("is_last"):
         old.restore()
@@ -67,6 +72,24 @@ def under_the_trainer(watch: Any, trainer: Any, saved: Any, folder: Any) -> None
     else:
         old.restore()
         _once(trainer, "get_batch_samples", old.refuse_if_counted)
+
+
+def _own_generators(watch: Any, dataset: Any, collate: Any) -> list[str]:
+    """Those that loading draws from. That release seeded them for each batch, and saved none."""
+    loaded = Snapshot(watch.harmless)
+    loaded.leave_out([watch.model])
+
+    def drawn_from() -> list[str]:
+        loaded.add({"train_dataset": dataset, "data_collator": collate}.copy)
+        repeated_rows(dataset, collate)
+        return [name for name, place in loaded.changes().items() if _holds_draws(*place)]
+
+    return in_a_fork(drawn_from) or []
+
+
+def _holds_draws(owner: Any, key: Any) -> bool:
+    held = (owner, get_at((owner, key))) if str(key)[0] != "<" else (owner,)
+    return any(is_generator(it) or hasattr(it, "random_raw") for it in held)
 
 
 def _repeat_epoch_start(trainer: Any) -> None:
