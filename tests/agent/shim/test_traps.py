@@ -130,7 +130,7 @@ def test_a_script_notices_nothing_of_the_prelude(start):
         "'trap' 'echo failed' ERR; false; echo on",
         "set -e; ('trap' 'echo inner' EXIT); 'trap' : NONE 2>&- || echo $?",
         '. "$BASH_ENV"',
-        """set -eu; echo 'echo again' >own; [ -f "$BASH_ENV" ] && source "$BASH_ENV"; bash -c :""",
+        """set -eu; echo 'echo again' >own; [ -f "$BASH_ENV" ] && . "$BASH_ENV"; : >own""",
     ],
 )
 def test_a_command_runs_as_it_does_without_the_prelude(tmp_path, command):

@@ -33,6 +33,7 @@ class Children:
         self.running: dict[int, str] = {}  # the job's own processes: by id, its RANK
         self.runtime = 0  # the id of the process that keeps the job's container, if any
         self.failure: ExitRecord | None = None  # the first
+        self.crashes: list[ExitRecord] = []  # of its processes, before they were told to end
         self.codes: dict[int, int] = {}  # of the processes that it started, by id, once reaped
         self.killed_unwarned: set[int] = set()  # which count as ended by the job's warning
         self.log_pipes: dict[int, int] = {}  # from which the processes' output is read, by rank
@@ -145,10 +146,12 @@ class Children:
                 cause="exited", code=_NO_CONTAINER, detail=why
             )
         rank = self.running.pop(pid, None)
-        if rank is not None and code and not self.failure:
-            self.failure = self._describe(rank, code)
-            if self.failure["cause"] == "exited" and not self.are_told_to_end:
-                self.failure.update({"rank": int(rank), "failed_s": self._steps.clock.now_s()})
+        if rank is not None and code:
+            end = self._describe(rank, code)
+            if end["cause"] == "exited" and not self.are_told_to_end:
+                end.update({"rank": int(rank), "failed_s": self._steps.clock.now_s()})
+                self.crashes.append(end)
+            self.failure = self.failure or end
 
     def _describe(self, rank: str, code: int) -> ExitRecord:
         with suppress(BlockingIOError):

@@ -17,8 +17,14 @@ from hocket.agent.timeouts import SHIM_POLL_S
 
 OUTPUT_LINES = 5
 OUTPUT_LETTERS = 600
-_READ_BYTES = 1 << 16
+_READ_BYTES, _ERROR_LINES = 1 << 16, 400
 _ERROR = re.compile(r"(\[\w+\]: ?)?[\w.]*(Error|Exception)(:|$)")
+_PEER_LEFT = re.compile(  # in the words of gloo, NCCL, PyTorch's store and Python
+    "Connection (closed|reset) by peer|remote process exit|ncclRemoteError|DistNetworkError"
+    "|BrokenPipeError"
+)
+_ONLY_LEADS_ON = re.compile("ChildFailedError|DistBackendError")
+_OWN_SIGNAL = re.compile(r"Signal \d+ \(SIG(?!TERM|ABRT)")  # in torchrun's summary
 
 
 def drain_into_log(running: Iterable[Member], frozen: Iterable[Member], log: int | None) -> None:
@@ -63,6 +69,17 @@ def last_lines(folder: Path, signalled_at: int) -> str:
     error = next((at for at, line in enumerate(after) if _ERROR.match(line)), None)
     lines = last if error is None else after[: error + 1]
     return "\n".join(lines[-OUTPUT_LINES:])[-OUTPUT_LETTERS:]
+
+
+def has_only_lost_a_peer(log: Log) -> bool:
+    """Whether a process that has failed ends its output with that error, and no other."""
+    try:
+        lines = _lines(log.read(-_READ_BYTES, _READ_BYTES)[1])[-_ERROR_LINES:]
+    except OSError:
+        return False
+    own = (it for it in lines if _ERROR.match(it) or _OWN_SIGNAL.search(it))
+    others = (it for it in own if not (_PEER_LEFT.search(it) or _ONLY_LEADS_ON.search(it)))
+    return any(map(_PEER_LEFT.search, lines)) and not any(others)
 
 
 def _lines(output: bytes) -> list[str]:
