@@ -23,6 +23,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [fencing-without-a-person](fencing-without-a-person.md) | When a silent server may be switched off. |
 | [time-that-cannot-jump](time-that-cannot-jump.md) | The log counts its own time, so no wall clock can break a promise. |
 | [one-procedure-for-every-end](one-procedure-for-every-end.md) | Only a trainer learns of a stop, and an unsafe stop is declined. |
+| [the-last-wrong-results](the-last-wrong-results.md) | Which evidence tells a safe end from an unsafe one, and where there is none. |
 | [a-record-for-each-attempt](a-record-for-each-attempt.md) | An attempt has a row for each task, and its outcome is one function of them. |
 | [old-formats](old-formats.md) | All that opens a released format lives in one folder. |
 | [porters](porters.md) | TLS is ended in processes beside the replica. |

@@ -1,7 +1,7 @@
 """A job that release 0.2 stopped goes on, with no change to its script, to that release's result.
 
-release_0_2/ has what that release's callbacks wrote for HABIT after step 5, and for some of the habits
-in scripts/, with the result that they gave with no stop. It must never be made anew with later code.
+release_0_2/ has what that release's callbacks wrote for HABIT after step 5, and for some habits
+in scripts/, with the result that they gave with no stop. Never make it anew with later code.
 """
 
 import shutil

@@ -133,8 +133,9 @@ def in_step(model): return print(time.time()) or csv.field_size_limit(csv.field_
     assert judge(tmp_path, script("habits", "Lightning", habit), [[4]])[0] != "wrong"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checkpoint is whole before it")
-def test_a_crash_in_a_hook_of_the_save_does_not_skip_it(tmp_path):
+@pytest.mark.parametrize(("step", "ranks"), [(4, 1), (3, 1), (12, 1), (4, 2)])
+def test_a_crash_in_a_hook_of_the_save_does_not_skip_it(tmp_path, step, ranks):
     habit = CRASH.replace("on_epoch_end", "on_save") + SAVES["a hook of the save"]
-    text = script("everyday", "Trainer", habit)
-    assert run(tmp_path / "cut", text).results == run(tmp_path / "all", text, crashes=False).results
+    text = script("everyday", "Trainer", f"{habit}options['save_steps'] = {step}")
+    job, whole = (run(tmp_path / str(it), text, ranks=ranks, crashes=it) for it in (True, False))
+    assert (job.error, job.attempts, job.results) == ("", 2, whole.results)

@@ -97,7 +97,7 @@ class Replay:
         return names
 
     def _watch(self, owner: Any, name: str) -> None:
-        """A step that calls it does not repeat. A logger's thread or local socket is no such call."""
+        """A step that calls it does not repeat, unless in another thread or on a local socket."""
         usual, own, thread = getattr(owner, name), vars(owner).get(name), threading.current_thread()
 
         def watched(first: Any, *rest: Any, **more: Any) -> Any:

@@ -1,0 +1,35 @@
+# The last known wrong results of stops
+
+Seven wrong results and ten losses were left about the shim and the gate. For each we asked what evidence tells the good case
+from the bad one. Where there is some, it is now used. Where the two cases are the same to any observer, the line moved to
+"What cannot be prevented", with a test that is expected to fail.
+
+| case | evidence now used | what is left |
+| --- | --- | --- |
+| copies that differ by a random number | Numbers are compared in pairs. They are chosen if both have at most 3 significant digits, or if the smaller is a multiple of their difference. UUIDs, hashes and temporary names never are. | About 1 pair of `$RANDOM` in 200 looks chosen. |
+| an `sh` script goes on after its trap | If a program below it has used 0.8 s of a core, the trap is left out, and the status says so. | A script that is itself the worker |
+| a library's hidden variable | A setter that the code names is read through its getter. With none it is declined. | A setter with no telling name |
+| a crash in `on_save` | The checkpoint notes that the hook is due, and the next attempt runs it on the state from before it. | |
+| a run that 0.2 stopped | See below. | |
+| a victim is blamed | Its own last error. The shim then waits 3 s for another rank's exit. | A victim that prints nothing |
+| a requeue during a shutdown | The failure was heard before the tasks had agreed, and the history says so. | |
+| a crash just before a limit | The limit is dated by the clock that already dates crashes. | A lost server has no such date, and keeps the slack of 5 s. |
+| a withdrawn job that had begun | The order to stop a job of one server holds only for a task that has not begun. | |
+| a step that asks a service | It reads from a network socket, in the training's thread. | Native clients, and other programs' files |
+| `source "$BASH_ENV"` | It is the prelude's plain path, and the job's own is in `HOCKET_BASH_ENV`. The client puts it back for steps and new jobs. | |
+
+## Not chosen
+
+- Failing any two worlds of one program would leave no wrong result, and would delete `work.py`. It would also fail every sweep and every sharded evaluation.
+- Masking each long number by itself needs no pairs. It misses 13% of pairs of `$RANDOM`, or fails seeds such as 1234 and 1235.
+- Leaving out every `sh` trap is exact, but loses the tidying of scripts that train nothing. Leaving it out under any unknown child would depend on whether `touch` was running just then.
+- Skipping a checkpoint whose `on_save` did not end is simpler. With `save_total_limit=1` it would lose the whole run.
+- Replaying the clock would let every step be compared, but a reading that the step keeps would be stale.
+- Counting a neighbour that did not answer as a cut would restart a script's own failure on a busy server.
+
+## Runs that 0.2 stopped
+
+We stopped the habits' scripts with that release after steps 2 and 5, and resumed them with this code. The guess about second trainings
+was right: 0.2 read a batch ahead, which draws a number. Every later training of such a run now does that too. The run found one more: a loader that is
+made anew each epoch was made twice in the first. A dataset's own generator was seeded for each batch by a name from 0.2's discovery.
+Repeating that would bring discovery back, so such a checkpoint is refused by name.
