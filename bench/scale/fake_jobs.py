@@ -24,9 +24,10 @@ from hocket.agent.core.events import (
     TaskGone,
     TaskId,
     TaskInstruction,
+    TaskLooped,
     TaskStarted,
 )
-from hocket.agent.telemetry.loops import summarise, timing_of
+from hocket.agent.telemetry.loops import LOOPS_TO_A_HABIT, summarise, timing_of
 from hocket.gate.channel import Loop
 from hocket.gate.rule import NO_TURN, next_turn
 from hocket.model.flows import MOST_DESTINATIONS
@@ -136,6 +137,8 @@ class FakeRunner:
     def measure(self, name: TaskId) -> Measurement | None:
         task = self._tasks.get(name)
         loops = task.loops_until(time.time() * 1000) if task else []
+        if any(loop.number == LOOPS_TO_A_HABIT for loop in loops):
+            asyncio.get_running_loop().call_soon(self._tell, TaskLooped(name))
         return summarise(name, loops) if loops else None
 
     def flows(self) -> list[Flows]:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from bench.scale.records import Ended
 from bench.scale.replicas import Replicas
-from bench.scale.rig import ACCELERATORS, PATIENCE_S, Rig
+from bench.scale.rig import ACCELERATORS, PATIENCE_S, Rig, say
 from hocket.model import api, routes
 from hocket.scheduler.timeouts import RECONNECTING_S
 
@@ -42,16 +42,22 @@ async def wide(rig: Rig, replicas: Replicas) -> dict[str, float]:
     await asyncio.sleep(RECONNECTING_S + RUNS_FOR_S)  # a fence is refused before that
     observer.catch_up()
     observer.records.append(Ended(killed_s, VICTIM, job, attempt, KILLED))
+    cpu_before_s = sum(replicas.cpu_s())
     route = dataclasses.replace(routes.FENCE, path=routes.FENCE.path.format(server=VICTIM))
     fence = await rig.users.call(route, given=api.Reason("switched off"))
     assert fence.result
     restart_s = await _running_s(rig, job, attempt + 1) - fence.intended_s
+    restart_cpu_s = sum(replicas.cpu_s()) - cpu_before_s
+    detail = (await rig.users.call(routes.STATUS, user, job=job)).result
+    for event in detail.history:  # which shows where the time went, and any withdrawn attempt
+        say(f"{event.at_s - call.intended_s:.2f} s: the job {event.what}")
     await asyncio.sleep(RUNS_FOR_S)
     return {
         "wide_servers": width,
         "wide_start_s": round(start_s, 2),
         "wide_start_cpu_s": round(cpu_s / len(replicas.nodes), 2),
         "wide_restart_s": round(restart_s, 2),
+        "wide_restart_cpu_s": round(restart_cpu_s / len(replicas.nodes), 2),
         "wide_elections": (await rig.view()).epoch - epoch,
     }
 
