@@ -107,6 +107,8 @@ CUT_OFF = Fault("partition", 2.5, 20.0, servers=(0,))
 OTHER_CUT_OFF = replace(CUT_OFF, servers=(1,))
 JOB_PAUSED = replace(CUT_OFF, kind="pause job")
 POWER_CUT = Fault("power cut", 0.2, 4.0, servers=(2,))
+LAST_CUT = Fault("power cut", 4.7, 5.5, servers=(0,))
+RESUMES = replace(SUBMIT, order=Order(3.0, servers=2, stoppable=True, names_checkpoint=True))
 AGENT_KILLED = Fault("kill", 1.5, 2.5, servers=(2,))
 FULL_DISK = Fault("full disk", 0.5, 1.5, servers=(2,))
 CRASHES: list[Line] = [
@@ -168,6 +170,11 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P1", "none was lost", [RUNNING, END], [NOT_IN_INVENTORY, AGENT_KILLED]),
     ("P1", "none was lost", NEVER_RAN, [FAILED, AGENT_KILLED]),
     ("P1", "restarts left", [SUBMIT, END], [RESTARTABLE, FAILED]),
+    ("P1", "with its server", [SUBMIT, END, EXIT], [RESUMES, FAILED, LAST_CUT]),
+    ("P2", "allowed 1", [], [AGAIN, LAST_CUT]),
+    ("P2", "allowed 1", [SUBMIT], [RESUMES, AGAIN, replace(LAST_CUT, servers=(1,))]),
+    ("P2", "allowed 1", [SUBMIT], [RESUMES, AGAIN, replace(LAST_CUT, kind="kill")]),
+    ("P2", "allowed 1", [SUBMIT], [RESUMES, AGAIN, replace(LAST_CUT, kind="kill job")]),
     ("P2", "rank 0 2 times", [], [replace(FIRST, process="c", at_s=6.0)]),
     ("P2", "ran as jobs", [], [replace(OTHER, key="k")]),
     ("P2", "its user allowed 1", [], [replace(FIRST, process="c", at_s=6.0, attempt=2)]),
@@ -300,6 +307,7 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
 
 # What looks wrong, and is allowed.
 EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
+    ("P2", [SUBMIT], [RESUMES, AGAIN, LAST_CUT]),
     ("P1", [END], [FAILED, POWER_CUT]),
     ("P1", [END, RUNNING], [FAILED, FULL_DISK]),
     ("P3", [], [OTHER]),

@@ -32,6 +32,7 @@ class JobGone(Struct, frozen=True, tag=True):
     job: str
     at_s: float
     finished: bool = True  # it ran to its end, and was not cancelled, stopped or cut short
+    recovers: bool = False  # from a fault of its hardware, which says nothing of how long it runs
 
 
 class JobStopping(Struct, frozen=True, tag=True):

@@ -129,7 +129,7 @@ def end_attempt(state: State, job: Job) -> None:
         job = replace(job, reason=job.reason + _what_was_left_out(state, job))
     job = replace(job, latest=job.latest.closed())
     bad_servers.acquit(state, job)
-    state.changes.facts.append(_gone(state, job))
+    state.changes.facts.append(replace(_gone(state, job), recovers=end == "recover"))
     state.changes.ended.append(job.id)
     match end:
         case "succeed" | "fail" | "cancel":
