@@ -18,6 +18,7 @@ from tests.faults.clock import SteppedClock
 from tests.faults.tripwires import Tripwires
 
 STORE_QUOTA_BYTES = 64 << 20
+RECENT_S = 3.0  # so that most answers about finished jobs come from the history
 HISTORY_VARIABLE = "FAULTS_HISTORY_S"
 PROXIES_VARIABLE = "FAULTS_SERVERS_FOR_TWO_PROXIES"
 
@@ -25,8 +26,9 @@ PROXIES_VARIABLE = "FAULTS_SERVERS_FOR_TWO_PROXIES"
 def _wire_replica(wires: Tripwires, name: str) -> None:
     from hocket.model.planning import Start
     from hocket.scheduler import service
-    from hocket.scheduler.core.jobs import admission
+    from hocket.scheduler.core.jobs import history
     from hocket.scheduler.core.state.commands import Decided
+    from hocket.scheduler.history import keeper
     from hocket.scheduler.replication import compaction
     from hocket.scheduler.replication.log import Log, decode_entry
     from hocket.scheduler.transport import proxy_pool
@@ -71,7 +73,8 @@ def _wire_replica(wires: Tripwires, name: str) -> None:
     patch.object(Membership, "replace", wired_swap_member).start()
     patch.object(service, "open_store", open_small_store).start()
     compaction.LEAST_LOG_BYTES //= 10
-    admission.HISTORY_S = float(os.environ.get(HISTORY_VARIABLE, admission.HISTORY_S))
+    history.KEPT_S = float(os.environ.get(HISTORY_VARIABLE, history.KEPT_S))
+    keeper.RECENT_S = RECENT_S
     proxy_pool.SERVERS_FOR_TWO = int(os.environ.get(PROXIES_VARIABLE, proxy_pool.SERVERS_FOR_TWO))
 
 

@@ -9,6 +9,7 @@ from hocket.model.arrays import parse_array
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.attempt import Rows
 from hocket.scheduler.core.state.logins import Logins
+from hocket.scheduler.core.state.scripts import SCRIPT_BYTES, name_in
 from hocket.scheduler.core.state.snapshot import Loader
 from hocket.scheduler.core.state.state import State
 
@@ -66,14 +67,25 @@ def validate(state: State) -> None:
     assert state.set_aside == {n for n, server in enumerate(state.servers) if server.set_aside}
     sick = {n for n, server in enumerate(state.servers) if server.sick and server.tasks}
     assert set().union(*state.sick_and_busy.values()) == sick
-    assert state.finished_bytes == sum(job.size_bytes for job in jobs if job.is_finished)
+    texts = state.scripts.texts
+    assert texts.keys() <= {name_in(job.spec) for job in jobs}
+    in_use = {name_in(job.spec) for job in jobs if texts and not job.is_finished} & texts.keys()
+    scripts_bytes = sum(SCRIPT_BYTES + len(texts[name]) for name in in_use)
+    kept_bytes = sum(SCRIPT_BYTES + len(texts[name]) for name in texts.keys() - in_use)
+    assert state.finished_bytes == kept_bytes + sum(
+        job.size_bytes for job in jobs if job.is_finished
+    )
     assert state.finished_bytes == state.finished_bytes_of.total()
     for user, finished in state.finished_of.items():
         assert list(finished) == [job for job in state.finished if state.jobs[job].user == user]
-    unmade_bytes = sum(job.size_bytes * job.array.unmade.count for job in jobs if job.array)
+    unmade_bytes = sum(
+        (job.size_bytes - job.array.shared_bytes) * job.array.unmade.count
+        for job in jobs
+        if job.array
+    )
     records_bytes = sum(job.size_bytes for job in jobs if not job.is_finished)
     logins_bytes = Logins().new_bytes(state.logins.pieces)
-    assert state.active_bytes == records_bytes + unmade_bytes + logins_bytes
+    assert state.active_bytes == records_bytes + unmade_bytes + logins_bytes + scripts_bytes
     assert state.active_bytes == state.active_bytes_of.total()
 
 

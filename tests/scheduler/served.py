@@ -158,6 +158,9 @@ class Served:
         connection = self.stack.enter_context(self.connect(Identity.server(server), port))
         return FakeAgent(connection, boots_with, registers)
 
+    def data_folder(self, replica: int) -> Path:
+        return self.site.folder / f"data-{replica}"
+
     def contents(self) -> object:
         with self.store.lock:
             return contents(self.store.truth)
@@ -172,7 +175,7 @@ class Served:
         async with asyncio.TaskGroup() as tasks:
             for replica in range(len(self.site.replicas)):
                 settings = ReplicaSettings(
-                    self.site, replica, Path(), "best-fit", False, self._mount
+                    self.site, replica, self.data_folder(replica), "best-fit", False, self._mount
                 )
                 tasks.create_task(serve(settings, CLUSTER, self.store, stop))
             await asyncio.to_thread(self._stopping.wait)

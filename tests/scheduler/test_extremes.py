@@ -41,6 +41,7 @@ from hocket.site.identity import Credential, Identity
 from tests.scheduler.extremes import stretched
 from tests.scheduler.invariants import contents, loaded, validate
 from tests.scheduler.served import MemoryStore
+from tests.scheduler.simulation.disks import SimulatedDisk
 from tests.scheduler.simulation.loops import Loop, Timeline
 
 START_S = 1_800_000_000.0
@@ -135,7 +136,9 @@ class Site:
         self.draws, self.clock, self.taken = Random(seed), clock, Counter[str]()
         self._planner, self._store = PlannerHost("hocket"), MemoryStore()
         peers = Peers(0, 1, lambda *_: None)
-        self.replica = Replica(CLUSTER, Log(self._store), peers, self._play, clock, 1)
+        self.replica = Replica(
+            CLUSTER, Log(self._store), peers, self._play, clock, 1, SimulatedDisk()
+        )
         loads = LinkLoads(self.replica.flows.of)
         self._services = Services(self.replica, "hocket", cast(Any, None), loads)
         self._metrics = Metrics(self._services)

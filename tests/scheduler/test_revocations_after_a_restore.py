@@ -48,7 +48,7 @@ def test_it_serves_nobody_until_it_knows_what_most_replicas_have_revoked(
     store.restored_s = restored_s
 
     async def scene() -> None:
-        settings = ReplicaSettings(old, 0, Path(), "best-fit", False, lambda _: None)
+        settings = ReplicaSettings(old, 0, old.folder / "data", "best-fit", False, lambda _: None)
         serving = asyncio.create_task(serve(settings, CLUSTER, store, stop := asyncio.Event()))
         gateway = Gateway(store_context(site, 1))
         try:
@@ -75,7 +75,12 @@ def test_nor_does_one_on_a_site_with_its_own_etcd_serve_the_revoked(tmp_path: Pa
 
             def start(folder: Site, replica: int, store: MemoryStore) -> None:
                 settings = ReplicaSettings(
-                    folder, replica, Path(), "best-fit", False, lambda _: None
+                    folder,
+                    replica,
+                    folder.folder / f"data-{replica}",
+                    "best-fit",
+                    False,
+                    lambda _: None,
                 )
                 tasks.create_task(serve(settings, CLUSTER, store, stop))
 

@@ -14,6 +14,7 @@ from hocket.cli.pools import print_pools
 from hocket.client import Client
 from hocket.model import routes, words
 from hocket.model.api import ClusterView, ReplicaView, ServerState, ServerView, TokenRequest
+from hocket.model.dates import parse_period
 from hocket.model.pool import DEFAULT_POOL
 from hocket.site.config import find_site
 
@@ -59,10 +60,19 @@ def servers(
         print_table(header, map(_server_row, found), usual={"pool": DEFAULT_POOL, "pod": "-"})
 
 
-def usage(site: SiteFolder = None, as_json: AsJson = False) -> None:
+def usage(
+    since: Annotated[
+        str | None, typer.Option(metavar="DATE", help="From this on, such as 2026-03-01.")
+    ] = None,
+    until: Annotated[
+        str | None, typer.Option(metavar="DATE", help="Up to this. A day stands for its beginning.")
+    ] = None,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
     """Show accelerator-hours used, those lost to the network and to stops, and tenants' limits."""
     with Client.for_site(site) as client:
-        used = client.usage()
+        used = client.usage(*parse_period(since, until))
     if as_json:
         print_json(used)
         return

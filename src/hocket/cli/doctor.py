@@ -229,6 +229,9 @@ def _cluster(site: Site) -> Iterator[Finding]:
     for replica in view.replicas:
         if not replica.reachable:
             yield Finding("problem", f"{replica.name} is out of reach; start `hocket scheduler`")
+        elif replica.history_trouble:
+            what = f"{replica.name} is no copy of the history, because {replica.history_trouble}"
+            yield Finding("problem", what)
     if lacking := [replica.name for replica in view.replicas if replica.lacks_power_command]:
         what = f"no server is switched off under {words.listing(lacking)} as leader"
         yield Finding("problem", f"{what}; copy fencing.toml there, and restart it", "fencing")

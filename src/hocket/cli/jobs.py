@@ -16,6 +16,7 @@ from hocket.cli.output import AsJson, coloured, note, print_fields, print_json, 
 from hocket.client import Client
 from hocket.model import words
 from hocket.model.api import FINISHED, JobDetail, JobQuery, JobSummary
+from hocket.model.dates import parse_period
 from hocket.model.errors import HocketError
 from hocket.model.planning import Explanation, Waiting
 from hocket.model.pool import DEFAULT_POOL
@@ -43,14 +44,21 @@ def jobs(
     search: Annotated[
         str | None, Option(help="Only those with this in their name or command.")
     ] = None,
+    since: Annotated[
+        str | None, Option(metavar="DATE", help="Those that ended after this, or have not ended.")
+    ] = None,
+    until: Annotated[
+        str | None, Option(metavar="DATE", help="Those that were submitted before this.")
+    ] = None,
     limit: Annotated[int, Option(min=1, help="Show the newest so many.")] = 100,
     site: SiteFolder = None,
     as_json: AsJson = False,
 ) -> None:
     """List your waiting and running jobs, an array on one line. An operator sees everyone's."""
-    state = state or (None if every or key or array else "active")
+    state = state or (None if every or key or array or since or until else "active")
     most = min(limit + 1, JOBS_A_PAGE)
-    query = JobQuery(state, user, tenant, key, None, most, name, array, pool, search)
+    period = parse_period(since, until)
+    query = JobQuery(state, user, tenant, key, None, most, name, array, pool, search, *period)
     with Client.for_site(site) as client:
         found = list(islice(client.all_jobs(query), limit + 1))
         is_waiting = any("queued" in (job.array or [job.state]) for job in found)

@@ -46,6 +46,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
             "set-shares",
             "priority-limit",
             "members",
+            "give-up-history",
             "trust-keys",
             "trust-machines",
             "handover",

@@ -188,6 +188,15 @@ def trust_keys(site: SiteFolder = None, as_json: AsJson = False) -> None:
         tell_of(client.call(routes.TRUST_KEYS, api.Input()), as_json)
 
 
+def give_up_history(site: SiteFolder = None, as_json: AsJson = False) -> None:
+    """Go on without records of the history that no replica has. They are then lost for good.
+
+    First try `hocket store restore-history` with your latest backup.
+    """
+    with Client.for_site(site) as client:
+        tell_of(client.call(routes.GIVE_UP_HISTORY, api.Input()), as_json)
+
+
 def trust_machines(site: SiteFolder = None, as_json: AsJson = False) -> None:
     """After a restore, declare that no machine which was replaced since the backup has reported.
 

@@ -52,7 +52,7 @@ def create(site: SiteFolder = None) -> None:
 
 @store.command()
 def backup(file: Path, site: SiteFolder = None) -> None:
-    """Save every job and setting to a file, while the cluster runs."""
+    """Save every job and setting, and the history, to a file, while the cluster runs."""
     from hocket.scheduler.backup import back_up
 
     if not file.parent.is_dir():
@@ -72,11 +72,23 @@ def restore(
     site: SiteFolder = None,
 ) -> None:
     """Go back to a backup. All that has happened since is forgotten."""
+    from hocket.scheduler import backup
+
     absent = _run(site, lambda operator: operator.absent(), replica)
     _confirm("Jobs submitted since the backup will be forgotten.", absent, yes)
-    _run(site, lambda operator: operator.restore(file, absent), replica)
+    _run(site, lambda operator: backup.restore(operator, file, absent), replica)
     with after_a_change():
         typer.echo(f"The store is restored. {HELD}")
+
+
+@store.command()
+def restore_history(file: Path, site: SiteFolder = None) -> None:
+    """Give the replicas what they lack of a backup's history. Nothing is forgotten."""
+    from hocket.scheduler import backup
+
+    _run(site, lambda operator: backup.restore_history(operator, file))
+    with after_a_change():
+        typer.echo("The history is whole.")
 
 
 @store.command()

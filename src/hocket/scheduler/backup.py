@@ -2,9 +2,10 @@
 
 What a log means depends on the rules of the release that wrote it. A snapshot is only data, which
 any later release can migrate. It is made here from the copy, so no replica's memory has a part in
-it. The file is still one that etcd's own tools can restore.
+it. The history follows, from the replicas. The file is still one that etcd's own tools can restore.
 """
 
+import asyncio
 import tempfile
 import zlib
 from collections.abc import Iterator
@@ -18,6 +19,8 @@ from hocket.model.errors import HocketError
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import snapshot
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.history import backup_file, copying
+from hocket.scheduler.history.records import Span
 from hocket.scheduler.replication.log import decode_entry, encode_entry
 from hocket.scheduler.upgrade.snapshots import snapshot_loader
 from hocket.store import layout
@@ -36,7 +39,8 @@ async def back_up(operator: Operator, target: Path) -> None:
         await operator.copy_store(copy)
         try:
             with tempfile.TemporaryDirectory() as scratch:
-                await seed.with_lone_etcd(Path(scratch), copy, partial(_replace_the_log, draft))
+                work = partial(_replace_the_log, draft)
+                span = await seed.with_lone_etcd(Path(scratch), copy, work)
                 await seed.check_backup(Path(scratch), draft, "the backup")
         except Exception as error:  # such as an entry that has halted the replicas
             _publish(copy, kept := target.with_name(f"{target.name}.with-log"))
@@ -44,7 +48,45 @@ async def back_up(operator: Operator, target: Path) -> None:
                 f"{target} was not saved, because the log could not be made into a snapshot "
                 f"({error!r}); {kept} is a plain copy of the store, which can be restored too"
             ) from error
+        try:
+            await copying.save(operator.site, operator.me, span, draft)
+        except (HocketError, OSError) as error:
+            _publish(copy, kept := target.with_name(f"{target.name}.with-log"))
+            raise HocketError(
+                f"{target} was not saved, because the history could not be copied ({error}); "
+                f"{kept} is a plain copy of the store, without the history"
+            ) from error
         _publish(draft, target)
+
+
+async def restore(operator: Operator, backup: Path, without: frozenset[int]) -> None:
+    """The history comes second, since only the restored state tells which records are wanted."""
+    if (history := backup_file.extent(backup)) is None:
+        await operator.restore(backup, without)
+        return
+    await asyncio.to_thread(backup_file.check, backup)
+    with tempfile.TemporaryDirectory() as private:
+        backup_file.copy_the_store(backup, history, store := Path(private, backup.name))
+        await operator.restore(store, without)
+    try:
+        await copying.restore(operator.site, operator.me, backup, history)
+    except HocketError as error:
+        raise HocketError(
+            f"the store is restored, but most replicas may lack its history, since {error}; "
+            f"run `hocket store restore-history {backup}`"
+        ) from None
+
+
+async def restore_history(operator: Operator, backup: Path) -> None:
+    """Adds the records that the replicas lack, and changes nothing else."""
+    await asyncio.to_thread(backup_file.check, backup)
+    if (history := backup_file.extent(backup)) is None:
+        raise HocketError(f"{backup} holds no history")
+    if lacking := await copying.restore(operator.site, operator.me, backup, history):
+        raise HocketError(
+            f"the history still lacks record {lacking.serial:,}; try a later backup, or go on "
+            "without it by `hocket give-up-history`"
+        )
 
 
 def _publish(draft: Path, target: Path) -> None:
@@ -54,7 +96,7 @@ def _publish(draft: Path, target: Path) -> None:
     sync(target.parent)
 
 
-async def _replace_the_log(target: Path, folder: Path) -> None:
+async def _replace_the_log(target: Path, folder: Path) -> Span:
     etcdctl = partial(seed.etcdctl, folder)
     if (state := await _replay(folder)).ledger.position:
         await etcdctl("alarm", "disarm")  # the store may be full
@@ -66,6 +108,7 @@ async def _replace_the_log(target: Path, folder: Path) -> None:
         await etcdctl("compaction", "--physical", str(json.decode(answer)["header"]["revision"]))
         await etcdctl("defrag")
     await etcdctl("snapshot", "save", target)
+    return Span.of(state.ledger.history)
 
 
 def _transaction(values: list[tuple[bytes, bytes]]) -> bytes:

@@ -52,8 +52,9 @@ from hocket.scheduler.core.state.commands import (
 )
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import introduce, reintroduce, with_new_requests
-from hocket.scheduler.core.state.ledger import Account, Ledger, Spent
+from hocket.scheduler.core.state.ledger import Account, Ledger
 from hocket.scheduler.core.state.server import Task
+from hocket.scheduler.core.state.spent import Spent
 from hocket.scheduler.core.state.state import State
 from hocket.sim.playback import BadDecision
 

@@ -21,6 +21,13 @@ def client_context(site: Site, identity: Identity) -> ssl.SSLContext:
     return context
 
 
+def token_context(site: Site) -> ssl.SSLContext:
+    """For a client that shows a token, and no certificate."""
+    context = _context(ssl.PROTOCOL_TLS_CLIENT, site.ca_file, None)
+    context.check_hostname = False
+    return context
+
+
 def server_context(site: Site, replica: int, *, browsers: bool = False) -> ssl.SSLContext:
     """With `browsers`, a client may come with no certificate, and must then show a token."""
     context = _replica_context(site, replica, site.callers_ca_file)
@@ -56,7 +63,7 @@ def _replica_context(site: Site, replica: int, authority: Path) -> ssl.SSLContex
 
 
 def _context(
-    protocol: int, authority: Path, credentials: Path, *, any_curve: bool = False
+    protocol: int, authority: Path, credentials: Path | None, *, any_curve: bool = False
 ) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_2
@@ -68,7 +75,8 @@ def _context(
     except OSError as error:
         raise BadFile(f"{authority}: {error.strerror}") from None
     try:
-        context.load_cert_chain(credentials)
+        if credentials:
+            context.load_cert_chain(credentials)
     except OSError as error:
         raise BadFile(f"{credentials}: {error.strerror}") from None
     return context

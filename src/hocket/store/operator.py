@@ -80,18 +80,18 @@ async def operate(site: Site, replica: int | None = None) -> AsyncIterator["Oper
 
 class Operator:
     def __init__(self, site: Site, me: int, gateway: Gateway) -> None:
-        self._site, self._me, self._gateway = site, me, gateway
+        self.site, self.me, self._gateway = site, me, gateway
         self._peers = Supervisors(gateway.session, site, own_timeout)
 
     async def members(self) -> list[MemberView]:
-        return await asyncio.gather(*map(self._member, range(len(self._site.store_urls))))
+        return await asyncio.gather(*map(self._member, range(len(self.site.store_urls))))
 
     async def absent(self) -> frozenset[int]:
         """The replicas that do not answer, which must be few enough to go on without."""
         view = await self._settled_view()
         absent = frozenset(member for member, status in enumerate(view) if status is None)
         await self._check_fit()
-        if self._me in absent or len(absent) >= majority(len(view)):
+        if self.me in absent or len(absent) >= majority(len(view)):
             raise HocketError(
                 f"replica {' and '.join(map(str, sorted(absent)))} does not answer; first start "
                 "`hocket scheduler` here and on most of the others, with empty disks if need be"
@@ -123,7 +123,7 @@ class Operator:
             )
         if not await self._is_connected_to_most():
             raise HocketError(
-                f"replica {self._me} and most of the others do not reach each other both ways, so "
+                f"replica {self.me} and most of the others do not reach each other both ways, so "
                 "nothing was done; repair the network, or run this on another replica's machine"
             )
 
@@ -134,7 +134,7 @@ class Operator:
     async def recover(self, without: frozenset[int]) -> None:
         view = await self._leaderless_view("recover from")
         if all(s is None or (isinstance(s, Stopped) and not s.stop.disk) for s in view):
-            mine = view[self._me]
+            mine = view[self.me]
             if not (isinstance(mine, Stopped) and mine.stop.damage):
                 raise HocketError(
                     "no member that answers has any sound data; restore a backup instead, or run "
@@ -150,7 +150,7 @@ class Operator:
             digest = await asyncio.to_thread(digest_of, file)
             behind_ms = await self._check_clocks()
             order = Order("restore", without, at_ms=_now_ms())
-            await self._peers.give_backup(self._me, order, file)
+            await self._peers.give_backup(self.me, order, file)
         if await self._await_store(order.at_ms, behind_ms) != digest:
             raise HocketError(
                 f"the store came back from other data than {backup}, because another restore or "
@@ -172,11 +172,11 @@ class Operator:
         raise HocketError("the store has no leader; `hocket store status` says what to do")
 
     async def _copy_from(self, endpoint: str, target: Path) -> None:
-        if self._site.store_endpoints:
+        if self.site.store_endpoints:
             await self._drop_a_stale_mark(endpoint)
-        credentials = self._site.store_credentials_file(self._me)
+        credentials = self.site.store_credentials_file(self.me)
         tls = (
-            f"--cacert={self._site.store_ca_file}",
+            f"--cacert={self.site.store_ca_file}",
             f"--cert={credentials}",
             f"--key={credentials}",
         )
@@ -192,12 +192,12 @@ class Operator:
                 await store.transact([], [Delete(MARK_KEY)])
 
     async def _view(self) -> View:
-        if self._site.store_endpoints:
+        if self.site.store_endpoints:
             raise HocketError("this site brings its own etcd, so manage it with etcd's own tools")
         return await self._peers.view()
 
     async def _settled_view(self) -> View:
-        if not self._site.store_endpoints:
+        if not self.site.store_endpoints:
             await self._peers.let_hearsay_settle()
         return await self._view()
 
@@ -205,9 +205,7 @@ class Operator:
         """Members go on telling of a leader for a moment after it has gone, so it is tried."""
         deadline_s = time.monotonic() + 2 * HUNG_S
         while leading(view := await self._settled_view()):
-            answers = await asyncio.gather(
-                *(self._applies(url, 1) for url in self._site.store_urls)
-            )
+            answers = await asyncio.gather(*(self._applies(url, 1) for url in self.site.store_urls))
             if any(answers) or time.monotonic() > deadline_s:
                 raise HocketError(f"the store has a leader, so there is nothing to {nothing_to}")
             await asyncio.sleep(0.1)
@@ -215,7 +213,7 @@ class Operator:
         return view
 
     async def _check_fit(self, member: int | None = None) -> None:
-        member = self._me if member is None else member
+        member = self.me if member is None else member
         if (report := await self._peers.report(member)) and report.fault:
             raise HocketError(
                 f"nothing was done, because replica {member} counts as missing: {report.fault}; "
@@ -223,17 +221,17 @@ class Operator:
             )
 
     async def _is_connected_to_most(self) -> bool:
-        heard = (await self._peers.gossip(self._me)).heard
-        return 1 + len(heard) >= majority(len(self._site.replicas))
+        heard = (await self._peers.gossip(self.me)).heard
+        return 1 + len(heard) >= majority(len(self.site.replicas))
 
     async def _member(self, number: int) -> MemberView:
         member = MemberView(number, "silent", "its etcd does not answer, or knows of no leader")
         with contextlib.suppress(OutcomeUnknown):
-            health = await maintenance.ask_health(self._gateway, self._site.store_urls[number])
+            health = await maintenance.ask_health(self._gateway, self.site.store_urls[number])
             note = "; ".join(health.errors)
             member = MemberView(number, "voter", note, health.raft_index, health.db_size)
-        if self._site.store_endpoints:
-            if member.state == "voter" and not await self._applies(self._site.store_urls[number]):
+        if self.site.store_endpoints:
+            if member.state == "voter" and not await self._applies(self.site.store_urls[number]):
                 member.state, member.note = "failed", _STALLED
             return member
         await self._peers.report(number)  # so that the handshake is not in the timed trip
@@ -279,14 +277,14 @@ class Operator:
 
     async def _current_endpoints(self) -> AsyncIterator[str]:
         """The members that have just applied a transaction of ours, and so all before it."""
-        untried = list(self._site.store_urls)
-        for endpoint in self._site.store_urls * _TRIES:
+        untried = list(self.site.store_urls)
+        for endpoint in self.site.store_urls * _TRIES:
             if endpoint in untried and await self._applies(endpoint, tries=1):
                 untried.remove(endpoint)
                 yield endpoint
 
     async def _applies(self, endpoint: str, tries: int = _TRIES) -> bool:
-        is_managed = not self._site.store_endpoints
+        is_managed = not self.site.store_endpoints
         store = Store(self._gateway, [endpoint], ONE_OFF_DEADLINE_S, is_managed=is_managed)
         for _ in range(tries):
             with contextlib.suppress(OutcomeUnknown, StoreReplaced):
@@ -295,7 +293,7 @@ class Operator:
         return False
 
     async def _carry_out(self, order: Order) -> None:
-        await self._peers.give(self._me, order)
+        await self._peers.give(self.me, order)
         await self._await_store()
 
     async def _await_store(self, restore_ms: int = 0, behind_ms: int = 0) -> bytes | None:
@@ -305,8 +303,8 @@ class Operator:
         """
         deadline_s, note = time.monotonic() + BOOTSTRAPPING_S, ""
         while time.monotonic() < deadline_s:
-            report = await self._peers.report(self._me)  # first, so that the store is no older
-            for endpoint in self._site.store_urls:
+            report = await self._peers.report(self.me)  # first, so that the store is no older
+            for endpoint in self.site.store_urls:
                 with contextlib.suppress(OutcomeUnknown, StoreReplaced):
                     store = Store(self._gateway, [endpoint], ONE_OFF_DEADLINE_S)
                     result = await store.transact([], [Range(MARK_KEY), Range(SOURCE_KEY)])
@@ -318,14 +316,14 @@ class Operator:
                         return found.get(SOURCE_KEY)
                     if report and report.is_settled:
                         raise HocketError(
-                            f"the store goes on without this restore, and replica {self._me} no "
+                            f"the store goes on without this restore, and replica {self.me} no "
                             "longer has the order; see its log, and run this again"
                         )
             if report:
                 note = report.fault or report.note or note
             await asyncio.sleep(0.1)
         raise HocketError(
-            f"it has not been done yet, and replica {self._me} last said: {note or 'nothing'}. "
+            f"it has not been done yet, and replica {self.me} last said: {note or 'nothing'}. "
             "See `hocket store status` and the replicas' logs"
         )
 

@@ -92,7 +92,9 @@ def back_up(scene: Scene) -> None:
 
 def restore_backup(scene: Scene) -> None:
     scene.faults.note("old disk", replicas=scene.rig.replicas, detail="a restore")
-    scene.operate(lambda operator: operator.restore(scene.rig.records / "backup", frozenset()))
+    scene.operate(
+        lambda operator: backup.restore(operator, scene.rig.records / "backup", frozenset())
+    )
     _learn_of_restore(scene)
 
 

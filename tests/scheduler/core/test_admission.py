@@ -15,6 +15,7 @@ from hocket.scheduler.core.state.commands import (
     Submit,
 )
 from tests.scheduler.core.driver import START_S, Driver, dated_key
+from tests.scheduler.core.storing import store
 
 SPEC = JobSpec(("train",))
 
@@ -31,9 +32,9 @@ def test_the_key_of_a_forgotten_job_is_refused_even_if_the_clock_goes_back(
     site: Driver, key: str
 ) -> None:
     site.do(Cancel(site.submit(SPEC, key), "alice"))
-    site.wait(admission.HISTORY_S)
+    store(site)
     assert not site.state.jobs
-    site.clock_error_s = -admission.HISTORY_S
+    site.clock_error_s = -7 * 86_400
     assert site.refusal(Submit("alice", key, SPEC)) == "key_expired"
     site.submit(SPEC, dated_key(START_S + 1001))
     site.submit(SPEC, key, user="bob")
@@ -46,27 +47,6 @@ def test_a_wrong_clock_refuses_and_forgets_nothing(site: Driver, error_s: float)
     site.clock_error_s = error_s
     site.submit(SPEC, dated_key(START_S))
     assert finished in site.state.jobs
-
-
-def test_history_is_bounded_in_size_and_spares_active_jobs(
-    site: Driver, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    waiting = site.submit(SPEC)
-    monkeypatch.setattr(admission, "HISTORY_BYTES", 3 * site.state.active_bytes)
-    jobs = [site.submit(SPEC) for _ in range(10)]
-    site.do(*(Cancel(job, "alice") for job in jobs))
-    assert list(site.state.jobs) == [waiting, *jobs[-3:]]
-
-
-def test_a_flood_of_finished_jobs_erases_only_its_own_users(
-    site: Driver, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    own = [site.submit(SPEC) for _ in range(3)]
-    monkeypatch.setattr(admission, "HISTORY_BYTES", 3 * site.state.active_bytes)
-    flood = [site.submit(SPEC, user="mallory") for _ in range(30)]
-    for job in own + flood:
-        site.do(Cancel(job, "admin"))
-    assert list(site.state.jobs) == own + flood[-6:]
 
 
 @pytest.mark.parametrize(

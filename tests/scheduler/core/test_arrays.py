@@ -19,6 +19,7 @@ from hocket.scheduler.core.state.commands import (
     Update,
 )
 from tests.scheduler.core.driver import OK, Driver, dated_key
+from tests.scheduler.core.storing import store
 from tests.scheduler.invariants import contents, loaded, validate
 
 CRASH = Exit("exited", 3)
@@ -140,13 +141,11 @@ def test_the_key_outlives_the_elements(site: Driver) -> None:
     key = dated_key(site.now_s)
     array = site.submit(sweep("0-1"), key)
     site.do(Cancel("1_0", "alice"))
-    site.now_s += admission.HISTORY_S + 1
-    site.wait(1)
+    store(site)
     assert site.refusal(Cancel("1_0", "alice")) == "not_found"
     assert site.do(Submit("alice", key, sweep("0-1"))) == Acknowledgement(array, duplicate=True)
     site.do(Cancel(array, "alice"))
-    site.now_s += admission.HISTORY_S + 1
-    site.wait(1)
+    store(site)
     assert not site.state.jobs and site.refusal(Submit("alice", key, sweep("0-1"))) == "key_expired"
 
 

@@ -2,11 +2,13 @@ import pytest
 
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.jobs import admission, agenda
+from hocket.scheduler.core.jobs import agenda
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import snapshot
-from hocket.scheduler.core.state.commands import Cancel, Release, Restored, Submit
+from hocket.scheduler.core.state.commands import Cancel, Release, Restored, Stored, Submit
+from hocket.scheduler.core.state.history_marks import Link
 from tests.scheduler.core.driver import OK, Driver
+from tests.scheduler.core.storing import store
 from tests.scheduler.invariants import loaded
 
 SERVER = JobSpec(("train",), 8)
@@ -101,13 +103,14 @@ def test_a_long_chain_ends_a_little_in_each_entry_and_delays_nobody_else(site: D
 def test_a_job_is_not_forgotten_before_all_have_heard_of_its_end(
     site: Driver, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(admission, "HISTORY_BYTES", 0)
     monkeypatch.setattr(agenda, "STEPS_AN_ENTRY", 1)
     first = site.submit(SERVER)
     jobs = [site.submit(after(f"afterany:{first}")) for _ in range(3)]
     site.do(Cancel(first, "alice"))
-    for _ in jobs:
-        site.do()
+    site.do(Stored(Link(2)))
+    assert first in site.state.jobs
+    site.do()
+    store(site)
     assert first not in site.state.jobs and {site.state_of(job) for job in jobs} == {"queued"}
 
 

@@ -10,6 +10,7 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.jobs import admission
 from hocket.scheduler.core.state import commands, state
 from tests.scheduler.core.driver import Driver
+from tests.scheduler.core.storing import store
 
 WIDE = "\N{GRINNING FACE}"
 
@@ -52,7 +53,7 @@ def test_one_user_takes_half_of_the_kept_keys_at_most(
     for number in range(30):
         site.do(commands.Submit("mallory", f"{prefix}{number}", JobSpec(("train",))))
     site.do(*(commands.Cancel(job, "mallory") for job in site.state.jobs))
-    site.wait(admission.HISTORY_S + 1)
+    store(site)
     assert not site.state.jobs
     assert len(site.state.ledger.accounts["mallory"].kept_keys) == 10
     site.submit(JobSpec(("train",)), "my-run")

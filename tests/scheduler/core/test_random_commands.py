@@ -15,12 +15,13 @@ from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Start
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api.job_lists import summary
-from hocket.scheduler.core.jobs import admission, agenda, arrays
+from hocket.scheduler.core.jobs import agenda, arrays
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import commands, elements, snapshot
 from hocket.scheduler.core.state.commands import Command
 from hocket.scheduler.replication.log import decode_entry
 from tests.scheduler.core.driver import OK, WHOLE, Driver
+from tests.scheduler.core.storing import store
 from tests.scheduler.invariants import contents, loaded
 
 ENDS = [
@@ -102,9 +103,10 @@ def test_any_commands_apply_alike_everywhere_and_strand_no_job(
 ) -> None:
     monkeypatch.setattr(arrays, "MOST_QUEUED", 2)
     monkeypatch.setattr(agenda, "STEPS_AN_ENTRY", 2 + seed % 10)
-    monkeypatch.setattr(admission, "HISTORY_BYTES", seed % 3 * 10 * admission.JOB_BYTES)
     meddler, state = Meddler(site, seed), site.state
     for _ in range(15):
+        if seed % 3:
+            store(site)
         copy = loaded(snapshot.encode(state))
         for count in [1, 2, 3] * 5:
             site.now_s += 1

@@ -5,11 +5,12 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from hocket.scheduler.core.jobs import admission, agenda, arrays
+from hocket.scheduler.core.jobs import agenda, arrays
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import commands, elements, snapshot
 from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.replication.log import decode_entry
+from tests.scheduler.core.storing import store
 from tests.scheduler.core.test_digest import digest
 from tests.scheduler.core.test_random_commands import Meddler
 from tests.scheduler.invariants import loaded
@@ -33,9 +34,10 @@ def some_command(meddler, random, now_ms):
 def test_each_job_keeps_its_environment_and_none_that_is_revoked_starts(site, monkeypatch, seed):
     monkeypatch.setattr(arrays, "MOST_QUEUED", 2)
     monkeypatch.setattr(agenda, "STEPS_AN_ENTRY", 2 + seed % 10)
-    monkeypatch.setattr(admission, "HISTORY_BYTES", seed % 3 * 10 * admission.JOB_BYTES)
     meddler, random, state = Meddler(site, seed), Random(seed), site.state
     for _ in range(15):
+        if seed % 3:
+            store(site)
         copy = loaded(snapshot.encode(state))
         for _ in range(25):
             site.now_s += 1

@@ -13,8 +13,8 @@ from hocket.model.cluster import Cluster
 from hocket.model.planning import Waiting
 from hocket.model.sharing import FairShareSettings
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.jobs import admission
 from hocket.scheduler.core.state import commands
+from tests.scheduler.core.storing import store
 from tests.scheduler.invariants import validate
 from tests.scheduler.pooled_jobs import POOLS
 from tests.scheduler.queueing import test_hostile_streams as hostile
@@ -134,11 +134,8 @@ def test_a_user_who_holds_too_much_does_not_backfill_and_is_told_why() -> None:
     assert site.planner.explain(small) == Waiting("share", behind=wide)
 
 
-def test_usage_is_exact_and_outlasts_leaders_and_forgotten_jobs(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
+def test_usage_is_exact_and_outlasts_leaders_and_forgotten_jobs() -> None:
     """The dates of this site's entries are wrong all the while."""
-    monkeypatch.setattr(admission, "HISTORY_S", 60.0)
     site = fair_site(2)
     site.do(commands.SetFairShare(FairShareSettings(half_life_s=10 * HOUR_S)))
     submit(site, "alice", size=8, run_s=10 * HOUR_S)
@@ -147,6 +144,7 @@ def test_usage_is_exact_and_outlasts_leaders_and_forgotten_jobs(
     site.elect()
     validate(site.state)
     site.run(19 * HOUR_S)
+    store(site)
     assert not site.state.jobs
     decayed_s = 8 * 10 * HOUR_S / math.log(2) * (1 / 2 - 1 / 4)
     assert usage_s(site) == pytest.approx({"alice": decayed_s, "bob": 800 / 4}, rel=0.01)

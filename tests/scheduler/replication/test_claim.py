@@ -32,7 +32,8 @@ def test_the_old_machine_of_a_moved_replica_never_deposes_the_new(tmp_path: Path
     site.site_file.write_text(site.site_file.read_text().replace("127.0.0.1", "127.0.0.2"))
     issue(moved := load_site(site.folder), [me])
     old, new = (
-        ReplicaSettings(s, 0, Path(), "best-fit", False, lambda _: None) for s in (left, moved)
+        ReplicaSettings(s, 0, s.folder / "data", "best-fit", False, lambda _: None)
+        for s in (left, moved)
     )
 
     async def story() -> None:
@@ -55,7 +56,7 @@ def test_the_planner_loads_while_the_claim_still_waits_for_the_store(
 ) -> None:
     monkeypatch.setattr(Claim, "keep", lambda _: asyncio.Event().wait())
     site = create_site(tmp_path / "site", CLUSTER, local_replicas(1))
-    settings = ReplicaSettings(site, 0, Path(), "best-fit", False, lambda _: None)
+    settings = ReplicaSettings(site, 0, site.folder / "data", "best-fit", False, lambda _: None)
     others = set(psutil.Process().children())
 
     def has_a_planner() -> bool:
@@ -76,7 +77,7 @@ def test_a_replica_that_stops_keeps_its_ports_while_a_proxy_may_still_start(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     site = create_site(tmp_path / "site", CLUSTER, local_replicas(1))
-    settings = ReplicaSettings(site, 0, Path(), "best-fit", False, lambda _: None)
+    settings = ReplicaSettings(site, 0, site.folder / "data", "best-fit", False, lambda _: None)
     stop, descriptors = asyncio.Event(), list[int]()
 
     async def spawn(pool: ProxyPool, _: object) -> None:

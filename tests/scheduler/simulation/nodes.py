@@ -15,6 +15,7 @@ from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerRepl
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication.log import Log
 from hocket.scheduler.replication.peers import FROM_PEER, PeerMessage, Peers
+from tests.scheduler.simulation.disks import Platter, SimulatedDisk
 from tests.scheduler.simulation.loops import Loop, Timeline
 from tests.scheduler.simulation.store import Store, StoreClient
 
@@ -31,6 +32,8 @@ class Network:
         self.policy: Policy = "best-fit"
         self.before_start: Callable[[Replica, Start], None] = lambda replica, start: None
         self.cuts: list[tuple[str, str]] = []  # from, to; "*" is anyone
+        self.platters = [Platter() for _ in range(REPLICAS)]
+        self.disk_delay_s: Callable[[], float] = lambda: 0.0
         self.nodes: list[Node] = []
         self.replicas: list[Replica] = []  # of every life so far
 
@@ -43,7 +46,7 @@ class Network:
 
 
 class Node:
-    """One life of a replica. It keeps nothing on disk, so every life begins with nothing."""
+    """One life of a replica. Only its history outlasts it."""
 
     def __init__(self, number: int, cluster: Cluster, network: Network, store: Store) -> None:
         self.name = f"replica{number}"
@@ -71,7 +74,8 @@ class Node:
     async def _run(self, number: int, cluster: Cluster, client: StoreClient) -> None:
         peers = Peers(number, REPLICAS, partial(self._send, number))
         nonce = self._network.timeline.random.getrandbits(61)
-        self.replica = Replica(cluster, Log(client), peers, self._play, self._clock, nonce)
+        disk = SimulatedDisk(self._network.platters[number], self._network.disk_delay_s)
+        self.replica = Replica(cluster, Log(client), peers, self._play, self._clock, nonce, disk)
         self._network.replicas.append(self.replica)
         await self.replica.run()
 

@@ -15,9 +15,9 @@ from hocket.model.cluster import Cluster
 from hocket.model.planning import Policy
 from hocket.model.routes import KEY_HEADER, Gives, Route, Takes
 from hocket.scheduler.api.link_views import LinkLoads
-from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import Command, Once, Refused
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.history import recall
 from hocket.scheduler.replica import Replica
 from hocket.site.authenticator import Authenticator
 from hocket.site.config import ReplicaAddress
@@ -65,7 +65,8 @@ class Call(Generic[Takes]):
 
     async def job(self, job_id: str | None = None) -> Job:
         """This job or the one that the path names, as of now, if the caller may touch it."""
-        job = elements.shown(await self.replica.read(), job_id or self.path["job"])
+        await self.replica.read()
+        job = await recall.find(self.replica.history, job_id or self.path["job"])
         if not self.may_touch(job):
             raise Refused("forbidden", f"job {job.id} is another user's")
         return job
@@ -96,6 +97,15 @@ class Call(Generic[Takes]):
         result = await self.replica.write(self.once(command))
         assert isinstance(result, Done)
         return result
+
+    async def change_job(self, job: Job, command: Command) -> Done:
+        """Even for a job in the history it asks the log first, which knows of earlier tries."""
+        try:
+            return await self.change(command)
+        except Refused as refusal:
+            if refusal.problem.code == "not_found":
+                recall.judge(await recall.find(self.replica.history, job.id), command)
+            raise
 
     def once(self, command: Command) -> Command:
         """The command, such that retries that carry one idempotency key take effect once."""

@@ -11,8 +11,9 @@ from hocket.model.pool import Pool, PoolView
 from hocket.model.topology import UP
 from hocket.scheduler.agents.sessions import CLOCKS_NAMED
 from hocket.scheduler.api.shares import in_slices
-from hocket.scheduler.core.state.ledger import Spent
+from hocket.scheduler.core.state.spent import Spent
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.history.usage import in_period
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication.peers import RackFindings
 from hocket.scheduler.telemetry.trends import goodput
@@ -88,7 +89,9 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
     )
 
 
-async def usage(replica: Replica, only_user: str | None) -> api.Usage:
+async def usage(
+    replica: Replica, only_user: str | None, period: api.Period | None = None
+) -> api.Usage:
     ledger, uptime_s = replica.state.ledger, replica.state.ledger.uptime_s
     totals = {
         (tenant, user): spent
@@ -108,6 +111,8 @@ async def usage(replica: Replica, only_user: str | None) -> api.Usage:
             held[each.tenant, each.user] += each.accelerators
             if only_user in (None, each.user):
                 totals.setdefault((each.tenant, each.user), Spent())
+    if period and period != api.Period():
+        totals = await in_period(replica.history, totals, period.since_s, period.until_s)
     rows = [
         api.UsageRow(
             *key,
@@ -137,6 +142,7 @@ def _replica(replica: Replica, number: int) -> api.ReplicaView:
         position=state.ledger.position if number == replica.peers.me else last_heard,
         agents=len(state.attached[number]),
         lacks_power_command=number in replica.peers.lacking_power(),
+        history_trouble=replica.history.trouble(number),
     )
 
 

@@ -4,6 +4,8 @@ import heapq
 from collections.abc import Callable, Iterable
 from functools import partial
 
+from msgspec.structs import replace
+
 from hocket.model import api, routes
 from hocket.model.arrays import element_id, id_order, parse_array, split_id
 from hocket.scheduler.api.calls import Call, Handlers
@@ -12,8 +14,8 @@ from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import PLACED, Job
 from hocket.scheduler.core.state.state import State
-
-SEARCHED_CHARACTERS = 4096  # of a job's name and command
+from hocket.scheduler.history.database import searched_text
+from hocket.scheduler.history.keeper import Keeper
 
 handlers = Handlers()
 
@@ -24,9 +26,39 @@ async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
     user = query.user if call.is_operator else call.caller.name
     if query.user not in (None, user):
         raise Refused("forbidden", "only an operator sees other users' jobs")
+    query, state = replace(query, user=user), await call.replica.read()
     if query.array:
-        return await _list_elements(call, await call.job(query.array))
-    state = await call.replica.read()
+        array, query = await call.job(query.array), replace(query, key=None)
+        recent = await _elements(state := call.replica.state, query, array)
+    else:
+        recent = await _jobs(state, query)
+    # The history is read last, so that a job which moves there meanwhile is not missed.
+    found = {one.job: one for one in recent}
+    if _may_be_stored(state, query, recent):
+        async for some in in_slices(await _stored(call.replica.history, query)):
+            found |= {job.id: summary(state, job) for job in some}
+        recent = [found[job] for job in sorted(found, key=id_order, reverse=True)]
+    return api.JobList(recent[: query.limit], more=len(recent) > query.limit)
+
+
+def _may_be_stored(state: State, query: api.JobQuery, recent: list[api.JobSummary]) -> bool:
+    is_the_one = query.key and query.user and recent
+    may_have_ended = not api.FINISHED.isdisjoint(api.STATES_NAMED[query.state])
+    return bool(state.ledger.history.days) and may_have_ended and not is_the_one
+
+
+async def _stored(history: Keeper, query: api.JobQuery) -> list[Job]:
+    state, arrays = history.state, set[str]()
+    if query.name and not query.array:
+        async for some in in_slices(state.jobs.values()):
+            arrays.update(job.id for job in some if job.array and job.spec.name == query.name)
+    is_default = query.pool == state.ledger.cluster.pools[0].name
+    pools = [query.pool or "", *[""] * is_default]
+    return await history.ask("surveys", lambda queries: queries.jobs(query, pools, arrays))
+
+
+async def _jobs(state: State, query: api.JobQuery) -> list[api.JobSummary]:
+    user = query.user
     renamed = await _elements_named(state, query.name, user) if query.name and not query.key else []
     apart = {job.id for job in renamed}
 
@@ -38,7 +70,7 @@ async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
     if renamed:
         whole = (job for job in jobs if not job.is_element)
         jobs = heapq.merge(whole, renamed, key=lambda job: id_order(job.id), reverse=True)
-    return await _page(state, jobs, listed, query.limit)
+    return await _first(state, jobs, listed, query.limit)
 
 
 async def _elements_named(state: State, name: str, user: str | None) -> list[Job]:
@@ -56,18 +88,22 @@ async def _elements_named(state: State, name: str, user: str | None) -> list[Job
     return sorted(found, key=lambda job: id_order(job.id), reverse=True)
 
 
-async def _list_elements(call: Call[api.JobQuery], array: Job) -> api.JobList:
-    state, query = call.replica.state, call.input
+async def _elements(state: State, query: api.JobQuery, array: Job) -> list[api.JobSummary]:
     if not array.array:
         raise Refused("conflict", f"job {array.id} is not an array")
 
     def listed(index: int) -> Job | None:
         job_id = element_id(array.id, index)
-        job = elements.known(state, job_id) if _is_older(query, job_id) else None
+        if not _is_older(query, job_id):
+            return None
+        if array.id in state.jobs:
+            job = elements.known(state, job_id)
+        else:
+            job = elements.unmade_of(array, job_id) if array.is_finished else None
         return job if job and _matches(state, query, job) else None
 
     indices = list(parse_array(array.spec.array or "").indices)
-    return await _page(state, reversed(indices), listed, query.limit)
+    return await _first(state, reversed(indices), listed, query.limit)
 
 
 @handlers.of(routes.QUEUE)
@@ -83,7 +119,9 @@ async def list_queue(call: Call[api.QueueQuery]) -> api.JobList:
             job = state.jobs[array_id]
         return job if call.may_touch(job) else None
 
-    return await _page(state, await _longest_queued_first(state), listed, call.input.limit)
+    limit = call.input.limit
+    found = await _first(state, await _longest_queued_first(state), listed, limit)
+    return api.JobList(found[:limit], more=len(found) > limit)
 
 
 async def _longest_queued_first(state: State) -> list[Job]:
@@ -94,15 +132,16 @@ async def _longest_queued_first(state: State) -> list[Job]:
     return [place[-1] for place in sorted(places)]
 
 
-async def _page(
+async def _first(
     state: State, items: Iterable[Item], listed: Callable[[Item], Job | None], limit: int
-) -> api.JobList:
+) -> list[api.JobSummary]:
+    """One more than the limit, if there are so many."""
     found: list[api.JobSummary] = []
     async for some in in_slices(items):
         found += map(partial(summary, state), filter(None, map(listed, some)))
         if len(found) > limit:
             break
-    return api.JobList(found[:limit], more=len(found) > limit)
+    return found[: limit + 1]
 
 
 def _newest_first(state: State, user: str | None, key: str | None) -> Iterable[Job]:
@@ -119,6 +158,7 @@ def _matches(state: State, query: api.JobQuery, job: Job) -> bool:
     return (
         _is_in(state, query.state, job)
         and _is_older(query, job.id)
+        and query.covers(job.submitted_s, job.finished_s)
         and (query.tenant is None or query.tenant == job.spec.tenant)
         and (not query.pool or query.pool == state.ledger.cluster.pool(job.spec.pool).name)
         and (query.name is None or query.name == job.spec.name)
@@ -127,8 +167,7 @@ def _matches(state: State, query: api.JobQuery, job: Job) -> bool:
 
 
 def _is_found(search: str, job: Job) -> bool:
-    text = " ".join((job.spec.name, *job.spec.command))[:SEARCHED_CHARACTERS]
-    return search == job.id or search.lower() in text.lower()
+    return search == job.id or search.lower() in searched_text(job)
 
 
 def _is_older(query: api.JobQuery, job_id: str) -> bool:

@@ -18,11 +18,12 @@ from hocket.scheduler.api.reasons import Circumstances, explain
 from hocket.scheduler.api.sharing import estimated_starts
 from hocket.scheduler.core.attempts import checkpoints, resources, rooms, stop_proposals
 from hocket.scheduler.core.attempts.earlier_servers import servers_of
-from hocket.scheduler.core.state import commands, elements, pools
+from hocket.scheduler.core.state import commands, pools
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.recipes import recipe_of
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.history import recall
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.timeouts import RECONNECTING_S
 
@@ -37,9 +38,7 @@ async def submit(call: Call[api.Submission]) -> api.Acknowledgement:
     _check_checkpoint(spec)
     limited, issued_ms = not call.is_operator, call.credential.issued_ms
     command = commands.Submit(call.caller.name, key, spec, limited, recipe_of(spec), issued_ms)
-    result = await call.replica.write(command)
-    assert isinstance(result, api.Acknowledgement)
-    return result
+    return await recall.submit(call.replica.history, call.replica.write, command)
 
 
 def _check_checkpoint(spec: JobSpec) -> None:
@@ -65,7 +64,8 @@ async def cancel(call: Call[Cancellation]) -> api.JobSummary:
             check_agents_have_called(call.replica)
         command = commands.Cancel(job.id, call.caller.name, call.input.state)
         await call.replica.write(call.once(command) if command.only else command)
-    return summary(call.replica.state, elements.shown(call.replica.state, job.id))
+        job = await recall.find(call.replica.history, job.id)
+    return summary(call.replica.state, job)
 
 
 def _is_from_a_backup(replica: Replica, job: Job) -> bool:
@@ -76,7 +76,8 @@ def _is_from_a_backup(replica: Replica, job: Job) -> bool:
 
 @handlers.of(routes.HOLD)
 async def hold(call: Call[api.Input]) -> api.Done:
-    return await call.change(commands.PutOnHold((await call.job()).id, call.caller.name))
+    job = await call.job()
+    return await call.change_job(job, commands.PutOnHold(job.id, call.caller.name))
 
 
 @handlers.of(routes.RELEASE)
@@ -85,7 +86,8 @@ async def release(call: Call[api.Input]) -> api.Done:
     if call.is_operator:
         check_agents_have_called(call.replica)
     by_user, issued_ms = not call.is_operator, call.credential.issued_ms
-    return await call.change(commands.Release(job.id, call.caller.name, by_user, issued_ms))
+    command = commands.Release(job.id, call.caller.name, by_user, issued_ms)
+    return await call.change_job(job, command)
 
 
 def check_agents_have_called(replica: Replica) -> None:
@@ -99,17 +101,21 @@ def check_agents_have_called(replica: Replica) -> None:
 @handlers.of(routes.UPDATE)
 async def update(call: Call[JobUpdate]) -> api.Done:
     job, limited = await call.job(), not call.is_operator
-    return await call.change(commands.Update(job.id, call.caller.name, call.input, limited))
+    return await call.change_job(
+        job, commands.Update(job.id, call.caller.name, call.input, limited)
+    )
 
 
 @handlers.of(routes.REQUEUE)
 async def requeue(call: Call[api.Input]) -> api.Done:
-    return await call.change(commands.Requeue((await call.single_job()).id, call.caller.name))
+    job = await call.single_job()
+    return await call.change_job(job, commands.Requeue(job.id, call.caller.name))
 
 
 @handlers.of(routes.JOB_TIMING)
 async def switch_timing(call: Call[api.Switch]) -> api.Done:
-    return await call.change(commands.SwitchTiming((await call.job()).id, call.input.on))
+    job = await call.job()
+    return await call.change_job(job, commands.SwitchTiming(job.id, call.input.on))
 
 
 @handlers.of(routes.STATUS)
@@ -126,7 +132,7 @@ async def why(call: Call[api.Input]) -> api.Why:
     estimated_s = (await estimated_starts(call)).get(job.id) if may_start else None
     seems_alone = isinstance(explanation, Running) and not explanation.neighbours
     overloaded = await _overloaded(call, job) if seems_alone else {}
-    job, cluster = elements.shown(replica.state, job.id), replica.state.ledger.cluster
+    job, cluster = await recall.find(replica.history, job.id), replica.state.ledger.cluster
     if isinstance(explanation, Running) != job.is_placed or job.is_finished:
         explanation, overloaded = None, {}
     neighbours = overloaded | (explanation.neighbours if isinstance(explanation, Running) else {})

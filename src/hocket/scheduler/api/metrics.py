@@ -59,10 +59,13 @@ class Metrics(Collector):
 
     def collect(self) -> Iterator[Metric]:
         replica = self._services.replica
+        trouble = replica.history.trouble(replica.peers.me)
         for name, meaning, value in (
             ("ready", _READY, replica.ready),
             ("leader", "Whether it leads", replica.leadership.leading),
             ("store_full", "Whether the store refuses writes", replica.leadership.store_full),
+            ("history_whole", "Whether it is a copy of the history", not trouble),
+            ("finished_bytes", "Of finished jobs in memory", replica.state.finished_bytes),
             ("planner_failing", "Whether it has fallen back on best-fit", replica.planning.plainly),
             ("epoch", "The latest epoch", replica.state.ledger.epoch),
             ("position", "The last entry applied", replica.state.ledger.position),
@@ -92,7 +95,7 @@ class Metrics(Collector):
         servers = {state: view.servers.get(state, 0) for state in get_args(ServerState)}
         jobs = {str(state): count for state, count in view.jobs.items()}
         yield _by("state", "servers", "Servers", servers)
-        yield _by("state", "jobs", "Jobs that are remembered", jobs)
+        yield _by("state", "jobs", "Jobs, with those in the history", jobs)
         meaning = "Shares of accelerator time; only jobs that are seen to loop count as training"
         yield _by("use", "accelerator_time_ratio", meaning, asdict(view.goodput))
         yield from self._by_tenant

@@ -20,11 +20,12 @@ from hocket.model.api import MAX_BODY_BYTES, Problem, ProblemCode
 from hocket.model.formats import API, FormatMismatch
 from hocket.model.routes import HTTP_STATUS, Route, Takes
 from hocket.model.spec import Name, in_words
-from hocket.scheduler.api import job_lists, jobs, openapi, sharing, site, steps
+from hocket.scheduler.api import history_pages, job_lists, jobs, openapi, sharing, site, steps
 from hocket.scheduler.api.calls import Call, Services
 from hocket.scheduler.api.metrics import Metrics
 from hocket.scheduler.api.shares import Kind, Shares
 from hocket.scheduler.core.state.commands import Refused
+from hocket.scheduler.history import copying
 from hocket.scheduler.replication.proposals import UNKNOWN
 from hocket.scheduler.timeouts import LAST_WORD_S, REQUEST_S, SENDING_S, now_s
 from hocket.site.identity import Credential
@@ -64,6 +65,8 @@ def make_runner(services: Services, mount: Callable[[web.Application], None]) ->
     app.router.add_get("/readyz", server.readiness)
     app.router.add_get("/metrics", server.metrics)
     app.router.add_get("/openapi.json", server.description)
+    for path in copying.READ_PATH, copying.WRITE_PATH:
+        app.router.add_post(path, server.history)
     mount(app)
     return _Runner(
         app, logger=_logger, access_log=None, shutdown_timeout=1.0, auto_decompress=False
@@ -180,6 +183,13 @@ class _Server:
         self._authenticate(request)
         self._services.replica.check_caught_up()
         return _json(self._description)
+
+    async def history(self, request: web.Request) -> web.Response:
+        credential = request[_CREDENTIAL]
+        if not (credential and credential.identity.role == "replica" and self._admits(credential)):
+            raise Refused("forbidden", "only a replica's credentials may copy the history")
+        self._services.replica.check_caught_up()
+        return await history_pages.serve(self._services.replica, request)
 
     async def _call(
         self, route: Route[Any, Any], request: web.Request, credential: Credential

@@ -12,6 +12,7 @@ from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.history import recall
 
 handlers = Handlers()
 
@@ -89,6 +90,8 @@ async def _find_afresh(call: Call[steps.Where]) -> _Task:
         return _find(call, state)
     except Refused as refusal:
         job = state.jobs.get(call.path["job"])
+        if job is None and (stored := await _from_the_history(call)):
+            return _find_in(call, state, stored)
         may_be_forgotten = refusal.problem.code != "forbidden" and (
             job is None or "restore" in job.holds
         )
@@ -100,9 +103,19 @@ async def _find_afresh(call: Call[steps.Where]) -> _Task:
         raise
 
 
+async def _from_the_history(call: Call[steps.Where]) -> Job | None:
+    try:
+        job = await recall.find(call.replica.history, call.path["job"])
+    except Refused as refusal:
+        if refusal.problem.code != "not_found":
+            raise
+        return None
+    return job if job.is_finished else None
+
+
 def _find(call: Call[steps.Where], state: State) -> _Task:
     try:
-        return _find_known(call, state)
+        return _find_in(call, state, state.job(call.path["job"]))
     except Refused:
         if task := _find_forgotten(call, state):
             return task
@@ -120,8 +133,8 @@ def _find_forgotten(call: Call[steps.Where], state: State) -> _Task | None:
     return None
 
 
-def _find_known(call: Call[steps.Where], state: State) -> _Task:
-    job, where = _own(call, state.job(call.path["job"])), call.input
+def _find_in(call: Call[steps.Where], state: State, job: Job) -> _Task:
+    job, where = _own(call, job), call.input
     if where.attempt != job.attempt:
         raise Refused("conflict", f"attempt {where.attempt} of job {job.id} is not running")
     if not job.is_placed:

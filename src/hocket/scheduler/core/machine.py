@@ -23,6 +23,7 @@ from hocket.scheduler.core.jobs import (
     admission,
     agenda,
     forgotten_keys,
+    history,
     job_control,
     revocations,
     updates,
@@ -69,6 +70,8 @@ def _forget_an_answer(answers: dict[str, dict[bytes, str]], role: str) -> None:
 
 HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.Submit: admission.submit,
+    commands.Stored: history.drop_stored,
+    commands.GiveUpHistory: history.give_up,
     commands.Decided: validator.carry_out,
     commands.Cancel: job_control.cancel,
     commands.PutOnHold: job_control.hold,
@@ -157,5 +160,5 @@ def apply(state: State, entry: Entry) -> Changes:
         changes.facts += map(state.quota_fact, sorted(ledger.quotas))
     checkpoints.tell_planner(state)
     resources.judge_sizes(state)
-    admission.forget_old_jobs(state)
+    history.end_entry(state)
     return changes

@@ -11,6 +11,7 @@ from msgspec import Raw, Struct
 from hocket.model.formats import STATE, Decoder
 from hocket.model.messages import AskStep, Flows, LogChunk, Measurement, ReadLog, StepReply
 from hocket.model.planning import PlannerAnswer
+from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.timeouts import HEARTBEAT_S, PEER_SILENT_S, now_s
 
 ENTRIES_IN_STEP = 500
@@ -95,6 +96,29 @@ class Revoked(Struct, frozen=True, tag=True):
     revoked_ms: dict[str, int]
 
 
+class HistoryHeld(Struct, frozen=True, tag=True):
+    link: Link = Link()  # the last record on its disk; if it lacks one, the last before that
+    lacking: Link | None = None
+    fault: str = ""
+
+
+class AskHistory(Struct, frozen=True, tag=True):
+    question: int
+    link: Link
+
+
+class Page(Struct, frozen=True, array_like=True):
+    """Sealed records of the history, from the latest back, and their scripts by name."""
+
+    records: list[bytes]
+    scripts: dict[str, bytes]
+
+
+class HistoryPage(Struct, frozen=True, tag=True):
+    question: int
+    page: Page
+
+
 PeerMessage = (
     Greeting
     | Forward
@@ -110,6 +134,9 @@ PeerMessage = (
     | StepReply
     | AskRevoked
     | Revoked
+    | HistoryHeld
+    | AskHistory
+    | HistoryPage
 )
 FROM_PEER = Decoder[PeerMessage](STATE, "the other replica's message", PeerMessage)
 

@@ -28,7 +28,14 @@ from hocket.scheduler.core.attempts import (
     transitions,
     validator,
 )
-from hocket.scheduler.core.jobs import admission, dependencies, forgotten_keys, revocations, updates
+from hocket.scheduler.core.jobs import (
+    admission,
+    dependencies,
+    forgotten_keys,
+    history,
+    revocations,
+    updates,
+)
 from hocket.scheduler.core.servers import operations, power_orders, presence, replaced_machines
 from hocket.scheduler.core.state import commands, credentials
 from hocket.scheduler.core.state.attempt import Attempt
@@ -37,7 +44,7 @@ from hocket.scheduler.core.state.replaceable import Rules, unreplaced
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.sizes import STRING_BYTES
 from hocket.scheduler.core.state.state import HISTORY_EVENTS, State
-from hocket.scheduler.upgrade import exits, stops
+from hocket.scheduler.upgrade import exits, forgetting, stops
 
 
 def _not_found(state: State, task: Task, was_unheard: bool) -> None:
@@ -55,7 +62,11 @@ FORMAT_5: Rules = {
     tasks.unwithdrawn: lambda state, job: job,
     hardware.fault: lambda state, job: None,
     hardware.outlives_faults: lambda state, job: False,
-    admission.split_login: lambda state, user, spec: (spec, {}),  # each job paid for its own
+    admission.split: lambda state, submit: (submit.spec, commands.Shared()),  # each had its own
+    admission.size_of: admission.unpacked_size_of,
+    admission.shared_by_elements: lambda state, spec, size_bytes: 0,
+    admission.capacity_bytes: lambda state: forgetting.ACTIVE_BYTES,
+    history.end_entry: forgetting.forget_old_jobs,
     transitions.judge: exits.judge_in_format_5,
     transitions.stop: stops.stop,
     stop_proposals.propose: stops.stop_to_save,

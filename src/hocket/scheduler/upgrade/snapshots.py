@@ -64,6 +64,13 @@ def snapshot_loader() -> Loader:
     return Loader(_MigratingDecoder())
 
 
+def finished_job(data: bytes) -> Job:
+    """From a part of a snapshot that holds only that job, as the history keeps it."""
+    part = _FINISHED_JOBS.decode(data)
+    assert isinstance(part, Jobs)
+    return part.jobs[0]
+
+
 class _MigratingDecoder(Decoder[Part]):
     """A snapshot has all its servers before its jobs."""
 
@@ -84,6 +91,9 @@ class _MigratingDecoder(Decoder[Part]):
             olds = part["jobs"]
             return Jobs([_job(old, self._tasks.pop(old["id"], {}), data[0]) for old in olds])
         return super().decode(STATE.encode(part))
+
+
+_FINISHED_JOBS = _MigratingDecoder()
 
 
 def _as(kind: type[T], record: Record) -> T:

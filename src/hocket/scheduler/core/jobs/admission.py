@@ -1,41 +1,45 @@
-"""Admission: which submissions become jobs, and when a finished job is forgotten.
+"""Admission: which submissions become jobs.
 
-Every submission has an idempotency *key*, which makes at most one job, ever. While the job is
-remembered, its key finds it. Most keys begin with their date. When a job is forgotten, only that
-date is kept, as its user's *horizon*, and any unknown key dated before the horizon is refused. A
-key with no date is kept for good instead. So is one dated far ahead, since such a horizon would
-refuse the user's next keys. No clock has to be right for any of this.
+Every submission has an idempotency *key*, which makes at most one job, ever. While the job is in
+the state, its key finds it. Most keys begin with their date. When a job leaves, only that date is
+kept, as its user's *horizon*. An unknown key dated before the horizon is refused, unless a replica
+has looked for it in the history, and that goes back far enough. A key with no date is kept for good
+instead. So is one dated far ahead, since such a horizon would refuse the user's next keys. No clock
+has to be right for any of this.
 """
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from hocket.model import words
-from hocket.model.api import Acknowledgement
+from hocket.model.api import Acknowledgement, Problem
 from hocket.model.arrays import parse_array
 from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s
 from hocket.scheduler.core.attempts import holds, resources
 from hocket.scheduler.core.jobs import dependencies, forgotten_keys, pacing
-from hocket.scheduler.core.state import logins, pools
+from hocket.scheduler.core.state import logins, pools, scripts
 from hocket.scheduler.core.state.array_progress import Progress
-from hocket.scheduler.core.state.commands import Refused, Submit
+from hocket.scheduler.core.state.commands import Refused, Shared, Submit
 from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.job import Issued, Job
 from hocket.scheduler.core.state.job_facts import introduce
-from hocket.scheduler.core.state.ledger import Account, Spent
+from hocket.scheduler.core.state.ledger import Account
 from hocket.scheduler.core.state.recipes import recipe_of
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.sizes import STRING_BYTES, text_bytes
+from hocket.scheduler.core.state.spent import Spent
 from hocket.scheduler.core.state.state import State
 
-HISTORY_S = 7 * 86_400.0
-HISTORY_BYTES = 150_000_000
-ACTIVE_BYTES = 300_000_000
+ACTIVE_BYTES = 600_000_000
 JOB_BYTES = 1_200
 PART_BYTES = 300  # of each dependency, and each further range of an array
+SMALL_SPEC_BYTES = 1_000
 
 KEY_AHEAD_S = 3600.0
 KEPT_KEYS = 300_000
 TENANTS_OF_A_USER = 100
+
+LACKS_SHARED = Problem("retry_later", "the job's script and environment must be sent again")
 
 
 def has_room(held: int, wanted: int, all_held: int, capacity: int) -> bool:
@@ -47,17 +51,18 @@ def has_room(held: int, wanted: int, all_held: int, capacity: int) -> bool:
 
 
 def submit(state: State, command: Submit) -> Acknowledgement:
-    user, key, spec, ledger = command.user, command.key, command.spec, state.ledger
+    user, key, ledger = command.user, command.key, state.ledger
+    spec, shared = split(state, command)
     if known := state.by_key[user].get(key):
-        first = state.jobs[known].submitted_spec.without_secrets()
-        if spec.without_secrets() not in (first, replace(first, tenant=DEFAULT_TENANT)):
-            raise Refused("conflict", f"the key {key} already made job {known}, which differs")
-        return Acknowledgement(known, duplicate=True, spare_slots=state.jobs[known].spare_slots)
+        first = state.jobs[known]
+        return duplicate(replace(first, stored_spec=state.scripts.whole(first.spec)), command)
 
     account = ledger.accounts.get(user) or Account()
-    spec, pieces = split_login(state, user, _under_tenant(state, user, spec))
-    size_bytes = size_of(state, spec)
-    _check_key(state, account, key)
+    spec = _under_tenant(state, user, spec)
+    size_bytes, script = size_of(state, spec), scripts.name_in(spec)
+    shared_bytes = shared_by_elements(state, spec, size_bytes)
+    _check_key(state, account, key, command.recalled.serial)
+    _check_shared(state, command, script)
     pools.check_fit(state, spec)
     resources.check_image(state, spec)
     spare_slots = resources.spare_slots(state, spec)
@@ -69,8 +74,11 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     if spec.array or spec.dependency:
         pacing.check(state, user, by=user)
         pacing.charge(state, user, len(dependencies.of(spec)))
-        dependencies.check(state, spec, user if command.limited else None)
-    _check_room(state, user, spec, size_bytes, state.logins.new_bytes(pieces))
+        dependencies.check(state, spec, user if command.limited else None, command.recalled)
+    text = shared.script or state.scripts.texts.get(script, b"")
+    new_bytes = state.logins.new_bytes(shared.pieces) + state.scripts.new_bytes(script, text)
+    new_bytes += size_bytes + _elements_bytes(state, spec, size_bytes, shared_bytes)
+    check_room(state, user, new_bytes)
 
     ledger.accounts[user] = account
     account.spent.setdefault(spec.tenant, Spent())
@@ -79,57 +87,41 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     job_id = str(ledger.next_job)
     ledger.next_job += 1
     job = Job(job_id, user, key, spec, size_bytes, ledger.at_s, spec.timing, profile=spec.declared)
-    recipe = command.recipe or recipe_of(spec)
+    recipe = command.recipe or recipe_of(scripts.joined(spec, text))
     job = replace(job, recipe=recipe, spare_slots=spare_slots, queued_uptime_s=ledger.uptime_s)
-    job = replace(job, may_repeat=forgotten_keys.may_repeat(ledger, key), login=b"".join(pieces))
-    state.logins.pieces.update(pieces)
+    job = replace(job, may_repeat=forgotten_keys.may_repeat(ledger, key), login=shared.login)
+    state.logins.pieces.update(shared.pieces)
+    if text:
+        state.scripts.texts.setdefault(script, text)
     if command.issued_ms is not None:
         role = "user" if command.limited else "operator"
         job = replace(job, credentials=Issued(role, command.issued_ms))
     if spec.array or spec.dependency or spec.hold or job.may_repeat or is_revoked(state, job):
-        _begin_held(state, job)
+        _begin_held(state, job, shared_bytes)
+        dependencies.begin(state, state.jobs[job.id], command.recalled)
     else:
         state.changes.facts += introduce(state.put_job(job), ledger)
     return Acknowledgement(job_id, False, spare_slots, job.may_repeat)
 
 
-def _begin_held(state: State, job: Job) -> None:
+def duplicate(job: Job, command: Submit) -> Acknowledgement:
+    """The answer to a key that has made this job, whose spec has its whole script."""
+    first, spec = job.submitted_spec.without_secrets(), command.spec.without_secrets()
+    if command.shared:
+        first, _ = scripts.split(job.user, first)
+    if spec not in (first, replace(first, tenant=DEFAULT_TENANT)):
+        raise Refused("conflict", f"the key {job.key} already made job {job.id}, which differs")
+    return Acknowledgement(job.id, duplicate=True, spare_slots=job.spare_slots)
+
+
+def _begin_held(state: State, job: Job, shared_bytes: int) -> None:
     spec = job.spec
     job = replace(job, state="held", awaits=dependencies.of(spec))
     job = replace(job, holds=("user",) * spec.hold + ("restore",) * job.may_repeat)
     if spec.array:
-        job = replace(job, array=Progress(parse_array(spec.array).indices))
+        indices = parse_array(spec.array).indices
+        job = replace(job, array=Progress(indices, shared_bytes=shared_bytes))
     holds.reconsider(state, state.put_job(job))
-    dependencies.begin(state, state.jobs[job.id])
-
-
-def forget_old_jobs(state: State) -> None:
-    while (job := _next_to_forget(state)) and job.id not in state.dependents:
-        state.forget(job)
-        if job.is_element:  # its array has the key
-            continue
-        account = state.ledger.accounts[job.user]
-        if (date_s := _credible_date_s(state, job.key)) is None:
-            account.kept_keys.add(job.key)
-        else:
-            account.forgotten_until_s = max(account.forgotten_until_s, date_s)
-
-
-def _next_to_forget(state: State) -> Job | None:
-    """The finished job to forget now, if any.
-
-    When the history is full, it is the oldest of the user who has most, so that one user's flood
-    does not erase the others' jobs.
-    """
-    if not state.finished:
-        return None
-    oldest = state.jobs[next(iter(state.finished))]
-    if oldest.finished_uptime_s <= state.ledger.uptime_s - HISTORY_S:
-        return oldest
-    if state.finished_bytes <= HISTORY_BYTES:
-        return None
-    _, user = max(zip(state.finished_bytes_of.values(), state.finished_bytes_of, strict=True))
-    return state.jobs[next(iter(state.finished_of[user]))]
 
 
 def _under_tenant(state: State, user: str, spec: JobSpec) -> JobSpec:
@@ -151,39 +143,56 @@ def _under_tenant(state: State, user: str, spec: JobSpec) -> JobSpec:
     raise Refused("forbidden", f"{user} is not a member of the tenant {spec.tenant}")
 
 
-def _check_room(state: State, user: str, spec: JobSpec, size_bytes: int, login_bytes: int) -> None:
-    """An array takes the room of all its elements, though few have records yet."""
-    if spec.array:
-        size_bytes *= 1 + parse_array(spec.array).indices.count
-        if not has_room(0, size_bytes, 0, ACTIVE_BYTES):
-            advice = "split it, or shorten its command and variables"
-            raise Refused("too_large", f"the queue could never hold this array; {advice}")
-    check_room(state, user, size_bytes + login_bytes)
+def _check_shared(state: State, command: Submit, script: str) -> None:
+    if shared := command.shared:
+        has_script = shared.script or not script or script in state.scripts.texts
+        if not (has_script and state.logins.has_the_rest(shared.login, shared.pieces)):
+            raise Refused(LACKS_SHARED.code, LACKS_SHARED.message)
+
+
+def _elements_bytes(state: State, spec: JobSpec, size_bytes: int, shared_bytes: int) -> int:
+    """An array takes the room of all its elements' records, though few have one yet."""
+    if not spec.array:
+        return 0
+    elements_bytes = (size_bytes - shared_bytes) * parse_array(spec.array).indices.count
+    if not has_room(0, size_bytes + elements_bytes, 0, capacity_bytes(state)):
+        advice = "split it, or shorten its command and variables"
+        raise Refused("too_large", f"the queue could never hold this array; {advice}")
+    return elements_bytes
 
 
 def check_room(state: State, user: str, size_bytes: int) -> None:
-    if not has_room(state.active_bytes_of[user], size_bytes, state.active_bytes, ACTIVE_BYTES):
+    held_bytes = state.active_bytes_of[user]
+    if not has_room(held_bytes, size_bytes, state.active_bytes, capacity_bytes(state)):
         raise Refused("retry_later", f"{user} has as many jobs waiting as the queue has room for")
 
 
-def _check_key(state: State, account: Account, key: str) -> None:
+def _check_key(state: State, account: Account, key: str, recalled: int) -> None:
     if key in account.kept_keys:
         raise Refused("key_expired", f"the key {key} made a job that finished long ago")
     forgotten_keys.check(state, key)
-    if (date_s := key_date_s(key)) is not None and date_s <= account.forgotten_until_s:
+    if (date_s := key_date_s(key)) is not None and date_s <= horizon_s(state, account, recalled):
         raise Refused("key_expired", f"the key {key} is too old to tell whether it made a job")
-    if _credible_date_s(state, key) is None:
+    if credible_date_s(state, key) is None:
         all_held = sum(len(other.kept_keys) for other in state.ledger.accounts.values())
         if not has_room(len(account.kept_keys), 1, all_held, KEPT_KEYS):
             raise Refused("conflict", "no more keys can be kept for good; use ones dated now")
 
 
+def horizon_s(state: State, account: Account, recalled: int) -> float:
+    """For a key that is not in the history up to the serial `recalled`."""
+    marks, stored_s = state.ledger.history, account.stored_until_s
+    if recalled >= account.last_stored:
+        stored_s = min(stored_s, max(marks.expired.keys_s, marks.lost_keys_s))
+    return max(account.forgotten_until_s, stored_s)
+
+
 @replaceable
 def is_kept_for_good(state: State, key: str) -> bool:
-    return _credible_date_s(state, key) is None
+    return credible_date_s(state, key) is None
 
 
-def _credible_date_s(state: State, key: str) -> float | None:
+def credible_date_s(state: State, key: str) -> float | None:
     date_s = key_date_s(key)
     return date_s if date_s is not None and date_s <= state.ledger.at_s + KEY_AHEAD_S else None
 
@@ -212,12 +221,37 @@ def check_priority(state: State, tenant: str, priority: int) -> None:
 
 
 @replaceable
-def split_login(state: State, user: str, spec: JobSpec) -> tuple[JobSpec, logins.Pieces]:
-    return spec.without_secrets(), logins.split(user, spec.login_env or {})
+def split(state: State, command: Submit) -> tuple[JobSpec, Shared]:
+    if command.shared:
+        return command.spec, command.shared
+    spec, script = scripts.split(command.user, command.spec.without_secrets())
+    pieces = logins.split(command.user, command.spec.login_env or {})
+    return spec, Shared(b"".join(pieces), pieces, script)
+
+
+@replaceable
+def shared_by_elements(state: State, spec: JobSpec, size_bytes: int) -> int:
+    """An element pays only for its record, which in a snapshot has room for a small spec."""
+    if not spec.array:
+        return 0
+    return max(0, size_bytes - JOB_BYTES - max(0, len(msgpack.encode(spec)) - SMALL_SPEC_BYTES))
+
+
+@replaceable
+def capacity_bytes(state: State) -> int:
+    return ACTIVE_BYTES
 
 
 @replaceable
 def size_of(state: State, spec: JobSpec) -> int:
+    """A small spec is kept packed while its job is not placed. See `packed_specs`."""
+    is_plain = not (spec.array or spec.dependency)
+    if is_plain and (packed_bytes := len(msgpack.encode(spec))) <= SMALL_SPEC_BYTES:
+        return JOB_BYTES + packed_bytes
+    return unpacked_size_of(state, spec)
+
+
+def unpacked_size_of(state: State, spec: JobSpec) -> int:
     env = spec.whole_env
     strings = (*spec.command, *env, *env.values(), *spec.pass_env, spec.workdir or "")
     strings += tuple(

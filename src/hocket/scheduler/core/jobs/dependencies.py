@@ -1,18 +1,21 @@
 """Dependencies: a job is held until the jobs that it names have ended as it asked.
 
-It can name only jobs that exist when it is submitted, so there are no cycles. A job is not
-forgotten until all that wait for it have been told of its end. Only an end counts: a job that is
+It can name only jobs that exist when it is submitted, so there are no cycles. A job stays in the
+state until all that wait for it have been told of its end. Only an end counts: a job that is
 restarted or stopped to save has not ended, and an array ends with its last element.
 """
 
+from collections.abc import Mapping
+
 from msgspec.structs import replace
 
+from hocket.model.api import FINISHED, JobState
 from hocket.model.dependencies import Dependency, parse_dependencies
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts import holds, lifecycle
 from hocket.scheduler.core.jobs import arrays
 from hocket.scheduler.core.state import elements
-from hocket.scheduler.core.state.commands import Refused
+from hocket.scheduler.core.state.commands import Recalled, Refused
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
@@ -23,17 +26,20 @@ def of(spec: JobSpec) -> tuple[Dependency, ...]:
     return parse_dependencies(spec.dependency) if spec.dependency else ()
 
 
-def check(state: State, spec: JobSpec, user: str | None) -> None:
+def check(state: State, spec: JobSpec, user: str | None, recalled: Recalled) -> None:
     """With a user, it refuses other users' jobs, whose outcomes are not that user's to see."""
-    for dependency in of(spec):
-        if user not in (None, elements.shown(state, dependency.job).user):
-            raise Refused("forbidden", f"job {dependency.job} is another user's")
+    for one in of(spec):
+        if user not in (None, (recalled.ended.get(one.job) or elements.shown(state, one.job)).user):
+            raise Refused("forbidden", f"job {one.job} is another user's")
 
 
-def begin(state: State, job: Job) -> None:
+def begin(state: State, job: Job, recalled: Recalled) -> None:
     """Tells a new job of those that have ended already."""
-    others = [elements.find(state, one.job) for one in job.awaits]
-    if ended := [other for other in others if other.is_finished]:
+    names = (one.job for one in job.awaits)
+    states = {
+        name: (recalled.ended.get(name) or elements.find(state, name)).state for name in names
+    }
+    if ended := {name: end for name, end in states.items() if end in FINISHED}:
         _tell(state, job, ended)
 
 
@@ -43,7 +49,7 @@ def advance(state: State, ended: Job) -> bool:
         return False
     job = state.jobs[next(iter(dependents))]
     state.changes.side_effects += len(job.awaits) // DEPENDENCIES_A_STEP
-    _tell(state, job, [ended])
+    _tell(state, job, {ended.id: ended.state})
     return True
 
 
@@ -64,13 +70,12 @@ def give_up(state: State, job: Job, reason: str) -> None:
         lifecycle.cancel(state, job, reason)
 
 
-def _tell(state: State, job: Job, ended: list[Job]) -> None:
-    by_id = {other.id: other for other in ended}
+def _tell(state: State, job: Job, ended: Mapping[str, JobState]) -> None:
     for one in job.awaits:
-        if (other := by_id.get(one.job)) and not one.is_met(other.state == "succeeded"):
-            outcome = "was cancelled" if other.state == "cancelled" else other.state
-            give_up(state, job, f"its dependency can never be met: job {other.id} {outcome}")
+        if (end := ended.get(one.job)) and not one.is_met(end == "succeeded"):
+            outcome = "was cancelled" if end == "cancelled" else end
+            give_up(state, job, f"its dependency can never be met: job {one.job} {outcome}")
             return
-    awaits = tuple(one for one in job.awaits if one.job not in by_id)
+    awaits = tuple(one for one in job.awaits if one.job not in ended)
     job = replace(job, awaits=awaits, queued_uptime_s=state.ledger.uptime_s)
     holds.reconsider(state, job, None if awaits else "has had its dependencies met")

@@ -23,6 +23,7 @@ class Progress(Struct, frozen=True, omit_defaults=True, gc=False):
     first_failed: str = ""  # an element
     exit_code: int | None = None  # of that element
     started_s: float | None = None
+    shared_bytes: int = 0  # of the array's size, which its elements do not count again
 
     def with_ended(self, state: JobState, count: int) -> "Progress":
         return replace(self, ended=self.ended | {state: self.ended.get(state, 0) + count})

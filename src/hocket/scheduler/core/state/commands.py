@@ -12,6 +12,7 @@ from msgspec import Struct
 from hocket.model.api import (
     Acknowledgement,
     Done,
+    JobState,
     NewServer,
     PodSettings,
     PoolSettings,
@@ -26,6 +27,7 @@ from hocket.model.messages import Status
 from hocket.model.planning import Decision
 from hocket.model.sharing import FairShareSettings
 from hocket.model.spec import JobSpec
+from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.core.state.replaceable import Rules
 from hocket.scheduler.core.state.server import PowerOrder
 
@@ -86,6 +88,39 @@ class Unlisted(_Command, frozen=True):
     servers: tuple[int, ...]
 
 
+class Shared(Struct, frozen=True, array_like=True):
+    """What was taken out of a submission's spec, to be stored once. See `logins` and `scripts`."""
+
+    login: bytes = b""
+    pieces: dict[bytes, bytes] = {}  # this and the next may leave out what the state has
+    script: bytes = b""
+
+
+class Ended(Struct, frozen=True, array_like=True):
+    user: str
+    state: JobState
+
+
+class Recalled(Struct, frozen=True, array_like=True):
+    """What the replica that took a submission found in the history."""
+
+    serial: int = 0  # up to this record, no job has the key
+    ended: dict[str, Ended] = {}  # of the jobs that it depends on
+
+
+class Stored(_Command, frozen=True):
+    """Most replicas have the history on their disks, up to this record."""
+
+    link: Link
+
+
+class GiveUpHistory(_Command, frozen=True):
+    """An operator's word that some records of the history are on no disk and in no backup."""
+
+    last: int
+    rest: Link  # the record before the first of them
+
+
 class Submit(_Command, frozen=True):
     user: str
     key: str
@@ -93,6 +128,8 @@ class Submit(_Command, frozen=True):
     limited: bool = False  # true for anyone but an operator: the tenant's priority limit applies
     recipe: str = ""  # worked out by the replica that took the submission, to spare the others
     issued_ms: int | None = None  # the date of the submitter's credentials
+    shared: Shared | None = None  # none: it is all still in the spec
+    recalled: Recalled = Recalled()
 
 
 class Cancel(_Command, frozen=True):
@@ -334,6 +371,8 @@ Command = (
     | TrustMachines
     | KeptRevocations
     | Unlisted
+    | Stored
+    | GiveUpHistory
     | Submit
     | Cancel
     | PutOnHold

@@ -45,7 +45,7 @@ class Digester:
         total = self._sum
         for changes in _changes(self._image, image):
             for count, (name, old, new) in enumerate(changes, 1):
-                total += _hash_record(name, new) - _hash_record(name, old)
+                total += hash_record(name, new) - hash_record(name, old)
                 if count % HASHED_A_STEP == 0:
                     yield
             yield
@@ -64,6 +64,7 @@ def _changes(old: Image, new: Image) -> Iterator[list[_Change]]:
     ]
     by_key: list[tuple[Mapping[Any, _Record], Mapping[Any, _Record]]]
     by_key = [(old.jobs, new.jobs), (old.recipes, new.recipes), (old.logins, new.logins)]
+    by_key.append((old.scripts, new.scripts))
     columns += ((now, map(before.get, now), now.values()) for before, now in by_key)
     for names, olds, news in columns:
         rows = zip_longest(names, olds, news)
@@ -76,7 +77,7 @@ def _changes(old: Image, new: Image) -> Iterator[list[_Change]]:
             yield [(key, before[key], None) for key in removed]
 
 
-def _hash_record(name: object, record: _Record | None) -> int:
+def hash_record(name: object, record: _Record | None) -> int:
     if record is None:
         return 0
     if isinstance(record, bytes):

@@ -49,9 +49,10 @@ def array_of(state: State, element: Job) -> Job:
 
 def spec_to_run(state: State, job: Job) -> JobSpec:
     """An element's login is kept only by its array."""
+    spec = state.scripts.whole(job.spec)
     if login := (array_of(state, job) if job.is_element else job).login:
-        return replace(job.spec, login_env=state.logins.variables(login))
-    return job.spec
+        return replace(spec, login_env=state.logins.variables(login))
+    return spec
 
 
 def made(state: State, array: Job, states: Iterable[JobState]) -> list[Job]:
@@ -90,12 +91,18 @@ def tell_array(state: State, element: Job) -> None:
 
 
 def _unmade(state: State, job_id: str) -> Job | None:
-    array_id, index = split_id(job_id)
-    if index is None or (array := state.jobs.get(array_id)) is None or not array.array:
+    array = state.jobs.get(split_id(job_id)[0])
+    return array and unmade_of(array, job_id)
+
+
+def unmade_of(array: Job, job_id: str) -> Job | None:
+    """This element, if it has no record of its own."""
+    if (index := split_id(job_id)[1]) is None or not array.array:
         return None
     job = replace(array, id=job_id, array=None, state="held", reason="", history=())
     job = replace(job, holds=(), awaits=(), unmet="", as_submitted=None)
-    job = replace(job, may_repeat=False, stored_spec=array.spec)
+    size_bytes = array.size_bytes - array.array.shared_bytes
+    job = replace(job, may_repeat=False, stored_spec=array.spec, size_bytes=size_bytes)
     if index in array.array.unmade:
         return job
     if (dropped := array.array.dropped) and index in dropped.indices:

@@ -1,43 +1,25 @@
 """What is known of the site: the log's position, its settings, and its users' accounts."""
 
 from msgspec import Struct, field
-from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import RecipeStats
 from hocket.model.usage import FairShare
 from hocket.scheduler.core.state.fault_rate import FaultRate
+from hocket.scheduler.core.state.history_marks import HistoryMarks
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Lag, PowerOff
+from hocket.scheduler.core.state.spent import Spent
 
 NO_CLUSTER = Cluster(rack_of=(), link_gbps=(), spines=1)
 
 
-class Spent(Struct, frozen=True, array_like=True):
-    accelerator_s: float = 0.0
-    lost_accelerator_s: float = 0.0
-    stops: int = 0
-    stop_accelerator_s: float = 0.0
-    declined_stops: int = 0
-
-    def charged(self, accelerator_s: float, loss: float) -> "Spent":
-        lost_s = self.lost_accelerator_s + accelerator_s * loss
-        return replace(
-            self, accelerator_s=self.accelerator_s + accelerator_s, lost_accelerator_s=lost_s
-        )
-
-    def stopped(self, accelerator_s: float) -> "Spent":
-        saving_s = self.stop_accelerator_s + accelerator_s
-        return replace(self, stops=self.stops + 1, stop_accelerator_s=saving_s)
-
-    def declined(self) -> "Spent":
-        return replace(self, declined_stops=self.declined_stops + 1)
-
-
 class Account(Struct):
-    """What is kept about a user after their jobs are forgotten."""
+    """What is kept about a user after their jobs have left the state."""
 
     forgotten_until_s: float = 0.0  # a key dated up to here may have made a forgotten job
+    stored_until_s: float = 0.0  # and up to here, one that is in the history
+    last_stored: int = 0  # the serial there of their last key
     kept_keys: set[str] = set()  # keys with no usable date, which must be remembered for good
     spent: dict[str, Spent] = {}  # by tenant
     failing_on: tuple[int, ...] = ()  # the last two servers to fail its jobs; one after a success
@@ -79,6 +61,7 @@ class Ledger(Struct):
     accounts: dict[str, Account] = {}
     fair_share: FairShare = field(default_factory=FairShare)
     fault_rate: FaultRate = field(default_factory=FaultRate)
+    history: HistoryMarks = field(default_factory=HistoryMarks)
     power_offs: tuple[PowerOff, ...] = ()
     recipes: dict[str, dict[str, RecipeStats]] = {}  # by user, then recipe, oldest first
     failed_saves: dict[str, dict[str, str]] = {}  # likewise: the job, until another save succeeds

@@ -41,6 +41,9 @@ class Logins:
         pieces = (msgpack.decode(self.pieces[digest]) for digest in _digests(login))
         return {name: value for piece in pieces for name, value in piece.items()}
 
+    def has_the_rest(self, login: bytes, pieces: Pieces) -> bool:
+        return all(digest in pieces or digest in self.pieces for digest in _digests(login))
+
     def new_bytes(self, pieces: Pieces) -> int:
         return sum(PIECE_BYTES + len(pieces[each]) for each in pieces if each not in self.pieces)
 

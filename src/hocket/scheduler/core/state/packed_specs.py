@@ -1,4 +1,4 @@
-"""The specs of queued jobs, kept as MessagePack, which takes half the memory of the objects.
+"""Specs of jobs that are not placed, kept as MessagePack, in half the memory of the objects.
 
 Most of a long queue is not looked at for hours. Code that does look at a job reads its spec several
 times in a row, so the latest few are also kept as objects.

@@ -39,11 +39,15 @@ class _Logins(Struct, tag=True):
     pieces: list[tuple[bytes, bytes]]
 
 
+class _Scripts(Struct, tag=True):
+    texts: list[tuple[str, bytes]]
+
+
 class Jobs(Struct, tag=True):
     jobs: list[Job]
 
 
-Part = _Head | _Servers | _Recipes | _Logins | Jobs
+Part = _Head | _Servers | _Recipes | _Logins | _Scripts | Jobs
 _DECODER = Decoder[Part](STATE, "the store's snapshot", Part)
 
 
@@ -62,6 +66,7 @@ class Image:
         }
         self.servers = state.servers.copy()
         self.logins = state.logins.pieces.copy()  # the jobs have their digests
+        self.scripts = state.scripts.texts.copy()
         self.jobs = state.jobs.copy()
         self.finished = list(state.finished)
 
@@ -76,6 +81,7 @@ class Image:
             map(_Servers, _slices(self.servers[_RECORDS_A_FRAME:])),
             map(_Recipes, _slices(recipes)),
             map(_Logins, _slices(list(self.logins.items()))),
+            map(_Scripts, _slices(list(self.scripts.items()))),
             map(Jobs, _slices(list(self.jobs.values()))),
         )
         return _chunks(parts)
@@ -119,6 +125,8 @@ class Loader:
                     self._state.ledger.recipes.setdefault(one.user, {})[one.recipe] = one.stats
             elif isinstance(part, _Logins):
                 self._state.logins.pieces.update(part.pieces)
+            elif isinstance(part, _Scripts):
+                self._state.scripts.texts.update(part.texts)
             else:
                 for job in part.jobs:
                     self._state.put_job(job)

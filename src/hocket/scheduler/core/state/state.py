@@ -22,6 +22,7 @@ from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.logins import Logins
 from hocket.scheduler.core.state.packed_specs import LARGEST_JOB_BYTES, pack
 from hocket.scheduler.core.state.replaceable import Rules, replaceable
+from hocket.scheduler.core.state.scripts import Scripts, name_in
 from hocket.scheduler.core.state.server import Server, Task
 
 HISTORY_EVENTS = 40
@@ -56,6 +57,7 @@ class State:
         self.jobs: dict[str, Job] = {}
         self.servers: list[Server] = []
         self.logins = Logins()
+        self.scripts = Scripts()
         self.changes = Changes()
 
         self.by_state: dict[JobState, dict[str, Job]] = {name: {} for name in get_args(JobState)}
@@ -104,8 +106,8 @@ class State:
         return self.jobs[task.job].latest.rows[task.node_rank]
 
     def count(self, name: JobState) -> int:
-        """The jobs in a state, with the elements of arrays that have no records yet."""
-        return len(self.by_state[name]) + self.unmade[name]
+        """The jobs in a state, with those in the history, and elements that have no records."""
+        return len(self.by_state[name]) + self.unmade[name] + self.ledger.history.count(name)
 
     def queued(self) -> Iterator[Job]:
         """The queued jobs, and then the arrays that have queued elements with no records yet."""
@@ -171,6 +173,7 @@ class State:
             self._count_active(job, -1)
             self.finished[job.id] = self.finished_of[job.user][job.id] = None
             self._count_finished(job, +1)
+            self._count_script(job, -1, +1)
         if job.is_placed and job.latest.rows.gone and not job.latest.partly_released:
             self.partly_gone.add(job.id)
         else:
@@ -193,6 +196,7 @@ class State:
         if not job.is_element:
             del self.by_key[job.user][job.key]
         self._count_finished(job, -1)
+        self._count_script(job, 0, -1)
 
     def follow_up(self, job: Job) -> None:
         """Puts on the `agenda` an array, a job that others await, or one with spare slots."""
@@ -273,6 +277,7 @@ class State:
     def _admit(self, job: Job) -> Job:
         self._count_active(job, +1)
         self._count_login(job, +1)
+        self._count_script(job, +1, 0)
         if not job.is_element:
             self.by_key[job.user][job.key] = job.id
         elif (array := self.jobs.get(split_id(job.id)[0])) and array.spec == job.spec:
@@ -295,7 +300,9 @@ class State:
             if record:
                 self.unmade[record.state] += (more := sign * record.progress.unmade.count)
                 self.queued_for[record.spec.pool] += more * (record.state == "queued")
-                self._count_active(record, more)
+                more_bytes = more * (record.size_bytes - record.progress.shared_bytes)
+                self.active_bytes += more_bytes
+                self.active_bytes_of[record.user] += more_bytes
         if array.is_finished:
             self.arrays.pop(array.id, None)
         elif old is None:
@@ -348,14 +355,22 @@ class State:
         self.active_bytes += (more_bytes := self.logins.count(job.login, sign))
         self.active_bytes_of[job.user] += more_bytes
 
+    def _count_script(self, job: Job, active: int, finished: int) -> None:
+        if self.scripts.texts:
+            active_bytes, finished_bytes = self.scripts.count(name_in(job.spec), active, finished)
+            self.active_bytes += active_bytes
+            self.active_bytes_of[job.user] += active_bytes
+            self.finished_bytes += finished_bytes
+            self.finished_bytes_of[job.user] += finished_bytes
+
     def _count_finished(self, job: Job, sign: int) -> None:
         self.finished_bytes += sign * job.size_bytes
         self.finished_bytes_of[job.user] += sign * job.size_bytes
 
 
 def _stored(job: Job) -> Job:
-    """The job with its spec packed while it is queued. An array's elements share theirs instead."""
+    """The job with its spec packed unless it is placed. An array's elements share theirs."""
     spec = job.spec
-    if job.state == "queued" and not spec.array and job.size_bytes <= LARGEST_JOB_BYTES:
+    if not (job.is_placed or spec.array) and job.size_bytes - job.event_bytes <= LARGEST_JOB_BYTES:
         return replace(job, stored_spec=pack(spec)) if job.stored_spec is spec else job
     return job if job.stored_spec is spec else interned(replace(job, stored_spec=spec))

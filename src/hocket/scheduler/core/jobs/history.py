@@ -1,0 +1,98 @@
+"""How records leave the state for the history, and expire there. See `history_marks`."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from itertools import count, islice
+
+from msgspec.structs import replace
+
+from hocket.model.api import Done
+from hocket.scheduler.core.jobs.admission import credible_date_s
+from hocket.scheduler.core.state.commands import GiveUpHistory, Stored
+from hocket.scheduler.core.state.history_marks import Mark, Reading
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.replaceable import replaceable
+from hocket.scheduler.core.state.state import State
+
+KEPT_S = 366 * 86_400.0
+MARKS = 366  # in that time
+READING_S = 3600.0
+
+
+def unstored(state: State) -> Iterator[tuple[int, Job | Reading]]:
+    """The records that may leave the state, in order, with their serials.
+
+    A job stays until all that wait for it have been told of its end.
+    """
+    marks, finished = state.ledger.history, iter(state.finished)
+    for serial in count(marks.head.link.serial + 1):
+        if serial in marks.readings:
+            yield serial, marks.readings[serial]
+        elif (job_id := next(finished, None)) and job_id not in state.dependents:
+            yield serial, state.jobs[job_id]
+        else:
+            return
+
+
+def drop_stored(state: State, command: Stored) -> None:
+    marks, last, now_s = state.ledger.history, command.link.serial, state.ledger.uptime_s
+    head = marks.head
+    records = dict(islice(unstored(state), max(0, last - head.link.serial)))
+    if last not in records:
+        return
+    keys_s, ended = head.keys_s, Counter(head.ended)
+    for serial, job in records.items():
+        if isinstance(job, Job):
+            state.forget(job)
+            ended[job.state] += not job.array
+            keys_s = max(keys_s, _note_key(state, job, serial))
+    state.changes.side_effects += len(records)
+    day_s = KEPT_S / MARKS
+    days = marks.days[:-1] if head.uptime_s // day_s == now_s // day_s else marks.days
+    readings = {serial: one for serial, one in marks.readings.items() if serial > last}
+    days += (Mark(command.link, now_s, keys_s, dict(ended)),)
+    state.ledger.history = replace(marks, days=days, readings=readings)
+
+
+def _note_key(state: State, job: Job, serial: int) -> float:
+    """Returns its date, if that is credible."""
+    if job.is_element:  # its array has the key
+        return 0.0
+    account = state.ledger.accounts[job.user]
+    account.last_stored = serial
+    if (date_s := credible_date_s(state, job.key)) is None:
+        account.kept_keys.add(job.key)
+        return 0.0
+    account.stored_until_s = max(account.stored_until_s, date_s)
+    return date_s
+
+
+def give_up(state: State, command: GiveUpHistory) -> Done:
+    marks, last = state.ledger.history, command.last
+    holes = {last: command.rest} | marks.holes
+    state.ledger.history = replace(marks, holes=holes, lost_keys_s=marks.head.keys_s)
+    return Done(f"The history goes on without {last - holes[last].serial:,} of its records.")
+
+
+@replaceable
+def end_entry(state: State) -> None:
+    ledger, marks = state.ledger, state.ledger.history
+    while marks.days and marks.days[0].uptime_s <= ledger.uptime_s - KEPT_S:
+        deleted = marks.expired.link.serial
+        marks = replace(marks, days=marks.days[1:], expired=marks.days[0], deleted=deleted)
+    if (hour := int(ledger.at_s // READING_S)) != marks.hour:
+        serial = marks.head.link.serial + len(state.finished) + len(marks.readings) + 1
+        marks = replace(marks, hour=hour, readings=marks.readings | {serial: reading(state)})
+    ledger.history = marks
+
+
+def reading(state: State) -> Reading:
+    """A running attempt's loss to the network is not in the log, and counts once it has ended."""
+    ledger, running = state.ledger, defaultdict[tuple[str, str], list[float]](list)
+    for job in state.placed():
+        running[job.user, job.spec.tenant].append(job.latest.accelerator_s(ledger.uptime_s))
+    spent = {user: dict(account.spent) for user, account in ledger.accounts.items()}
+    for (user, tenant), parts_s in running.items():  # in an order that differs between replicas
+        spent[user][tenant] = spent[user][tenant].charged(math.fsum(parts_s), 0.0)
+    return Reading(ledger.at_s, ledger.uptime_s, spent)

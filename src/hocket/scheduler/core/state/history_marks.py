@@ -1,0 +1,51 @@
+"""What the state knows of the history, which is on the replicas' disks.
+
+The history is a row of *records*: each finished job, and an hourly reading of usage. Their
+*serials* count from 1 in the order of the log. A record's *chain* is a hash of it and of all before
+it. So the last one's `Link` tells whether a disk holds this site's history, and all of it.
+"""
+
+from msgspec import Struct
+
+from hocket.model.api import JobState
+from hocket.scheduler.core.state.spent import Spent
+
+
+class Link(Struct, frozen=True, array_like=True):
+    serial: int = 0
+    chain: int = 0
+
+
+class Reading(Struct, frozen=True):
+    """All usage up to a moment, that of running jobs included."""
+
+    at_s: float
+    uptime_s: float
+    spent: dict[str, dict[str, Spent]]  # by user, then tenant
+
+
+class Mark(Struct, frozen=True, array_like=True):
+    """Sums up the records up to one."""
+
+    link: Link = Link()
+    uptime_s: float = 0.0  # when that one left the state
+    keys_s: float = 0.0  # the latest date of their keys
+    ended: dict[JobState, int] = {}  # jobs
+
+
+class HistoryMarks(Struct, frozen=True):
+    days: tuple[Mark, ...] = ()  # the last mark of each day
+    expired: Mark = Mark()  # what is no longer kept
+    deleted: int = 0  # a day behind that, since a backup that is being made may need the rest
+    holes: dict[int, Link] = {}  # records that were given up: by the last, the one before the first
+    lost_keys_s: float = 0.0  # a key dated up to here may have been in a hole
+    readings: dict[int, Reading] = {}  # that are still in the state, by serial
+    hour: int = -1  # of the last reading
+
+    @property
+    def head(self) -> Mark:
+        """Of the last record that has left the state."""
+        return self.days[-1] if self.days else self.expired
+
+    def count(self, state: JobState) -> int:
+        return self.head.ended.get(state, 0) - self.expired.ended.get(state, 0)

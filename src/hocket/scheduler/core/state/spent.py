@@ -1,0 +1,25 @@
+"""What a user has used under one tenant."""
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+
+class Spent(Struct, frozen=True, array_like=True):
+    accelerator_s: float = 0.0
+    lost_accelerator_s: float = 0.0
+    stops: int = 0
+    stop_accelerator_s: float = 0.0
+    declined_stops: int = 0
+
+    def charged(self, accelerator_s: float, loss: float) -> "Spent":
+        lost_s = self.lost_accelerator_s + accelerator_s * loss
+        return replace(
+            self, accelerator_s=self.accelerator_s + accelerator_s, lost_accelerator_s=lost_s
+        )
+
+    def stopped(self, accelerator_s: float) -> "Spent":
+        saving_s = self.stop_accelerator_s + accelerator_s
+        return replace(self, stops=self.stops + 1, stop_accelerator_s=saving_s)
+
+    def declined(self) -> "Spent":
+        return replace(self, declined_stops=self.declined_stops + 1)

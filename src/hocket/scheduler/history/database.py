@@ -1,0 +1,235 @@
+"""One replica's copy of the history, in SQLite. Every call here blocks.
+
+Only `records` and `scripts` hold anything of their own. The other tables are for finding things.
+
+A disk may be old, or hold records that a restore has since forgotten, so no record counts just for
+being here. `breaks` lists those that do not follow from the one before them. That makes it quick
+to find the latest that is lacking, going back from the link that the state names.
+"""
+
+import sqlite3
+import zlib
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Literal
+
+from hocket.model.api import FINISHED, JobState
+from hocket.model.arrays import split_id
+from hocket.scheduler.core.state.history_marks import Link
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.history import records
+from hocket.scheduler.history.records import Envelope, Record, Span
+from hocket.scheduler.replication.peers import Page
+
+SEARCHED_CHARACTERS = 4096  # of a job's name and command
+BLOCK_JOBS = 1024
+PAGE_BYTES = 500_000
+EXPIRED_A_STEP = 2_000
+CHECKED_A_STEP = 300  # one a second reads 20 million in a day
+
+_SCHEMA = """
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;
+    PRAGMA cache_size = -16000;
+    PRAGMA journal_size_limit = 64000000;
+    CREATE TABLE IF NOT EXISTS records (serial INTEGER PRIMARY KEY, previous, chain, sealed);
+    CREATE TABLE IF NOT EXISTS damaged (serial, sealed);
+    CREATE TABLE IF NOT EXISTS breaks (serial INTEGER PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS scripts (name PRIMARY KEY, serial, sealed);
+    CREATE INDEX IF NOT EXISTS scripts_by_serial ON scripts (serial);
+    CREATE TABLE IF NOT EXISTS readings (serial INTEGER PRIMARY KEY, at_s);
+    CREATE INDEX IF NOT EXISTS readings_by_date ON readings (at_s);
+    CREATE TABLE IF NOT EXISTS blocks (block INTEGER PRIMARY KEY, submitted_s, finished_s);
+    CREATE TABLE IF NOT EXISTS jobs (
+        serial INTEGER PRIMARY KEY, number, element, user, key, name, tenant, pool, states,
+        submitted_s, finished_s, text
+    );
+    CREATE INDEX IF NOT EXISTS by_number ON jobs (number, element);
+    CREATE INDEX IF NOT EXISTS by_name ON jobs (name, number, element);
+    CREATE INDEX IF NOT EXISTS by_key ON jobs (key) WHERE element < 0;
+    CREATE INDEX IF NOT EXISTS by_user ON jobs (
+        user, number, element, states, submitted_s, finished_s, tenant, pool
+    ) WHERE element < 0;
+"""
+_NOTE_BLOCK = """
+    INSERT INTO blocks VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET
+    submitted_s = min(submitted_s, excluded.submitted_s),
+    finished_s = max(finished_s, excluded.finished_s)
+"""
+_NOTE_SCRIPT = """
+    INSERT INTO scripts VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET
+    serial = max(serial, excluded.serial), sealed = excluded.sealed
+"""
+_NOTE_BREAKS = """
+    INSERT INTO breaks SELECT own.serial FROM records AS own
+    LEFT JOIN records AS before ON before.serial = own.serial - 1
+    WHERE own.serial BETWEEN ? AND ? AND before.chain IS NOT own.previous
+"""
+
+
+def state_bits(states: Iterable[JobState]) -> int:
+    return sum(1 << bit for bit, name in enumerate(sorted(FINISHED)) if name in states)
+
+
+def searched_text(job: Job) -> str:
+    return " ".join((job.spec.name, *job.spec.command))[:SEARCHED_CHARACTERS].lower()
+
+
+def listing(serial: int, job: Job) -> tuple[object, ...]:
+    """Its row of `jobs`. A job that is no array's element has the element -1."""
+    spec, (number, index) = job.spec, split_id(job.id)
+    states = state_bits({job.state, *(job.array.ended if job.array else ())})
+    names = job.user, job.key, spec.name, spec.tenant, spec.pool or ""
+    place = serial, int(number), -1 if index is None else index
+    return *place, *names, states, job.submitted_s, job.finished_s, searched_text(job)
+
+
+def sealed_scripts(texts: Mapping[str, bytes]) -> dict[str, bytes]:
+    return {name: zlib.compress(text) for name, text in texts.items()}
+
+
+class Database:
+    def __init__(self, sql: sqlite3.Connection) -> None:
+        self.sql = sql
+
+    @classmethod
+    def open(cls, file: Path, mode: Literal["ro", "rwc"]) -> "Database":
+        address = f"{file.absolute().as_uri()}?mode={mode}"
+        return cls(sqlite3.connect(address, uri=True, isolation_level=None))
+
+    def made(self) -> "Database":
+        """With its tables, and set up for writing."""
+        self.sql.executescript(_SCHEMA)
+        return self
+
+    def close(self) -> None:
+        self.sql.close()
+
+    @contextmanager
+    def transaction(self) -> Iterator[None]:
+        self.sql.execute("BEGIN")
+        with self.sql:
+            yield
+
+    def has(self, link: Link) -> bool:
+        return self._links_from(link.serial)[:1] == [link]
+
+    def lacking(self, span: Span) -> Link | None:
+        """The latest record of the span that is not here. None if the history is whole."""
+        link = span.first_from(span.head)
+        while link and self.has(link):
+            query = "SELECT serial - 1, previous FROM breaks JOIN records USING (serial)"
+            query += " WHERE serial <= ? ORDER BY serial DESC LIMIT 1"
+            link = span.first_from(Link(*self.sql.execute(query, [link.serial]).fetchone()))
+        return link
+
+    def rest_before(self, serial: int) -> Link:
+        """The latest record that is older, whether or not it is of this history."""
+        return next(iter(self._links_from(serial - 1)), Link())
+
+    def page(self, link: Link) -> Page:
+        """This record, if it is here, and some of those that lead up to it."""
+        page, size_bytes = Page([], {}), 0
+        query = "SELECT serial, chain, sealed FROM records WHERE serial <= ? ORDER BY serial DESC"
+        for serial, chain, sealed in self.sql.execute(query, [link.serial]):
+            if Link(serial, chain) != link or size_bytes > PAGE_BYTES:
+                break
+            envelope = records.envelope_of(sealed, serial)
+            if envelope.script and envelope.script not in page.scripts:
+                page.scripts[envelope.script] = script = self.script_of(envelope)
+                size_bytes += len(script)
+            page.records.append(sealed)
+            link, size_bytes = envelope.previous, size_bytes + len(sealed)
+        return page
+
+    def script_of(self, envelope: Envelope) -> bytes:
+        """Sealed, and checked."""
+        found = self.sql.execute("SELECT sealed FROM scripts WHERE name = ?", [envelope.script])
+        sealed: bytes = (found.fetchone() or [b""])[0]
+        records.unsealed(sealed, envelope.link.serial)
+        return sealed
+
+    def take(self, page: Page, span: Span) -> None:
+        """Of a page from elsewhere. A record replaces another only if the span calls for it."""
+        lacking, new = self.lacking(span), []
+        for sealed in page.records:
+            envelope = records.envelope_of(sealed)
+            link = envelope.link
+            here = [one for one in self._links_from(link.serial) if one.serial == link.serial]
+            if here != [link] and (link == lacking or not here) and link.serial > span.expired:
+                new.append(Record(envelope, sealed, envelope.content()))
+            if link == lacking:
+                lacking = envelope.previous
+        self.put(new[::-1], page.scripts)
+
+    def put(self, some: Sequence[Record], scripts: Mapping[str, bytes]) -> None:
+        """They are in order, and replace any that have their serials."""
+        if not some:
+            return
+        rows, jobs, readings = [], [], []
+        last_uses, blocks = {}, dict[int, tuple[float, float]]()
+        for envelope, sealed, content in some:
+            serial = envelope.link.serial
+            rows.append((serial, envelope.previous.chain, envelope.link.chain, sealed))
+            last_uses[envelope.script] = serial
+            if isinstance(content, Job):
+                jobs.append(listing(serial, content))
+                dates = content.submitted_s, content.finished_s or 0.0
+                block = int(split_id(content.id)[0]) // BLOCK_JOBS
+                first_s, last_s = blocks.get(block, dates)
+                blocks[block] = min(first_s, dates[0]), max(last_s, dates[1])
+            else:
+                readings.append((serial, content.at_s))
+        many = self.sql.executemany
+        many("DELETE FROM jobs WHERE serial = ?", [row[:1] for row in readings])
+        many("DELETE FROM readings WHERE serial = ?", [row[:1] for row in jobs])
+        many("REPLACE INTO records VALUES (?, ?, ?, ?)", rows)
+        many(f"REPLACE INTO jobs VALUES (?{', ?' * 11})", jobs)
+        many("REPLACE INTO readings VALUES (?, ?)", readings)
+        many(_NOTE_BLOCK, [(block, *dates) for block, dates in blocks.items()])
+        many(_NOTE_SCRIPT, [(name, at, scripts[name]) for name, at in last_uses.items() if name])
+        self._note_breaks(rows[0][0], rows[-1][0] + 1)
+
+    def set_aside(self, serial: int) -> None:
+        """Keeps what is left of a damaged record, which is then lacking."""
+        keep = "INSERT INTO damaged SELECT serial, sealed FROM records WHERE serial = ?"
+        self.sql.execute(keep, [serial])
+        self._discard(serial, serial)
+
+    def _discard(self, first: int, last: int) -> None:
+        for table in "records", "jobs", "readings":
+            self.sql.execute(f"DELETE FROM {table} WHERE serial BETWEEN ? AND ?", [first, last])
+        self._note_breaks(first, last + 1)
+
+    def expire(self, last: int) -> bool:
+        """Deletes some of the records up to this serial. Returns whether there were any."""
+        (first,) = self.sql.execute("SELECT min(serial) FROM records").fetchone()
+        if first is None or first > last:
+            return False
+        self._discard(first, last := min(last, first + EXPIRED_A_STEP))
+        self.sql.execute("DELETE FROM scripts WHERE serial <= ?", [last])
+        return True
+
+    def check(self, after: int) -> int:
+        """Reads a few records back, and mends their rows. Returns the last serial, or 0."""
+        query = "SELECT previous, chain, sealed, jobs.*, serial FROM records LEFT JOIN jobs"
+        query += " USING (serial) WHERE serial > ? ORDER BY serial LIMIT ?"
+        serial, found = 0, self.sql.execute(query, [after, CHECKED_A_STEP]).fetchall()
+        for previous, chain, sealed, *listed, serial in found:
+            envelope = records.envelope_of(sealed, serial)
+            scripts = {envelope.script: self.script_of(envelope)} if envelope.script else {}
+            is_whole = (envelope.previous.chain, envelope.link.chain) == (previous, chain)
+            if envelope.is_job and isinstance(job := envelope.content(), Job):
+                is_whole &= listing(serial, job) == tuple(listed)
+            if not is_whole:
+                self.put([Record(envelope, sealed, envelope.content())], scripts)
+        return serial
+
+    def _links_from(self, serial: int) -> list[Link]:
+        query = "SELECT serial, chain FROM records WHERE serial <= ? ORDER BY serial DESC LIMIT 1"
+        return [Link(*row) for row in self.sql.execute(query, [serial])]
+
+    def _note_breaks(self, first: int, last: int) -> None:
+        self.sql.execute("DELETE FROM breaks WHERE serial BETWEEN ? AND ?", [first, last])
+        self.sql.execute(_NOTE_BREAKS, [first, last])

@@ -1,0 +1,109 @@
+"""The history's folder, and the threads that work on it so that the replica's never waits."""
+
+import asyncio
+import logging
+import os
+import shutil
+import sqlite3
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from itertools import count
+from pathlib import Path
+from typing import Literal, TypeVar
+
+from hocket.scheduler.history.database import Database
+from hocket.store.managed.disk import sync
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+Lane = Literal["writes", "lookups", "surveys"]
+
+FILE = "history.db"
+SPARED_BYTES = 500_000_000  # of the disk, for the store's member, without which nothing works
+
+_THREADS: dict[Lane, int] = {"writes": 1, "lookups": 2, "surveys": 2}
+_STEPS_BETWEEN_LOOKS = 1_000_000  # of a query, at whether anyone still waits for it
+
+
+def is_corruption(error: Exception) -> bool:
+    code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+    return code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+
+
+class Disk:
+    def __init__(self, folder: Path) -> None:
+        self.file = folder / FILE
+        self._lanes = {lane: ThreadPoolExecutor(n, "history") for lane, n in _THREADS.items()}
+        self._database: Database | None = None  # for writes
+        self._opened: os.stat_result
+
+    async def write(self, work: Callable[[Database], T]) -> T:
+        """In one transaction, which is on the disk when this returns."""
+        return await self._run("writes", lambda: self._write(work))
+
+    async def read(self, lane: Lane, work: Callable[[Database], T]) -> T:
+        given_up = threading.Event()
+
+        def read() -> T:
+            with closing(Database.open(self.file, "ro")) as database, database.transaction():
+                database.sql.set_progress_handler(given_up.is_set, _STEPS_BETWEEN_LOOKS)
+                return work(database)
+
+        try:
+            return await self._run(lane, read)
+        finally:
+            given_up.set()
+
+    async def set_aside(self) -> None:
+        """Keeps a file that SQLite cannot read under another name. The next write begins anew."""
+        await self._run("writes", self._set_aside)
+
+    def check_room(self) -> None:
+        if (free_bytes := shutil.disk_usage(self.file.parent).free) < SPARED_BYTES:
+            raise OSError(f"its disk has only {free_bytes // 10**6} MB free")
+
+    def close(self) -> None:
+        self._lanes["writes"].submit(self._close)
+        for lane in self._lanes.values():
+            lane.shutdown(wait=False)
+
+    async def _run(self, lane: Lane, work: Callable[[], T]) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._lanes[lane], work)
+
+    def _write(self, work: Callable[[Database], T]) -> T:
+        try:
+            with (database := self._open()).transaction():
+                return work(database)
+        except sqlite3.Error:
+            self._close()
+            raise
+
+    def _open(self) -> Database:
+        """Again if the file was deleted or replaced, since what is written to that is lost."""
+        with suppress(FileNotFoundError):
+            if self._database and os.path.samestat(self.file.stat(), self._opened):
+                return self._database
+        self._close()
+        self.file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._database = Database.open(self.file, "rwc")
+        self._opened = self.file.stat()
+        self._database.made()
+        sync(self.file.parent.parent)
+        return self._database
+
+    def _close(self) -> None:
+        if database := self._database:
+            self._database = None
+            database.close()
+
+    def _set_aside(self) -> None:
+        self._close()
+        names = (self.file.with_name(f"damaged-{number}.db") for number in count(1))
+        kept = next(name for name in names if not name.exists())
+        for suffix in "-wal", "-shm", "":
+            with suppress(FileNotFoundError):
+                Path(f"{self.file}{suffix}").rename(f"{kept}{suffix}")
+        logger.error("The history's file is damaged. It is kept as %s, and fetched anew.", kept)

@@ -1,0 +1,334 @@
+"""Keeps this replica's history whole, and lets records leave the state once most have them.
+
+Each replica writes the state's oldest records to its own disk, and tells the others the last one's
+link. Equal links mean equal records, so one that has diverged is no copy. Whoever sees a majority
+proposes `Stored`. A replica whose history is not whole is no copy either, and answers nothing from
+it, until it has fetched what it lacks from the others.
+"""
+
+import asyncio
+import logging
+import math
+import sqlite3
+from collections.abc import Callable
+from functools import partial
+from itertools import islice
+from typing import TypeVar
+
+from hocket.scheduler.core.jobs.history import unstored
+from hocket.scheduler.core.state.commands import GiveUpHistory, Refused, Stored
+from hocket.scheduler.core.state.history_marks import Link, Reading
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.scripts import name_in
+from hocket.scheduler.core.state.state import State
+from hocket.scheduler.history import records
+from hocket.scheduler.history.database import Database, sealed_scripts
+from hocket.scheduler.history.disk import Disk, Lane, is_corruption
+from hocket.scheduler.history.queries import Queries
+from hocket.scheduler.history.records import DamagedRecord, Span
+from hocket.scheduler.replication.log_follower import LogFollower
+from hocket.scheduler.replication.peers import (
+    AskHistory,
+    HistoryHeld,
+    HistoryPage,
+    Page,
+    PeerMessage,
+    Peers,
+    Questions,
+)
+from hocket.scheduler.replication.proposals import Proposals
+from hocket.scheduler.timeouts import (
+    HISTORY_AWAITED_S,
+    HISTORY_HUNG_S,
+    HISTORY_PAGE_S,
+    HISTORY_ROUND_S,
+    PEER_SILENT_S,
+    REQUEST_S,
+    RETRY_S,
+    now_s,
+    wait,
+)
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+# A job stays in the state for a while, where retries and waits find it at no cost.
+RECENT_S = 600.0
+RECENT_BYTES = 20_000_000
+MOST_JOB_BYTES = 700_000_000  # in the state, finished or not; the store must hold two snapshots
+RECORDS_A_ROUND = 2_000
+
+_FAULTS = sqlite3.Error, OSError, DamagedRecord
+
+
+class Keeper:
+    def __init__(
+        self, disk: Disk, log_follower: LogFollower, peers: Peers, proposals: Proposals, nonce: int
+    ) -> None:
+        self._disk = disk
+        self._log_follower = log_follower
+        self._peers = peers
+        self._proposals = proposals
+        self._pages = Questions[Page](nonce)
+        self._asked = asyncio.Queue[tuple[int, AskHistory]]()
+        self._proposed, self._proposed_s = Link(), -math.inf
+        self._held = HistoryHeld()
+        self._held_s = now_s()
+        self._told: dict[int, tuple[HistoryHeld, float]] = {}  # by peer, and when
+        self._head = Link()  # of the history, when the next was written
+        self._written: list[tuple[Job | Reading, Link]] = []  # and still in the state
+        self._checked_s = now_s()
+        self._checked = 0  # the serial up to which records have been read back
+        self._damage: Exception | None = None  # that is yet to be cleared away
+        self._has_work, self._has_news = asyncio.Event(), asyncio.Event()
+
+    @property
+    def state(self) -> State:
+        return self._log_follower.state
+
+    @property
+    def span(self) -> Span:
+        return Span.of(self.state.ledger.history)
+
+    def trouble(self, replica: int) -> str:
+        """Why that replica is no copy of the history just now, if it is known not to be."""
+        held = self._holdings().get(replica, HistoryHeld())
+        lacks = held.lacking and f"it lacks record {held.lacking.serial:,}, and asks the others"
+        return held.fault or lacks or ""
+
+    def check_room(self) -> None:
+        """Finished jobs stay in the state while they cannot be stored, so no more may come."""
+        if self.state.finished_bytes + self.state.active_bytes > MOST_JOB_BYTES:
+            why = "submissions must wait until most replicas have stored the finished jobs"
+            raise Refused("retry_later", f"{why}; if that lasts, see `hocket doctor`")
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._send_pages())
+            tasks.create_task(self._agree())
+            await self._log_follower.barrier()
+            while True:
+                self._has_work.clear()
+                if not await self._work():
+                    await wait(self._has_work, HISTORY_ROUND_S)
+
+    def changed(self) -> None:
+        if self.state.ledger.history.head.link != self._head:
+            self._has_work.set()
+
+    def receive(self, peer: int, message: PeerMessage) -> None:
+        match message:
+            case HistoryHeld():
+                self._told[peer] = message, now_s()
+                self._propose()
+            case AskHistory() if self._asked.qsize() < self._peers.replicas:
+                self._asked.put_nowait((peer, message))
+            case HistoryPage(question, page):
+                self._pages.answer(question, page)
+
+    async def ask(self, lane: Lane, question: Callable[[Queries], T]) -> T:
+        """Of all the records that have left the state by now, and perhaps of later ones."""
+
+        def answer(span: Span, database: Database) -> list[T]:
+            return [] if database.lacking(span) else [question(Queries(database, span))]
+
+        deadline_s = now_s() + HISTORY_AWAITED_S
+        while not (answers := await self._read(lane, partial(answer, self.span))):
+            if now_s() > deadline_s:
+                raise _unavailable(self.trouble(self._peers.me) or "it is still fetching it")
+            await asyncio.sleep(RETRY_S)
+        return answers[0]
+
+    async def page(self, link: Link) -> Page:
+        return await self._read("lookups", lambda database: database.page(link))
+
+    async def take(self, page: Page) -> Link | None:
+        """Stores what it lacks of a backup's page. Returns the latest that it then still lacks.
+
+        The state must have just been read.
+        """
+        try:
+            return await self._disk.write(partial(self._take, page, self.span))
+        except _FAULTS as error:
+            raise _unavailable(self._note(error)) from None
+
+    def giving_up(self) -> GiveUpHistory:
+        """The command for the latest records that no replica has."""
+        holdings = self._holdings()
+        if absent := [n for n in range(self._peers.replicas) if n not in holdings]:
+            advice = "start it first, with an empty disk if need be"
+            raise Refused("conflict", f"replica {absent[0]} may have more of the history; {advice}")
+        for replica, held in holdings.items():
+            if held.fault or held.lacking != holdings[0].lacking:
+                why = held.fault or "the replicas are still passing records to each other"
+                raise Refused("conflict", f"replica {replica} may have more of the history: {why}")
+        if (lacking := holdings[0].lacking) is None:
+            raise Refused("conflict", "the history is whole, so there is nothing to give up")
+        rest = max((held.link for held in holdings.values()), key=lambda link: link.serial)
+        return GiveUpHistory(lacking.serial, rest)
+
+    async def _read(self, lane: Lane, work: Callable[[Database], T]) -> T:
+        try:
+            return await self._disk.read(lane, work)
+        except _FAULTS as error:
+            raise _unavailable(self._note(error)) from None
+
+    def _note(self, error: Exception) -> str:
+        if isinstance(error, DamagedRecord) or is_corruption(error):
+            self._damage = error
+            self._has_work.set()
+        return str(error) or repr(error)
+
+    async def _work(self) -> bool:
+        """One round. Returns whether there is more to do at once."""
+        try:
+            await self._clear_damage()
+            span = self.span
+            if span.head != self._head:
+                self._forget_written(span.head)
+            if lacking := await self._disk.write(lambda database: database.lacking(span)):
+                return await self._fetch(lacking, span)
+            await self._store()
+            return await self._tidy()
+        except Exception as error:  # the replica goes on without a history, whatever is wrong
+            self._written = []
+            self._hold(HistoryHeld(fault=self._note(error)))
+            await asyncio.sleep(HISTORY_ROUND_S)
+            return True
+
+    async def _clear_damage(self) -> None:
+        if damage := self._damage:
+            self._written = []
+            if isinstance(damage, DamagedRecord):
+                logger.error("Fetching it again, because %s.", damage)
+                await self._disk.write(lambda it: it.set_aside(damage.serial))
+            else:
+                await self._disk.set_aside()
+            self._damage = None
+
+    def _forget_written(self, head: Link) -> None:
+        links = [link for _, link in self._written]
+        self._written = self._written[links.index(head) + 1 :] if head in links else []
+        self._head = head
+
+    async def _fetch(self, lacking: Link, span: Span) -> bool:
+        self._written = []
+        rest = await self._disk.write(lambda database: database.rest_before(lacking.serial))
+        self._hold(HistoryHeld(rest, lacking))
+        reached = filter(self._peers.reaches, self._peers.others)
+        for peer in sorted(reached, key=lambda peer: bool(self.trouble(peer))):
+            page = await self._pages.ask(partial(self._ask_for, peer, lacking), HISTORY_PAGE_S)
+            if page and page.records:
+                return await self._disk.write(partial(self._take, page, span)) != lacking
+        return False
+
+    def _ask_for(self, peer: int, link: Link, question: int) -> None:
+        self._peers.send(peer, AskHistory(question, link))
+
+    def _take(self, page: Page, span: Span, database: Database) -> Link | None:
+        self._disk.check_room()
+        database.take(page, span)
+        return database.lacking(span)
+
+    async def _send_pages(self) -> None:
+        while True:
+            peer, asked = await self._asked.get()
+            try:
+                page = await self.page(asked.link)
+            except Refused:
+                page = Page([], {})
+            self._peers.send(peer, HistoryPage(asked.question, page))
+
+    async def _store(self) -> None:
+        if len(self._due()) > len(self._written):
+            await self._log_follower.barrier()  # an old state must not write over later records
+        if self.span.head != self._head or self._log_follower.divergence:
+            return
+        due, texts, written = self._due(), self.state.scripts.texts, self._written
+        if any(old is not new for (old, _), new in zip(written, due, strict=False)):
+            written.clear()  # the state was loaded anew
+        named = [(one, name_in(one.spec) if isinstance(one, Job) else "") for one in due]
+        new = [(one, name * (name in texts)) for one, name in named[len(written) :]]
+        scripts = {name: texts[name] for _, name in new if name}
+        last = written[-1][1] if written else self._head
+        written += await self._disk.write(partial(self._put, last, new, scripts))
+        self._hold(HistoryHeld(written[-1][1] if written else self._head))
+
+    def _put(
+        self,
+        last: Link,
+        new: list[tuple[Job | Reading, str]],
+        scripts: dict[str, bytes],
+        database: Database,
+    ) -> list[tuple[Job | Reading, Link]]:
+        self._disk.check_room()
+        if last != self._head and not database.has(last):
+            raise OSError("its file has lost what was just written")
+        made = []
+        for content, script in new:
+            made.append(records.after(last, content, script))
+            last = made[-1].envelope.link
+        database.put(made, sealed_scripts(scripts))
+        return [(record.content, record.envelope.link) for record in made]
+
+    def _due(self) -> list[Job | Reading]:
+        state, due = self.state, []
+        excess_bytes, old_s = state.finished_bytes - RECENT_BYTES, state.ledger.uptime_s - RECENT_S
+        for _, one in islice(unstored(state), RECORDS_A_ROUND):
+            uptime_s = one.finished_uptime_s if isinstance(one, Job) else one.uptime_s
+            if uptime_s > old_s and excess_bytes <= 0:
+                break
+            excess_bytes -= one.size_bytes if isinstance(one, Job) else 0
+            due.append(one)
+        return due
+
+    async def _tidy(self) -> bool:
+        if now_s() - self._checked_s >= HISTORY_ROUND_S:
+            self._checked = await self._disk.write(lambda it: it.check(self._checked))
+            self._checked_s = now_s()
+        last = self.state.ledger.history.deleted
+        return await self._disk.write(lambda database: database.expire(last))
+
+    def _hold(self, held: HistoryHeld) -> None:
+        old, self._held, self._held_s = self._held, held, now_s()
+        if held.fault and held.fault != old.fault:
+            logger.error("Storing no history, because %s.", held.fault)
+        elif held.lacking and not old.lacking:
+            logger.info("Fetching the history, from record %d back.", held.lacking.serial)
+        elif (old.fault or old.lacking) and not (held.fault or held.lacking):
+            logger.info("The history is whole again.")
+        if held != old:
+            self._has_news.set()
+
+    def _holdings(self) -> dict[int, HistoryHeld]:
+        """By replica, of those that have just been heard."""
+        own = self._held
+        if now_s() - self._held_s > HISTORY_HUNG_S:
+            own = HistoryHeld(fault="its disk or the store does not answer")
+        told = self._told.items()
+        fresh = {peer: held for peer, (held, at_s) in told if now_s() - at_s < PEER_SILENT_S}
+        return fresh | {self._peers.me: own}
+
+    async def _agree(self) -> None:
+        while True:
+            self._has_news.clear()
+            self._peers.broadcast(self._holdings()[self._peers.me])
+            self._propose()
+            await wait(self._has_news, HISTORY_ROUND_S)
+
+    def _propose(self) -> None:
+        """It can tell that another's records are its own only if it has written as many."""
+        own = {link for _, link in self._written}
+        copies = [h.link for h in self._holdings().values() if not h.lacking and h.link in own]
+        copies.sort(key=lambda link: -link.serial)
+        for link in copies[self._peers.replicas // 2 :][:1]:
+            is_new = link != self._proposed or now_s() - self._proposed_s > REQUEST_S
+            if is_new and link.serial > self.span.head.serial:
+                self._proposed, self._proposed_s = link, now_s()
+                self._proposals.propose(Stored(link), REQUEST_S)
+
+
+def _unavailable(why: str) -> Refused:
+    advice = "if that lasts, an operator should run `hocket doctor`"
+    return Refused("unavailable", f"this replica cannot answer from its history: {why}; {advice}")

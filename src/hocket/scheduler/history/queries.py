@@ -1,0 +1,163 @@
+"""The questions that a whole history answers. Every call here blocks."""
+
+import json
+import re
+from bisect import bisect_left
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from itertools import islice
+
+from msgspec.structs import replace
+
+from hocket.model.api import STATES_NAMED, JobQuery
+from hocket.model.arrays import id_order, split_id
+from hocket.scheduler.core.state import elements, scripts
+from hocket.scheduler.core.state.history_marks import Reading
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.history import records
+from hocket.scheduler.history.database import BLOCK_JOBS, Database, state_bits
+from hocket.scheduler.history.records import DamagedRecord, Span
+
+Place = tuple[int, int]  # a job's number and element
+_NUMBER = re.compile("[1-9][0-9]{0,17}")
+_NUMBERS = range(10**18)
+
+
+def place_of(job_id: str) -> Place | None:
+    """None if no job could have this id."""
+    number, index = split_id(job_id)
+    return (int(number), -1 if index is None else index) if _NUMBER.fullmatch(number) else None
+
+
+def _place_before(job_id: str) -> Place:
+    """The jobs that sort before this text are those before this place."""
+    order = id_order(job_id)
+    return place_of(job_id) or (bisect_left(_NUMBERS, order, key=lambda n: id_order(str(n))), -1)
+
+
+class Queries:
+    def __init__(self, database: Database, span: Span) -> None:
+        self._database, self._sql = database, database.sql
+        # The + keeps SQLite from scanning by serial, where an index would serve.
+        self._counts = f"+serial BETWEEN {span.expired + 1} AND {span.head.serial}" + "".join(
+            f" AND +serial NOT BETWEEN {rest.serial + 1} AND {last}"
+            for last, rest in span.holes.items()
+        )
+
+    def job(self, job_id: str) -> Job | None:
+        """With its whole script. An element that was never made has only its array's record."""
+        if (place := place_of(job_id)) is None:
+            return None
+        for serial, *_ in self._select("by_number", "number = ? AND element = ?", place):
+            return self._job(serial, with_script=True)
+        array = self.job(str(place[0])) if place[1] >= 0 else None
+        return array and elements.unmade_of(array, job_id)
+
+    def made_by(self, user: str, key: str) -> Job | None:
+        found = self._select("by_key", "element < 0 AND key = ? AND user = ?", [key, user])
+        return next((self._job(serial, with_script=True) for serial, *_ in found), None)
+
+    def jobs(self, query: JobQuery, pools: Sequence[str], arrays: Collection[str]) -> list[Job]:
+        """The newest that match, and one more than the limit. They lack their scripts.
+
+        `pools` are the ways to name the query's pool. `arrays` are those in the state that have the
+        query's name, whose elements are not listed apart.
+        """
+        return [
+            self._job(serial, with_script=False)
+            for serial in islice(self._serials(query, pools, arrays), query.limit + 1)
+        ]
+
+    def readings_around(self, at_s: float) -> list[Reading]:
+        """The last up to this date and the first after it, of those that exist."""
+        select = f"SELECT serial FROM readings INDEXED BY readings_by_date WHERE {self._counts}"
+        found = []
+        for side in "<= ? ORDER BY at_s DESC", "> ? ORDER BY at_s":
+            for (serial,) in self._sql.execute(f"{select} AND at_s {side} LIMIT 1", [at_s]):
+                if not isinstance(reading := self._envelope(serial).content(), Reading):
+                    raise DamagedRecord(serial)
+                found.append(reading)
+        return found
+
+    def _serials(
+        self, query: JobQuery, pools: Sequence[str], arrays: Collection[str]
+    ) -> Iterator[int]:
+        first, before = self._bounds(query)
+        index, terms, values = _filters(query, pools)
+        where = " AND ".join(["number >= ?", "(number, element) < (?, ?)", *terms])
+        where += " ORDER BY number DESC, element DESC"
+        while True:
+            for serial, number, element in self._select(index, where, [first, *before, *values]):
+                stands_alone = element < 0 or query.array
+                if not stands_alone and (str(number) in arrays or self._is(number, query.name)):
+                    before = number, 0  # past all of that array's elements
+                    break
+                yield serial
+            else:
+                return
+
+    def _bounds(self, query: JobQuery) -> tuple[int, Place]:
+        """The first number that could match, and the place before which all do."""
+        first, befores = 0, [(_NUMBERS.stop, -1)]
+        if query.before:
+            befores.append(_place_before(query.before))
+        if query.array:
+            first = int(query.array)
+            befores.append((first + 1, -1))
+        elif query.since_s is not None or query.until_s is not None:
+            where = "finished_s >= coalesce(?, -9e999) AND submitted_s < coalesce(?, 9e999)"
+            select = f"SELECT min(block), max(block) FROM blocks WHERE {where}"
+            low, high = self._sql.execute(select, [query.since_s, query.until_s]).fetchone()
+            first = BLOCK_JOBS * (low or 0)
+            befores.append((0 if high is None else BLOCK_JOBS * (high + 1), -1))
+        return first, min(befores)
+
+    def _is(self, number: int, name: str | None) -> bool:
+        where = "number = ? AND element = -1 AND name = ?"
+        return any(self._select("by_number", where, [number, name]))
+
+    def _select(
+        self, index: str, where: str, values: Sequence[object]
+    ) -> Iterable[tuple[int, int, int]]:
+        select = f"SELECT serial, number, element FROM jobs INDEXED BY {index}"
+        return self._sql.execute(f"{select} WHERE {self._counts} AND {where}", values)
+
+    def _envelope(self, serial: int) -> records.Envelope:
+        found = self._sql.execute("SELECT sealed FROM records WHERE serial = ?", [serial])
+        return records.envelope_of((found.fetchone() or [None])[0], serial)
+
+    def _job(self, serial: int, *, with_script: bool) -> Job:
+        envelope = self._envelope(serial)
+        if not isinstance(job := envelope.content(), Job):
+            raise DamagedRecord(serial)
+        if with_script and envelope.script:
+            text = records.unsealed(self._database.script_of(envelope))
+            return replace(job, stored_spec=scripts.joined(job.spec, text))
+        return job
+
+
+def _filters(query: JobQuery, pools: Sequence[str]) -> tuple[str, list[str], list[object]]:
+    """The best index, and the conditions with their values."""
+    if query.array:
+        index, kind = "by_number", "element >= 0"
+    elif query.key:
+        index, kind = "by_key", "element < 0"
+    elif query.name:
+        index, kind = "by_name", "TRUE"
+    else:
+        index, kind = "by_user" if query.user else "by_number", "element < 0"
+    given: dict[str, object] = {
+        "states & ?": query.state and state_bits(STATES_NAMED[query.state]),
+        "user = ?": query.user,
+        "key = ?": query.key,
+        "name = ?": query.name,
+        "tenant = ?": query.tenant,
+        "pool IN (SELECT value FROM json_each(?))": query.pool and json.dumps(pools),
+        "finished_s >= ?": query.since_s,
+        "submitted_s < ?": query.until_s,
+    }
+    terms = [term for term, value in given.items() if value is not None]
+    values = [given[term] for term in terms]
+    if query.search:
+        terms.append("(instr(text, ?) OR (number = ? AND element = ?))")
+        values += [query.search.lower(), *(place_of(query.search) or (0, 0))]
+    return index, [kind, *terms], values

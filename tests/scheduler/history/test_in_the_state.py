@@ -1,0 +1,114 @@
+"""The state machine's side of the history, and what it stores only once."""
+
+import asyncio
+import zlib
+from types import SimpleNamespace
+
+import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from hocket.model.batch import Batch
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.jobs import admission, history
+from hocket.scheduler.core.state import elements, snapshot
+from hocket.scheduler.core.state.commands import Cancel, Recalled, Refused, Submit
+from hocket.scheduler.core.state.history_marks import Link
+from hocket.scheduler.history import recall, records, usage
+from hocket.scheduler.history.queries import Queries
+from hocket.scheduler.history.records import Span
+from tests.scheduler.core.driver import OK, START_S, Driver, dated_key
+from tests.scheduler.core.storing import store
+from tests.scheduler.core.test_digest import digest
+from tests.scheduler.invariants import loaded
+from tests.scheduler.simulation.disks import Platter
+
+SPEC = JobSpec(("train",), 8)
+SCRIPT = JobSpec(("job.sh",), batch=Batch("echo long\n" * 1000), login_env={"TOKEN": "secret" * 99})
+HOUR_S = 3600.0
+
+
+def test_an_old_key_is_taken_only_if_the_history_is_known_to_lack_it():
+    site, key = Driver(), dated_key(START_S - 1)
+    site.do(Cancel(site.submit(SPEC, dated_key(START_S)), "alice"))
+    store(site)
+    head = site.state.ledger.history.head.link.serial
+    assert site.refusal(Submit("alice", key, SPEC, recalled=Recalled(head - 1))) == "key_expired"
+    assert site.refusal(Submit("alice", key, SPEC, recalled=Recalled(head))) is None
+    site.wait(history.KEPT_S - 1)
+    assert site.state.count("cancelled") == 1
+    site.wait(1)
+    assert site.state.count("cancelled") == 0
+    again = Submit("alice", dated_key(START_S), SPEC, recalled=Recalled(head))
+    assert site.refusal(again) == "key_expired"
+
+
+def test_a_script_is_stored_once_and_an_array_pays_for_it_once():
+    site = Driver()
+    jobs = [site.submit(replace(SCRIPT, name=f"try{number}")) for number in range(20)]
+    before = site.state.active_bytes
+    assert before < 20 * 1500 + 12_000
+    jobs.append(site.submit(replace(SCRIPT, array="0-999", env={"A": "b" * 500})))
+    assert site.state.active_bytes - before < 1001 * admission.JOB_BYTES + 4000
+    chunks = list(snapshot.encode(site.state))
+    assert b"".join(chunks).count(SCRIPT.batch.script.encode()) == 1
+    assert digest(copy := loaded(chunks)) == digest(site.state)
+    for job in "1", "21_0":
+        assert elements.spec_to_run(copy, copy.jobs[job]).batch == SCRIPT.batch
+    site.do(*(Cancel(job, "alice") for job in jobs))
+    site.do()
+    for _, one in history.unstored(site.state):
+        assert b"secret" not in zlib.decompress(records.after(Link(), one).sealed)
+    store(site)
+    assert not (site.state.scripts.texts or site.state.finished_bytes or site.state.active_bytes)
+
+
+def test_the_log_carries_what_is_shared_only_if_the_state_lacks_it():
+    site, sent_bytes, meanwhile = Driver(), [], []
+    keeper = SimpleNamespace(state=site.state, check_room=lambda: None)
+
+    async def write(command):
+        while meanwhile:
+            site.do(Cancel(meanwhile.pop(), "alice"))
+        sent_bytes.append(len(msgpack.encode(command)))
+        if (result := site.do(command)) == admission.LACKS_SHARED:
+            raise Refused(result.code, result.message)
+        return result
+
+    def submit(key):
+        return asyncio.run(recall.submit(keeper, write, Submit("alice", key, SCRIPT))).job
+
+    meanwhile += [submit("a"), submit("b")]
+    job = site.state.jobs[submit("c")]
+    assert [size_bytes > 500 for size_bytes in sent_bytes] == [True, False, False, True]
+    assert elements.spec_to_run(site.state, job) == SCRIPT
+    assert submit("c") == job.id
+
+
+@pytest.mark.parametrize("stored", [False, True])
+def test_usage_is_of_the_period_in_which_it_ran(stored):
+    site, database = Driver(), Platter().database
+    job = site.run(SPEC, 0)
+    for hour in range(1, 11):
+        site.wait(HOUR_S)
+        if hour == 6:
+            site.report(0, job, OK)
+    if stored:
+        link = Link()
+        for _, one in history.unstored(site.state):
+            database.put([record := records.after(link, one)], {})
+            link = record.envelope.link
+        store(site)
+
+    async def ask(_, question):
+        return question(Queries(database, Span.of(site.state.ledger.history)))
+
+    def hours(*period):
+        keeper = SimpleNamespace(state=site.state, ask=ask)
+        so_far = {("default", "alice"): site.state.ledger.accounts["alice"].spent["default"]}
+        dates = (None if hour is None else START_S + hour * HOUR_S for hour in period)
+        [spent] = asyncio.run(usage.in_period(keeper, so_far, *dates)).values()
+        return round(spent.accelerator_s / HOUR_S, 6)
+
+    periods = (None, None), (-50, 50), (2, 5), (None, 1.5), (5.5, None), (7, 9), (-9, -5), (20, 30)
+    assert [hours(*period) for period in periods] == [48, 48, 24, 12, 4, 0, 0, 0]
