@@ -5,6 +5,7 @@ With `--declines`, tasks also decline such stops, and users ask again.
 With `--limits`, jobs have time limits, and Hocket's own planner is held to its latest starts.
 With `--pools`, servers are of two kinds and jobs exclude some; seeds have stops or limits in turn.
 With `--sweeps`, the load of `--limits` also has arrays, dependencies, holds and updates.
+With `--history`, jobs leave for the history at once, and its disks are lost, old, full or slow.
 """
 
 import argparse
@@ -20,6 +21,7 @@ from functools import partial
 
 from bench.tiny import add_tiny
 from tests.scheduler.simulation.checks import Checks
+from tests.scheduler.simulation.histories import simulate_history
 from tests.scheduler.simulation.sweeps import simulate_sweeps
 from tests.scheduler.simulation.world import simulate, simulate_limits, simulate_pools
 
@@ -29,6 +31,7 @@ KINDS: dict[str, Callable[[int], Checks]] = {
     "limits": simulate_limits,
     "pools": simulate_pools,
     "sweeps": simulate_sweeps,
+    "history": simulate_history,
 }
 
 

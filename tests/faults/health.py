@@ -23,6 +23,8 @@ def ailing(site: Site, clients: Clients, servers: int) -> str:
             return f"replica {replica} says: {error}"
         if not all(other.reachable for other in view.replicas):
             return f"replica {replica} does not reach all the others"
+        if trouble := view.replicas[replica].history_trouble:
+            return f"replica {replica} is no copy of the history: {trouble}"
         if view.servers.get("up", 0) < servers:
             return f"the servers are {view.servers}"
     if missing := set(range(len(site.replicas))) - asyncio.run(_voters(site)):

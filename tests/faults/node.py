@@ -74,7 +74,7 @@ def _wire_replica(wires: Tripwires, name: str) -> None:
     patch.object(service, "open_store", open_small_store).start()
     compaction.LEAST_LOG_BYTES //= 10
     history.KEPT_S = float(os.environ.get(HISTORY_VARIABLE, history.KEPT_S))
-    keeper.RECENT_S = RECENT_S
+    keeper.HISTORY_RECENT_S = RECENT_S
     proxy_pool.SERVERS_FOR_TWO = int(os.environ.get(PROXIES_VARIABLE, proxy_pool.SERVERS_FOR_TWO))
 
 

@@ -15,6 +15,7 @@ from tests.faults.schedules import (
     fine_print,
     fleet,
     hangs,
+    histories,
     hostility,
     leaders,
     links,
@@ -57,6 +58,9 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "calm-failover": leaders.calm_failover,
     "slow-leader-clock": partial(leaders.wrong_leader_clock, by_s=-2 * 3600),
     "fast-leader-clock": partial(leaders.wrong_leader_clock, by_s=30 * 86_400),
+    "history-empty": partial(histories.lost_copies, how="empty disk"),
+    "history-old": partial(histories.lost_copies, how="old disk"),
+    "history-from-backup": histories.from_a_backup,
     "cold-start": stores.cold_start,
     "gang-on-standby": agents.gang_on_standby,
     "gang-waits": agents.gang_waits,
@@ -212,7 +216,7 @@ TRAINING = [
 # They leave their replicas with site folders of their own.
 REVOKING = ["revoked-and-old-disks"]
 REVOKING_RESTORED = {
-    name: {"P1", "P9", "P10"} for name in ("revoked-and-restore", "revoked-and-disaster")
+    name: {"P1", "P9", "P10"} for name in ("revoked-and-restore", "revoked-and-disaster", "history-from-backup")
 }
 
 # They need a cluster with a power command.

@@ -13,6 +13,7 @@ from tests.faults.rig import expect
 from tests.faults.schedules.scene import BRIEF, RESIDENT_GANG, TIMEOUTS_S, Scene
 
 LONG_QUEUE = 15_000
+BULKY_JOBS = 2_500  # 150 MB
 FILLING_S = 180.0
 FILLING_QUEUE_S = 600.0
 
@@ -78,16 +79,16 @@ def fence_behind_logs(scene: Scene) -> None:
 
 
 def flush_history(scene: Scene) -> None:
-    """Bulky jobs are submitted and cancelled until the history is full. P1 judges the others'."""
+    """Bulky jobs are submitted and cancelled by the thousand. P1 judges the others'."""
     operator = scene.rig.clients.operator
     scene.until_finished(scene.submit(BRIEF))
     marker = hostile.own_job(scene.rig.lab.site, "long-log")
     expect("the marker to finish", lambda: operator.status(marker).state == "succeeded")
+    enough = operator.cluster().jobs.get("cancelled", 0) + BULKY_JOBS
     scene.faults.attack("fill history")
-    earlier = partial(
-        operator.jobs, api.JobQuery(user=INTRUDER, state="finished", before=str(int(marker) + 1))
-    )
-    expect("a full history", lambda: not earlier().jobs, FILLING_S)
+    expect("a flood", lambda: operator.cluster().jobs.get("cancelled", 0) > enough, FILLING_S)
+    earlier = api.JobQuery(user=INTRUDER, state="finished", before=str(int(marker) + 1))
+    expect("the marker still to be listed", lambda: operator.jobs(earlier).jobs[0].job == marker)
 
 
 def mistyped_tenant(scene: Scene) -> None:

@@ -98,6 +98,14 @@ def restore_backup(scene: Scene) -> None:
     _learn_of_restore(scene)
 
 
+def restores(scene: Scene) -> bool:
+    try:
+        restore_backup(scene)
+    except HocketError:  # a replica is still starting
+        return False
+    return True
+
+
 def _learn_of_restore(scene: Scene) -> None:
     """The jobs that the load submits until then are held or refused, for their keys."""
 

@@ -22,7 +22,7 @@ from hocket.site.authority import issue
 from hocket.site.identity import Identity
 from tests.faults.challenges import Thief
 from tests.faults.rig import expect
-from tests.faults.schedules.operators import back_up, cancel_held, restore_backup
+from tests.faults.schedules.operators import back_up, cancel_held, restores
 from tests.faults.schedules.scene import BRIEF, TIMEOUTS_S, Scene
 
 TRY_EVERY_S = 0.05
@@ -74,7 +74,7 @@ def restored(scene: Scene, at_once: bool) -> None:
                 slow = faults.trip("before commit", STOLEN, signal.SIGSTOP)
                 faults.restart(*rig.lab.replicas)
                 scene.helpers.submit(_hold_up, scene, slow)
-            expect("a restore", partial(_restores, scene))
+            expect("a restore", partial(restores, scene))
         _await_answers(scene)
         faults.cut_power(replicas=[forgetful])
         forget(forgetful)
@@ -88,14 +88,6 @@ def _hold_up(scene: Scene, victim: Callable[[], Node]) -> None:
     node = victim()
     scene.wait(1.0)
     scene.faults.resume(node)
-
-
-def _restores(scene: Scene) -> bool:
-    try:
-        restore_backup(scene)
-    except HocketError:  # a replica is still starting
-        return False
-    return True
 
 
 @contextmanager

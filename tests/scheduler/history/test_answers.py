@@ -19,6 +19,7 @@ from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Desired, Exit, TaskStatus
 from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler import timeouts
+from hocket.scheduler.core.jobs import history
 from hocket.scheduler.history import backup_file, copying, disk, keeper
 from hocket.scheduler.history.records import Span
 from tests.scheduler.served import LEAST_BODIES, Served, request
@@ -34,13 +35,14 @@ def site(tmp_path, monkeypatch):
     monkeypatch.setattr(messages, "AGENT_SILENT_S", 1e6)
     monkeypatch.setattr(keeper, "HISTORY_ROUND_S", timeouts.RETRY_S)
     monkeypatch.setattr(disk, "SPARED_BYTES", 0)
+    monkeypatch.setattr(history, "READING_S", 1e12)
     with Served(tmp_path, replicas=3) as running:
         yield running
 
 
 def store_all(site, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(keeper, "RECENT_S", 0.0)
+        patch.setattr(keeper, "HISTORY_RECENT_S", 0.0)
         eventually(lambda: not site.store.truth.finished)
 
 
@@ -140,7 +142,7 @@ def test_bad_disks_lose_nothing_and_are_told_of(site, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(disk, "SPARED_BYTES", 2**62)
         eventually(lambda: all("MB free" in each for each in troubles(site)))
-        patch.setattr(keeper, "RECENT_S", 0.0)
+        patch.setattr(keeper, "HISTORY_RECENT_S", 0.0)
         patch.setattr(keeper, "MOST_JOB_BYTES", 0)
         body = json.encode(api.Submission(new_key(), JobSpec(("x",))))
         status, answer = request(site.http(site.site.person("bob")), "POST", "/v1/jobs", body)
@@ -173,18 +175,21 @@ def test_what_no_replica_has_comes_from_a_backup_or_is_given_up(site, monkeypatc
     asyncio.run(copying.save(site.site, 0, Span.of(site.store.truth.ledger.history), backup))
     backup_file.check(backup)
     lost = finish(keys[1])
-    with pytest.raises(Refused, match="nothing to give up"):
-        eventually(lambda: not any(troubles(site)))
+    eventually(lambda: not any(troubles(site)))
+    with pytest.raises(Refused, match=r"nothing to give up|may have more"):
         admin.call(routes.GIVE_UP_HISTORY, api.Input())
     with monkeypatch.context() as patch:
         patch.setattr(disk, "SPARED_BYTES", 2**62)  # so that none fetches meanwhile
         eventually(lambda: all(troubles(site)))
         for replica in range(3):
             (site.data_folder(replica) / "history").rename(tmp_path / f"gone-{replica}")
-    eventually(lambda: all("lacks record 3" in each for each in troubles(site)))
+    eventually(lambda: all("lacks records 1 to 3" in each for each in troubles(site)))
     assert request(site.http(site.site.person("alice")), "GET", f"/v1/jobs/{saved}")[0] == 503
     assert request(site.http(site.site.person("admin")), "POST", copying.READ_PATH)[0] == 403
-    assert asyncio.run(copying.restore(site.site, 0, backup, backup_file.extent(backup))).serial == 3
+    assert (
+        asyncio.run(copying.restore(site.site, 0, backup, backup_file.extent(backup))).serial == 3
+    )
+    eventually(lambda: any("lacks records 3 to 3" in each for each in troubles(site)))
     assert "without 1 of" in admin.call(routes.GIVE_UP_HISTORY, api.Input()).message
 
     assert alice.status(saved).spec.batch.script == SCRIPT

@@ -62,6 +62,7 @@ def simulate_pools(seed: int) -> Checks:
 class World:
     cluster = CLUSTER
     policy: Policy = "best-fit"
+    checks_type = Checks
 
     def __init__(self, seed: int, stops: bool = False) -> None:
         """With `stops`, jobs are of several users, half are stoppable, and planners stop any."""
@@ -70,7 +71,7 @@ class World:
         self.timeline = timeline = Timeline(seed)
         self.random = timeline.random
         self.loop = Loop(timeline)
-        self.checks = Checks(timeline)
+        self.checks = self.checks_type(timeline)
         self.store = Store(timeline, self.checks.written)
         self.network = network = Network(timeline)
         network.policy = self.policy

@@ -16,10 +16,10 @@ from hocket.scheduler.history import backup_file, records
 from hocket.scheduler.history.records import Span
 from hocket.scheduler.replication.peers import Page
 from hocket.scheduler.timeouts import HISTORY_COPY_S, HISTORY_ROUND_S, SENDING_S, now_s
-from hocket.site.config import Site
-from hocket.site.identity import Credential, Identity
 from hocket.site.authenticator import Authenticator
 from hocket.site.authority import issued_ms
+from hocket.site.config import Site
+from hocket.site.identity import Credential, Identity
 from hocket.site.tls import token_context
 
 READ_PATH, WRITE_PATH = "/history/read", "/history/write"

@@ -41,6 +41,7 @@ from hocket.scheduler.timeouts import (
     HISTORY_AWAITED_S,
     HISTORY_HUNG_S,
     HISTORY_PAGE_S,
+    HISTORY_RECENT_S,
     HISTORY_ROUND_S,
     PEER_SILENT_S,
     REQUEST_S,
@@ -53,9 +54,9 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-# A job stays in the state for a while, where retries and waits find it at no cost.
-RECENT_S = 600.0
-RECENT_BYTES = 20_000_000
+
+
+RECENT_BYTES = 20_000_000  # of finished jobs; beyond that they leave the state early
 MOST_JOB_BYTES = 700_000_000  # in the state, finished or not; the store must hold two snapshots
 RECORDS_A_ROUND = 2_000
 
@@ -94,8 +95,10 @@ class Keeper:
     def trouble(self, replica: int) -> str:
         """Why that replica is no copy of the history just now, if it is known not to be."""
         held = self._holdings().get(replica, HistoryHeld())
-        lacks = held.lacking and f"it lacks record {held.lacking.serial:,}, and asks the others"
-        return held.fault or lacks or ""
+        if not held.lacking:
+            return held.fault
+        first, last = held.link.serial + 1, held.lacking.serial
+        return f"it lacks records {first:,} to {last:,}, and is asking the others for them"
 
     def check_room(self) -> None:
         """Finished jobs stay in the state while they cannot be stored, so no more may come."""
@@ -153,8 +156,9 @@ class Keeper:
         except _FAULTS as error:
             raise _unavailable(self._note(error)) from None
 
-    def giving_up(self) -> GiveUpHistory:
+    async def giving_up(self) -> GiveUpHistory:
         """The command for the latest records that no replica has."""
+        await asyncio.sleep(2 * HISTORY_ROUND_S)  # so that all have told of what they have now
         holdings = self._holdings()
         if absent := [n for n in range(self._peers.replicas) if n not in holdings]:
             advice = "start it first, with an empty disk if need be"
@@ -274,7 +278,7 @@ class Keeper:
 
     def _due(self) -> list[Job | Reading]:
         state, due = self.state, []
-        excess_bytes, old_s = state.finished_bytes - RECENT_BYTES, state.ledger.uptime_s - RECENT_S
+        excess_bytes, old_s = state.finished_bytes - RECENT_BYTES, state.ledger.uptime_s - HISTORY_RECENT_S
         for _, one in islice(unstored(state), RECORDS_A_ROUND):
             uptime_s = one.finished_uptime_s if isinstance(one, Job) else one.uptime_s
             if uptime_s > old_s and excess_bytes <= 0:
