@@ -216,7 +216,8 @@ TRAINING = [
 # They leave their replicas with site folders of their own.
 REVOKING = ["revoked-and-old-disks"]
 REVOKING_RESTORED = {
-    name: {"P1", "P9", "P10"} for name in ("revoked-and-restore", "revoked-and-disaster", "history-from-backup")
+    name: {"P1", "P9", "P10"}
+    for name in ("revoked-and-restore", "revoked-and-disaster", "history-from-backup")
 }
 
 # They need a cluster with a power command.

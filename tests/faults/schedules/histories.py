@@ -6,8 +6,8 @@ from itertools import product
 from hocket.model.spec import new_key
 from tests.faults.load import Job
 from tests.faults.node import RECENT_S
-from tests.faults.saboteur import Amnesia
 from tests.faults.rig import expect
+from tests.faults.saboteur import Amnesia
 from tests.faults.schedules.operators import back_up, cancel_held, restores
 from tests.faults.schedules.scene import BRIEF, TIMEOUTS_S, Scene
 

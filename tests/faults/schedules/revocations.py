@@ -16,7 +16,6 @@ from pathlib import Path
 
 from hocket.lab.node import Node
 from hocket.model import api, routes
-from hocket.model.errors import HocketError
 from hocket.site.authenticator import REREAD_S, revoke
 from hocket.site.authority import issue
 from hocket.site.identity import Identity

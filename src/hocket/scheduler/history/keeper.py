@@ -55,7 +55,6 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 
-
 RECENT_BYTES = 20_000_000  # of finished jobs; beyond that they leave the state early
 MOST_JOB_BYTES = 700_000_000  # in the state, finished or not; the store must hold two snapshots
 RECORDS_A_ROUND = 2_000
@@ -278,7 +277,10 @@ class Keeper:
 
     def _due(self) -> list[Job | Reading]:
         state, due = self.state, []
-        excess_bytes, old_s = state.finished_bytes - RECENT_BYTES, state.ledger.uptime_s - HISTORY_RECENT_S
+        excess_bytes, old_s = (
+            state.finished_bytes - RECENT_BYTES,
+            state.ledger.uptime_s - HISTORY_RECENT_S,
+        )
         for _, one in islice(unstored(state), RECORDS_A_ROUND):
             uptime_s = one.finished_uptime_s if isinstance(one, Job) else one.uptime_s
             if uptime_s > old_s and excess_bytes <= 0:
