@@ -69,8 +69,11 @@ def after(previous: Link, content: Job | Reading, script: str = "") -> Record:
     """Every replica gets the same link, though the bytes may differ."""
     hashed = b"%d %d" % (previous.chain, hash_record(previous.serial, content))
     chain = int.from_bytes(hashlib.blake2b(hashed, digest_size=8).digest(), signed=True)
+    return seal(previous, Link(previous.serial + 1, chain), content, script)
+
+
+def seal(previous: Link, link: Link, content: Job | Reading, script: str = "") -> Record:
     body = STATE.encode(Jobs([content]) if isinstance(content, Job) else content)
-    link = Link(previous.serial + 1, chain)
     envelope = Envelope(link, previous, isinstance(content, Job), body, script)
     return Record(envelope, zlib.compress(msgpack.encode(envelope), 1), content)
 
