@@ -38,6 +38,7 @@ from hocket.model.messages import (
     Exit,
     Flows,
     Launch,
+    LinksChecked,
     LogChunk,
     Measurement,
     RackChecked,
@@ -143,6 +144,9 @@ class FakeRunner:
 
     def flows(self) -> list[Flows]:
         return [task.flows for task in self._tasks.values() if task.flows]
+
+    def take_link_checks(self) -> list[LinksChecked]:
+        return []
 
     async def check_rack(self, request: CheckRack) -> RackChecked:
         return RackChecked(request.server, crosses_spine=False)

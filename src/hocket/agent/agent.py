@@ -50,6 +50,7 @@ from hocket.model.messages import (
     CheckRack,
     Desired,
     Flows,
+    LinksChecked,
     LogChunk,
     Measurement,
     NewEpoch,
@@ -99,6 +100,8 @@ class StepRelay(Protocol):
 class NetworkMonitor(Protocol):
     def flows(self) -> Sequence[Flows]:
         """The latest flows of each job that spans servers."""
+
+    def take_link_checks(self) -> Sequence[LinksChecked]: ...
 
     async def check_rack(self, request: CheckRack) -> RackChecked: ...
 
@@ -209,8 +212,9 @@ class Agent:
             loops = self._reporting.loops(self.state.launches, self._measure)
             seen = self._network.flows() if self._network else ()
             flows = filter(is_sendable, self._reporting.flows(seen, time.monotonic()))
+            checks = self._network.take_link_checks() if self._network else ()
             ping = Ping(time.monotonic(), self._clock_error.estimate_ms)
-            connection.send(ping, *([Telemetry(loops)] if loops else []), *flows)
+            connection.send(ping, *([Telemetry(loops)] if loops else []), *flows, *checks)
             if (due_s := asked_s + self._answer_s) < ping.sent_s + PING_EVERY_S:
                 await self._leave_if_silent(connection, due_s)
             next_s = ping.sent_s + PING_EVERY_S - time.monotonic()

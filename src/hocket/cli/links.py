@@ -47,10 +47,10 @@ def _show_links(links: Sequence[LinkView], as_json: bool) -> None:
         print_json(links)
     else:
         header = ["link", "pod", "state", "capacity", "jobs", "take-turns", "est-mean", "est-peak"]
-        print_table(header, map(_row, links), usual={"pod": "-"})
+        print_table([*header, "fault"], map(_row, links), usual={"pod": "-", "fault": "-"})
         note(
-            "Links are not measured. State and capacity are as configured, and loads are estimated "
-            "from jobs' loops. A ? stands for jobs whose rate is not known."
+            "State and capacity are as configured, unless probes have found a fault. Loads are "
+            "estimated from jobs' loops. A ? stands for jobs whose rate is not known."
         )
 
 
@@ -85,6 +85,7 @@ def _row(link: LinkView) -> list[object]:
         ",".join(link.jobs),
         link.take_turns if len(link.jobs) > 1 else None,
         *load,
+        link.fault or None,
     ]
 
 

@@ -44,11 +44,13 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from hocket.model.detours import MOST_SIGHTINGS, Sighting, open_paths
 from hocket.model.formats import AGENT_PROTOCOL, Decoder
 from hocket.model.job import Outflows, Report
 from hocket.model.plan import Plan
 from hocket.model.resources import UNMEASURED, Machine, ServerSize
 from hocket.model.spec import JobSpec, Line, Name
+from hocket.model.topology import Link
 
 PING_EVERY_S = 2.0  # and telemetry with it
 PINGS_A_FULL_REPORT = 5  # `agent.telemetry.reporting` says which jobs are measured in between
@@ -146,6 +148,32 @@ class Launch(Struct, frozen=True, gc=False):
     withdrawn: int = 0  # earlier attempts that never ran
     advice: SaveAdvice | None = None  # if it is stoppable
     unless_begun: bool = False  # with `stop`: a task that has begun runs on
+    detours: tuple[Link, ...] = ()  # bad cables, which none of its flows should cross
+    false_starts: int = 0  # attempts in a row that hung before they looped
+    first_loops_within_s: float = (
+        0.0  # with no progress for so long before it loops, it has stalled
+    )
+
+    def open_paths(self, peer: Peer) -> tuple[int, ...]:
+        """The paths to a peer that are left by the detours. Empty if they need no care."""
+        here = self.peers[self.node_rank]
+        ends = (here.rack, peer.rack), (here.pod, peer.pod)
+        return open_paths(self.detours, *ends, self.spines, self.cores) if self.detours else ()
+
+    def planned_paths(self) -> dict[int, tuple[int, ...]]:
+        """By destination server, the plan's pins, with others in place of those that are closed.
+
+        After a false start all are shifted, since some fault that probes miss may lie on them.
+        """
+        here = self.peers[self.node_rank]
+        pins = {pin.destination: pin.spines for pin in self.plan.pins if pin.source == here.server}
+        for peer in self.peers if self.detours or self.false_starts else ():
+            count = self.spines if peer.pod == here.pod else self.cores
+            if peer.server in pins and count:
+                left = self.open_paths(peer) or range(count)
+                shifted = ((path + self.false_starts) % count for path in pins[peer.server])
+                pins[peer.server] = tuple(n if n in left else left[n % len(left)] for n in shifted)
+        return pins
 
     @property
     def earlier_runs(self) -> int:
@@ -374,6 +402,13 @@ class Flows(Struct, frozen=True, tag=True, gc=False):
     outflows: Outflows
 
 
+class LinksChecked(Struct, frozen=True, tag=True):
+    """Sent only if the check showed something."""
+
+    number: Natural  # one more than that of the check before
+    sightings: Annotated[tuple[Sighting, ...], Meta(max_length=MOST_SIGHTINGS)]
+
+
 class RackChecked(Struct, frozen=True, tag=True):
     server: Natural  # the other one
     crosses_spine: bool | None  # none: the probe was not answered
@@ -397,7 +432,7 @@ class StepReply(Struct, frozen=True, tag=True):
 
 
 ToAgent = Desired | PeerList | Pong | NewEpoch | ReadLog | AskStep | CheckRack
-FromAgent = Status | Ping | Telemetry | Flows | RackChecked | LogChunk | StepReply
+FromAgent = Status | Ping | Telemetry | Flows | LinksChecked | RackChecked | LogChunk | StepReply
 
 TO_AGENT = Decoder[ToAgent](AGENT_PROTOCOL, "the replica's message", ToAgent)
 FROM_AGENT = Decoder[FromAgent](AGENT_PROTOCOL, "the agent's message", FromAgent)

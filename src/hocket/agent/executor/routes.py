@@ -31,8 +31,9 @@ class Routes:
 
     def follow(self, launch: Launch) -> None:
         here = launch.peers[launch.node_rank].server
-        pins = () if launch.steered else launch.plan.pins
-        spines = {pin.destination: pin.spines for pin in pins if pin.source == here}
+        spines = {} if launch.steered else launch.planned_paths()
+        if launch.detours and not launch.steered:  # acknowledgements must keep off them too
+            spines = {peer.server: launch.open_paths(peer) for peer in launch.peers} | spines
         if spines and not self._hook:
             log.warning("Job %s has pinned spines, but no --route-hook applies them.", launch.job)
         self._wanted[TaskId(launch.job, launch.attempt)] = {

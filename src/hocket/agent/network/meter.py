@@ -40,6 +40,7 @@ class Meter:
         """Of several kinds of `counters`, the one that has counted the most is used."""
         self.outflows: Outflows | None = None  # replaced only when it has changed enough to report
         self.wants_rhythm = True  # until the job proves to have a gate
+        self.bytes_a_second = 0.0  # of late
         self.reports = reports
         self._server, self._counters, self._spines = server, counters, spines
         self._before: dict[Counters, Counts] = {}
@@ -49,6 +50,7 @@ class Meter:
         self._sampled: dict[tuple[Counters, Hashable], int] = {}  # with their latest counts
         self._scale = 1.0
         self._sent_bytes = 0.0
+        self._paced = time.monotonic(), 0.0  # when that rate was worked out, and the bytes by then
 
     async def run(self) -> None:
         self._before = {kind: await kind.survey() for kind in self._counters}
@@ -85,6 +87,10 @@ class Meter:
         totals = {kind: sum(each.values()) for kind, each in counts.items()}
         busiest = max(totals, key=totals.__getitem__, default=None)
         self._sent_bytes = max(totals.values(), default=0)
+        if (span_s := time.monotonic() - self._paced[0]) >= SETTLED_LOOK_S / 2:
+            new_bytes = self._sent_bytes - self._paced[1]
+            self.bytes_a_second = new_bytes / span_s if new_bytes >= LEAST_BYTES else 0.0
+            self._paced = time.monotonic(), self._sent_bytes
         if busiest and self._sent_bytes >= LEAST_BYTES:
             self._choose_samples(busiest, counts[busiest])
         told = self.reports.survey()

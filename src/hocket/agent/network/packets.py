@@ -27,6 +27,12 @@ def probe_packet(protocol: int, ends: Ends, identification: int, hops: int) -> b
     return header + ends.source + ends.destination + segment
 
 
+def udp_packet(ends: Ends, body: bytes) -> bytes:
+    header = struct.pack("!B7xBB2x", 0x45, 64, socket.IPPROTO_UDP)
+    segment = struct.pack("!HHH2x", ends.source_port, ends.destination_port, 8 + len(body))
+    return header + ends.source + ends.destination + segment + body
+
+
 def payload_of(packet: bytes) -> bytes:
     return packet[4 * (packet[0] & 0xF) :]
 

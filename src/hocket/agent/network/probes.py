@@ -26,6 +26,7 @@ _HOPS_WITHIN_A_POD = 4  # to the server behind a rack, a spine and another rack
 _TRACEROUTE_PORT = 33_434
 _UNREACHABLE, _TIME_EXCEEDED = 3, 11
 _ICMP_BYTES, _IP_BYTES = 8, 20
+_SO_TIMESTAMP, _TIMEVAL = 29, struct.Struct("ll")  # so that a busy agent does not delay answers
 
 
 class Answer(NamedTuple):
@@ -47,7 +48,13 @@ class Prober:
     async def open(cls, namespace: Namespace) -> Self:
         raw = await namespace.open(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW)
         icmp = await namespace.open(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_ICMP)
+        icmp.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
         return cls(raw, icmp)
+
+    @property
+    def has_plenty(self) -> bool:
+        """Whether it has probes to spare for checks, after those that steering may need."""
+        return self._refill() > MOST_PROBES_SAVED / 4
 
     async def crossings(self, destination: bytes) -> tuple[bool | None, bool | None]:
         """Whether a spine lies on the way, and whether a core does. None where it is not known."""
@@ -69,7 +76,7 @@ class Prober:
         identification = next(self._identifications) % 0xFFFF + 1
         key = identification, ends.destination
         answer: asyncio.Future[Answer] = asyncio.get_running_loop().create_future()
-        self._awaited[key] = answer, time.monotonic()
+        self._awaited[key] = answer, time.time()
         try:
             with suppress(OSError):
                 self.send(probe_packet(protocol, ends, identification, hops))
@@ -78,11 +85,14 @@ class Prober:
         finally:
             del self._awaited[key]
 
-    def _may_probe(self) -> bool:
+    def _refill(self) -> float:
         now_s = time.monotonic()
         earned = (now_s - self._allowance_s) * PROBES_A_SECOND
         self._allowance, self._allowance_s = min(MOST_PROBES_SAVED, self._allowance + earned), now_s
-        if self._allowance < 1:
+        return self._allowance
+
+    def _may_probe(self) -> bool:
+        if self._refill() < 1:
             return False
         self._allowance -= 1
         return True
@@ -93,7 +103,7 @@ class Prober:
         An ICMP error quotes the header of the packet that caused it.
         """
         try:
-            packet = self._icmp.recv(1024)
+            packet, stamps, _, _ = self._icmp.recvmsg(1024, socket.CMSG_SPACE(_TIMEVAL.size))
         except OSError:
             return
         sender, message = packet[12:16], payload_of(packet)
@@ -103,7 +113,8 @@ class Prober:
         answer, sent_s = self._awaited.get((identification, destination), (None, 0.0))
         arrived = message[0] == _UNREACHABLE and sender == destination
         if answer and not answer.done() and (arrived or message[0] == _TIME_EXCEEDED):
-            answer.set_result(Answer(sender, arrived, time.monotonic() - sent_s))
+            whole_s, microseconds = _TIMEVAL.unpack(stamps[0][2]) if stamps else (time.time(), 0)
+            answer.set_result(Answer(sender, arrived, whole_s + microseconds / 1e6 - sent_s))
 
 
 def any_ends(destination: bytes) -> Ends:

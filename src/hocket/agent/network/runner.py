@@ -27,6 +27,7 @@ from hocket.agent.core.events import (
 from hocket.agent.executor.runner import ProcessRunner
 from hocket.agent.network import netlink
 from hocket.agent.network.counters import Counters, InterfaceCounter, PortCounters, TcpCounters
+from hocket.agent.network.link_checks import LinkChecks, is_checker
 from hocket.agent.network.meter import Meter
 from hocket.agent.network.namespace import Namespace
 from hocket.agent.network.nat_anchor import anchor_nat
@@ -34,6 +35,7 @@ from hocket.agent.network.owners import OpenFiles
 from hocket.agent.network.paths import SpineFinder
 from hocket.agent.network.probes import Prober
 from hocket.agent.network.reports import TrafficReports
+from hocket.agent.network.return_paths import ReturnPaths
 from hocket.agent.network.steering import Rules, Steering
 from hocket.agent.network.switches import Switches
 from hocket.agent.telemetry.loops import Progress
@@ -42,6 +44,7 @@ from hocket.model.messages import (
     CheckRack,
     Flows,
     Launch,
+    LinksChecked,
     LogChunk,
     Measurement,
     Peer,
@@ -63,6 +66,7 @@ class _Watched:
     launch: Launch
     task: asyncio.Task[None]
     meter: Meter | None = None
+    checks: LinkChecks | None = None
 
 
 class NetworkRunner:
@@ -100,7 +104,7 @@ class NetworkRunner:
 
     def obey(self, instruction: TaskInstruction) -> None:
         match instruction:
-            case StartTask(launch) if _planned_spines(launch):
+            case StartTask(launch) if _is_steered(launch):
                 self._group.create_task(self._start_steered(launch))
                 return
             case StartTask(launch) | ApplyPlan(launch):
@@ -137,6 +141,14 @@ class NetworkRunner:
             if watched.meter and watched.meter.outflows
         ]
 
+    def take_link_checks(self) -> list[LinksChecked]:
+        taken = []
+        for checks in (watched.checks for watched in self._watched.values()):
+            if checks and checks.unsent:
+                taken.append(checks.unsent)
+                checks.unsent = None
+        return taken
+
     async def check_rack(self, request: CheckRack) -> RackChecked:
         if (address := await asyncio.to_thread(_resolve, request.address)) is None:
             return RackChecked(request.server, None)
@@ -168,17 +180,22 @@ class NetworkRunner:
         self._inner.obey(StartTask(replace(launch, spec=spec)))
 
     async def _steer(self, launch: Launch) -> tuple[Steering, list[bytes]]:
-        planned = _planned_spines(launch)
+        planned = launch.planned_paths()
         peers = await asyncio.to_thread(
-            _by_address, (p for p in launch.peers if p.server in planned)
+            _by_address, (p for p in launch.peers if p.server in planned or launch.open_paths(p))
         )
         switches = await self._open_switches()
         if self._steering is None:
             self._steering = await Steering.open(self._namespace, switches)
-        spines = {address: planned[peer.server] for address, peer in peers.items()}
+        spines = {to: planned[peer.server] for to, peer in peers.items() if peer.server in planned}
         self._steering.follow(spines, await self._open_files(launch))
         if not await switches.learn(launch, peers):
             raise ConnectionError("not every spine answers probes")
+        self._steering.detour({}, None)
+        if allowed := {to: left for to, peer in peers.items() if (left := launch.open_paths(peer))}:
+            port = launch.peers[launch.node_rank].port
+            returns = await ReturnPaths.open(self._namespace, switches, port, peers)
+            self._steering.detour(allowed, returns)
         return self._steering, list(peers)
 
     async def _open_files(self, launch: Launch) -> OpenFiles | None:
@@ -209,7 +226,7 @@ class NetworkRunner:
         try:
             if peers and launch.flows_seen and _has_a_choice(launch):
                 switches = await self._open_switches()
-            if peers and adopted and _planned_spines(launch):
+            if peers and adopted and _is_steered(launch):
                 await self._steer(launch)
         except OSError as error:
             log.warning("Cannot find the spines of %s: %s.", name, error)
@@ -221,7 +238,12 @@ class NetworkRunner:
                 counters = await self._open_counters(launch, peers, sockets) if peers else []
                 meter = Meter(launch.peers[launch.node_rank].server, reports, counters, spines)
                 self._watched[name].meter = meter
-                await meter.run()
+                async with asyncio.TaskGroup() as group:
+                    if switches and is_checker(launch):
+                        checks = LinkChecks(launch, peers, switches, meter)
+                        self._watched[name].checks = checks
+                        group.create_task(checks.run())
+                    await meter.run()
         except Exception:
             log.exception("Cannot measure the traffic of %s.", name)
 
@@ -244,6 +266,8 @@ class NetworkRunner:
     def _drop(self, name: TaskId) -> None:
         if watched := self._watched.pop(name, None):
             watched.task.cancel()
+        if watched and watched.launch.detours and self._steering:
+            self._steering.detour({}, None)
         if name in self._using_rules:
             self._using_rules.remove(name)
             self._group.create_task(self._remove_unused_rules())
@@ -265,12 +289,11 @@ def _has_a_choice(launch: Launch) -> bool:
     return max(launch.spines, launch.cores) > 1
 
 
-def _planned_spines(launch: Launch) -> dict[int, tuple[int, ...]]:
-    """By destination server, for the flows from this one that the agent must steer."""
+def _is_steered(launch: Launch) -> bool:
+    """Whether there are flows from this server that the agent must steer."""
     if not (launch.steered and launch.flows_seen and _has_a_choice(launch)):
-        return {}
-    here = launch.peers[launch.node_rank].server
-    return {pin.destination: pin.spines for pin in launch.plan.pins if pin.source == here}
+        return False
+    return bool(launch.planned_paths()) or any(map(launch.open_paths, launch.peers))
 
 
 def _by_address(peers: Iterable[Peer]) -> dict[bytes, Peer]:

@@ -28,6 +28,7 @@ from hocket.agent.network.conntrack import Conntrack
 from hocket.agent.network.namespace import Namespace
 from hocket.agent.network.owners import OpenFiles, cgroup_match
 from hocket.agent.network.packets import ANY_ADDRESS, Ends, ends_of, with_tcp_checksum
+from hocket.agent.network.return_paths import ReturnPaths
 from hocket.agent.network.switches import Switches
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.timeouts import CHOOSE_WITHIN_S, ROCE_WITHIN_S
@@ -104,6 +105,8 @@ class Steering:
     def __init__(self, switches: Switches, held: socket.socket, conntrack: Conntrack) -> None:
         self._spines: Mapping[bytes, Sequence[int]] = {}
         self._next_spines: dict[bytes, Iterator[int]] = {}
+        self._open: Mapping[bytes, Sequence[int]] = {}
+        self._returns: ReturnPaths | None = None
         self._files: OpenFiles | None = None
         self.conntrack = conntrack
         self._switches = switches
@@ -127,6 +130,12 @@ class Steering:
         """Sets the planned spines, by destination. `files` are the job's, if it has no cgroup."""
         self._spines, self._files, self._latest = spines, files, None
         self._next_spines = {address: itertools.cycle(each) for address, each in spines.items()}
+
+    def detour(self, paths: Mapping[bytes, Sequence[int]], returns: ReturnPaths | None) -> None:
+        """Sets the only paths that connections to these destinations may take, either way."""
+        if self._returns:
+            self._returns.close()
+        self._open, self._returns = paths, returns
 
     async def roce_ports(self) -> dict[bytes, list[int]]:
         """By destination, a UDP source port for each planned spine, for as many as time allows."""
@@ -158,7 +167,8 @@ class Steering:
             self._switches.prober.send(with_tcp_checksum(syn), _MARK + port if port else 0)
 
     async def _choose(self, ends: Ends) -> int | None:
-        if (spines := self._next_spines.get(ends.destination)) is None:
+        spines, allowed = self._next_spines.get(ends.destination), self._open.get(ends.destination)
+        if not (spines or allowed):
             return None
         if self._files and not await self._files.include(ends):
             return None
@@ -171,6 +181,10 @@ class Steering:
         if knocks_again:  # as a job does until its peer listens
             return port
         free = filter(is_free, itertools.islice(self._ports, len(PORTS)))
-        chosen = await self._switches.port_for(next(spines), socket.IPPROTO_TCP, ends, free)
+        planned, chosen = next(spines) if spines else None, None
+        if allowed and self._returns:
+            chosen = await self._returns.port_for(ends, planned, allowed, free)
+        elif planned is not None:
+            chosen = await self._switches.port_for(planned, socket.IPPROTO_TCP, ends, free)
         self._latest = ends._replace(source_port=chosen) if chosen else None
         return chosen

@@ -20,6 +20,7 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from hocket.agent.network.packets import Ends
 from hocket.agent.network.probes import PROBES_A_SECOND, SPINE_HOP, Prober, any_ends
+from hocket.agent.timeouts import PROBE_ANSWER_S
 from hocket.model.messages import Launch, Peer
 
 TRIES_A_PATH = 10  # with these many, a given path is missed once in 22,000 times
@@ -52,6 +53,7 @@ class Switches:
         self._spine_count = self._core_count = 0
         self._cores = _Cores()
         self._other_pods: dict[bytes, int] = {}  # by server's address
+        self._bad: set[int] = set()  # spines whose cables were known to be bad, at the last count
         self._counting = asyncio.Lock()
         self._spines_due_s = self._cores_due_s = -math.inf
 
@@ -68,7 +70,10 @@ class Switches:
                 del self._other_pods[address]
             self._other_pods |= beyond
             if far and not self._knows_spines() and not self._told:
-                await self._count_spines(far)
+                bad = {
+                    c.upper for c in launch.detours if (c.lower, c.is_core) == (here.rack, False)
+                }
+                await self._count_spines(far, bad)
             if beyond and self._knows_spines() and len(self._cores.addresses) < self._core_count:
                 await self._count_cores(beyond)
         return self._knows_spines()
@@ -81,6 +86,13 @@ class Switches:
             self._spines, self._cores = [], _Cores()
         return None
 
+    def address_of(self, number: int, is_core: bool) -> bytes | None:
+        return (
+            self._cores.addresses.get(number)
+            if is_core
+            else dict(enumerate(self._spines)).get(number)
+        )
+
     def core_at(self, spine: int, address: bytes) -> int | None:
         """The number of the core that answered at hop 3, behind that spine."""
         above = range(spine, self._core_count, self._spine_count)
@@ -89,14 +101,16 @@ class Switches:
             self._cores = _Cores()
         return core
 
-    async def path_of(self, protocol: int, ends: Ends) -> int | None:
+    async def path_of(
+        self, protocol: int, ends: Ends, within_s: float = PROBE_ANSWER_S
+    ) -> int | None:
         pod = self._other_pods.get(ends.destination)
         if pod is None:
-            (first,) = await self._trace(protocol, ends, SPINE_HOP)
+            (first,) = await self._trace(protocol, ends, SPINE_HOP, within_s)
             return self.spine_at(first) if first else None
         if not self._cores.addresses:
             return None
-        first, second, third = await self._trace(protocol, ends, FAR_SPINE_HOP)
+        first, second, third = await self._trace(protocol, ends, FAR_SPINE_HOP, within_s)
         if not (first and second and third) or (spine := self.spine_at(first)) is None:
             return None
         core = self.core_at(spine, second)
@@ -144,9 +158,12 @@ class Switches:
             return False
         return True
 
-    async def _trace(self, protocol: int, ends: Ends, last_hop: int) -> list[bytes | None]:
+    async def _trace(
+        self, protocol: int, ends: Ends, last_hop: int, within_s: float = PROBE_ANSWER_S
+    ) -> list[bytes | None]:
         """The switches from hop 2 on."""
-        probes = (self.prober.probe(protocol, ends, hop) for hop in range(SPINE_HOP, last_hop + 1))
+        hops = range(SPINE_HOP, last_hop + 1)
+        probes = (self.prober.probe(protocol, ends, hop, within_s) for hop in hops)
         answers = await asyncio.gather(*probes)
         return [one.address if one and not one.arrived else None for one in answers]
 
@@ -154,9 +171,11 @@ class Switches:
         flows = map(any_ends, random.choices(to, k=AT_ONCE))
         return await asyncio.gather(*(self._trace(socket.IPPROTO_UDP, e, last_hop) for e in flows))
 
-    async def _count_spines(self, destinations: Sequence[bytes]) -> None:
-        if time.monotonic() < self._spines_due_s:
+    async def _count_spines(self, destinations: Sequence[bytes], bad: set[int]) -> None:
+        """If just as many fail to answer as have bad cables, those are taken to be the ones."""
+        if time.monotonic() < self._spines_due_s and bad <= self._bad:
             return
+        self._bad = bad
         self._spines_due_s, count = time.monotonic() + COUNT_AGAIN_S, self._spine_count
         found: set[bytes] = set()
         for _ in range(math.ceil(TRIES_A_PATH * count / AT_ONCE)):
@@ -164,7 +183,10 @@ class Switches:
             if not (answers := {spine for (spine,) in traces if spine}):
                 break
             found |= answers
-        self._spines = sorted(found) if len(found) == count else []
+        spines = sorted(found)
+        for spine in sorted(bad) if len(found) + len(bad) == count else ():
+            spines.insert(spine, b"")
+        self._spines = spines if len(spines) == count else []
         names = ", ".join(map(socket.inet_ntoa, sorted(found))) or "none"
         log.info("Probes found %d spines of %d: %s.", len(found), count, names)
 

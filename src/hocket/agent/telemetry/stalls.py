@@ -37,12 +37,17 @@ class Tasks(Protocol):
 class Watch:
     """Watches one task for a stall. It has no I/O and no clock."""
 
-    def __init__(self, least_s: float, note: StallNote | None, since_s: float) -> None:
-        """`note` is an earlier agent's, and this one has run since `since_s`."""
+    def __init__(
+        self, least_s: float, note: StallNote | None, since_s: float, first_s: float = 0.0
+    ) -> None:
+        """`note` is an earlier agent's, and this one has run since `since_s`.
+
+        `first_s` is the limit until the task is known to loop, if there is one.
+        """
         self.longest_pause_s = note.longest_pause_s if note else 0.0  # 0 until it is known to loop
         # How long it has stalled; 0 while it makes progress.
         self.stalled_s = note.stalled_s if note else 0.0
-        self._least_s = least_s
+        self._least_s, self._first_s = least_s, first_s
         self._token = note.token if note else None
         self._moved_s = note and since_s - note.quiet_s  # none at first, so start-up is no pause
         self._looked_s = since_s
@@ -64,11 +69,12 @@ class Watch:
             return
         quiet_s = 0.0 if self._moved_s is None else now_s - self._moved_s
         limit_s = max(self._least_s, TIMES_LONGEST_PAUSE * self.longest_pause_s)
+        limit_s = limit_s if self.longest_pause_s else self._first_s
         if progress.token != self._token:
             self._token, self._moved_s, self.stalled_s = progress.token, now_s, 0.0
             if progress.is_habit:
                 self.longest_pause_s = max(self.longest_pause_s, quiet_s, PING_EVERY_S)
-        elif self.longest_pause_s and quiet_s > limit_s:
+        elif limit_s and quiet_s > limit_s:
             self.stalled_s = limit_s
 
 
@@ -90,10 +96,15 @@ class Stalls:
             contents = self._tasks.gate_file(name)
             by_gate = None if contents is None else gate_progress(contents)
             progress = None if contents is None else by_gate or self._traffic_of(name)
+            if contents is not None and launch.first_loops_within_s:
+                progress = progress or Progress(0, is_habit=False)
             if not (progress or name in watches or now_s > self._began_s + ABSENCE_S):
                 continue  # a new agent takes a moment to begin measuring
             watch = self._watches[name] = watches.get(name) or Watch(
-                launch.spec.hung_after_s, self._tasks.stall_note(name), self._began_s
+                launch.spec.hung_after_s,
+                self._tasks.stall_note(name),
+                self._began_s,
+                launch.first_loops_within_s,
             )
             stalled_s, had_looped = watch.stalled_s, name in watches and watch.longest_pause_s
             watch.look(None if self._tasks.is_saving(name) else progress, now_s)

@@ -34,6 +34,7 @@ _MOST_SKIPS = 0.015  # of the loops
 _MOST_CARE = 2.4  # times the measured jitter
 _ALONE = 1.25  # a hindrance so small that bursts which differ do so by themselves
 _OUT_OF_TURN = 2.0  # the hindrance of one rival that is met
+_SLOW_LINK = 1.5  # the same bytes take so much longer in the same place only if a link has slowed
 _UNHINDERED = 1.1  # a mean burst this close to the fastest met no collisions
 
 
@@ -51,6 +52,7 @@ class Learner:
         self._wander_ms = 0.0  # jitter as it adds up over many loops, which may be correlated
         self._since_change: deque[Report] = deque(maxlen=STRETCHES)
         self._provisional = False
+        self._best = 0.0, 0.0, math.inf  # the bytes, compute and burst when it sent them fastest
         self._odd: list[Report] = []  # the latest stretches, if they are unlike the steady ones
         self._bursts_ms: deque[tuple[float, ...]] = deque(maxlen=RECENT)  # least, most and spread
 
@@ -100,7 +102,7 @@ class Learner:
         least_ms, burst_ms, spread_ms = map(min, zip(*self._bursts_ms, strict=True))
         if known and (sent_bytes == 0 or _close(_bytes(known), sent_bytes)):
             burst_ms = min(burst_ms, max(least_ms, known.burst_ms))
-        if burst_ms < _LEAST_BURST_MS:
+        if burst_ms < _LEAST_BURST_MS or self._is_held_up(sent_bytes, whole.compute_ms, burst_ms):
             return None
         loop_ms = whole.compute_ms + burst_ms
         gbps = sent_bytes / BYTES_PER_GBIT_MS / burst_ms or (
@@ -115,6 +117,14 @@ class Learner:
             self._provisional = not many
             return seen
         return self._more_careful(known, seen)
+
+    def _is_held_up(self, sent_bytes: float, compute_ms: float, burst_ms: float) -> bool:
+        """Whether the network has slowed. A burst that includes compute may grow with that."""
+        best_bytes, best_compute_ms, best_burst_ms = self._best
+        if not (sent_bytes and _close(best_bytes, sent_bytes)) or burst_ms < best_burst_ms:
+            self._best = sent_bytes, max(compute_ms, _LEAST_BURST_MS), burst_ms
+            return False
+        return burst_ms > _SLOW_LINK * best_burst_ms * max(1.0, compute_ms / best_compute_ms)
 
     def _more_careful(self, known: Profile, seen: Profile) -> Profile | None:
         """A job that keeps missing turns is less steady than it looks, whatever the reason."""

@@ -12,6 +12,7 @@ from hocket.model.job_control import Cancellation, JobUpdate
 from hocket.model.messages import LogChunk, ReadLog
 from hocket.model.planning import Running, Waiting
 from hocket.model.spec import JobSpec
+from hocket.scheduler.api import bad_hardware
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.job_lists import summary
 from hocket.scheduler.api.reasons import Circumstances, explain
@@ -149,6 +150,7 @@ async def why(call: Call[api.Input]) -> api.Why:
         measured_loss=replica.telemetry.loss(job.id) if job.is_placed else job.latest.loss or None,
         overloaded_alone=tuple(cluster.link_name(n) for n, jobs in overloaded.items() if not jobs),
         estimated_start_s=estimated_s,
+        bad_hardware=tuple(bad_hardware.under(replica, job)),
         slowed_bursts_ms=replica.telemetry.slowed_bursts_ms(job.id),
         pods=tuple(sorted(cluster.pods_of(servers))),
     )

@@ -6,8 +6,11 @@ from collections.abc import Callable
 from itertools import combinations
 from typing import Literal, NamedTuple
 
+from msgspec.structs import replace
+
 from hocket.model import api
 from hocket.model.cluster import Cluster
+from hocket.model.detours import links_of
 from hocket.model.flows import seen_link_shares
 from hocket.model.job import Outflows
 from hocket.model.plan import Turns
@@ -26,13 +29,13 @@ class Load(NamedTuple):
 class Survey(NamedTuple):
     at_s: float
     cluster: Cluster
-    marked_gbps: dict[int, float]  # of the links that an operator has marked
+    marked_gbps: dict[int, float]  # of the links that are not as built
     loads: dict[int, list[Load]]
     links: list[api.LinkView]
 
     def serves_for(self, state: State) -> bool:
         ledger = state.ledger
-        same_links = self.cluster is ledger.cluster and self.marked_gbps == ledger.link_gbps
+        same_links = self.cluster is ledger.cluster and self.marked_gbps == ledger.changed_gbps()
         return same_links and now_s() - self.at_s < LINK_LOADS_FRESH_S
 
 
@@ -68,7 +71,7 @@ class LinkLoads:
             return await asyncio.shield(self._latest)
 
     async def _take_survey(self, state: State) -> Survey:
-        cluster, marked_gbps = state.ledger.cluster, dict(state.ledger.link_gbps)
+        cluster, marked_gbps = state.ledger.cluster, state.ledger.changed_gbps()
         spanning = (
             job for job in state.placed() if job.latest.width > 1 and not job.latest.partly_released
         )
@@ -79,6 +82,9 @@ class LinkLoads:
             async for some in in_slices(range(len(cluster.link_gbps)))
             for n in some
         ]
+        for finding in (each for each in state.ledger.findings if each.holds):
+            for n in links_of(cluster.topology, finding.cable):
+                links[n] = replace(links[n], fault=finding.fault)
         return Survey(now_s(), cluster, marked_gbps, loads, links)
 
     def _by_link(

@@ -9,6 +9,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from hocket.model.api import ServerState
+from hocket.model.detours import cable_name
 from hocket.scheduler.api import cluster_views
 from hocket.scheduler.api.calls import Services
 from hocket.scheduler.api.tenant_metrics import TenantMetrics
@@ -82,6 +83,7 @@ class Metrics(Collector):
         replica = self._services.replica
         view = cluster_views.cluster(replica, self._services.policy)
         worst_clock_ms = max(map(abs, view.clock_errors_ms.values()), default=0.0)
+        sick = sum(map(len, replica.state.sick_and_busy.values()))
         for name, meaning, value in (
             ("timing", "Whether timing is on", view.timing),
             ("accelerators", "Accelerators in the cluster", view.accelerators),
@@ -89,6 +91,7 @@ class Metrics(Collector):
             ("hung_jobs", "Running jobs that have stopped looping", view.hung_jobs),
             ("restored_jobs", "Jobs that a restore holds", len(replica.state.held_by_restore)),
             ("servers_set_aside", "Servers that keep failing jobs", len(replica.state.set_aside)),
+            ("sick_servers", "Servers with jobs, whose health check keeps failing", sick),
             ("clock_error_seconds", "The worst clock error that is seen", worst_clock_ms / 1000),
         ):
             yield GaugeMetricFamily(f"hocket_{name}", meaning, value=value)
@@ -98,6 +101,10 @@ class Metrics(Collector):
         yield _by("state", "jobs", "Jobs, with those in the history", jobs)
         meaning = "Shares of accelerator time; only jobs that are seen to loop count as training"
         yield _by("use", "accelerator_time_ratio", meaning, asdict(view.goodput))
+        found = (each for each in replica.state.ledger.findings if each.holds)
+        rates = {cable_name(each.cable): each.gbps * 1e9 for each in found}
+        meaning = "The rate that is planned for a link on which probes have found a fault"
+        yield _by("link", "bad_link_bits_per_second", meaning, rates)
         yield from self._by_tenant
         for name, meaning in _OF_A_POOL.items():
             by_pool = {pool.name: getattr(pool, name) for pool in view.pools}

@@ -77,10 +77,16 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
 def _slowdowns(why: Why) -> Iterator[str]:
     if why.slowed_bursts_ms:
         now, best = map(words.ms, why.slowed_bursts_ms)
-        yield (
-            f"As measured, its bursts take {now}, where they once took {best}. The cause is "
-            "not known: it may be other traffic, a slow link, or that it sends more."
+        guess = (
+            " The cause is not known: it may be other traffic, a slow link, or that it sends more."
         )
+        cause = "" if why.bad_hardware else guess
+        yield f"As measured, its bursts take {now}, where they once took {best}.{cause}"
+    for bad in why.bad_hardware:
+        stays = (
+            f"stays there, because {bad.stays_because}" if bad.stays_because else "is to leave it"
+        )
+        yield f"It uses {bad.name}, which {bad.fault}. The job {stays}."
     if slow := why.job.straggler:
         yield (
             f"In nearly every loop the others wait for {slow.server_name}, whose compute takes "

@@ -8,6 +8,7 @@ from hocket.model.api import Done
 from hocket.scheduler.core import restore
 from hocket.scheduler.core.attempts import (
     backoff,
+    bad_links,
     bad_servers,
     checkpoints,
     hangs,
@@ -81,6 +82,8 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.RestartHung: hangs.restart,
     commands.LeaveSickServer: sick_servers.leave_sick,
     commands.LeaveSlowServer: sick_servers.leave_slow,
+    commands.LinkFound: bad_links.note_found,
+    commands.LeaveLinks: bad_links.leave,
     commands.AbortGang: standby.abort_gang,
     commands.CallOffStop: stop_proposals.call_off_overdue,
     commands.PartialRelease: lifecycle.release_partly,
@@ -142,6 +145,7 @@ def apply(state: State, entry: Entry) -> Changes:
     changes.facts += ledger.fair_share.count(ledger.uptime_s)
     _ring_alarms(state)
     bad_servers.try_again(state)
+    bad_links.try_again(state)
     agenda.work(state)
     for proposal in entry.proposals:
         try:

@@ -37,7 +37,7 @@ def standing_facts(state: State) -> Iterator[planning.Fact]:
     site: list[planning.Fact] = [
         *remembered(state),
         *([ledger.fair_share.fact()] if ledger.fair_share.on else []),
-        *(planning.LinkChanged(*link) for link in ledger.link_gbps.items()),
+        *(planning.LinkChanged(*link) for link in ledger.changed_gbps().items()),
         *map(state.quota_fact, ledger.quotas),
         *_sizes(state),
         *(

@@ -2,16 +2,38 @@
 
 `agent.telemetry.stalls` says how an agent knows. A hung job is only reported, unless its user asked
 for a restart. A restart needs all its servers to be connected, so that their reports are fresh.
+
+A job that has looped is expected to loop again in each later attempt. But it must first load its
+checkpoint, which nobody has timed. So one that does not is soon shown as hung, and restarted late.
 """
 
 from hocket.model import words
-from hocket.scheduler.core.attempts import transitions
+from hocket.scheduler.core.attempts import detours, transitions
 from hocket.scheduler.core.state.commands import RestartHung
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
 
 RESUMING_S = 600.0  # a job that was parked for a declined stop has this long to loop again
+TIMES_STARTUP = 4
+LOADING_S = 600.0  # at least, before an attempt that has not looped is restarted
+MOST_DOUBLINGS = 6  # of both, after false starts
+
+
+def false_starts(job: Job) -> int:
+    """For the job's next attempt."""
+    return 0 if job.latest.looped else job.latest.false_starts + (job.stop_cause == "hang")
+
+
+def first_loops_within_s(job: Job) -> float:
+    """For how long its tasks may show no progress before they loop. 0: nobody knows."""
+    return job.latest.expected_startup_s and _doubled(
+        job, job.spec.hung_after_s + TIMES_STARTUP * job.latest.expected_startup_s
+    )
+
+
+def _doubled(job: Job, seconds: float) -> float:
+    return seconds * 2.0 ** min(job.latest.false_starts, MOST_DOUBLINGS)
 
 
 def task_stalled(state: State, task: Task, stalled_s: float) -> None:
@@ -27,6 +49,11 @@ def task_stalled(state: State, task: Task, stalled_s: float) -> None:
 
 def is_due_for_restart(state: State, job: Job) -> bool:
     if job.latest.resumed_s and state.ledger.uptime_s < job.latest.resumed_s + RESUMING_S:
+        return False
+    ran_s = state.ledger.uptime_s - job.latest.placed_uptime_s
+    is_starting = job.latest.expected_startup_s and not job.latest.looped
+    may_be_loading = is_starting and ran_s < _doubled(job, LOADING_S)
+    if may_be_loading and not detours.meets_losses(state, job):
         return False
     servers = (state.servers[number] for number in job.placement.servers)
     return job.is_hung and job.spec.restart_if_hung and all(s.replica is not None for s in servers)

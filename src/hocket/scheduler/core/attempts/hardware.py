@@ -1,7 +1,8 @@
 """Faults of the hardware, which use none of a job's restarts and are not held against its recipe.
 
 An attempt has met one if a server of its own was lost or cut off, or failed the health check that
-follows each task. Exit codes and a job's output prove nothing.
+follows each task, or if a link above it began to drop packets.
+Exit codes and a job's output prove nothing.
 
 A job can also be what breaks its servers, and it must not work its way through the cluster. A sound
 server fails once in some hundred days, so many faults in a row that each came within a server-day
@@ -9,6 +10,7 @@ are put down to the job.
 """
 
 from hocket.model.messages import RELEASED_ATTEMPTS
+from hocket.scheduler.core.attempts import detours
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
@@ -37,7 +39,8 @@ def outlives_faults(state: State, job: Job) -> bool:
 def excuses(state: State, job: Job) -> bool:
     """Whether the job runs again after its failed attempt without using a restart."""
     is_likely = job.backoff.soon_faults < MOST_SOON or not came_soon(job)
-    return is_likely and outlives_faults(state, job) and fault(state, job) is not None
+    is_hardware = fault(state, job) is not None or detours.meets_losses(state, job)
+    return is_likely and outlives_faults(state, job) and is_hardware
 
 
 def came_soon(job: Job) -> bool:

@@ -31,13 +31,18 @@ def obstacle(state: State, job: Job) -> str:
     return ""
 
 
-def move(state: State, job: Job, reason: str, is_repeat: bool = False) -> None:
-    """`is_repeat`: the evidence is just like that for the last move, so that one did not help."""
+def move(
+    state: State, job: Job, reason: str, is_repeat: bool = False, returns: bool = False
+) -> None:
+    """`is_repeat`: the evidence is just like that for the last move, so that one did not help.
+
+    `returns`: the job is to start again on the same servers.
+    """
     now_s = state.ledger.uptime_s
     long_s = max(HELPED_SERVER_S / job.latest.width, LEAST_HELPED_S, 4 * _wait_s(job))
     has_helped = not is_repeat and now_s >= job.backoff.moved_s + long_s
     job = job.with_backoff(moves=1 if has_helped else job.backoff.moves + 1, moved_s=now_s)
-    stop_proposals.propose(state, job, reason, by_planner=True)
+    stop_proposals.propose(state, job, reason, by_planner=True, returns=returns)
 
 
 def _wait_s(job: Job) -> float:

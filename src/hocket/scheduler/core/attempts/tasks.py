@@ -55,7 +55,9 @@ def unwithdrawn(state: State, job: Job) -> Job:
 
 
 def looped(state: State, task: Task) -> None:
-    state.put_job(state.jobs[task.job].with_attempt(looped=True))
+    job = state.jobs[task.job]
+    startup_s = max(1.0, state.ledger.uptime_s - job.latest.placed_uptime_s)
+    state.put_job(job.with_attempt(looped=True, startup_s=startup_s))
 
 
 def held(state: State, task: Task) -> None:

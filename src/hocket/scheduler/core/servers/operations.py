@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.api import Done
 from hocket.model.planning import ClusterGrew, LinkChanged, TimingSwitched
-from hocket.scheduler.core.attempts import bad_servers, gang_ports, stop_proposals
+from hocket.scheduler.core.attempts import bad_links, bad_servers, gang_ports, stop_proposals
 from hocket.scheduler.core.servers import layout
 from hocket.scheduler.core.servers.presence import account_for, disowned
 from hocket.scheduler.core.state import commands, elements, pools
@@ -130,6 +130,7 @@ def set_link(state: State, command: commands.SetLink) -> Done:
     ledger, given = state.ledger, command.link
     if (link := given if isinstance(given, int) else ledger.cluster.topology.named(given)) is None:
         raise Refused("not_found", f"there is no link {given}")
+    bad_links.forget(state, link)
     if command.gbps is None:
         ledger.link_gbps.pop(link, None)
     else:

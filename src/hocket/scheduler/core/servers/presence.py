@@ -82,6 +82,9 @@ def _launch(state: State, task: Task) -> Launch:
     spec = elements.spec_to_run(state, job)
     spec = replace(spec, time_limit_s=job.time_left_s) if job.limit_used_s else spec
     attempt, row, orders = job.latest, state.row_of(task), orders_of(job)
+    has_paths = (
+        steered or (cluster.routing == "pinned" and attempt.detours) or not cluster.paths_known
+    )
     return Launch(
         job=job.id,
         attempt=job.attempt,
@@ -98,8 +101,11 @@ def _launch(state: State, task: Task) -> Launch:
         plan=own_part(job.plan, row.server),
         stop=orders.stop or (row.started and orders.command_ended),
         unless_begun=orders.unless_begun,
-        spines=cluster.spines if steered or not cluster.paths_known else 0,
-        cores=cluster.cores if steered or not cluster.paths_known else 0,
+        spines=cluster.spines if has_paths else 0,
+        cores=cluster.cores if has_paths else 0,
+        detours=attempt.detours if steered or cluster.routing == "pinned" else (),
+        false_starts=attempt.false_starts,
+        first_loops_within_s=hangs.first_loops_within_s(job),
         steered=steered,
         flows_seen=cluster.flows_seen,
         proposed_stop=orders.proposed_stop,

@@ -13,6 +13,7 @@ from msgspec.structs import astuple, replace
 
 from hocket.model.messages import Exit, Peer, SaveAdvice
 from hocket.model.plan import Placement
+from hocket.model.topology import Link
 
 ROWS_A_PAGE = 128
 
@@ -178,6 +179,10 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     in_kept_room: bool = False  # its job had kept servers until it was placed; see `rooms`
     looped: bool = False  # some task has looped often enough to be expected to go on
     last_loop_s: float = 0.0  # while it is hung, about when it last looped
+    startup_s: float = 0.0  # until it looped
+    expected_startup_s: float = 0.0  # that of the last attempt before it that looped
+    false_starts: int = 0  # attempts since that one, which hung before they looped
+    detours: tuple[Link, ...] = ()  # see `attempts.detours`
     lost_peers: tuple[int, ...] = ()  # the node ranks whose servers were fenced or rebooted
 
     proposal: ProposedStop | None = None

@@ -9,6 +9,7 @@ from typing import ClassVar
 
 from msgspec import Struct
 
+from hocket.model import topology
 from hocket.model.api import (
     Acknowledgement,
     Done,
@@ -221,6 +222,22 @@ class LeaveSlowServer(_Command, frozen=True):
     from_the_start: bool  # it was never seen to keep up in this attempt
 
 
+class LinkFound(_Command, frozen=True):
+    """Probes have shown a cable to be slow, or to drop packets."""
+
+    cable: topology.Link
+    gbps: float
+    lost: float
+
+
+class LeaveLinks(_Command, frozen=True):
+    """Gets a job off these bad cables. On a pinned fabric, renews all its detours."""
+
+    job: str
+    attempt: int
+    cables: tuple[topology.Link, ...]
+
+
 class CallOffStop(_Command, frozen=True):
     """Calls off a job's proposed stop, if the answers of its tasks are overdue."""
 
@@ -387,6 +404,8 @@ Command = (
     | RestartHung
     | LeaveSickServer
     | LeaveSlowServer
+    | LinkFound
+    | LeaveLinks
     | CallOffStop
     | PartialRelease
     | Reported

@@ -3,11 +3,13 @@
 from msgspec import Struct, field
 
 from hocket.model.cluster import Cluster
+from hocket.model.detours import links_of
 from hocket.model.job import RecipeStats
 from hocket.model.usage import FairShare
 from hocket.scheduler.core.state.fault_rate import FaultRate
 from hocket.scheduler.core.state.history_marks import HistoryMarks
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.links import Finding
 from hocket.scheduler.core.state.server import Lag, PowerOff
 from hocket.scheduler.core.state.spent import Spent
 
@@ -50,7 +52,8 @@ class Ledger(Struct):
     untold_attempt: int = 0  # the highest that any server has left out of `Status.released`
     cluster: Cluster = NO_CLUSTER
     cluster_pieces: tuple[bytes, ...] = ()  # of a large cluster, until the log has them all
-    link_gbps: dict[int, float] = {}  # where it is not as built
+    link_gbps: dict[int, float] = {}  # where an operator says that it is not as built
+    findings: tuple[Finding, ...] = ()  # of bad links
     timing: bool = True
     stops: bool = True  # the planner may stop jobs that allow it
     most_save_limit_s: float = 3600.0
@@ -75,6 +78,14 @@ class Ledger(Struct):
     def tenants(self) -> set[str]:
         """Those that an operator has set up."""
         return {*self.members, *self.quotas, *self.priority_limits, *self.fair_share.shares}
+
+    def changed_gbps(self) -> dict[int, float]:
+        """By link, the rates that are not as built: as reported or as found, whichever is less."""
+        changed = dict(self.link_gbps)
+        for finding in self.findings:
+            for link in links_of(self.cluster.topology, finding.cable) if finding.holds else ():
+                changed[link] = min(finding.gbps, changed.get(link, self.cluster.link_gbps[link]))
+        return changed
 
     def date_of(self, uptime_s: float) -> float:
         return self.origin_s + uptime_s

@@ -1,0 +1,175 @@
+"""Checks the cables above this server's rack and pod, for queues and losses.
+
+A check sends rounds of probes, one across each cable, that die at its upper end. One that comes
+back later than the round's quickest has waited in a queue. The scheduler knows what all jobs send
+there, so it says whether that is a fault: see `scheduler.telemetry.links`.
+
+Only a job's first and last server in each rack check: when it starts, when it sends less than it
+did, and otherwise rarely.
+"""
+
+import asyncio
+import math
+import random
+import socket
+import time
+from collections.abc import Mapping, Sequence
+from itertools import count, groupby
+from typing import NamedTuple, NoReturn
+
+from hocket.agent.network.meter import Meter
+from hocket.agent.network.packets import Ends
+from hocket.agent.network.probes import PROBES_A_SECOND, SPINE_HOP, any_ends
+from hocket.agent.network.switches import CORE_HOP, Switches
+from hocket.model.detours import CHECK_S, LEAST_LOST, MOST_SIGHTINGS, Sighting
+from hocket.model.messages import Launch, LinksChecked, Peer
+
+ROUNDS, SURVEY_ROUNDS = 50, 12  # a survey of many cables picks the few that are then checked
+FEW = round(PROBES_A_SECOND * CHECK_S / ROUNDS)
+MOST_CORES = 8  # of those that this server's own flows take
+QUEUED_S, LOST_S = 0.002, 2.0
+LOST_IN_A_ROW = 3  # a full queue, or a switch that limits its answers, loses them singly
+LEAST_BLOCKED = 0.25
+DEVIATIONS = 1.5  # by which a share is lowered, for the chance in so few probes
+SLOWED = 0.8  # of its best rate since the last check
+IN_A_ROW = 4  # checks, while they show something
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 10.0, 240.0  # so that a finding is renewed before it lapses
+LOOK_S = 2.0
+
+_PORTS = range(49_152, 65_536)
+
+
+class _Cable(NamedTuple):
+    upper: int
+    is_core: bool
+
+
+RoundTrips = Mapping[_Cable, float]  # in one round; infinite where the probe was lost
+
+
+def is_checker(launch: Launch) -> bool:
+    here = launch.peers[launch.node_rank]
+    beside = [peer for peer in launch.peers if peer.rack == here.rack]
+    return len(beside) < len(launch.peers) and here in (beside[0], beside[-1])
+
+
+def sightings(rounds: Sequence[RoundTrips], spines: int) -> tuple[Sighting, ...]:
+    """A core's cable lies behind a spine's, and is not blamed for what that one shows."""
+    found = []
+    for cable in rounds[-1]:
+        late = _late(rounds, cable)
+        share = sum(late) / len(late)
+        blocked = max(0.0, share - DEVIATIONS * math.sqrt(share * (1 - share) / len(late)))
+        runs = groupby(each[cable] == math.inf for each in rounds if min(each.values()) < math.inf)
+        lengths = (len(list(run)) for is_lost, run in runs if is_lost)
+        lost = sum(length for length in lengths if length >= LOST_IN_A_ROW) / len(rounds)
+        if blocked >= LEAST_BLOCKED or lost >= LEAST_LOST:
+            found.append(Sighting(*cable, round(max(blocked, lost), 3), round(lost, 3)))
+    near = {each.upper for each in found if not each.is_core}
+    own = (each for each in found if not (each.is_core and each.upper % spines in near))
+    return tuple(own)[:MOST_SIGHTINGS]
+
+
+def _late(rounds: Sequence[RoundTrips], cable: _Cable) -> list[bool]:
+    return [each[cable] > min(each.values()) + QUEUED_S for each in rounds]
+
+
+class LinkChecks:
+    def __init__(
+        self, launch: Launch, peers: Mapping[bytes, Peer], switches: Switches, meter: Meter
+    ) -> None:
+        self.unsent: LinksChecked | None = None
+        self._numbers = count(random.getrandbits(32))
+        self._launch, self._peers, self._switches, self._meter = launch, peers, switches, meter
+        here = launch.peers[launch.node_rank]
+        self._far = [address for address, peer in peers.items() if peer.rack != here.rack]
+        self._beyond = {peer.server: to for to, peer in peers.items() if peer.pod != here.pod}
+        self._across: dict[_Cable, Ends] = {}  # a flow that crosses each
+
+    async def run(self) -> NoReturn:
+        await asyncio.sleep(FIRST_PAUSE_S)
+        pause_s = FIRST_PAUSE_S
+        while True:
+            was_idle = not self._meter.bytes_a_second
+            for _ in range(IN_A_ROW):
+                checked = LinksChecked(next(self._numbers), await self._check())
+                if not checked.sightings:
+                    break
+                self.unsent = checked
+            waited_s = await self._wait(pause_s, was_idle)
+            is_restless = waited_s < 2 * pause_s  # as a job with long loops always is
+            pause_s = min(2 * pause_s, LONGEST_PAUSE_S / 2) if is_restless else FIRST_PAUSE_S
+
+    async def _wait(self, least_s: float, was_idle: bool) -> float:
+        """Until the next check is due. Returns how long that was."""
+        began_s, best = time.monotonic(), self._meter.bytes_a_second
+        while (waited_s := time.monotonic() - began_s) < LONGEST_PAUSE_S:
+            best = max(best, now := self._meter.bytes_a_second)
+            if waited_s >= least_s and (now < SLOWED * best or (was_idle and best)):
+                break
+            await asyncio.sleep(LOOK_S)
+        return waited_s
+
+    async def _check(self) -> tuple[Sighting, ...]:
+        if not await self._switches.learn(self._launch, self._peers):
+            return ()
+        await self._find_spines()
+        await self._find_cores()
+        cables = list(self._across)
+        if len(cables) > FEW and (survey := await self._probe(cables, SURVEY_ROUNDS)):
+            *worst, best = sorted(survey[-1], key=lambda cable: -sum(_late(survey, cable)))
+            cables = [*worst[: FEW - 1], best]
+        rounds = await self._probe(cables, ROUNDS) if len(cables) > 1 else []
+        return sightings(rounds, self._launch.spines) if rounds else ()
+
+    async def _probe(self, cables: Sequence[_Cable], times: int) -> list[RoundTrips]:
+        """Leaves out cables from which the routers have taken the flow. Empty if that is all."""
+        rounds, every_s = [], max(CHECK_S / ROUNDS, len(cables) / PROBES_A_SECOND)
+        flows = {cable: self._across[cable] for cable in cables}
+        async with asyncio.TaskGroup() as group:
+            for _ in range(times):
+                if not self._switches.prober.has_plenty:
+                    return []
+                order = random.sample(cables, len(cables))
+                rounds.append({c: group.create_task(self._time(c, flows[c])) for c in order})
+                await asyncio.sleep(every_s * random.uniform(0.5, 1.5))
+        kept = [cable for cable in cables if cable in self._across]
+        return [{cable: each[cable].result() for cable in kept} for each in rounds] if kept else []
+
+    async def _time(self, cable: _Cable, ends: Ends) -> float:
+        switches, hop = self._switches, CORE_HOP if cable.is_core else SPINE_HOP
+        if (answer := await switches.prober.probe(socket.IPPROTO_UDP, ends, hop, LOST_S)) is None:
+            return math.inf
+        if answer.address != switches.address_of(*cable):
+            self._across.pop(cable, None)
+        return answer.round_trip_s
+
+    async def _find_spines(self) -> None:
+        """Flows that nobody answers are taken to cross the cable of a spine that never does."""
+        switches, unanswered = self._switches, []
+        missing = {_Cable(spine, False) for spine in range(self._launch.spines)} - set(self._across)
+        for _ in range(5):
+            if not (missing and switches.prober.has_plenty):
+                return
+            flows = [any_ends(random.choice(self._far)) for _ in range(2 * self._launch.spines)]
+            probes = (switches.prober.probe(socket.IPPROTO_UDP, e, within_s=LOST_S) for e in flows)
+            for ends, answer in zip(flows, await asyncio.gather(*probes), strict=True):
+                if answer is None:
+                    unanswered.append(ends)
+                elif (
+                    not answer.arrived and (spine := switches.spine_at(answer.address)) is not None
+                ):
+                    self._across[_Cable(spine, False)] = ends
+            missing -= set(self._across)
+        if len(unanswered) >= 3 * len(missing):
+            self._across.update(zip(sorted(missing), unanswered, strict=False))
+
+    async def _find_cores(self) -> None:
+        own = self._meter.outflows
+        for server, core in zip(own.destinations, own.spines, strict=True) if own else ():
+            cable, to = _Cable(core, True), self._beyond.get(server)
+            has_room = sum(each.is_core for each in self._across) < MOST_CORES
+            if to and core >= 0 and cable not in self._across and has_room:
+                ends, ports = any_ends(to), random.sample(_PORTS, len(_PORTS) // 4)
+                if port := await self._switches.port_for(core, socket.IPPROTO_UDP, ends, ports):
+                    self._across[cable] = ends._replace(source_port=port)

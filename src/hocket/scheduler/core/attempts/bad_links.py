@@ -1,0 +1,117 @@
+"""Links that were found to be bad, and how jobs get off those and off the ones that were reported.
+
+A cable that goes bad under a running job is added to its `detours` at once on a pinned fabric. On
+any other, the job must be moved to get new connections.
+
+An idle link shows no sign of being slow. So a finding lapses, and lasts longer each time in a row.
+"""
+
+from msgspec.structs import replace
+
+from hocket.model import words
+from hocket.model.detours import cable_name, cable_of, links_of
+from hocket.model.planning import LinkChanged
+from hocket.model.topology import Link
+from hocket.scheduler.core.attempts import bad_servers, detours, moves
+from hocket.scheduler.core.state.commands import LeaveLinks, LinkFound
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.links import Finding
+from hocket.scheduler.core.state.state import State
+
+FIRST_PAUSE_S = 600.0
+REMEMBERED_S = 86_400.0  # after it has lapsed
+MOST_FOUND = 128  # on the site. Beyond that, as beyond half of a rack's, the probes are in doubt
+
+
+def is_news(state: State, command: LinkFound) -> bool:
+    """Whether the command would change anything."""
+    ledger, cable = state.ledger, command.cable
+    if not (links := links_of(ledger.cluster.topology, cable)):
+        return False
+    if all(ledger.link_gbps.get(link) == 0 for link in links):
+        return False
+    found = [each for each in ledger.findings if each.holds]
+    if known := next((each for each in found if each.cable == cable), None):
+        has_worsened = command.lost > known.lost + 0.5 or (command.lost and not known.lost)
+        return bool(has_worsened) or known.until_s < ledger.uptime_s + FIRST_PAUSE_S / 2
+    beside = sum(each.cable._replace(upper=cable.upper) == cable for each in found)
+    cables = ledger.cluster.cores if cable.is_core else ledger.cluster.spines
+    return len(found) < MOST_FOUND and beside < cables // 2
+
+
+def note_found(state: State, command: LinkFound) -> None:
+    if not is_news(state, command):
+        return
+    ledger, cable = state.ledger, command.cable
+    known = next((each for each in ledger.findings if each.cable == cable), None)
+    times = known.times + (not known.holds) if known else 0
+    pause_s = bad_servers.growing_pause_s(FIRST_PAUSE_S, times)
+    finding = Finding(cable, command.gbps, command.lost, ledger.uptime_s + pause_s, times)
+    others = sorted((each for each in ledger.findings if each is not known), key=lambda f: f.holds)
+    ledger.findings = (*others, finding)[-2 * MOST_FOUND :]
+    state.changes.notes.append(f"The link {cable_name(cable)} {finding.fault}.")
+    _tell_planner(state, cable)
+
+
+def forget(state: State, link: int) -> None:
+    """An operator's word on a link replaces what was found."""
+    cable, before = cable_of(state.ledger.cluster.topology.link(link)), state.ledger.findings
+    state.ledger.findings = tuple(each for each in before if each.cable != cable)
+    if len(state.ledger.findings) < len(before):
+        _tell_planner(state, cable)
+
+
+def try_again(state: State) -> None:
+    ledger = state.ledger
+    for due in [each for each in ledger.findings if each.until_s <= ledger.uptime_s]:
+        ledger.findings = tuple(each for each in ledger.findings if each is not due)
+        if due.holds:
+            ledger.findings += (replace(due, holds=False, until_s=due.until_s + REMEMBERED_S),)
+            state.changes.notes.append(f"The link {cable_name(due.cable)} is tried again.")
+            _tell_planner(state, due.cable)
+
+
+def _tell_planner(state: State, cable: Link) -> None:
+    cluster, changed = state.ledger.cluster, state.ledger.changed_gbps()
+    for link in links_of(cluster.topology, cable):
+        state.changes.facts.append(LinkChanged(link, changed.get(link, cluster.link_gbps[link])))
+
+
+def leave(state: State, command: LeaveLinks) -> None:
+    job = state.jobs.get(command.job)
+    if not (job and job.is_placed and job.attempt == command.attempt):
+        return
+    now = detours.among(detours.bad_cables(state), job.latest.peers)
+    if state.ledger.cluster.routing == "pinned":
+        if now != job.latest.detours:
+            event = f"is steered off {_names(now)}" if now else "may use all its links again"
+            state.put_job(job.with_attempt(detours=now), event)
+            state.changes.servers.update(job.placement.servers)
+    elif (new := tuple(filter(now.__contains__, command.cables))) and not obstacle(state, job, new):
+        reason = f"its flows cross a bad link, {_names(new)}"
+        moves.move(state, job, reason, returns=can_steer_anew(state))
+
+
+def obstacle(state: State, job: Job, cables: tuple[Link, ...]) -> str:
+    """Why a job is not moved off these cables. Empty if it may be."""
+    cluster = state.ledger.cluster
+    if set(cables) <= set(job.latest.detours):
+        return "it was placed when that was known, so a move would not help"
+    if why := moves.obstacle(state, job):
+        return why
+    if can_steer_anew(state):
+        return ""
+    lowers = {(cable.lower, cable.is_core) for cable in cables}
+    below = sum(bool(lowers & {(p.rack, False), (p.pod, True)}) for p in job.latest.peers)
+    idle = state.counters.of_pool[cluster.pool(job.spec.pool).name].idle
+    return "" if idle >= below else "flows cannot be steered here, and too few servers are idle"
+
+
+def can_steer_anew(state: State) -> bool:
+    """Whether a job gets off a link by starting again on the same servers."""
+    cluster = state.ledger.cluster
+    return cluster.routing == "probed" and cluster.flows_seen and cluster.spines > 1
+
+
+def _names(cables: tuple[Link, ...]) -> str:
+    return words.listing([cable_name(cable) for cable in cables])
