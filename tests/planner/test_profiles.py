@@ -92,3 +92,9 @@ def test_bursts_slowed_by_a_neighbour_are_not_taken_for_the_jobs_own() -> None:
     host = Host(TRUTH)
     host.run(TRUTH, 300, slowed=1.6, hindrance=2)
     assert host.changes == 0
+
+
+def test_a_link_that_slows_down_is_not_learned() -> None:
+    host = Host(None)
+    host.run(TRUTH, 40)
+    assert_near(host.run(TRUTH, 100, slowed=10), TRUTH)

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from hocket.agent.core.events import TaskId, TaskLooped, TaskStalled
 from hocket.agent.shim.launch_table import LaunchEntry, LaunchTable, StallNote, write_entry
@@ -156,3 +157,10 @@ def test_traffic_stands_in_for_a_gate_while_it_can_be_seen(server: Server) -> No
     assert server.wait(44) == [40]
     server.traffic = None
     assert server.wait(600) == [0]
+
+
+def test_a_restart_that_never_loops_stalls_if_the_last_attempt_looped(server: Server) -> None:
+    server.launch = replace(server.launch, first_loops_within_s=100.0)
+    assert server.wait(100) == []
+    assert server.wait(4) == [100] and not server.said_looped
+    assert server.loop() + server.wait(44) == [0, 40]

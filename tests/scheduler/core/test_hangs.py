@@ -4,6 +4,7 @@ import pytest
 
 from hocket.model.messages import Status, TaskStatus
 from hocket.model.spec import JobSpec
+from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import OK, Driver
@@ -71,3 +72,25 @@ def test_a_restart_that_is_under_way_is_judged_again(site: Driver, change: str) 
 def test_a_restart_needs_restarts() -> None:
     with pytest.raises(ValueError, match="must allow some restarts"):
         JobSpec(("true",), restart_if_hung=True)
+
+
+def test_a_restart_that_never_loops_is_given_longer_each_time(site: Driver) -> None:
+    job = site.run(JobSpec(("true",), accelerators=16, restarts=5, restart_if_hung=True), 0, 1)
+    site.wait(10)
+    site.say(0, job, looped=True)
+    for attempt, (within_s, loading_s) in enumerate([(0, 0), (80, 600), (160, 1200)], 1):
+        assert desired(site.state, 0).launches[0].first_loops_within_s == within_s
+        for server in 0, 1:
+            site.say(server, job)
+            site.say(server, job, stalled_s=40)
+        if loading_s:
+            site.wait(loading_s - 1)
+            watch(site, 12)
+            assert site.state.hung == {job}
+        site.wait(1)
+        watch(site, 12)
+        for server in 0, 1:
+            site.report(server, job, OK, attempt=attempt)
+        site.wait(10)
+        site.place(job, 0, 1)
+    assert desired(site.state, 0).launches[0].false_starts == 2

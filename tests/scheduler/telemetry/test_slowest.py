@@ -122,3 +122,17 @@ def test_a_job_with_no_gate_is_as_the_server_with_the_longest_bursts_sees_it() -
         160,
         130,
     ]
+
+
+@pytest.mark.parametrize("sound_loops", [0, 100])
+def test_a_lag_counts_once_it_has_lasted_and_ends_with_it(sound_loops: int) -> None:
+    stragglers = Merger(servers=3).stragglers
+    for loop in range(sound_loops):
+        stragglers.add(loop % 3, 1, 200, BURST_MS)
+    for loop in range(130):
+        assert loop > 100 or not stragglers.lasting
+        stragglers.add(1, 100, 200, BURST_MS)
+    assert stragglers.lasting == (1, 0.5, not sound_loops)
+    for loop in range(20):
+        stragglers.add(loop % 3, 1, 200, BURST_MS)
+    assert not stragglers.lasting

@@ -73,7 +73,8 @@ class Watch:
         if progress.token != self._token:
             self._token, self._moved_s, self.stalled_s = progress.token, now_s, 0.0
             if progress.is_habit:
-                self.longest_pause_s = max(self.longest_pause_s, quiet_s, PING_EVERY_S)
+                pause_s = 0.0 if self._first_s and not self.longest_pause_s else quiet_s
+                self.longest_pause_s = max(self.longest_pause_s, pause_s, PING_EVERY_S)
         elif limit_s and quiet_s > limit_s:
             self.stalled_s = limit_s
 

@@ -27,6 +27,7 @@ LEAST_USE = 0.002  # on an idle link, late answers come from the switch's own pr
 LOSSY_RATE = 0.01  # of its own, for which a link that drops packets is planned
 DEAD = 0.9  # of the time lost. No job could save across it, so a move must wait for a hang
 LEAST_HARM = 0.5  # of a job's burst, that its bytes need on the link
+TRICKLE = 0.02  # of what a server sends
 CONFIRMED_WITHIN_S = 120.0
 NEW_S = 60.0  # by then a job that sends has been seen to
 FRESH_S = 20.0  # for which a job's crossings are not worked out again
@@ -155,7 +156,7 @@ class LinkWatch:
     def _hinders(self, cable: Link, job: Job) -> bool:
         crossings, track = self._crossings_of(job), self._loops.tracks.get(job.id)
         is_steered = self._state.ledger.cluster.routing in ("probed", "pinned")
-        if is_steered and cable in job.latest.detours and not crossings.seen_on(cable):
+        if is_steered and cable in job.latest.detours and crossings.seen_on(cable) < TRICKLE:
             return False
         has_slowed = job.is_hung or self._loops.slowed_bursts_ms(job.id) is not None
         if not (gbps := self._bad[cable]):  # the routers may have taken its flows elsewhere

@@ -1,0 +1,58 @@
+"""What rounds of probes show, and a real job on a link that slows down."""
+
+import math
+import subprocess
+
+import pytest
+
+from hocket.agent.network.link_checks import sightings
+from hocket.lab.lab import Lab, lab_cluster
+from hocket.lab.trial import Emulation, Trial
+from hocket.model.job import Profile
+from tests.lab.planner import await_planner
+from tests.waiting import eventually
+
+QUICK, QUEUED, LOST = 0.0001, 0.05, math.inf
+SPINE, OTHER, CORE = (1, False), (0, False), (5, True)
+
+
+def seen(**by_cable):
+    cables = {"spine": SPINE, "other": OTHER, "core": CORE}
+    columns = {cables[name]: times for name, times in ({"other": [QUICK] * 50} | by_cable).items()}
+    rounds = [{cable: times[n] for cable, times in columns.items()} for n in range(50)]
+    return {(each.upper, each.is_core): (each.blocked, each.lost) for each in sightings(rounds, 4)}
+
+
+def test_a_standing_queue_and_outages_are_seen():
+    assert seen(spine=[QUEUED] * 50) == {SPINE: (1, 0)}
+    assert seen(spine=[LOST] * 10 + [QUICK] * 40) == {SPINE: (0.2, 0.2)}
+
+
+def test_a_brief_queue_single_losses_and_what_hits_all_cables_are_not():
+    assert not seen(spine=([QUEUED] + [QUICK] * 4) * 10)
+    assert not seen(spine=([LOST] + [QUICK] * 4) * 10)
+    assert not seen(spine=[LOST] * 50, other=[LOST] * 50)
+    assert not seen(spine=[QUEUED] * 50, other=[QUEUED] * 50)
+
+
+def test_a_core_is_not_blamed_for_the_spine_before_it():
+    assert list(seen(spine=[QUEUED] * 50, core=[QUEUED] * 50)) == [SPINE]
+    assert list(seen(spine=[QUICK] * 50, core=[QUEUED] * 50)) == [CORE]
+
+
+@pytest.mark.usefixtures("nftables")
+def test_a_dead_link_is_named_and_the_next_job_keeps_off_it_both_ways(tmp_path):
+    cluster = lab_cluster(2, 2, spines=2, routing="probed", link_gbps=0.05)
+    first, second = (Emulation(name, 4, Profile(200, 0.3, 0.02), 1) for name in ("a", "b"))
+    with Lab(cluster, tmp_path / "lab", replicas=1) as lab, lab.client() as client:
+        await_planner(lab)
+        trial = Trial(lab)
+        trial.start([first])
+        eventually(lambda: trial.status(first).measured)
+        queue = ["tc", "qdisc", "replace", "dev", "spine1", "root", "pfifo", "limit", "0"]
+        subprocess.run([*lab.fabric.enter("rack1"), *queue], check=True)
+        named = eventually(lambda: [link.name for link in client.links() if link.fault])
+        assert named == ["rack1>spine1", "spine1>rack1"]
+        client.cancel(trial.ids[first])
+        trial.start([second])
+        eventually(lambda: trial.status(second).measured)
