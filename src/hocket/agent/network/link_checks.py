@@ -26,7 +26,7 @@ from hocket.model.messages import Launch, LinksChecked, Peer
 
 ROUNDS, SURVEY_ROUNDS = 50, 12  # a survey of many cables picks the few that are then checked
 FEW = round(PROBES_A_SECOND * CHECK_S / ROUNDS)
-MOST_CORES = 8  # of those that this server's own flows take
+MOST_CORES = 16
 QUEUED_S, LOST_S = 0.002, 2.0
 LOST_IN_A_ROW = 3  # a full queue, or a switch that limits its answers, loses them singly
 LEAST_BLOCKED = 0.25
@@ -165,11 +165,16 @@ class LinkChecks:
             self._across.update(zip(sorted(missing), unanswered, strict=False))
 
     async def _find_cores(self) -> None:
-        own = self._meter.outflows
-        for server, core in zip(own.destinations, own.spines, strict=True) if own else ():
-            cable, to = _Cable(core, True), self._beyond.get(server)
-            has_room = sum(each.is_core for each in self._across) < MOST_CORES
-            if to and core >= 0 and cable not in self._across and has_room:
-                ends, ports = any_ends(to), random.sample(_PORTS, len(_PORTS) // 4)
+        """All where they are few, and otherwise those that this server's own flows take."""
+        launch, own = self._launch, self._meter.outflows
+        flows = zip(own.destinations, own.spines, strict=True) if own else ()
+        cores = [core for server, core in flows if server in self._beyond and core >= 0]
+        cores += (n for pin in launch.plan.pins if pin.source in self._beyond for n in pin.spines)
+        if launch.cores <= MOST_CORES:
+            cores = list(range(launch.cores))
+        for core in list(dict.fromkeys(cores))[:MOST_CORES] if self._beyond else ():
+            if _Cable(core, True) not in self._across and self._switches.prober.has_plenty:
+                ends = any_ends(random.choice(list(self._beyond.values())))
+                ports = random.sample(_PORTS, len(_PORTS) // 4)
                 if port := await self._switches.port_for(core, socket.IPPROTO_UDP, ends, ports):
-                    self._across[cable] = ends._replace(source_port=port)
+                    self._across[_Cable(core, True)] = ends._replace(source_port=port)
