@@ -16,6 +16,7 @@ from the bad one. Where there is some, it is now used. Where the two cases are t
 | a crash just before a limit | The limit is dated by the clock that already dates crashes. | A lost server has no such date, and keeps the slack of 5 s. |
 | a withdrawn job that had begun | The order to stop a job of one server holds only for a task that has not begun. | |
 | a step that asks a service | It reads from a network socket, in the training's thread. | Native clients, and other programs' files |
+| a neighbour has `MASTER_PORT`, with no BPF | The agent tries the port, and else one 200 higher. | A neighbour that comes later |
 | `source "$BASH_ENV"` | It is the prelude's plain path, and the job's own is in `HOCKET_BASH_ENV`. The client puts it back for steps and new jobs. | |
 
 ## Not chosen
@@ -26,10 +27,19 @@ from the bad one. Where there is some, it is now used. Where the two cases are t
 - Skipping a checkpoint whose `on_save` did not end is simpler. With `save_total_limit=1` it would lose the whole run.
 - Replaying the clock would let every step be compared, but a reading that the step keeps would be stale.
 - Counting a neighbour that did not answer as a cut would restart a script's own failure on a busy server.
+- Landlock can refuse a port with no cgroup, but a step could then neither debug its job nor enter its container (not run).
 
 ## Runs that 0.2 stopped
 
 We stopped the habits' scripts with that release after steps 2 and 5, and resumed them with this code. The guess about second trainings
-was right: 0.2 read a batch ahead, which draws a number. Every later training of such a run now does that too. The run found one more: a loader that is
-made anew each epoch was made twice in the first. A dataset's own generator was seeded for each batch by a name from 0.2's discovery.
+was right: 0.2 read a batch ahead, which draws a number. Every later training of such a run now does that too. The run found two more: a loader that is
+made anew each epoch was made twice in the first, and an `itertools.count` that had been replaced was counted up to 2**50. A dataset's own generator was seeded for each batch by a name from 0.2's discovery.
 Repeating that would bring discovery back, so such a checkpoint is refused by name.
+
+| 406 checkpoints: 0.2 resumes them | now exact | now fail | now silently wrong |
+| --- | --- | --- | --- |
+| exactly | 256 | 6, all by name | 0 |
+| with an error | 6 | 98 | 0 |
+| silently wrong | 3 | 0 | 37 |
+
+The last 37 lack state that 0.2 never saw. Failing a run in which anything unnamed changes later would catch some, and would fail sound runs too.

@@ -170,12 +170,7 @@ def needs_bpf() -> None:
         trial.remove()
 
 
-UNGUARDED = pytest.mark.xfail(strict=True, reason="without cgroups nothing guards ports")
-
-
-@pytest.mark.parametrize(
-    "option", ["--limits", "--no-limits", pytest.param("--no-cgroups", marks=UNGUARDED)]
-)
+@pytest.mark.parametrize("option", ["--limits", "--no-limits", "--no-cgroups"])
 def test_no_neighbour_can_take_a_job_s_port(
     server: AgentProcess, scheduler: Scheduler, option: str
 ) -> None:

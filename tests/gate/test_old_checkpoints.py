@@ -62,9 +62,10 @@ def resume(folder, archive, case, stops_at=(), more=""):
         ("Lightning-second-training", "a second training, after a changed number", []),
         ("Lightning-second-training", "a second training, after a changed number", [1]),
         ("Lightning-stages", "stages that are counted", []),
+        ("Lightning-count", "a count that begins at 2**50", []),
     ],
 )
-def test_later_data_is_drawn_as_that_release_drew_it(tmp_path, archive, case, stops_at):
+def test_draws_loaders_and_counts_go_on_as_under_that_release(tmp_path, archive, case, stops_at):
     job, result = resume(tmp_path, archive, case, stops_at)
     assert (job.error, job.results, job.attempts) == ("", [result], 1 + len(stops_at))
 

@@ -11,6 +11,7 @@ import socket
 import subprocess
 from collections.abc import Iterable
 from contextlib import suppress
+from itertools import filterfalse
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -21,6 +22,7 @@ from hocket.model.messages import Launch
 
 GUARDED_OFFSET = 200  # above the port that the scheduler names
 
+_MOST_PORTS, _TRIES = 1 << 16, 8
 _CLOSED_STATES = "time-wait", "fin-wait-1", "fin-wait-2", "closing", "last-ack"
 _SOCKET_PROGRAM, _AFTER_BIND_HOOKS = 9, (12, 13)  # for IPv4 and IPv6
 _PORT = 2  # a register
@@ -28,10 +30,19 @@ _PORT_AT = 44  # in a `bpf_sock`
 
 
 def with_guarded_port(launch: Launch) -> Launch:
-    if len(launch.peers) > 1:
-        return launch
-    [peer] = launch.peers
-    return replace(launch, peers=(replace(peer, port=peer.port + GUARDED_OFFSET),))
+    return _with_port(launch, launch.peers[0].port + GUARDED_OFFSET)
+
+
+def with_free_port(launch: Launch) -> Launch:
+    """Where nothing guards it. Each port that is tried still belongs to this slot alone."""
+    named = launch.peers[0].port
+    ports = range(named, _MOST_PORTS, GUARDED_OFFSET)[:_TRIES] if len(launch.peers) == 1 else ()
+    return _with_port(launch, next(filterfalse(_is_taken, ports), named))
+
+
+def _with_port(launch: Launch, port: int) -> Launch:
+    peer, *others = launch.peers
+    return launch if others else replace(launch, peers=(replace(peer, port=port),))
 
 
 def ports_of_others(launch: Launch) -> list[int]:
@@ -54,14 +65,18 @@ def clear_port(port: int) -> None:
 
     That needs `ss`, and a kernel that allows it. Otherwise they go in a minute or two.
     """
-    if any(_is_taken(port, family) for family in (socket.AF_INET, socket.AF_INET6)):
+    if _is_taken(port):
         states = [word for state in _CLOSED_STATES for word in ("state", state)]
         command = ["ss", "--kill", "--tcp", "--numeric", *states, "sport", "=", f":{port}"]
         with suppress(OSError, subprocess.TimeoutExpired):
             subprocess.run(command, capture_output=True, timeout=CLEAR_PORT_S, check=False)
 
 
-def _is_taken(port: int, family: int) -> bool:
+def _is_taken(port: int) -> bool:
+    return any(_is_bound(port, family) for family in (socket.AF_INET, socket.AF_INET6))
+
+
+def _is_bound(port: int, family: int) -> bool:
     try:
         with socket.socket(family) as trial:
             trial.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)

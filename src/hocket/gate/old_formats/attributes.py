@@ -7,10 +7,10 @@ which starts at a root, a module's globals, a class or a closure's variable.
 import pickle
 import re
 import sys
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from itertools import count
+from itertools import count, islice
 from pathlib import Path
 from types import CellType, FunctionType, MethodType
 from typing import Any
@@ -28,6 +28,7 @@ Key = tuple[str, str]
 
 _STEP = re.compile(r"globals\(.*?\)|\[\d+\]|[^.\[]+")
 _GENERATORS = "Generator", "RandomState", "Random"
+_MOST_COUNTED = 1 << 32  # by one run; a count that is further on began somewhere else
 
 
 class OldAttributes:
@@ -102,6 +103,7 @@ class OldAttributes:
 
     def _put(self, place: Place, packed: Any, is_buffer: bool, is_in_place: bool) -> None:
         (owner, name), old = place, get_at(place)
+        is_count = packed[0] == "count" and type(old) is count
         if packed[0] == "gone":
             with suppress(AttributeError, KeyError):
                 owner.pop(name) if isinstance(owner, dict) else delattr(owner, name)
@@ -111,10 +113,7 @@ class OldAttributes:
             pass
         elif is_generator(owner):
             with_state(owner, value)
-        elif is_in_place and type(old) is type(value) is count:
-            for _ in range(*_range_between(old, value)):
-                next(old)
-        elif not (is_in_place and fill(old, value)):
+        elif not (is_in_place and (_count_on if is_count else fill)(old, value)):
             if is_buffer and name not in owner._buffers:
                 owner.register_buffer(name, value, persistent=False)
             set_at(place, value)
@@ -191,9 +190,12 @@ def is_generator(it: Any) -> bool:
     return type(it).__name__ in _GENERATORS and is_of_library(type(it))
 
 
-def _range_between(old: Any, new: Any) -> tuple[int, ...]:
-    start, stop = ([*map(int, re.findall(r"-?\d+", repr(it)))] for it in (old, new))
-    return start[0], *stop
+def _count_on(old: Any, new: Any) -> bool:
+    """In place, since others may refer to it."""
+    (start, *step), (stop, *_) = (map(int, re.findall(r"-?\d+", repr(it))) for it in (old, new))
+    if 0 < (steps := (stop - start) // (sum(step) or 1)) <= _MOST_COUNTED:
+        deque(islice(old, steps), 0)
+    return repr(old) == repr(new)
 
 
 def _fill_optimizer(optimizer: Any, value: Any) -> None:
