@@ -24,7 +24,7 @@ KEEP_S = 600.0
 def is_earned(state: State, job: Job) -> bool:
     """Whether the job is to keep its servers if it runs again. Every task must be gone."""
     attempt, cause = job.latest, job.stop_cause
-    if job.room or not _could_keep(state, job):
+    if job.room or not could_keep(state, job):
         return False
     if cause == "checkpoint":
         servers = (state.servers[number] for number in job.placement.servers)
@@ -42,12 +42,12 @@ def awaits_tasks_until_s(state: State, job: Job) -> float:
     Never past its time limit, on which a promised start may rest.
     """
     attempt, is_cut_short = job.latest, job.stop_cause in ("failure", "hang", "checkpoint")
-    if not (is_cut_short and _could_keep(state, job) and hardware.outlives_faults(state, job)):
+    if not (is_cut_short and could_keep(state, job) and hardware.outlives_faults(state, job)):
         return 0.0
     return min(attempt.stopped_uptime_s + KEEP_S, job.request.killed_s(attempt.placed_uptime_s))
 
 
-def _could_keep(state: State, job: Job) -> bool:
+def could_keep(state: State, job: Job) -> bool:
     attempt, pool = job.latest, state.ledger.cluster.pool(job.spec.pool)
     has_whole_servers = len(job.placement.slots) == pool.accelerators_per_server
     is_trusted = (attempt.looped or attempt.in_kept_room) and not job.restored
