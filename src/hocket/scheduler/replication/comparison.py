@@ -12,7 +12,6 @@ A snapshot is made only of a confirmed state, since every replica that starts la
 
 import asyncio
 import logging
-import math
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -31,6 +30,8 @@ from hocket.scheduler.timeouts import now_s
 logger = logging.getLogger(__name__)
 
 DIGESTS_KEPT = 16
+HURRY = 4  # times the usual pace, for a digest that is late
+MOST_STEPS_A_TURN = 50  # of the event loop
 
 Verdict = Literal[
     "confirmed",
@@ -59,7 +60,7 @@ class Comparison:
         self._period = 0  # of the last entry
         self._due: Sample | None = None
         self._wake = asyncio.Event()
-        self._digester, self._digester_made_s = Digester(), -math.inf
+        self._digester = Digester()
         self._sound: tuple[Sample, int, Verdict] | None = None  # the latest, with its digest
         self._last_with_own_rules = 0  # a position; see `upgrade`, whose notes no snapshot keeps
         self._must_reload = False
@@ -80,11 +81,34 @@ class Comparison:
 
     async def run(self) -> None:
         await self._log_follower.barrier()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_rehashing())
+            await self._keep_comparing()
+
+    async def _keep_rehashing(self) -> None:
+        """So that a record which was changed in place, as by bad memory, shows in a comparison.
+
+        That takes many seconds, so it goes on beside the digests that are due.
+        """
+        began_s = now_s()
+        while True:
+            await asyncio.sleep(timeouts.ELECTION_S)
+            rest_s = timeouts.REHASH_A_RECORD_S * len(self._sound[0].image) if self._sound else 0
+            if self._sound and now_s() - began_s > max(rest_s, timeouts.COMPARE_S):
+                began_s = now_s()
+                await self._rehash(self._sound[0].image, self._sound[1])
+
+    async def _rehash(self, image: Image, digest: int) -> None:
+        fresh = Digester()
+        try:
+            if await self._digest(fresh, image, may_hurry=False) != digest:
+                self._digester = fresh
+        except MsgspecError:
+            self._digester = Digester()  # so that the next digest fails too
+
+    async def _keep_comparing(self) -> None:
         while True:
             sample = await self._next_sample()
-            if now_s() - self._digester_made_s > timeouts.REHASH_A_RECORD_S * len(sample.image):
-                # So that a record which was changed in place, as by bad memory, shows too.
-                self._digester, self._digester_made_s = Digester(), now_s()
             try:
                 digest = await self._digest(self._digester, sample.image)
             except MsgspecError:
@@ -136,10 +160,17 @@ class Comparison:
         sample, self._due = self._due, None
         return sample
 
-    async def _digest(self, digester: Digester, image: Image) -> int:
+    async def _digest(self, digester: Digester, image: Image, may_hurry: bool = True) -> int:
+        """It keeps its pace however long the loop's turns are, by taking more steps in each."""
+        steps = 1.0
         for _ in digester.take(image):
-            is_urgent = self._due or self._log_follower.divergence
-            await asyncio.sleep(0 if is_urgent else timeouts.DIGEST_REST_S)
+            if self._log_follower.divergence:  # it serves nobody meanwhile
+                await asyncio.sleep(0)
+            elif (steps := steps - 1) < 1:
+                rested_s = now_s()
+                await asyncio.sleep(timeouts.DIGEST_STEP_EVERY_S)
+                earned = (now_s() - rested_s) / timeouts.DIGEST_STEP_EVERY_S
+                steps = min(MOST_STEPS_A_TURN, earned * (HURRY if may_hurry and self._due else 1))
         return digester.digest()
 
     async def _compare(self, entry: tuple[int, int], digest: int) -> Verdict:

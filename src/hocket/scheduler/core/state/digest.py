@@ -25,9 +25,9 @@ from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.snapshot import Image
 from hocket.scheduler.core.state.state import State
 
-# A step takes about a millisecond.
-COMPARED_A_STEP = 5_000
-HASHED_A_STEP = 50
+# A step takes about 0.2 ms. A request needs several turns of the event loop, and waits in each.
+COMPARED_A_STEP = 500
+HASHED_A_STEP = 5
 
 _Record = Struct | bytes
 _Change = tuple[object, _Record | None, _Record | None]  # a name, the old value and the new

@@ -206,7 +206,10 @@ class State:
         if number == len(self.servers):
             self.servers.append(Server(removed=True))
             self.server_numbers[self.server_name(number)] = number
-        old, self.servers[number] = self.servers[number], server
+        self.changes.servers.add(number)
+        if (old := self.servers[number]) == server:  # as after most reports
+            return
+        self.servers[number] = server
         if old.replica is not None:
             self.attached[old.replica].discard(number)
         if server.replica is not None:
@@ -236,7 +239,6 @@ class State:
             self.changes.resized.add(pool.name)
         if old.found_size and old.found_size not in self.counters.of_pool[pool.name].by_found_size:
             self.changes.has_grown = True
-        self.changes.servers.add(number)
         if server.planned_size != old.planned_size:
             self.changes.facts.append(ServersSized((number,), *server.planned_size))
         if server.usable != old.usable:
