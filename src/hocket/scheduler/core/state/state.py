@@ -207,9 +207,11 @@ class State:
             self.servers.append(Server(removed=True))
             self.server_numbers[self.server_name(number)] = number
         self.changes.servers.add(number)
-        if (old := self.servers[number]) == server:  # as after most reports
-            return
-        self.servers[number] = server
+        if (old := self.servers[number]) != server:  # most reports change only a task's row
+            self.servers[number] = server
+            self._index_server(number, old, server)
+
+    def _index_server(self, number: int, old: Server, server: Server) -> None:
         if old.replica is not None:
             self.attached[old.replica].discard(number)
         if server.replica is not None:
