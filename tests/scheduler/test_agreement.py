@@ -9,8 +9,8 @@ from random import Random
 
 import pytest
 
-from hocket.model.api import NewServer
-from hocket.model.cluster import Cluster
+from hocket.model.api import NewServer, PodSettings
+from hocket.model.cluster import Cluster, Routing
 from hocket.model.job import Profile
 from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.planning import Fact, Policy
@@ -32,12 +32,14 @@ ENDS = (*[None] * 6, OK, OK, OK, Exit("exited", 1))
 
 
 class Site:
-    def __init__(self, random: Random, policy: Policy) -> None:
+    def __init__(self, random: Random, policy: Policy, routing: Routing = "hashed") -> None:
         self.state, self.now_s = State(), START_S
         self._random, self._policy = random, policy
         self._names = map(str, itertools.count())
         self._facts: list[Fact] = []
-        cluster = Cluster.regular(random.randint(1, 4), random.randint(1, 4), spines=2)
+        cluster = Cluster.regular(
+            random.randint(1, 4), random.randint(1, 4), spines=2, routing=routing
+        )
         self._untold = Untold()
         self.do(commands.Bootstrap(cluster))
         self.planner, self._facts = self.briefed(self.state), []
@@ -120,6 +122,27 @@ class Site:
         return sorted(self.state.partly_gone) * 4
 
 
+class SiteWithPods(Site):
+    """It grows often, and its pods are drawn anew now and then, which takes new planners."""
+
+    def anything(self) -> Command:
+        random, topology = self._random, self.cluster.topology
+        if (draw := random.random()) < 0.02:
+            pod_of = [rack % 3 for rack in range(topology.racks)]
+            random.shuffle(pod_of)
+            return commands.SetPods(PodSettings(tuple(pod_of), random.choice([2, 6]), 50.0))
+        if draw < 0.04:
+            pod = random.randint(0, topology.pods) if topology.pod_of else None
+            return commands.AddServer(NewServer(f"new{next(self._names)}", topology.racks, pod=pod))
+        return super().anything()
+
+    def do(self, *some: Command) -> None:
+        super().do(*some)
+        if any(isinstance(command, commands.SetPods) for command in some):
+            self.planner, self._facts = self.briefed(self.state), []
+            self.follower, self._untold = self.briefed(self.state), Untold()
+
+
 def beliefs(planner: Planner) -> object:
     placements = {name: job.placement for name, job in planner.running.items()}
     waiting = {request.name: planner.within_quota(request) for request in planner.queue}
@@ -136,7 +159,18 @@ def memories(planner: Planner) -> object:
 @pytest.mark.parametrize("policy", ["hocket", "best-fit", "switches"])
 @pytest.mark.parametrize("seed", range(SEEDS))
 def test_the_planner_agrees_with_the_state_and_never_stalls(policy: Policy, seed: int) -> None:
-    site = Site(random := Random(seed), policy)
+    random = Random(seed)
+    assert_agreement(Site(random, policy), random)
+
+
+@pytest.mark.parametrize("routing", ["hashed", "probed"])
+@pytest.mark.parametrize("seed", range(SEEDS // 2))
+def test_so_does_that_of_a_site_whose_pods_change(routing: Routing, seed: int) -> None:
+    random = Random(seed)
+    assert_agreement(SiteWithPods(random, "hocket", routing), random)
+
+
+def assert_agreement(site: Site, random: Random) -> None:
     for step in range(200):
         site.now_s += random.choice([0, 1, 300])
         decided = site.think()

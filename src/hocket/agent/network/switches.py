@@ -195,6 +195,9 @@ class Switches:
         if time.monotonic() < self._cores_due_s:
             return
         cores, count, tries = self._cores, self._core_count, 0
+        for above in cores.above.values():
+            if len(above) * self._spine_count > count:  # some have been replaced
+                above.clear()
         pod = random.choice(list(beyond.values()))  # just one, so that ways down are seen twice
         destinations = [address for address in beyond if beyond[address] == pod]
         while tries < LEAST_CORE_TRIES or (
