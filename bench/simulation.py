@@ -4,6 +4,7 @@ With `--stops`, half of the jobs can save a checkpoint, and planners try to stop
 With `--declines`, tasks also decline such stops, and users ask again.
 With `--limits`, jobs have time limits, and Hocket's own planner is held to its latest starts.
 With `--pools`, servers are of two kinds and jobs exclude some; seeds have stops or limits in turn.
+With `--racks`, racks lose their power or their switch, and leaders die as they fence them.
 With `--sweeps`, the load of `--limits` also has arrays, dependencies, holds and updates.
 With `--history`, jobs leave for the history at once, and its disks are lost, old, full or slow.
 """
@@ -22,6 +23,7 @@ from functools import partial
 from bench.tiny import add_tiny
 from tests.scheduler.simulation.checks import Checks
 from tests.scheduler.simulation.histories import simulate_history
+from tests.scheduler.simulation.racks import simulate_racks
 from tests.scheduler.simulation.sweeps import simulate_sweeps
 from tests.scheduler.simulation.world import simulate, simulate_limits, simulate_pools
 
@@ -32,6 +34,7 @@ KINDS: dict[str, Callable[[int], Checks]] = {
     "pools": simulate_pools,
     "sweeps": simulate_sweeps,
     "history": simulate_history,
+    "racks": simulate_racks,
 }
 
 

@@ -99,7 +99,9 @@ def skip(owner: object, check: str, _: Path) -> None:
 
 
 def fence_without_looking(_: Path) -> None:
-    def fence(state: State, command: commands.Fence) -> Done:
+    def fence(state: State, all_of: commands.FenceAll) -> Done:
+        [one] = all_of.servers
+        command = commands.Fence(one.server, one.incarnation, all_of.reason)
         presence.detach(
             state, commands.Detached(state.servers[command.server].replica or 0, (command.server,))
         )
@@ -108,7 +110,7 @@ def fence_without_looking(_: Path) -> None:
 
     patch.object(Replica, "agent_answers", return_value=False).start()
     patch.object(site, "RECONNECTING_S", 0.0).start()
-    patch.dict(machine.HANDLERS, {commands.Fence: fence}).start()
+    patch.dict(machine.HANDLERS, {commands.FenceAll: fence}).start()
 
 
 def give_each_step_its_own_time(_: Path) -> None:

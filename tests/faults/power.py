@@ -11,6 +11,7 @@ from tests.faults.history import read_power_offs
 from tests.faults.records import RecordFile, SwitchedOff
 
 Defect = Literal["unreachable", "says off and does nothing", "always exits with 2"]
+RackDefect = Literal["only feeds answer"]
 
 
 class PowerStrip:
@@ -23,12 +24,12 @@ class PowerStrip:
         self.silent_s = silent_s
         command = [sys.executable, "-m", __name__, str(self._records), str(silent_s)]
         settings = {"command": command, "silent_s": silent_s, "most_an_hour": most_an_hour}
-        power.enable_fencing(self._lab.site, self._lab.cluster, **settings)
+        power.enable_fencing(self._lab.site, self._lab.cluster, feeds=True, **settings)
 
     def switched_off(self, since_s: float = 0.0) -> list[int]:
         return [each.server for each in read_power_offs(self._records) if each.at_s > since_s]
 
-    def set_defect(self, defect: Defect | None) -> None:
+    def set_defect(self, defect: Defect | RackDefect | None) -> None:
         (self._records / "power-defect").write_text(defect or "")
 
 
@@ -37,13 +38,16 @@ def _obey(records: Path, silent_s: float, options: dict[str, str]) -> int:
     match defect.exists() and defect.read_text(), options["action"]:
         case "unreachable", _:
             return 1
+        case "only feeds answer", _ if not options["nodename"].startswith("rack"):
+            return 1
         case "always exits with 2", _:
             return 2
         case "says off and does nothing", "off":
             return 0
         case _, "off":
-            record = SwitchedOff(int(options["plug"]), time.monotonic(), silent_s)
-            RecordFile(records / "power.jsonl").append(record)
+            for plug in options["plug"].split(","):
+                record = SwitchedOff(int(plug), time.monotonic(), silent_s)
+                RecordFile(records / "power.jsonl").append(record)
     return power.obey(options)
 
 

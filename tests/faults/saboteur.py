@@ -24,7 +24,7 @@ from tests.faults.clock import SteppedClock
 from tests.faults.history import read_verdicts
 from tests.faults.network import both_ways
 from tests.faults.node import hang_sign
-from tests.faults.power import Defect
+from tests.faults.power import Defect, RackDefect
 from tests.faults.records import Fault, FaultKind, Started, Window, WindowKind
 from tests.faults.rig import Missed, Rig, expect
 from tests.faults.tap import Hold
@@ -265,7 +265,7 @@ class Saboteur:
         attacker = hostile.start(self._lab.site, attack, job)
         self._undos += attacker.wait, attacker.kill
 
-    def break_power(self, defect: Defect) -> None:
+    def break_power(self, defect: Defect | RackDefect) -> None:
         self.note("broken power command", detail=defect)
         self._rig.power.set_defect(defect)
         self._undos.append(partial(self._rig.power.set_defect, None))

@@ -289,6 +289,12 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ),
     ("power", "its agent lived", GOOD[:1], [FENCING, replace(accept(3.0), incarnation="boot.1")]),
     ("power", "kept it silent", GOOD[:1], [FENCING, CUT_OFF, replace(OFF, at_s=14.0)]),
+    (
+        "power",
+        "with its rack",
+        GOOD[:1],
+        [FENCING, replace(CUT_OFF, servers=(0, 1)), OFF, replace(OTHER, at_s=18.5)],
+    ),
     ("power", "the limits", GOOD[:1], [FENCING, CUT_OFF, OFF, Window("no power-offs", 2, 20)]),
     (
         "power",

@@ -152,15 +152,18 @@ def _fencing(site: Site) -> Iterator[Finding]:
     advice = f"look at {site.fencing_file}"
     try:
         with Client.for_site(site.folder, within_s=PROBE_S) as client:
-            names = [server.name for server in client.servers()]
+            racks = {server.name: server.rack for server in client.servers()}
     except HocketError:
         cluster = load_cluster(site.cluster_file)
-        names = list(map(cluster.server_name, range(cluster.servers)))
+        racks = {cluster.server_name(n): rack for n, rack in enumerate(cluster.rack_of)}
         advice += ", unless that server has been removed since the cluster file was read"
-    names = random.sample(names, min(POWER_SAMPLES, len(names)))
+    names = random.sample(list(racks), min(POWER_SAMPLES, len(racks)))
     try:
         for name in names:
             asyncio.run(power.is_off(name))
+        if feeds := power.of_racks:
+            for name in {f"rack{racks[server]}" for server in names}:
+                asyncio.run(feeds.is_off(name))
     except PowerFailed as failure:
         yield Finding("problem", f"for {name}, {failure}; {advice}")
     else:

@@ -14,6 +14,7 @@ from hocket.client import Client
 from hocket.client.errors import OutcomeUnknown, Refused
 from hocket.client.several import for_each
 from hocket.model import api, routes, words
+from hocket.model.errors import HocketError
 from hocket.model.routes import Route, Takes
 
 Servers = Annotated[list[str], Argument(metavar="SERVER", help="Names, numbers, or gpu[01-04].")]
@@ -52,7 +53,10 @@ def undrain(servers: Servers, site: SiteFolder = None, as_json: AsJson = False) 
 
 
 def fence(
-    servers: Servers,
+    servers: Annotated[
+        list[str] | None, Argument(metavar="[SERVER]...", help="Names, numbers, or gpu[01-04].")
+    ] = None,
+    rack: Annotated[int | None, Option(min=0, help="All the servers of this rack.")] = None,
     reason: Reason = "",
     yes: Annotated[bool, Option("--yes", "-y", help="Do not ask first.")] = False,
     site: SiteFolder = None,
@@ -61,11 +65,18 @@ def fence(
     """Declare that servers are switched off, which ends their jobs and frees their slots.
 
     Only a site's power command can check this. If a fenced server still runs, a job that is
-    restarted runs twice.
+    restarted runs twice. If one of them is seen to be on, none is fenced.
     """
+    names, racks = host_names(*servers or ()), [] if rack is None else [f"rack {rack}"]
+    if not (names or racks):
+        raise HocketError("name some servers, or give --rack")
+    if len(names) > api.MOST_FENCED:
+        raise HocketError(f"name at most {api.MOST_FENCED:,} servers at a time, or give --rack")
     if sys.stdin.isatty() and not yes:
-        typer.confirm(f"Are you sure that no power is on in {words.listing(servers)}?", abort=True)
-    _change(site, as_json, routes.FENCE, api.Reason(reason), server=host_names(*servers))
+        what = words.listing([*racks, *(servers or ())])
+        typer.confirm(f"Are you sure that no power is on in {what}?", abort=True)
+    with Client.for_site(site) as client:
+        tell_of(client.call(routes.FENCE_ALL, api.Fences(reason, tuple(names), rack)), as_json)
 
 
 @server.command("add")

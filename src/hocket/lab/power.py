@@ -1,7 +1,7 @@
 """The lab's power command: `python -m hocket.lab.power`, with a fence agent's interface.
 
 It reads `lab=FOLDER`, `plug=SERVER` and `action=off` or `action=status`. A server is off when its
-agent and all its jobs' processes are dead.
+agent and all its jobs' processes are dead. A rack's plug lists its servers, with commas.
 """
 
 import json
@@ -20,12 +20,18 @@ from hocket.site.files import write_secret
 SERVER_VARIABLE = "HOCKET_SERVER"
 
 
-def enable_fencing(site: Site, cluster: Cluster, **settings: object) -> None:
+def enable_fencing(site: Site, cluster: Cluster, feeds: bool = False, **settings: object) -> None:
     """Writes `fencing.toml` with these settings. Replicas read it when they start."""
     settings = {"command": [sys.executable, "-P", "-m", __name__], "timeout_s": 10} | settings
     lines = [f"{name} = {json.dumps(value)}" for name, value in settings.items()]
     lines += "[options]", f"lab = {json.dumps(str(site.folder))}", "[servers]"
     lines += (f'"{cluster.server_name(n)}" = {{plug = "{n}"}}' for n in range(cluster.servers))
+    if feeds:
+        lines += "[feeds]", f"command = {json.dumps(settings['command'])}"
+        lines += f"options.lab = {json.dumps(str(site.folder))}", "[feeds.racks]"
+        for rack in range(cluster.racks):
+            plugs = ",".join(str(n) for n, its in enumerate(cluster.rack_of) if its == rack)
+            lines.append(f'rack{rack} = {{plug = "{plugs}"}}')
     write_secret(site.fencing_file, "\n".join(lines).encode() + b"\n")
 
 
@@ -42,12 +48,13 @@ def switch_off(lab: Path, server: int) -> None:
 
 
 def obey(options: dict[str, str]) -> int:
-    lab, server = Path(options["lab"]), int(options["plug"])
+    lab, servers = Path(options["lab"]), list(map(int, options["plug"].split(",")))
     if options["action"] == "status":
-        return 0 if processes_of(lab, server) else 2
+        return 0 if any(processes_of(lab, server) for server in servers) else 2
     if options["action"] != "off":
         return 1
-    switch_off(lab, server)
+    for server in servers:
+        switch_off(lab, server)
     return 0
 
 

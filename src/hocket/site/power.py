@@ -16,6 +16,7 @@ from hocket.site.programs import ProgramResult, run_program
 TIMEOUT_S = 60.0
 _OFF = 2
 
+_Command = Annotated[tuple[str, ...], Meta(min_length=1)]
 _Options = dict[Annotated[str, Meta(pattern=r"^[\w-]+\Z")], Annotated[str, Meta(pattern=r"^.*\Z")]]
 
 
@@ -23,14 +24,30 @@ class PowerFailed(Exception):
     pass
 
 
+class Feeds(Struct, frozen=True, forbid_unknown_fields=True):
+    """A second command, for all the power of a rack, since servers' controllers die with it."""
+
+    command: _Command
+    options: _Options = {}  # `{name}` in a value stands for the rack's name, such as rack7
+    racks: dict[Annotated[str, Meta(pattern=r"^rack(0|[1-9][0-9]*)\Z")], _Options] = {}
+
+
 class Power(Struct, frozen=True, forbid_unknown_fields=True):
-    command: Annotated[tuple[str, ...], Meta(min_length=1)]
+    command: _Command
     options: _Options = {}  # `{name}` in a value stands for the server's name
     servers: dict[str, _Options] = {}  # by name, options that differ
     silent_s: Annotated[float, Meta(ge=12, le=86_400)] = 30.0
     timeout_s: Annotated[float, Meta(ge=1, le=3600)] = TIMEOUT_S  # for one run of the command
     most_at_once: Annotated[int, Meta(ge=1)] = 2  # if more fall silent together, none is touched
     most_an_hour: Annotated[int, Meta(ge=1)] = 6
+    feeds: Feeds | None = None
+
+    @property
+    def of_racks(self) -> "Power | None":
+        """The command for racks' feeds, which takes their names in place of servers'."""
+        if not (feeds := self.feeds):
+            return None
+        return Power(feeds.command, feeds.options, feeds.racks, self.silent_s, self.timeout_s)
 
     async def is_off(self, server: str) -> bool:
         finished = await self._run("status", server)
@@ -62,6 +79,7 @@ def load_power(site: Site) -> Power | None:
     if not site.fencing_file.exists():
         return None
     power = read_toml(site.fencing_file, Power)
-    if any("action" in options for options in (power.options, *power.servers.values())):
-        raise bad_field(site.fencing_file, ["action"], "Hocket chooses the action")
+    for each in filter(None, (power, power.of_racks)):
+        if any("action" in options for options in (each.options, *each.servers.values())):
+            raise bad_field(site.fencing_file, ["action"], "Hocket chooses the action")
     return power

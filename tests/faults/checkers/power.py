@@ -7,11 +7,14 @@ from tests.faults.checkers.jobs import DESTROYING, SILENCING
 from tests.faults.checkers.plans import accepts_on
 from tests.faults.history import History
 
+STALLED_S = 10.0
+
 
 def no_wrong_fence(history: History) -> Iterator[str]:
     if history.setup.fencing:
         yield from _fenced_alive(history)
         yield from _switched_off_wrongly(history)
+        yield from _switched_off_with_a_live_rack(history)
 
 
 def _fenced_alive(history: History) -> Iterator[str]:
@@ -42,3 +45,28 @@ def _switched_off_wrongly(history: History) -> Iterator[str]:
             yield f"{what}, against the limits"
         elif victim := next(new_jobs, None):
             yield f"{what}, under a new job: {victim}"
+
+
+def _switched_off_with_a_live_rack(history: History) -> Iterator[str]:
+    """In a rack that is silent as a whole, only jobs that have stalled elsewhere may be killed."""
+    rack_of = history.setup.rack_of
+    for off in history.power_offs:
+        rack = {server for server, its in enumerate(rack_of) if its == rack_of[off.server]}
+        since_s = off.at_s - off.silent_s
+        silent = {
+            server
+            for fault in history.faults
+            if fault.kind in DESTROYING | SILENCING
+            if fault.began_s <= since_s and fault.ended_s >= off.at_s
+            for server in fault.servers
+        }
+        if len(rack) == 1 or not rack <= silent:
+            continue
+        for process in history.processes:
+            it = process.started
+            if it.server == off.server and it.at_s < off.at_s < process.last_sign_s + 1.0:
+                gang = history.gang(it.key, it.attempt)
+                others = [each for each in gang if each.started.server not in silent]
+                loops_s = (loop.at_s for each in others for loop in each.loops)
+                if not others or any(0 < off.at_s - at_s < STALLED_S for at_s in loops_s):
+                    yield f"server {off.server} was switched off with its rack, under {process}"

@@ -8,12 +8,14 @@ from typing import get_args
 
 from msgspec.structs import replace
 
+from hocket.model.spec import JobSpec
 from tests.faults.history import has_looped, read_starts
 from tests.faults.load import Job
 from tests.faults.power import Defect
 from tests.faults.records import Started
 from tests.faults.rig import Missed, expect
 from tests.faults.schedules.scene import RESIDENT_GANG, TIMEOUTS_S, Scene
+from tests.faults.schedules.settings import drain
 
 SHORT_SILENCE_S = 12.0  # the least that a site may choose
 NOTICING_S = 8.0  # by when a server that has stopped answering is silent in the log
@@ -81,6 +83,60 @@ def cut_off_rack(scene: Scene) -> None:
             lambda _: True, (n for n in scene.rig.servers if rack_of[n] == rack_of[server])
         )
         scene.wait(_overdue_s(scene))
+
+
+def dead_rack(scene: Scene, how: str) -> None:
+    """A rack loses its power, with a drained server in it. A leader fails as it fences the rack."""
+    rig, faults = scene.rig, scene.faults
+    job, rack = _victim_rack(scene)
+    drain(scene, rack[-1], True)
+    if how == "late feed":
+        faults.break_power("only feeds answer")
+        tripped = faults.trip("before power-off", "rack", signal.SIGSTOP)
+    else:
+        tripped = faults.trip("after power-off", "", signal.SIGKILL)
+    faults.hold(lambda _: True, rack)
+    faults.cut_power(rack)
+    scene.wait(rig.power.silent_s)
+    old_leader = tripped()
+    _await_restart(scene, job)
+    drain(scene, rack[-1], False)
+    if how == "late feed":
+        faults.release()
+        faults.restart(*(rig.lab.agents[server] for server in rack))
+        expect("them to register", lambda: {_state_of(scene, n) for n in rack} == {"unready"})
+        scene.flood(life_s=8.0)
+        scene.wait(2)
+        since_s = time.monotonic()
+        faults.resume(old_leader)
+        expect("the late power-off", lambda: rig.power.switched_off(since_s) == rack)
+
+
+def dead_leaf(scene: Scene) -> None:
+    """A rack is cut off, and its job stalls. The leader dies once one server is switched off."""
+    faults = scene.faults
+    job, rack = _victim_rack(scene)
+    starts = scene.starts(job.key, job.order.servers)
+    expect("it to loop", lambda: all(has_looped(scene.rig.records, start) for start in starts))
+    with faults.window("no power-offs"):
+        faults.hold(lambda _: True, rack)
+        scene.wait(_overdue_s(scene))
+    tripped = faults.trip("after power-off", "", signal.SIGKILL)
+    for start in starts:
+        if start.server not in rack:
+            faults.signal_job(start, signal.SIGSTOP)
+    scene.wait(JobSpec(("any",)).hung_after_s)
+    tripped()
+    _await_restart(scene, job)
+
+
+def _victim_rack(scene: Scene) -> tuple[Job, list[int]]:
+    """A job that is wider than a rack, and the servers of its last rack."""
+    rack_of = scene.rig.lab.cluster.rack_of
+    width = 1 + max(map(rack_of.count, rack_of))
+    job, starts = scene.run(replace(RESIDENT_GANG, servers=width, restarts=1))
+    last = max(rack_of[start.server] for start in starts)
+    return job, [server for server in scene.rig.servers if rack_of[server] == last]
 
 
 def many_silent(scene: Scene, how: str) -> None:

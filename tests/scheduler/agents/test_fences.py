@@ -12,6 +12,7 @@ from unittest.mock import AsyncMock, Mock, patch
 import pytest
 
 from hocket.agent.timeouts import LAST_LOOK_S, LONGEST_ANSWER_S, LONGEST_RETRY_S
+from hocket.client import Refused
 from hocket.model import api, messages, routes
 from hocket.model.messages import PING_EVERY_S, Desired, LogChunk, Ping, ReadLog, Status
 from hocket.model.spec import JobSpec
@@ -115,6 +116,28 @@ def test_a_server_is_not_fenced_while_its_power_command_says_that_it_is_on(
         assert verdict(served)[0] == 200
 
 
+def test_a_rack_is_fenced_whole_or_not_at_all_and_its_servers_are_asked_at_once(
+    tmp_path: Path,
+) -> None:
+    """Each status waits until both have been asked."""
+    (on := tmp_path / "on").touch()
+    both = f"until [ $(ls {tmp_path}/asked | wc -l) = 2 ]; do sleep 0.01; done"
+    script = f"read name; touch {tmp_path}/asked/$name; {both}; grep -q $name {on} || exit 2"
+    (tmp_path / "asked").mkdir()
+    with with_power_command(tmp_path / "site", script) as served:
+        admin, rack = served.client(), api.Fences(rack=0)
+        on.write_text("nodename=server1")
+        with pytest.raises(Refused, match="server1 is not fenced"):
+            admin.call(routes.FENCE_ALL, rack)
+        assert admin.servers()[0].state == "silent"
+        on.write_text("")
+        assert "server0 and server1 are fenced" in admin.call(routes.FENCE_ALL, rack).message
+        assert [each.state == "fenced" for each in admin.servers()] == [True, True, False, False]
+        for wrong in api.Fences(rack=9), api.Fences(servers=("server2", "gpu")), api.Fences():
+            with pytest.raises(Refused, match=r"there is no|name some"):
+                admin.call(routes.FENCE_ALL, wrong)
+
+
 def test_the_operators_word_stands_if_the_power_command_fails(tmp_path: Path) -> None:
     with with_power_command(tmp_path, "exit 1") as served:
         assert verdict(served)[0] == 200
@@ -128,7 +151,7 @@ def test_a_power_order_ends_with_its_command_unless_an_earlier_one_may_still_act
     site = Driver()
     site.run(JobSpec(("train",), 8), 0)
     site.do(commands.Detached(0, (0,)))
-    power = AsyncMock(silent_s=0, timeout_s=60, most_at_once=2, most_an_hour=6)
+    power = AsyncMock(silent_s=0, timeout_s=60, most_at_once=2, most_an_hour=6, of_racks=None)
     power.switch_off.side_effect = [*[PowerFailed("it timed out")] * failed_before, None]
 
     async def sweep() -> None:
@@ -220,11 +243,11 @@ def test_a_replica_that_lacks_the_others_power_command_fences_nothing() -> None:
         async with asyncio.TaskGroup() as tasks:
             fencing = Fencing(None, mine, Silences(), AsyncMock(), tasks)
             theirs.greet(0, {}, RackFindings(), True)
-            await fencing.check_not_on("gpu1", Server())
+            await fencing.check_not_on({"gpu1": Server()})
             theirs.switches_off = True
             theirs.greet(0, {}, RackFindings(), True)
             with pytest.raises(commands.Refused, match="of replica 1"):
-                await fencing.check_not_on("gpu1", Server())
+                await fencing.check_not_on({"gpu1": Server()})
 
     asyncio.run(scene())
 

@@ -1,18 +1,22 @@
 import pytest
 
 from hocket.model.api import NewServer, Problem
+from hocket.model.cluster import Cluster
 from hocket.model.messages import Status
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.servers import power_orders
+from hocket.scheduler.core.servers.presence import silence_of
 from hocket.scheduler.core.state import commands, snapshot
-from tests.scheduler.core.driver import Driver
+from tests.scheduler.core.driver import OK, Driver
 from tests.scheduler.invariants import loaded
 
 
-def order(site: Driver, number: int, replica: int = 0, at_once: int = 2, an_hour: int = 6) -> str:
+def order(
+    site: Driver, number: int, replica: int = 0, at_once: int = 2, an_hour: int = 6, ground="silent"
+) -> str:
     """Why it is refused, if it is."""
     it = site.state.servers[number]
-    limits = replica, at_once, an_hour
+    limits = replica, at_once, an_hour, ground
     result = site.do(commands.OrderPowerOff(number, it.incarnation, it.silent_since_s, *limits))
     return result.message if isinstance(result, Problem) else ""
 
@@ -125,3 +129,89 @@ def test_a_server_cannot_escape_an_order_by_being_removed_and_added_again(site: 
     assert site.refusal(removal) == "conflict"
     site.do(commands.ClosePowerOrder(0, site.state.servers[0].power_orders[0]))
     assert site.refusal(removal) is None
+
+
+def silence_racks(site: Driver, *racks: int) -> None:
+    rack_of = site.state.ledger.cluster.rack_of
+    site.do(commands.Detached(0, tuple(n for n, its in enumerate(rack_of) if its in racks)))
+
+
+def test_a_server_that_is_off_is_under_no_limit_and_counts_against_none(site: Driver) -> None:
+    site.do(commands.Drain(0, "fans"))
+    silence_racks(site, 0, 1)
+    assert not order(site, 0, at_once=1, an_hour=1, ground="off")
+    assert not site.state.ledger.power_offs
+    site.do(commands.Restored(int(site.now_s)))
+    assert "since the restore" in order(site, 0, ground="off")
+
+
+def wide_job(racks: int = 4) -> tuple[Driver, str]:
+    site = Driver(Cluster.regular(racks, 3))
+    spec = JobSpec(("train",), 24 * racks, stoppable=True)
+    return site, site.run(spec, *range(3 * racks))
+
+
+def stall(site: Driver, job: str, *servers: int) -> None:
+    for server in servers:
+        site.say(server, job, stalled_s=40.0)
+
+
+def test_a_rack_is_switched_off_once_its_job_has_stalled_everywhere_else() -> None:
+    site, job = wide_job()
+    silence_racks(site, 0)
+    stall(site, job, *range(3, 11))
+    assert "not known to have stalled" in order(site, 0, ground="stalled")
+    stall(site, job, 11)
+    assert not order(site, 0, an_hour=1, ground="stalled")
+    site.fence(0)
+    site.say(11, job)  # it is being ended
+    assert not order(site, 1, replica=1, an_hour=1, ground="stalled")
+    assert len(site.state.ledger.power_offs) == 1
+
+
+@pytest.mark.parametrize("but", ["it saves", "a rank is done", "three racks", "it is alone"])
+def test_stalls_are_no_ground_if_work_may_go_on_or_much_is_silent(but: str) -> None:
+    site, job = wide_job()
+    if but == "it is alone":
+        site = Driver(Cluster.regular(4, 3))
+        job = site.submit(JobSpec(("train",), 4))
+        site.place(job, 0, slots=(0, 1, 2, 3))
+        site.say(0, job, stalled_s=40.0)
+    else:
+        stall(site, job, *range(3, 12))
+    if but == "it saves":
+        site.do(commands.Requeue(job, "alice"))
+    if but == "a rank is done":
+        site.report(11, job, OK)
+    silence_racks(site, *range(3 if but == "three racks" else 1))
+    assert order(site, 0, ground="stalled")
+
+
+def rack_order(site: Driver, *numbers: int, is_off: bool) -> str:
+    silences = tuple(silence_of(site.state, number) for number in numbers)
+    result = site.do(commands.OrderRackOff(silences, 0, 2, 6, is_off))
+    return result.message if isinstance(result, Problem) else ""
+
+
+def test_a_live_feed_is_cut_only_where_the_servers_own_commands_fail() -> None:
+    site, job = wide_job()
+    silence_racks(site, 0)
+    stall(site, job, *range(3, 12))
+    for number in range(3):
+        assert "has not failed" in rack_order(site, 0, 1, 2, is_off=False)
+        since_s = site.state.servers[number].silent_since_s
+        site.do(commands.PowerOffFailed(number, since_s, "no answer"))
+    assert not rack_order(site, 0, 1, 2, is_off=False)
+
+
+def test_a_feeds_order_holds_every_server_of_its_rack_and_those_added_later(site: Driver) -> None:
+    site.do(commands.Detached(0, (0,)))
+    assert "just been heard" in rack_order(site, 0, 1, is_off=True)
+    assert "just changed" in rack_order(site, 0, is_off=True)
+    silence_racks(site, 0)
+    assert not rack_order(site, 0, 1, is_off=True) and not order(site, 0, ground="off")
+    site.do(commands.ClosePowerOrder(0, site.state.servers[0].power_orders[-1]))
+    site.do(commands.AddServer(NewServer("late", rack=0)))
+    for number in 0, 1, 4:
+        site.report(number)
+    assert [server.usable for server in site.state.servers] == [False, False, True, True, False]

@@ -46,6 +46,7 @@ class Checks:
         self.latest_starts = LatestStarts(self.counts)
         self.kept_servers = KeptServers(self.truth, self.counts)
         self._waits = Waits(self.truth, self.counts)
+        self.on_applied = lambda command, result: None
         self.acknowledged: dict[str, str] = {}  # job by key
         self.refused: set[str] = set()
         self.cancelled: set[str] = set()
@@ -93,6 +94,7 @@ class Checks:
         if isinstance(command, Decided) and isinstance(command.decision, Start):
             self.latest_starts.decided(self.truth, command.decision)
         self.kept_servers.check(command)
+        self.on_applied(command, next(iter(results.values()), None))
         self.latest_starts.check(self.truth, self._waits.demoted)
         for job in self.truth.placed():
             first = self._plans.setdefault((job.id, job.version), job.plan)
@@ -195,6 +197,9 @@ class Checks:
         del self._alive[server][launch.job, launch.attempt]
         if failed:
             self._harmed.add((launch.job, launch.attempt))
+
+    def is_harmed(self, attempt: tuple[str, int]) -> bool:
+        return attempt in self._harmed
 
     def lost_power(self, server: int, launch: Launch) -> None:
         self._powerless.add((launch.job, launch.attempt))

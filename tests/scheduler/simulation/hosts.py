@@ -102,6 +102,7 @@ class Host:
         self.disk: dict[TaskId, Survivor] = {}
         self._table: dict[TaskId, Survivor] = {}  # the tasks that have begun since the power came
         self._power_cuts = 0
+        self.is_on = False
         self._checks = checks
         self._random = network.timeline.random
         self._link: Link | None = None
@@ -112,6 +113,7 @@ class Host:
     def boot(self) -> None:
         if self.agent is not None:
             return
+        self.is_on = True
         boot = f"{self._random.getrandbits(64):x}"
         self.agent = AgentState(boot, self.name, 29_500, f"table {self._power_cuts}")
         self._checks.agents[self.number] = self.agent.incarnation
@@ -134,8 +136,12 @@ class Host:
         self._checks.agents.pop(self.number, None)
         self._table.clear()
         self._power_cuts += 1
+        self.is_on = False
         for name in list(self.processes):
             self._checks.lost_power(self.number, self.processes.pop(name).launch)
+
+    def hear(self, event: events.Event) -> None:
+        self._handle(event)
 
     def replay(self) -> None:
         """Something that was once said, to or by this boot or an earlier one, arrives again."""

@@ -15,6 +15,7 @@ from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerRepl
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication.log import Log
 from hocket.scheduler.replication.peers import FROM_PEER, PeerMessage, Peers
+from hocket.site.power import Power
 from tests.scheduler.simulation.disks import Platter, SimulatedDisk
 from tests.scheduler.simulation.loops import Loop, Timeline
 from tests.scheduler.simulation.store import Store, StoreClient
@@ -31,6 +32,7 @@ class Network:
         self.decline_chance = 0.0  # that a task declines a stop
         self.policy: Policy = "best-fit"
         self.before_start: Callable[[Replica, Start], None] = lambda replica, start: None
+        self.power_of: Callable[[int], Power | None] = lambda replica: None
         self.cuts: list[tuple[str, str]] = []  # from, to; "*" is anyone
         self.platters = [Platter() for _ in range(REPLICAS)]
         self.disk_delay_s: Callable[[], float] = lambda: 0.0
@@ -75,7 +77,10 @@ class Node:
         peers = Peers(number, REPLICAS, partial(self._send, number))
         nonce = self._network.timeline.random.getrandbits(61)
         disk = SimulatedDisk(self._network.platters[number], self._network.disk_delay_s)
-        self.replica = Replica(cluster, Log(client), peers, self._play, self._clock, nonce, disk)
+        power = self._network.power_of(number)
+        self.replica = Replica(
+            cluster, Log(client), peers, self._play, self._clock, nonce, disk, power
+        )
         self._network.replicas.append(self.replica)
         await self.replica.run()
 

@@ -17,6 +17,7 @@ from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication import compaction
 from hocket.scheduler.timeouts import until
+from hocket.site.power import Power
 from tests.scheduler.pooled_jobs import POOLS, in_any_pool
 from tests.scheduler.simulation.checks import Checks
 from tests.scheduler.simulation.hosts import LOOPS, Host
@@ -63,6 +64,7 @@ class World:
     cluster = CLUSTER
     policy: Policy = "best-fit"
     checks_type = Checks
+    healing_s = 35.0  # after the last fault has begun
 
     def __init__(self, seed: int, stops: bool = False) -> None:
         """With `stops`, jobs are of several users, half are stoppable, and planners stop any."""
@@ -74,7 +76,7 @@ class World:
         self.checks = self.checks_type(timeline)
         self.store = Store(timeline, self.checks.written)
         self.network = network = Network(timeline)
-        network.policy = self.policy
+        network.policy, network.power_of = self.policy, self.power_of
         network.nodes = [Node(n, self._cluster, network, self.store) for n in range(REPLICAS)]
         self.hosts = [Host(n, network, self.checks) for n in range(self.cluster.servers)]
         self._tasks: list[asyncio.Task[None]] = []
@@ -99,7 +101,7 @@ class World:
                 self.loop.call_at(random.uniform(0, FAULTS_S), self._call, self._requeue)
         timeline.run_until(FAULTS_S)
         self.network.unreliability = self.store.unreliability = self.network.stop_chance = 0.0
-        timeline.run_until(FAULTS_S + 35.0)
+        timeline.run_until(FAULTS_S + self.healing_s)
         while self.checks.truth.active_bytes and timeline.now_s < FAULTS_S + HEALED_WITHIN_S:
             timeline.run_until(timeline.now_s + 5.0)
         if self._stops:  # until nothing is set aside
@@ -110,6 +112,9 @@ class World:
         assert not any(each.comparison.divergences for each in self.network.replicas), "P9"
         self.checks.counts["epochs"] = self.checks.truth.ledger.epoch
         self.checks.counts["acknowledged"] = len(self.checks.acknowledged)
+
+    def power_of(self, replica: int) -> Power | None:
+        return None
 
     def close(self) -> None:
         self.timeline.failure = None
@@ -217,8 +222,8 @@ class World:
         leader = self.checks.truth.ledger.leader
         return self.random.choice([self.random.randrange(REPLICAS), leader or 0])
 
-    def _crash_replica(self) -> Undo:
-        number, nodes = self._some_replica(), self.network.nodes
+    def _crash_replica(self, number: int | None = None) -> Undo:
+        number, nodes = self._some_replica() if number is None else number, self.network.nodes
         nodes[number].crash()
 
         def restart() -> None:
@@ -227,8 +232,8 @@ class World:
 
         return restart
 
-    def _pause_replica(self) -> Undo:
-        loop = self.network.nodes[self._some_replica()].loop
+    def _pause_replica(self, number: int | None = None) -> Undo:
+        loop = self.network.nodes[self._some_replica() if number is None else number].loop
         loop.pause()
         return loop.resume
 

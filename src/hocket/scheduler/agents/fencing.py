@@ -3,26 +3,44 @@
 Only a server that holds jobs is switched off, since fencing any other frees nothing. The fence
 names the incarnation and the silence as they were before the power command ran. So it does nothing
 to a server that has been heard from since, and it stays valid if the leader changes meanwhile.
-`core.power_orders` has the limits, and the guard against a late power command.
+A silent rack's feed is dealt with likewise. `core.servers.power_orders` has the limits, and the
+guard against a late power command.
 """
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+import math
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
+from itertools import chain, islice
+from random import Random
 
 from hocket.model.spec import as_line
+from hocket.scheduler.agents.power_inquiries import PowerInquiries
 from hocket.scheduler.agents.silences import Silences
-from hocket.scheduler.core.servers.power_orders import obstacle
+from hocket.scheduler.core.servers import power_orders
+from hocket.scheduler.core.servers.presence import silence_of
 from hocket.scheduler.core.state import commands
-from hocket.scheduler.core.state.commands import Command, Refused, Result
+from hocket.scheduler.core.state.commands import (
+    ClosePowerOrder,
+    Command,
+    OrderPowerOff,
+    OrderRackOff,
+    PowerGround,
+    Refused,
+    Result,
+    SilentServer,
+)
 from hocket.scheduler.core.state.server import DEAD_REPLICA, FORGOTTEN_REPLICA, PowerOrder, Server
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.peers import Peers
-from hocket.scheduler.timeouts import POWER_ANSWER_KEPT_S, POWER_STATUS_S, REQUEST_S, now_s
+from hocket.scheduler.timeouts import REQUEST_S, now_s
 from hocket.site.power import TIMEOUT_S, Power, PowerFailed
 
 logger = logging.getLogger(__name__)
+
+_Target = tuple[int, bool]  # a number, and whether it is a rack's
 
 
 class Fencing:
@@ -39,11 +57,11 @@ class Fencing:
         self._silences = silences
         self._write = write
         self._tasks = tasks
-        self._busy: set[int] = set()  # servers
+        self._inquiries = PowerInquiries(tasks)
+        self._busy: set[_Target] = set()
+        self._tried_s: dict[_Target, float] = {}  # when its last try ended, if that is recent
         self._allowed_since_s: dict[int, float] = {}  # by server
         self._idle_since_s: dict[tuple[int, PowerOrder], float] = {}
-        # By the server's name: its silence, when it was asked about, and whether it is on.
-        self._inquiries: dict[str, tuple[float, float, asyncio.Task[bool]]] = {}
 
     def outlook(self, state: State, number: int) -> str:
         """For `hocket servers`: whether the server will be switched off, or why not."""
@@ -62,36 +80,25 @@ class Fencing:
             return f"not switched off, because replica {leader} leads, and has no fencing.toml"
         if power is None:
             return ""
-        if why := obstacle(state, number, power.most_at_once, power.most_an_hour):
-            return f"not switched off, because {why}"
-        return server.power_failure or f"to be switched off after {power.silent_s:g} s of silence"
+        if _ground(state, number, power):
+            return (
+                server.power_failure or f"to be switched off after {power.silent_s:g} s of silence"
+            )
+        why = power_orders.obstacle(state, number, power.most_at_once, power.most_an_hour)
+        return "; ".join(filter(None, [f"not switched off, because {why}", server.power_failure]))
 
-    async def check_not_on(self, name: str, server: Server) -> None:
-        """Refuses an operator's fence if the power command says that the server is on.
-
-        The command may take longer than a request may, so its answer is kept for the next try. If
-        it fails, as when the server's controller has lost power too, the operator's word stands.
-        """
+    async def check_not_on(self, servers: Mapping[str, Server], rack: str = "") -> None:
+        """Refuses an operator's fence of these servers, by name, unless they may all be off."""
         if (power := self._power) is None:
             peers = self._peers
             for other in filter(peers.reaches, peers.others):
                 if peers.greetings[other].switches_off:
                     why = f"replica {peers.me} cannot ask whether it is on"
                     advice = f"give it the fencing.toml of replica {other}, and restart it"
+                    name = next(iter(servers))
                     raise Refused("conflict", f"{name} is not fenced, since {why}; {advice}")
             return
-        silence, asked_s, is_on = self._inquiries.get(name, (None, 0.0, None))
-        is_fresh = now_s() - asked_s < power.timeout_s + POWER_ANSWER_KEPT_S
-        if not (is_on and is_fresh and silence == server.silent_since_s):
-            is_on = self._tasks.create_task(_is_on(power, name))
-            self._inquiries[name] = server.silent_since_s, now_s(), is_on
-        await asyncio.wait([is_on], timeout=POWER_STATUS_S)
-        if not is_on.done():
-            raise Refused("retry_later", f"the power command has yet to say whether {name} is on")
-        self._inquiries.pop(name, None)
-        if is_on.result():
-            why = "its power command says that it is on; switch it off first"
-            raise Refused("conflict", f"{name} is not fenced, since {why}")
+        await self._inquiries.check_none_on(power, servers, rack)
 
     def sweep(self, state: State, leading: bool) -> None:
         self._close_idle_orders(state, leading)
@@ -104,48 +111,118 @@ class Fencing:
         """Begins to switch off the servers that have been silent for too long.
 
         The limits must allow it throughout the second half of the wait. Otherwise the last server
-        to come back from a partition would look like one that had long been dead alone.
+        to come back from a partition would look like one that had long been dead alone. The others
+        are only asked whether they are off already.
         """
-        half_s = power.silent_s / 2
+        half_s, lasted_s = power.silent_s / 2, self._silences.lasted_s
+        silent = [n for n in sorted(state.silent) if state.servers[n].tasks]
         self._allowed_since_s = {
             number: self._allowed_since_s.get(number, now_s())
-            for number in sorted(state.silent - self._busy)
-            if state.servers[number].tasks
-            and self._silences.lasted_s(number) >= half_s
-            and not obstacle(state, number, power.most_at_once, power.most_an_hour)
+            for number in silent
+            if lasted_s(number) >= half_s and _ground(state, number, power)
         }
-        for number, since_s in self._allowed_since_s.items():
-            if now_s() - since_s >= half_s:
-                self._busy.add(number)
-                self._tasks.create_task(self._fence(power, state, number, state.servers[number]))
+        self._tried_s = {it: at_s for it, at_s in self._tried_s.items() if now_s() - at_s < half_s}
+        for number in silent:
+            if lasted_s(number) < power.silent_s or state.servers[number].unheard:
+                continue
+            rack = state.ledger.cluster.rack_of[number]
+            if power.of_racks and not state.counters.heard_of_rack[rack]:
+                self._try((rack, True), partial(self._fence_rack, power, state, rack))
+            if self._was_allowed(power, number) or number not in self._allowed_since_s:
+                self._try((number, False), partial(self._fence, power, state, number))
+            else:  # so that it is tried as soon as it may be
+                self._tried_s.pop((number, False), None)
 
-    async def _fence(self, power: Power, state: State, number: int, server: Server) -> None:
-        name = state.server_name(number)
-        incarnation, silence = server.incarnation, server.silent_since_s
+    def _was_allowed(self, power: Power, number: int) -> bool:
+        return now_s() - self._allowed_since_s.get(number, math.inf) >= power.silent_s / 2
+
+    def _try(self, target: _Target, fence: Callable[[], Awaitable[None]]) -> None:
+        async def run() -> None:
+            try:
+                await fence()
+            finally:
+                self._busy.discard(target)
+                self._tried_s[target] = now_s()
+
+        if target not in self._busy and target not in self._tried_s:
+            self._busy.add(target)
+            self._tasks.create_task(run())
+
+    async def _fence(self, power: Power, state: State, number: int) -> None:
+        name, it = state.server_name(number), silence_of(state, number)
         limits = power.most_at_once, power.most_an_hour
-        order = commands.OrderPowerOff(number, incarnation, silence, self._peers.me, *limits)
+        ground = _ground(state, number, power) if self._was_allowed(power, number) else None
         try:
-            await power.is_off(name)  # a switch that cannot be reached must not use up the limit
-            ordered_s = now_s()
-            await self._write(order)
-            if now_s() - ordered_s > REQUEST_S:
-                raise Refused("unavailable", "this replica was paused after it gave the order")
-            opened = self._own_order(state.servers[number])
-            await power.switch_off(name)
-            if opened and not self._own_order(server):  # or an earlier command may still act
-                await self._offer(commands.ClosePowerOrder(number, opened))
-            reason = f"switched off by replica {self._peers.me}, having been silent"
-            await self._write(commands.Fence(number, incarnation, reason, silence))
+            # A switch that cannot be reached must not use up the limit.
+            if await (power.is_off(name) if ground else self._inquiries.is_off(power, name)):
+                if not ground:
+                    heard = state.server_name(_heard(state, power))
+                    await self._inquiries.check_sees_power(power, heard)
+                ground = "off"
+            if ground:
+                me = self._peers.me
+                order = OrderPowerOff(number, it.incarnation, it.since_s, me, *limits, ground)
+                await self._switch_off(power, name, state, order, [it])
         except Refused as refusal:
             logger.warning("Did not fence %s: %s.", name, refusal)
         except PowerFailed as failure:
-            logger.error("Did not fence %s, because %s.", name, failure)
-            await self._offer(commands.PowerOffFailed(number, silence, as_line(str(failure))))
-        finally:
-            self._busy.discard(number)
+            if (why := as_line(str(failure))) != state.servers[number].power_failure:
+                logger.error("Did not fence %s, because %s.", name, failure)
+                await self._offer(commands.PowerOffFailed(number, it.since_s, why))
 
-    def _own_order(self, server: Server) -> PowerOrder | None:
-        return next((one for one in server.power_orders if one.replica == self._peers.me), None)
+    async def _fence_rack(self, power: Power, state: State, rack: int) -> None:
+        rack_of, feeds, name = state.ledger.cluster.rack_of, power.of_racks, f"rack{rack}"
+        assert feeds
+        numbers = [
+            n for n, its in enumerate(rack_of) if its == rack and not state.servers[n].removed
+        ]
+        if any(self._silences.lasted_s(number) < power.silent_s for number in numbers):
+            return
+        silences = tuple(silence_of(state, number) for number in numbers)
+        limits = power.most_at_once, power.most_an_hour
+        try:
+            if is_off := await self._inquiries.is_off(feeds, name):
+                heard = state.ledger.cluster.rack_of[_heard(state, power)]
+                await self._inquiries.check_sees_power(feeds, f"rack{heard}")
+            busy = [number for number in numbers if state.servers[number].tasks]
+            was_allowed = is_off or all(self._was_allowed(power, number) for number in busy)
+            why = power_orders.rack_obstacle(state, numbers, is_off, *limits)
+            if was_allowed and not why:
+                order = OrderRackOff(silences, self._peers.me, *limits, is_off)
+                await self._switch_off(feeds, name, state, order, silences)
+        except (Refused, PowerFailed) as failure:
+            logger.warning("Did not fence %s: %s.", name, failure)
+
+    async def _switch_off(
+        self,
+        power: Power,
+        name: str,
+        state: State,
+        order: OrderPowerOff | OrderRackOff,
+        silences: Sequence[SilentServer],
+    ) -> None:
+        """Gives the order, runs the command, and fences those of its servers that hold jobs."""
+
+        def own_orders() -> dict[int, PowerOrder]:
+            kind = self._peers.me, isinstance(order, OrderRackOff)
+            return {
+                it.server: one
+                for it in silences
+                for one in state.servers[it.server].power_orders
+                if (one.replica, one.of_rack) == kind
+            }
+
+        if not (busy := tuple(it for it in silences if state.servers[it.server].tasks)):
+            return
+        earlier, ordered_s = own_orders(), now_s()
+        await self._write(order)
+        if now_s() - ordered_s > REQUEST_S:
+            raise Refused("unavailable", "this replica was paused after it gave the order")
+        opened = {} if earlier else own_orders()  # or an earlier command may still act
+        await power.switch_off(name)
+        await asyncio.gather(*(self._offer(ClosePowerOrder(*each)) for each in opened.items()))
+        reason = f"switched off by replica {self._peers.me}, having been silent"
+        await self._write(commands.FenceAll(busy, reason))
 
     def _close_idle_orders(self, state: State, leading: bool) -> None:
         """Closes the power orders that this replica is not working on.
@@ -153,17 +230,18 @@ class Fencing:
         It waits out the command's time limit first, since an earlier process may have left it
         running.
         """
-        peers = self._peers
+        peers, rack_of = self._peers, state.ledger.cluster.rack_of
         self._idle_since_s = {
             (number, order): self._idle_since_s.get((number, order), now_s())
-            for number in sorted(state.with_power_orders - self._busy)
+            for number in sorted(state.with_power_orders)
             for order in state.servers[number].power_orders
+            if (rack_of[number] if order.of_rack else number, order.of_rack) not in self._busy
             if order.replica == peers.me or (leading and order.replica >= peers.replicas)
         }
         timeout_s = self._power.timeout_s if self._power else TIMEOUT_S
         for (number, order), since_s in self._idle_since_s.items():
             if now_s() - since_s > timeout_s:
-                self._tasks.create_task(self._offer(commands.ClosePowerOrder(number, order)))
+                self._tasks.create_task(self._offer(ClosePowerOrder(number, order)))
 
     async def _offer(self, command: Command) -> None:
         """Proposes a command without waiting. A later sweep proposes it again if need be."""
@@ -171,9 +249,19 @@ class Fencing:
             await self._write(command)
 
 
-async def _is_on(power: Power, name: str) -> bool:
-    try:
-        return not await power.is_off(name)
-    except PowerFailed as failure:
-        logger.warning("Cannot tell whether %s is on, because %s.", name, failure)
-        return False
+def _ground(state: State, number: int, power: Power) -> PowerGround | None:
+    """On which a server that is on may be switched off just now."""
+    limits, rack = (power.most_at_once, power.most_an_hour), state.ledger.cluster.rack_of[number]
+    if not (
+        power_orders.is_rack_silent(state, rack) or power_orders.obstacle(state, number, *limits)
+    ):
+        return "silent"
+    return None if power_orders.obstacle_when_stalled(state, number, *limits) else "stalled"
+
+
+def _heard(state: State, power: Power) -> int:
+    """A server that is. Each round of tries has another, in case its controller is broken."""
+    if not (count := sum(map(len, state.attached.values()))):
+        raise Refused("conflict", "no server is heard, so the power command cannot be tested")
+    place = Random(int(2 * now_s() / power.silent_s)).randrange(count)
+    return next(islice(chain(*state.attached.values()), place, None))

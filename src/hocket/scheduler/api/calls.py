@@ -80,10 +80,15 @@ class Call(Generic[Takes]):
         return job
 
     async def server(self) -> int:
-        state = await self.replica.read()
-        number = _find(self.path["server"], len(state.servers), state.server_name)
-        if number is None or state.servers[number].removed:
-            raise Refused("not_found", f"there is no server {self.path['server']}")
+        await self.replica.read()
+        return self.server_named(self.path["server"])
+
+    def server_named(self, given: str) -> int:
+        """By name or number. A removed server's name may be used again."""
+        state = self.replica.state
+        number = int(given) if _NUMBER.fullmatch(given) else state.server_numbers.get(given)
+        if number is None or number >= len(state.servers) or state.servers[number].removed:
+            raise Refused("not_found", f"there is no server {given}")
         return number
 
     def link(self, cluster: Cluster) -> int:
@@ -118,16 +123,6 @@ class Call(Generic[Takes]):
 
 
 _NUMBER = re.compile("[0-9]{1,9}")
-
-
-def _find(given: str, count: int, name_of: Callable[[int], str]) -> int | None:
-    """The number of a server, given by name or number.
-
-    Of several with one name it is the last, since a removed server's name may be used again.
-    """
-    if _NUMBER.fullmatch(given):
-        return int(given) if int(given) < count else None
-    return next((n for n in reversed(range(count)) if given == name_of(n)), None)
 
 
 Handler = Callable[[Call[Takes]], Awaitable[Gives]]

@@ -10,7 +10,7 @@ from hocket.model import words
 from hocket.model.api import Done
 from hocket.model.planning import ClusterGrew, LinkChanged, TimingSwitched
 from hocket.scheduler.core.attempts import bad_links, bad_servers, gang_ports, stop_proposals
-from hocket.scheduler.core.servers import layout
+from hocket.scheduler.core.servers import layout, power_orders
 from hocket.scheduler.core.servers.presence import account_for, disowned
 from hocket.scheduler.core.state import commands, elements, pools
 from hocket.scheduler.core.state.commands import Refused
@@ -84,7 +84,8 @@ def add_server(state: State, command: commands.AddServer) -> Done:
         order for n in sorted(state.with_power_orders) for order in state.servers[n].power_orders
     )
     forgotten = tuple(islice((one for one in orders if one.replica == FORGOTTEN_REPLICA), 1))
-    added = Server(restored=bool(state.ledger.restored_s), power_orders=forgotten)
+    inherited = forgotten + power_orders.of_rack(state, new.rack)
+    added = Server(restored=bool(state.ledger.restored_s), power_orders=inherited)
     tell_of_growth(state)
     state.put_server(cluster.servers, added)
     state.ledger.unlisted = tuple(n for n in state.ledger.unlisted if n != cluster.servers)

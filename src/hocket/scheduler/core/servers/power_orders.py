@@ -4,17 +4,28 @@ A power command cannot be recalled, and a replica that was paused may run it at 
 replica first puts a *power order* into the log. The limits are checked there, so they hold across
 changes of leader. A server takes no new job while an order for it is open, so a late power command
 kills no new job.
+
+The limits guard live jobs on a server that is only cut off. So an order has one of three *grounds*:
+
+    silent    little else has fallen silent, so the server itself is probably at fault
+    off       its power command shows it as off, so it has no live job, and no limit applies
+    stalled   each of its jobs has stalled on all its servers that are heard, so it is lost anyway.
+              The limits then count racks, since one switch silences a whole rack
+
+A rack's feed is switched off on the last two grounds, if they hold for every server in it.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, islice
 
 from msgspec.structs import replace
 
 from hocket.model.api import Done
+from hocket.scheduler.core.attempts.hangs import RESUMING_S
 from hocket.scheduler.core.servers.presence import check_still_silent
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Refused
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import DEAD_REPLICA, PowerOff, PowerOrder
 from hocket.scheduler.core.state.state import State
@@ -22,28 +33,24 @@ from hocket.scheduler.core.state.state import State
 AT_ONCE_S = 120.0  # silences that began this close together may have one cause
 HOUR_S = 3600.0
 UNHEARD = "it has not been heard since the restore, and may have been moved or removed"
+_GROUNDS = {
+    "silent": "it has long been silent",
+    "off": "it is silent, and seems to be off already",
+    "stalled": "it is silent, and its jobs have stalled",
+}
 
 
 @replaceable
 def obstacle(state: State, number: int, most_at_once: int, most_an_hour: int) -> str | None:
     """Why a silent server that holds jobs is left to an operator."""
-    server, rack_of = state.servers[number], state.ledger.cluster.rack_of
+    server, rack = state.servers[number], state.ledger.cluster.rack_of[number]
     if server.drained is not None:
         return "it is drained, so somebody may be working on it"
     if server.incomplete:
         return f"its agent has reported this: {server.problem}"
-    others = (state.servers[n] for n in unexplained_silences(state) if n != number)
-    together = (
-        one for one in others if abs(one.silent_since_s - server.silent_since_s) < AT_ONCE_S
-    )
-    if any(islice(together, most_at_once - 1, None)):
+    if list(islice(_silent_with(state, number), most_at_once - 1, most_at_once)):
         return f"more than {most_at_once} fell silent at once, so the network may be at fault"
-    mates = [
-        other
-        for n, other in enumerate(state.servers)
-        if rack_of[n] == rack_of[number] and n != number and not other.removed
-    ]
-    if mates and all(mate.replica is None for mate in mates):
+    if is_rack_silent(state, rack):
         return "no server of its rack is heard, so the network may be at fault"
     recent = _of_the_last_hour(state)
     if len(recent) >= most_an_hour and not _is_counted(state, number):
@@ -53,26 +60,133 @@ def obstacle(state: State, number: int, most_at_once: int, most_an_hour: int) ->
     return None
 
 
+def is_rack_silent(state: State, rack: int) -> bool:
+    return state.counters.servers_of_rack[rack] > 1 and not state.counters.heard_of_rack[rack]
+
+
+def obstacle_when_stalled(
+    state: State, number: int, most_at_once: int, most_an_hour: int
+) -> str | None:
+    """Why the stalls of its jobs are no ground either."""
+    server, rack_of = state.servers[number], state.ledger.cluster.rack_of
+    if server.unheard:
+        return UNHEARD
+    if server.incomplete or server.orphans:
+        return "it may run jobs that the scheduler does not know"
+    for task in server.tasks:
+        if not _has_stalled_elsewhere(state, state.jobs[task.job]):
+            return f"job {task.job} is not known to have stalled"
+    racks = {rack_of[number]}
+    for other in _silent_with(state, number):
+        racks.add(rack_of[other])
+        if len(racks) > most_at_once:
+            return f"servers of more than {most_at_once} racks fell silent at once"
+    if len(_of_the_last_hour(state)) >= most_an_hour and not _is_rack_counted(state, number):
+        return f"the limit of {most_an_hour} an hour has been reached"
+    return None
+
+
+def rack_obstacle(
+    state: State, numbers: Sequence[int], is_off: bool, most_at_once: int, most_an_hour: int
+) -> str | None:
+    """Why the feed of a rack, with these silent servers, is left alone."""
+    for number in numbers:
+        server, name = state.servers[number], state.server_name(number)
+        if server.unheard:
+            return f"for {name}, {UNHEARD}"
+        is_idle = not (server.tasks or server.orphans or server.incomplete)
+        if is_off or is_idle:
+            continue
+        if not server.power_failure:
+            return f"the power command of {name} has not failed"
+        if why := obstacle_when_stalled(state, number, most_at_once, most_an_hour):
+            return f"for {name}, {why}"
+    return None
+
+
+def _has_stalled_elsewhere(state: State, job: Job) -> bool:
+    """On every server that is heard, of which it has one at least.
+
+    Once one of its servers is fenced, the others are told to end, and report no stall any more.
+    """
+    attempt = job.latest
+    heard = (row for row in attempt.rows if state.servers[row.server].replica is not None)
+    if attempt.lost_peers and job.stop_cause == "failure":
+        return next(heard, None) is not None
+    is_resuming = attempt.resumed_s and state.ledger.uptime_s < attempt.resumed_s + RESUMING_S
+    if not attempt.rows.stalled or job.is_ending or is_resuming:  # its ranks may wait for a save
+        return False
+    first = next(heard, None)
+    return first is not None and first.stalled and all(row.stalled for row in heard)
+
+
+def _silent_with(state: State, number: int) -> Iterator[int]:
+    """The other servers that fell silent at about the same time."""
+    since_s = state.servers[number].silent_since_s
+    for other in unexplained_silences(state):
+        if other != number and abs(state.servers[other].silent_since_s - since_s) < AT_ONCE_S:
+            yield other
+
+
 @replaceable
 def unexplained_silences(state: State) -> Iterator[int]:
     """Fenced servers count too, or each fence would make room for the next."""
-    fenced = (n for n, server in enumerate(state.servers) if server.state == "fenced")
-    silent = chain(state.silent, fenced)
+    silent = chain(state.silent, state.fenced)
     return (n for n in silent if state.servers[n].drained is None or _is_counted(state, n))
 
 
 def open_order(state: State, command: commands.OrderPowerOff) -> Done:
-    number, ledger, name = command.server, state.ledger, state.server_name(command.server)
+    number, name, ground = command.server, state.server_name(command.server), command.ground
     server = check_still_silent(state, number, command.incarnation, command.silent_since_s)
-    if why := obstacle(state, number, command.most_at_once, command.most_an_hour):
+    if ground == "off":
+        why = UNHEARD if server.unheard else None
+    else:
+        judge = obstacle if ground == "silent" else obstacle_when_stalled
+        why = judge(state, number, command.most_at_once, command.most_an_hour)
+    if why:
         raise Refused("conflict", f"{name} is not switched off, because {why}")
-    if not _is_counted(state, number):
-        counted = PowerOff(number, server.silent_since_s, ledger.uptime_s)
-        ledger.power_offs = (*_of_the_last_hour(state), counted)
-    others = (order for order in server.power_orders if order.replica != command.replica)
-    orders = (*others, PowerOrder(command.replica, ledger.position))
-    state.put_server(number, replace(server, power_orders=orders))
-    return Done(f"Replica {command.replica} switches {name} off, because it has long been silent.")
+    _count(state, number, ground)
+    _open(state, [number], PowerOrder(command.replica, state.ledger.position))
+    return Done(f"Replica {command.replica} switches {name} off, because {_GROUNDS[ground]}.")
+
+
+def open_rack_order(state: State, command: commands.OrderRackOff) -> Done:
+    numbers, rack_of = [one.server for one in command.servers], state.ledger.cluster.rack_of
+    rack, ground = rack_of[numbers[0]], "off" if command.is_off else "stalled"
+    for one in command.servers:
+        check_still_silent(state, one.server, one.incarnation, one.since_s)
+    limits = command.most_at_once, command.most_an_hour
+    if len(numbers) != state.counters.servers_of_rack[rack]:
+        raise Refused("conflict", f"the servers of rack{rack} have just changed")
+    if why := rack_obstacle(state, numbers, command.is_off, *limits):
+        raise Refused("conflict", f"rack{rack} is not switched off, because {why}")
+    for number in numbers:
+        if state.servers[number].tasks:
+            _count(state, number, ground)
+    _open(state, numbers, PowerOrder(command.replica, state.ledger.position, of_rack=True))
+    return Done(f"Replica {command.replica} switches rack{rack} off, because {_GROUNDS[ground]}.")
+
+
+def of_rack(state: State, rack: int) -> tuple[PowerOrder, ...]:
+    """The open orders for its feed, which hold for a server that is added to it too."""
+    mates = (n for n in sorted(state.with_power_orders) if state.ledger.cluster.rack_of[n] == rack)
+    orders = (order for n in mates for order in state.servers[n].power_orders if order.of_rack)
+    return tuple(dict.fromkeys(orders))
+
+
+def _open(state: State, numbers: Iterable[int], order: PowerOrder) -> None:
+    """It replaces the replica's earlier order for the same command."""
+    for number in numbers:
+        server, kind = state.servers[number], (order.replica, order.of_rack)
+        others = (one for one in server.power_orders if (one.replica, one.of_rack) != kind)
+        state.put_server(number, replace(server, power_orders=(*others, order)))
+
+
+def _count(state: State, number: int, ground: str) -> None:
+    is_counted = _is_counted if ground == "silent" else _is_rack_counted
+    if ground != "off" and not is_counted(state, number):
+        counted = PowerOff(number, state.servers[number].silent_since_s, state.ledger.uptime_s)
+        state.ledger.power_offs = (*_of_the_last_hour(state), counted)
 
 
 def close_order(state: State, command: commands.ClosePowerOrder) -> None:
@@ -86,8 +200,9 @@ def abandon_order(state: State, command: commands.AbandonPowerOrder) -> Done:
     server, name = state.servers[command.server], state.server_name(command.server)
     if command.order not in server.power_orders:
         raise Refused("conflict", f"the power orders for {name} have just changed; look again")
-    others = (order for order in server.power_orders if order != command.order)
-    orders = (*others, PowerOrder(DEAD_REPLICA, state.ledger.position))
+    others = [order for order in server.power_orders if order.replica != command.order.replica]
+    of_rack = any(order.of_rack for order in server.power_orders)
+    orders = (*others, PowerOrder(DEAD_REPLICA, state.ledger.position, of_rack))
     state.put_server(command.server, replace(server, power_orders=orders))
     return Done(
         f"Replica {command.order.replica}'s order to switch {name} off will be closed "
@@ -110,3 +225,12 @@ def _is_counted(state: State, number: int) -> bool:
     """Whether this silence already counts against the hourly limit. Retries do not count again."""
     silence = number, state.servers[number].silent_since_s
     return any((each.server, each.silent_since_s) == silence for each in _of_the_last_hour(state))
+
+
+def _is_rack_counted(state: State, number: int) -> bool:
+    """Whether it, or a server of its rack that fell silent with it, counts against that limit."""
+    rack_of, since_s = state.ledger.cluster.rack_of, state.servers[number].silent_since_s
+    return any(
+        rack_of[each.server] == rack_of[number] and abs(each.silent_since_s - since_s) < AT_ONCE_S
+        for each in _of_the_last_hour(state)
+    )

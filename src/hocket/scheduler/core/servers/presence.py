@@ -5,6 +5,7 @@ A server is silent while its `replica` is None. `model.messages` has the theory.
 
 from msgspec.structs import replace
 
+from hocket.model import words
 from hocket.model.api import Done
 from hocket.model.arrays import split_id
 from hocket.model.messages import MAX_LOST_PEERS, Desired, Exit, Launch, Status, TaskStatus
@@ -21,7 +22,15 @@ from hocket.scheduler.core.attempts import (
 )
 from hocket.scheduler.core.attempts.orders import orders_of
 from hocket.scheduler.core.state import elements
-from hocket.scheduler.core.state.commands import Detached, Fence, Refused, Reported, Unintelligible
+from hocket.scheduler.core.state.commands import (
+    Detached,
+    Fence,
+    FenceAll,
+    Refused,
+    Reported,
+    SilentServer,
+    Unintelligible,
+)
 from hocket.scheduler.core.state.plans import own_part
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import Server, Task
@@ -339,6 +348,25 @@ def fence(state: State, command: Fence) -> Done:
     for task in server.tasks:
         tasks.lost(state, task, _FENCED)
     return Done(f"{name} is fenced, and its {server.busy_slots} reserved slots are free.")
+
+
+def silence_of(state: State, number: int) -> SilentServer:
+    server = state.servers[number]
+    return SilentServer(number, server.incarnation, server.silent_since_s)
+
+
+def fence_all(state: State, command: FenceAll) -> Done:
+    for one in command.servers:
+        check_still_silent(state, one.server, one.incarnation, one.since_s)
+    slots = sum(state.servers[one.server].busy_slots for one in command.servers)
+    answers = [
+        fence(state, Fence(one.server, one.incarnation, command.reason, one.since_s))
+        for one in command.servers
+    ]
+    if len(answers) == 1:
+        return answers[0]
+    names = words.listing([state.server_name(one.server) for one in command.servers])
+    return Done(f"{names} are fenced, and their {slots} reserved slots are free.")
 
 
 def disowned(state: State, server: Server) -> Server:

@@ -5,7 +5,7 @@ is applied, so one that arrives late or twice is refused or does nothing, the sa
 """
 
 from collections.abc import Iterable, Iterator
-from typing import ClassVar
+from typing import ClassVar, Literal
 
 from msgspec import Struct
 
@@ -279,6 +279,24 @@ class Fence(_Command, frozen=True):
     silent_since_s: float = 0.0  # likewise, so that it spares a server that came back meanwhile
 
 
+class SilentServer(Struct, frozen=True, array_like=True):
+    """A server in one silence, as `Fence` names it."""
+
+    server: int
+    incarnation: str
+    since_s: float
+
+
+class FenceAll(_Command, frozen=True):
+    """Fences all of them, or none if one has been heard."""
+
+    servers: tuple[SilentServer, ...]
+    reason: str
+
+
+PowerGround = Literal["silent", "off", "stalled"]  # see `power_orders`
+
+
 class OrderPowerOff(_Command, frozen=True):
     """A replica is about to switch a silent server off, if the limits in its settings allow."""
 
@@ -288,6 +306,17 @@ class OrderPowerOff(_Command, frozen=True):
     replica: int
     most_at_once: int
     most_an_hour: int
+    ground: PowerGround = "silent"
+
+
+class OrderRackOff(_Command, frozen=True):
+    """Likewise for the feed of a rack, which must have just these servers."""
+
+    servers: tuple[SilentServer, ...]
+    replica: int
+    most_at_once: int
+    most_an_hour: int
+    is_off: bool  # as its power command has just said
 
 
 class ClosePowerOrder(_Command, frozen=True):
@@ -412,7 +441,9 @@ Command = (
     | Detached
     | Unintelligible
     | Fence
+    | FenceAll
     | OrderPowerOff
+    | OrderRackOff
     | ClosePowerOrder
     | AbandonPowerOrder
     | PowerOffFailed

@@ -29,6 +29,7 @@ class ServerCounters:
         self.undersized = self.tasks = 0
         self.servers_of_rack: Counter[int] = Counter()
         self.up_of_rack: Counter[int] = Counter()
+        self.heard_of_rack: Counter[int] = Counter()
         self.slots_of_rack: Counter[int] = Counter()
         self.busy_slots_of_rack: Counter[int] = Counter()
         self.of_pool: defaultdict[str, PoolCounters] = defaultdict(PoolCounters)
@@ -47,6 +48,7 @@ class ServerCounters:
         self.tasks += sign * len(server.tasks)
         self.servers_of_rack[rack] += sign
         self.up_of_rack[rack] += sign * (state == "up")
+        self.heard_of_rack[rack] += sign * (server.replica is not None)
         self.slots_of_rack[rack] += sign * width
         self.busy_slots_of_rack[rack] += sign * busy_slots
         own.by_state[state] += sign

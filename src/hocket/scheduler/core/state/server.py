@@ -25,6 +25,7 @@ class PowerOrder(Struct, frozen=True, array_like=True, gc=False):
 
     replica: int
     position: int  # of the entry that opened it
+    of_rack: bool = False  # the command is for the feed of its whole rack
 
 
 class PowerOff(Struct, frozen=True, array_like=True, gc=False):

@@ -80,6 +80,7 @@ class State:
         self.attached: defaultdict[int, set[int]] = defaultdict(set)  # servers, by replica
         self.unheard: set[int] = set()  # servers
         self.silent: set[int] = set()  # servers
+        self.fenced: set[int] = set()  # servers
         self.with_power_orders: set[int] = set()  # servers
         self.orphans: dict[int, tuple[str, ...]] = {}  # by server, where there are any
         self.orphans_ports: dict[int, dict[int, int]] = {}  # by their server, then by who tells
@@ -219,6 +220,7 @@ class State:
         for index, belongs in (
             (self.unheard, server.unheard),
             (self.silent, server.state == "silent"),
+            (self.fenced, server.state == "fenced"),
             (self.with_power_orders, server.power_orders),
             (self.set_aside, server.set_aside),
         ):

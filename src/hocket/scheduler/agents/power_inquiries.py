@@ -1,0 +1,82 @@
+"""Questions to the power commands. They switch nothing, and only so many are asked at once."""
+
+import asyncio
+import logging
+from collections.abc import Mapping
+
+from hocket.model import words
+from hocket.scheduler.core.state.commands import Refused
+from hocket.scheduler.core.state.server import Server
+from hocket.scheduler.timeouts import POWER_ANSWER_KEPT_S, POWER_STATUS_S, now_s
+from hocket.site.power import Power, PowerFailed
+
+MOST_AT_ONCE = 64  # runs of a command
+
+logger = logging.getLogger(__name__)
+
+_Silences = tuple[tuple[str, float], ...]  # servers' names, each with the start of its silence
+
+
+class PowerInquiries:
+    def __init__(self, tasks: asyncio.TaskGroup) -> None:
+        self._tasks = tasks
+        self._turns = asyncio.Semaphore(MOST_AT_ONCE)
+        # Each with the time at which it was asked.
+        self._of_operators: dict[_Silences, tuple[float, asyncio.Task[list[str]]]] = {}
+        self._controls: dict[str, tuple[float, asyncio.Task[bool | None]]] = {}
+
+    async def is_off(self, power: Power, name: str) -> bool:
+        async with self._turns:
+            return await power.is_off(name)
+
+    async def check_sees_power(self, power: Power, heard: str) -> None:
+        """Asks about something that is heard. The command must show that as on.
+
+        Its word for off lifts every limit, yet a script with a syntax error exits with that code.
+        """
+        since_s = now_s() - power.silent_s / 2
+        self._controls = {name: it for name, it in self._controls.items() if it[0] > since_s}
+        if heard not in self._controls:
+            self._controls[heard] = now_s(), self._tasks.create_task(self._status(power, heard))
+        if await asyncio.shield(self._controls[heard][1]) is not False:
+            raise PowerFailed(f"the power command does not show {heard} as on, though it is heard")
+
+    async def check_none_on(self, power: Power, servers: Mapping[str, Server], rack: str) -> None:
+        """Refuses an operator's fence if the power command says that one of its servers is on.
+
+        The command may take longer than a request may, so its answer is kept for the next try. If
+        it fails, as when a server's controller has lost power too, the operator's word stands.
+        """
+        since_s = now_s() - power.timeout_s - POWER_ANSWER_KEPT_S
+        self._of_operators = {
+            key: (asked_s, answer)
+            for key, (asked_s, answer) in self._of_operators.items()
+            if asked_s > since_s or not answer.done()
+        }
+        key = tuple((name, server.silent_since_s) for name, server in servers.items())
+        if key not in self._of_operators:
+            inquiry = self._those_on(power, list(servers), rack)
+            self._of_operators[key] = now_s(), self._tasks.create_task(inquiry)
+        await asyncio.wait([answer := self._of_operators[key][1]], timeout=POWER_STATUS_S)
+        if not answer.done():
+            what = rack or words.listing(list(servers))
+            raise Refused("retry_later", f"the power command has yet to say whether {what} is on")
+        self._of_operators.pop(key, None)
+        if on := answer.result():
+            why = "its power command says that it is on; switch it off first"
+            more = f", and so for {words.listing(on[1:])}" if on[1:] else ""
+            raise Refused("conflict", f"{on[0]} is not fenced, since {why}{more}")
+
+    async def _those_on(self, power: Power, names: list[str], rack: str) -> list[str]:
+        if rack and power.of_racks and await self._status(power.of_racks, rack):
+            return []
+        are_off = await asyncio.gather(*(self._status(power, name) for name in names))
+        return [name for name, is_off in zip(names, are_off, strict=True) if is_off is False]
+
+    async def _status(self, power: Power, name: str) -> bool | None:
+        """Whether it is off. None if the command does not say."""
+        try:
+            return await self.is_off(power, name)
+        except PowerFailed as failure:
+            logger.warning("Cannot tell whether %s is on, because %s.", name, failure)
+            return None
