@@ -66,7 +66,7 @@ def server_seconds(score, window_s=10_000):
         ("hocket", "crash", 15, 16),
         ("hocket", "hang", 60, 61),
         ("hocket", "dead", 45, 46),
-        ("hocket", "rack", 600, 1801),
+        ("hocket", "rack", 70, 71),
     ],
 )
 @pytest.mark.parametrize("back_s", [OUT_S + 5, 20_000])
@@ -89,10 +89,10 @@ def test_a_job_fails_and_restarts_from_its_checkpoint(policy, cause, fails_s, st
         ("hang", "crash", 60, 61),
         ("crash", "dead", 15, 56),
         ("dead", "dead", 45, 56),
-        ("crash", "rack", 15, 1811),
-        ("hang", "rack", 60, 1811),
-        ("dead", "rack", 45, 1811),
-        ("rack", "rack", 600, 1811),
+        ("crash", "rack", 15, 81),
+        ("hang", "rack", 60, 81),
+        ("dead", "rack", 45, 81),
+        ("rack", "rack", 70, 81),
     ],
 )
 @pytest.mark.parametrize("pick", [min, max])

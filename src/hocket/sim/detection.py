@@ -12,10 +12,10 @@ from hocket.sim.scheduler import Scheduler
 
 # From a fault until its jobs fail. Hocket's were measured, with a power command and
 # --restart-if-hung. Slurm's are NCCL's timeout and SlurmdTimeout.
-HOCKET_DELAYS_S: dict[Cause, float] = {"crash": 15, "hang": 60, "dead": 45, "rack": 600}
+HOCKET_DELAYS_S: dict[Cause, float] = {"crash": 15, "hang": 60, "dead": 45, "rack": 70}
 SLURM_DELAYS_S: dict[Cause, float] = {"crash": 15, "hang": 600, "dead": 300, "rack": 300}
-# Until a silent server is fenced by the power command, and a silent rack by an operator.
-FENCE_S: dict[Cause, float] = {"dead": HOCKET_DELAYS_S["dead"], "rack": 1800}
+# Until the power command has fenced it. A rack's is for a dead switch; without power it takes 47 s.
+FENCE_S: dict[Cause, float] = {"dead": HOCKET_DELAYS_S["dead"], "rack": HOCKET_DELAYS_S["rack"]}
 HEALTH_CHECK_S = 120.0  # until a warned server fails its health check
 STRAGGLER_S = 120.0  # that a job of several servers loops on a slow one, until it is named
 
