@@ -4,7 +4,6 @@ import sys
 
 import pytest
 
-from hocket.agent.shim.logs import Log
 from hocket.agent.shim.unread_output import has_only_lost_a_peer
 from tests.agent.launches import launch
 
@@ -53,6 +52,5 @@ def test_a_victim_is_never_named(servers, cgroups, tmp_path, lingers_s):
         pytest.param("", True, marks=pytest.mark.xfail(strict=True, reason="it does not say so")),
     ],
 )
-def test_it_is_known_by_having_no_error_of_its_own(tmp_path, output, is_a_victim):
-    Log(tmp_path).append(b"step 1\n" + output.encode())
-    assert has_only_lost_a_peer(Log(tmp_path)) == is_a_victim
+def test_it_is_known_by_having_no_error_of_its_own(output, is_a_victim):
+    assert has_only_lost_a_peer(b"step 1\n" + output.encode()) == is_a_victim

@@ -23,7 +23,7 @@ def test_a_log_keeps_its_newest_part_at_its_true_offsets(
     output = os.urandom(1 << 20)
     (tmp_path / "output").write_bytes(output)
     with (tmp_path / "output").open("rb") as source:
-        copy_to_logs({0: source.fileno()}, folder := tmp_path / "log")
+        copy_to_logs({0: source.fileno()}, folder := tmp_path / "log", {})
 
     kept, offset = b"", 0
     while (chunk := Log(folder).read(offset, 50_000))[1]:
@@ -36,7 +36,9 @@ def test_a_log_keeps_its_newest_part_at_its_true_offsets(
 
 def test_a_log_goes_on_after_its_folder_is_wiped(tmp_path: Path) -> None:
     source, sink = os.pipe()
-    copier = threading.Thread(target=copy_to_logs, args=({0: source}, folder := tmp_path / "log"))
+    copier = threading.Thread(
+        target=copy_to_logs, args=({0: source}, folder := tmp_path / "log", {})
+    )
     copier.start()
     os.write(sink, b"before")
     eventually(lambda: Log(folder).read(0, 100)[1])

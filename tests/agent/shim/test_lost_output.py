@@ -156,7 +156,7 @@ def test_logs_are_on_the_disk_before_their_copying_ends(
 ) -> None:
     synced = set()
     monkeypatch.setattr(os, "fsync", lambda file: synced.add(os.fstat(file).st_ino))
-    copy_to_logs({0: printing(b"a"), 1: printing(b"b")}, tmp_path / "log")
+    copy_to_logs({0: printing(b"a"), 1: printing(b"b")}, tmp_path / "log", {})
     assert synced == {path.stat().st_ino for path in (tmp_path, *tmp_path.rglob("*"))}
 
 

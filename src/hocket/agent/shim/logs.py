@@ -20,6 +20,7 @@ PROCESS_SEGMENT_BYTES = 2 << 20
 SEGMENTS = 5  # the last may be nearly empty
 MOST_SEGMENTS = 64  # short ones, since each gap begins another
 SEAL = "sealed"
+_TAIL_BYTES = 1 << 15
 
 
 class Log:
@@ -113,17 +114,18 @@ def _sync(path: Path) -> None:
         os.close(descriptor)
 
 
-def copy_to_logs(pipes: Mapping[int, int], folder: Path) -> LostOutput:
-    """Drains the processes' pipes, which are given by rank, until they have all closed."""
+def copy_to_logs(pipes: Mapping[int, int], folder: Path, tails: dict[int, bytes]) -> LostOutput:
+    """Drains the ranks' pipes until all have closed. `tails` gets their ends, and needs no disk."""
     whole = Log(folder)
     own = {rank: [Log(folder, rank)] if len(pipes) > 1 else [] for rank in pipes}
     with selectors.PollSelector() as open_pipes:
         for rank, pipe in pipes.items():
-            open_pipes.register(pipe, selectors.EVENT_READ, [whole, *own[rank]])
+            open_pipes.register(pipe, selectors.EVENT_READ, rank)
         while open_pipes.get_map():
             for ready, _ in open_pipes.select():
                 if data := os.read(ready.fd, 1 << 16):
-                    for log in ready.data:
+                    tails[ready.data] = (tails.get(ready.data, b"") + data)[-_TAIL_BYTES:]
+                    for log in whole, *own[ready.data]:
                         log.append(data)
                 else:
                     open_pipes.unregister(ready.fd)

@@ -17,7 +17,7 @@ from hocket.agent.timeouts import SHIM_POLL_S
 
 OUTPUT_LINES = 5
 OUTPUT_LETTERS = 600
-_READ_BYTES, _ERROR_LINES = 1 << 16, 400
+_READ_BYTES = 1 << 16
 _ERROR = re.compile(r"(\[\w+\]: ?)?[\w.]*(Error|Exception)(:|$)")
 _PEER_LEFT = re.compile(  # in the words of gloo, NCCL, PyTorch's store and Python
     "Connection (closed|reset) by peer|remote process exit|ncclRemoteError|DistNetworkError"
@@ -71,12 +71,9 @@ def last_lines(folder: Path, signalled_at: int) -> str:
     return "\n".join(lines[-OUTPUT_LINES:])[-OUTPUT_LETTERS:]
 
 
-def has_only_lost_a_peer(log: Log) -> bool:
+def has_only_lost_a_peer(tail: bytes) -> bool:
     """Whether a process that has failed ends its output with that error, and no other."""
-    try:
-        lines = _lines(log.read(-_READ_BYTES, _READ_BYTES)[1])[-_ERROR_LINES:]
-    except OSError:
-        return False
+    lines = _lines(tail)
     own = (it for it in lines if _ERROR.match(it) or _OWN_SIGNAL.search(it))
     others = (it for it in own if not (_PEER_LEFT.search(it) or _ONLY_LEADS_ON.search(it)))
     return any(map(_PEER_LEFT.search, lines)) and not any(others)
