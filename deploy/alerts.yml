@@ -77,6 +77,12 @@ groups:
         annotations:
           summary: "{{ $value }} servers cannot start jobs."
           runbook: A server is unready
+      - alert: HocketLinkIsBad
+        expr: max by (link) (hocket_bad_link_bits_per_second) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The link {{ $labels.link }} is slow, or drops packets."
+          runbook: Bursts collide
       - alert: HocketJobsAreHung
         expr: max(hocket_hung_jobs) > 0
         for: 30m

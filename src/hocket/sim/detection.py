@@ -64,7 +64,7 @@ class Detection:
                 continue
             others = set(attempt.servers) - {server}
             sick = [each.speed for each in hardware.faults_of(others) if each.is_sick(now_s)]
-            if fault.speed < min(sick, default=1.0):
+            if fault.speed <= min(sick, default=1.0):
                 mean = 1 + sum(1 / speed - 1 for speed in sick) / len(others)
                 slower_by, at_once = 1 / fault.speed / mean - 1, fault.begins_s <= attempt.loaded_s
                 name = playback.workload.jobs[job].name

@@ -101,12 +101,15 @@ class Merger:
     """Merges the servers' reports, for one attempt of a job that spans servers."""
 
     servers: int
-    stragglers: Stragglers = field(default_factory=Stragglers)
+    stragglers: Stragglers = field(init=False)
     _waiting: list[Measurement] = field(default_factory=list)  # without their single loops
     _loops: _Loops = field(default_factory=_Loops)
     _sent_bytes: dict[int, float] = field(default_factory=dict)  # by node rank, in its latest loops
     _gated: bool = False
     _representative: Representative | None = None
+
+    def __post_init__(self) -> None:
+        self.stragglers = Stragglers(self.servers)
 
     def add(self, measurement: Measurement) -> list[Measurement]:
         """Returns those reports of the first server that are now complete, or can wait no more."""

@@ -28,7 +28,8 @@ class LastingLag(NamedTuple):
 class Stragglers:
     """Finds the straggler of one attempt, from the loops that every server has reported."""
 
-    def __init__(self) -> None:
+    def __init__(self, servers: int) -> None:
+        self._most_at_once = 1 if servers < 4 else 2
         self._node_ranks = array("i")  # this and the next two: of the latest loops
         self._delays_ms, self._others_ms = array("d"), array("d")
         self.lasting: LastingLag | None = None
@@ -53,8 +54,7 @@ class Stragglers:
             self._look()
 
     def _look(self) -> None:
-        is_likely = self._node_ranks.count(self._node_ranks[-1]) >= LEAST_SHARE * LOOPS
-        found = self.find() if is_likely or self._named is not None else None
+        found = self.find()
         if (named := found and found[0]) != self._named:
             self._named, self._since = named, (self._loops, self._looped_ms)
         loops, since_ms = self._since
@@ -62,12 +62,18 @@ class Stragglers:
         self.lasting = LastingLag(*found, loops < 2 * LOOPS) if found and has_lasted else None
 
     def find(self) -> tuple[int, float] | None:
-        """The straggler's node rank, and by what share its compute is longer, if there is one."""
-        for node_rank, times in Counter(self._node_ranks).most_common(1):
-            loops = zip(self._node_ranks, self._delays_ms, strict=True)
-            delay_ms = median(delay_ms for slowest, delay_ms in loops if slowest == node_rank)
-            excess = delay_ms / (median(self._others_ms) or math.inf)
-            is_its_own = delay_ms > self.burst_ms - self.best_burst_ms
-            if times >= LEAST_SHARE * LOOPS and excess >= LEAST_EXCESS and is_its_own:
-                return node_rank, excess
-        return None
+        """The straggler's node rank, and by what share its compute is longer, if there is one.
+
+        Two that are about as slow take turns at being last. The first of them is named then.
+        """
+        counts = Counter(self._node_ranks).most_common(self._most_at_once)
+        if counts and counts[0][1] >= LEAST_SHARE * LOOPS:
+            del counts[1:]
+        if sum(times for _, times in counts) < LEAST_SHARE * LOOPS:
+            return None
+        node_rank = min(node_rank for node_rank, _ in counts)
+        loops = zip(self._node_ranks, self._delays_ms, strict=True)
+        delay_ms = median(delay_ms for slowest, delay_ms in loops if slowest == node_rank)
+        excess = delay_ms / (median(self._others_ms) or math.inf)
+        is_its_own = delay_ms > self.burst_ms - self.best_burst_ms
+        return (node_rank, excess) if excess >= LEAST_EXCESS and is_its_own else None
