@@ -98,3 +98,4 @@ def test_a_link_that_slows_down_is_not_learned() -> None:
     host = Host(None)
     host.run(TRUTH, 40)
     assert_near(host.run(TRUTH, 100, slowed=10), TRUTH)
+    assert_near(host.run(TRUTH, 100, slowed=2.5, hindrance=2), TRUTH)

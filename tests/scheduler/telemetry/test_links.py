@@ -124,6 +124,18 @@ def test_late_answers_on_an_idle_link_are_no_fault():
     assert not site.found
 
 
+def test_a_job_that_sends_both_ways_at_once_does_not_explain_twice_the_queue():
+    site = Site()
+    job = site.pair(0)
+    site.flows.from_agent(4, Flows(job, 1, Outflows(4, (0,), (1.0,), (2,), BURST_BYTES)))
+    site.loop(job, 800)
+    site.check(0.4)
+    assert not site.found
+    site.loops.slowed_bursts_ms = lambda job: (800, 200)
+    site.check(0.4)
+    assert list(site.found) == [CABLE]
+
+
 def test_two_jobs_on_one_slow_link_both_leave():
     site = Site()
     jobs = {site.pair(0), site.pair(1)}

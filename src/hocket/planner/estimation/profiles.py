@@ -100,9 +100,11 @@ class Learner:
         whole, wander_ms = self._whole, self._wander_ms
         sent_bytes = median(stretch.sent_bytes for stretch in list(self._steady)[-RECENT:])
         least_ms, burst_ms, spread_ms = map(min, zip(*self._bursts_ms, strict=True))
+        if self._is_held_up(sent_bytes, whole.compute_ms, burst_ms):
+            return None
         if known and (sent_bytes == 0 or _close(_bytes(known), sent_bytes)):
             burst_ms = min(burst_ms, max(least_ms, known.burst_ms))
-        if burst_ms < _LEAST_BURST_MS or self._is_held_up(sent_bytes, whole.compute_ms, burst_ms):
+        if burst_ms < _LEAST_BURST_MS:
             return None
         loop_ms = whole.compute_ms + burst_ms
         gbps = sent_bytes / BYTES_PER_GBIT_MS / burst_ms or (

@@ -18,7 +18,7 @@ def under(replica: Replica, job: Job) -> Iterator[BadHardware]:
         return
     found = {each.cable: each.fault for each in state.ledger.findings if each.holds}
     for cable in replica.links.hindering.get(job.id, ()):
-        gbps = detours.bad_cables(state).get(cable)
+        gbps = detours.bad_cables(state).gbps.get(cable)
         fault = found.get(cable, f"is reported to carry {words.rate(gbps)}" if gbps else "is down")
         stays = replica.links.why_it_stays(job, (cable,))
         yield BadHardware(f"the link {cable_name(cable)}", fault, stays)

@@ -101,12 +101,23 @@ class LinkWatch:
             return None
         if seen.lost >= LEAST_LOST:
             return LinkFound(cable, LOSSY_RATE * min(rates), seen.lost)
-        loads = [self._most_gbps(job, cable) for job in self._jobs_below(cable)]
-        both_ways = [sum(load[way] for load in loads) for way in range(len(links))]
-        use = sum(load / rate for load, rate in zip(both_ways, rates, strict=True))
+        jobs = ((job, self._most_gbps(job, cable)) for job in self._jobs_below(cable))
+        loads = [(job, each_way) for job, each_way in jobs if any(each_way)]
+        both_ways = [sum(each_way[way] for _, each_way in loads) for way in range(len(links))]
+        uses = [load / rate for load, rate in zip(both_ways, rates, strict=True)]
+        use = sum(uses)
+        if len(loads) == 1:  # it may well send both ways at once
+            use = max(*uses, min(use, self._least_burst_share(loads[0][0])))
         if not LEAST_USE <= use < SLOW * seen.blocked:
             return None
         return LinkFound(cable, float(f"{max(both_ways) / seen.blocked:.2g}"), 0.0)
+
+    def _least_burst_share(self, job: Job) -> float:
+        """The share of the time that its bursts would take, if they were as fast as they were."""
+        slowed_ms, track = self._loops.slowed_bursts_ms(job.id), self._loops.tracks.get(job.id)
+        if not (slowed_ms and track):
+            return math.inf
+        return slowed_ms[1] * (1 / track.latest.report.loop_ms + 1 / (1000 * CHECK_S))
 
     def _jobs_below(self, cable: Link) -> list[Job]:
         state, cluster = self._state, self._state.ledger.cluster
@@ -141,13 +152,14 @@ class LinkWatch:
         return known[1]
 
     def _look(self) -> None:
-        state, before, self._bad = self._state, self._bad, detours.bad_cables(self._state)
+        state, before, bad = self._state, self._bad, detours.bad_cables(self._state)
+        self._bad = bad.gbps
         if self._bad.keys() != before.keys() or abs(self._looked_s - self._scanned_s) >= SCAN_S:
             self._scanned_s = self._looked_s
-            has_work = self._bad or before or state.ledger.cluster.routing == "pinned"
-            jobs = (job for job in state.placed() if job.latest.width > 1) if has_work else ()
-            pairs = ((job, detours.among(self._bad, job.latest.peers)) for job in jobs)
-            self._near = {job.id: now for job, now in pairs if now or job.latest.detours}
+            jobs = {job.id: job for one, *_ in bad.above.values() for job in self._jobs_below(one)}
+            if state.ledger.cluster.routing == "pinned":  # some detours may no longer be needed
+                jobs |= {job.id: job for job in state.placed() if job.latest.detours}
+            self._near = {name: detours.of(state, job.latest.peers) for name, job in jobs.items()}
         self.hindering.clear()
         for name, near in self._near.items():
             if cables := tuple(c for c in near if self._hinders(c, state.jobs[name])):

@@ -81,7 +81,7 @@ def leave(state: State, command: LeaveLinks) -> None:
     job = state.jobs.get(command.job)
     if not (job and job.is_placed and job.attempt == command.attempt):
         return
-    now = detours.among(detours.bad_cables(state), job.latest.peers)
+    now = detours.of(state, job.latest.peers)
     if state.ledger.cluster.routing == "pinned":
         if now != job.latest.detours:
             event = f"is steered off {_names(now)}" if now else "may use all its links again"

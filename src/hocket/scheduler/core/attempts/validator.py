@@ -181,7 +181,7 @@ def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> 
         untimed=untimed,
         expected_startup_s=job.latest.startup_s or job.latest.expected_startup_s,
         false_starts=hangs.false_starts(job),
-        detours=detours.among(detours.bad_cables(state), peers) if is_gang else (),
+        detours=detours.of(state, peers) if is_gang else (),
         advice=save_advice.advise(state, job, len(placement.servers)),
         save_stall_s=job.latest.save_stall_s,
         placed_s=ledger.at_s,

@@ -1,4 +1,6 @@
-"""What has been found of a cable. See `attempts.bad_links`."""
+"""What is known of bad cables. See `attempts.bad_links`."""
+
+from dataclasses import dataclass, field
 
 from msgspec import Struct
 
@@ -19,3 +21,12 @@ class Finding(Struct, frozen=True, array_like=True, gc=False):
         if self.lost:
             return f"drops all packets {words.percent(self.lost)} of the time"
         return f"is full at about {words.rate(self.gbps)} of jobs' traffic"
+
+
+@dataclass
+class BadCables:
+    """An index over the links that were reported or found to be bad."""
+
+    source: object = None  # what it was worked out from
+    gbps: dict[Link, float] = field(default_factory=dict)  # the lesser of a cable's two rates
+    above: dict[tuple[int, bool], list[Link]] = field(default_factory=dict)  # by rack, or by pod

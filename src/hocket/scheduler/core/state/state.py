@@ -19,6 +19,7 @@ from hocket.scheduler.core.state.counters import ServerCounters
 from hocket.scheduler.core.state.interning import interned
 from hocket.scheduler.core.state.job import PLACED, Job
 from hocket.scheduler.core.state.ledger import Ledger
+from hocket.scheduler.core.state.links import BadCables
 from hocket.scheduler.core.state.logins import Logins
 from hocket.scheduler.core.state.packed_specs import LARGEST_JOB_BYTES, pack
 from hocket.scheduler.core.state.replaceable import Rules, replaceable
@@ -76,6 +77,7 @@ class State:
         self.asked_to_stop: set[str] = set()  # jobs with a proposed stop
         self.alarms: list[tuple[float, str]] = []  # a heap of jobs' `alarm_s`, some outdated
         self.set_aside: set[int] = set()  # servers
+        self.bad_cables = BadCables()  # read it through `detours.bad_cables`
         self.sick_and_busy: defaultdict[str, set[int]] = defaultdict(set)  # servers, by pool
         self.attached: defaultdict[int, set[int]] = defaultdict(set)  # servers, by replica
         self.unheard: set[int] = set()  # servers
