@@ -45,9 +45,8 @@ class Prices(NamedTuple):
     @staticmethod
     def of(tier: Tier, job: Features, belief: Belief, holes: Holes, footprint: Floats) -> "Prices":
         curves = Cuts(belief.bands, belief.curves)
-        own, met, later = piece_costs(*tier, job, curves, holes, footprint, belief.segment)
-        blame = own * np.sqrt(np.arange(own.shape[1]) / job.servers)
-        return Prices(tier, belief, holes, own, blame, met, later)
+        costs = piece_costs(*tier, job, curves, holes, footprint, belief.segment)
+        return Prices(tier, belief, holes, *costs)
 
     @property
     def costs(self) -> Floats:
@@ -74,6 +73,11 @@ class Offer(NamedTuple):
         return [pieces, np.add.reduceat(pieces, self.first[:-1])] if self.pods else [pieces]
 
 
+def cheapest_drafts(job: Features, offer: Offer | None, count: int) -> list[Draft]:
+    drafts = (draft for draft, _ in drafts_of(job, offer, count)) if offer else ()
+    return sorted(drafts, key=lambda draft: draft.cost)
+
+
 def drafts_of(job: Features, offer: Offer, count: int) -> Iterator[tuple[Draft, float]]:
     """Each with the sum of its pieces' blame.
 
@@ -82,7 +86,9 @@ def drafts_of(job: Features, offer: Offer, count: int) -> Iterator[tuple[Draft, 
     tiers, idle, bar, seen = offer.tiers, offer.racks.holes.idle, math.inf, set()
     costs = [tier.costs for tier in tiers]
     for _ in range(count):
-        allowed = [np.where(t.own < bar, c, np.inf) for t, c in zip(tiers, costs, strict=True)]
+        allowed = costs
+        if bar < math.inf:
+            allowed = [np.where(t.own < bar, c, np.inf) for t, c in zip(tiers, costs, strict=True)]
         if offer.pods:
             pieces = cheapest_in_pods(allowed[0], idle, offer.first, allowed[1], job.servers)
         else:

@@ -8,15 +8,32 @@ holes that complete a job. Enough is always kept for the job, if there was enoug
 import numpy as np
 
 from hocket.planner.compiled import Floats, Ints, compiled
+from hocket.planner.placement.pieces import Holes
 
 PODS = 4  # of each kind, at least
 RACKS = 64  # likewise
 PLENTY = 2  # times the job's servers, in the pods that it would be split over, and in racks
+PIECE = 0.1  # servers: what a piece is guessed to cost, and as much again in a rack with full links
+
+
+@compiled
+def guessed_prices(peak: Floats, holes: Holes, taken: Ints, cost: Floats) -> Floats:
+    """Of each server, if so many are taken from each hole, at this cost beside collisions."""
+    each = holes.crowding.copy()
+    for hole, rack in enumerate(holes.rack):
+        price = cost[hole] + PIECE * (1 + peak[rack].mean())
+        if len(holes.stranded):
+            idle = holes.idle[hole]
+            price += holes.stranded[idle - taken[hole]] - holes.stranded[idle]
+        each[hole] += price / max(1, taken[hole])
+    return each
 
 
 @compiled
 def shortlist(pod: Ints, idle: Ints, each: Floats, servers: int) -> Ints:
     """Holes, in order of pod. `each` is a guess at what a server would cost in each."""
+    if not len(pod):
+        return pod
     order = np.argsort(each, kind="mergesort")
     room, cost = np.zeros(pod.max() + 1, np.int64), np.zeros(pod.max() + 1)
     for hole in order:
@@ -39,3 +56,13 @@ def shortlist(pod: Ints, idle: Ints, each: Floats, servers: int) -> Ints:
         seen[one], kept[one] = seen[one] + 1, kept[one] + idle[hole]
     holes = np.flatnonzero(is_kept)
     return holes[np.argsort(pod[holes], kind="mergesort")]
+
+
+@compiled
+def by_pod(pod: Ints, idle: Ints) -> tuple[Ints, Ints, Ints]:
+    """Where each pod's holes begin and the last end, those pods, and their idle servers."""
+    first, in_all, pods = np.zeros(len(pod) + 1, np.int64), np.zeros_like(idle), 0
+    for hole in range(len(pod)):
+        pods += hole == 0 or pod[hole] != pod[hole - 1]
+        first[pods], in_all[pods - 1] = hole + 1, in_all[pods - 1] + idle[hole]
+    return first[: pods + 1], pod[first[:pods]], in_all[:pods]

@@ -3,7 +3,7 @@
 Stopping a job costs its servers for as long as it takes to save and load. That is a price on the
 pieces that it stands in, so the placer's knapsack weighs it against collisions like any other.
 Jobs within one rack are priced so, rack by rack. Where too few servers are idle, a few sets of
-jobs of any shape that would free enough are tried as well.
+jobs of any shape that would free enough are tried as well, and likewise for one pod.
 """
 
 import math
@@ -22,6 +22,7 @@ from hocket.planner.planner import Job
 from hocket.planner.stops.occupants import Occupant
 
 MOST_IN_A_RACK = 24  # occupants that are considered, cheapest first
+POD_COVERS = 2  # sets of them within one pod that are tried
 
 
 class Eviction(NamedTuple):
@@ -54,7 +55,9 @@ class Evictor:
     ) -> Iterator[Eviction]:
         """`idle` has the servers that the job could have without stopping anyone, by rack."""
         missing = shape.job.servers - sum(map(len, idle))
-        for chosen in (*self._rack_by_rack(shape, idle, occupants), *_covers(occupants, missing)):
+        in_pods = self._pod_by_pod(shape.job.servers, idle, occupants)
+        by_rack = self._rack_by_rack(shape, idle, occupants)
+        for chosen in (*by_rack, *_covers(occupants, missing), *in_pods):
             yield from self._evict(shape, idle, chosen)
 
     def _evict(
@@ -79,6 +82,23 @@ class Evictor:
                 yield Eviction(draft, servers, occupants)
             else:
                 yield from self._evict(shape, idle, needed)
+
+    def _pod_by_pod(
+        self, servers: int, idle: Sequence[list[int]], occupants: list[Occupant]
+    ) -> list[list[Occupant]]:
+        """The cheapest sets that would free enough of one pod."""
+        if not (pod_of := self._network.cluster.pod_of):
+            return []
+        by_pod, missing = defaultdict[int, list[Occupant]](list), [servers] * (max(pod_of) + 1)
+        for pod, own in zip(pod_of, idle, strict=True):
+            missing[pod] -= len(own)
+        pod_of_server = self._network.core.fabric.rack_of
+        for occupant in occupants:
+            pods = pod_of_server[list(occupant.servers)]
+            if len(pods) == 1 or (pods == pods[0]).all():
+                by_pod[pods[0]].append(occupant)
+        covers = (each for pod, own in by_pod.items() for each in _covers(own, missing[pod]))
+        return sorted(covers, key=lambda chosen: sum(each.cost_s for each in chosen))[:POD_COVERS]
 
     def _rack_by_rack(
         self, shape: Shape, idle: Sequence[list[int]], occupants: list[Occupant]
