@@ -86,10 +86,12 @@ def _dodge() -> None:
 
 
 def _span_pods() -> None:
-    cluster = Cluster((0, 1), (400.0,) * 8, spines=1, pod_of=(0, 1), cores=1)
+    """One job starts across the core, and the last server is held for another."""
+    cluster = Cluster((0, 0, 0, 1, 1), (400.0,) * 8, spines=1, pod_of=(0, 1), cores=1)
     planner = make_planner("hocket", cluster)
-    planner.tell(JobQueued(Request("in two pods", 16)))
-    planner.decide(0.0)
+    for name, accelerators in ("wide", 32), ("held for", 32):
+        planner.tell(JobQueued(Request(name, accelerators)))
+        planner.decide(0.0)
 
 
 if __name__ == "__main__":
