@@ -62,12 +62,14 @@ class Call(Generic[Gives]):
 
 
 class Users:
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: Site, first_replica: int | None = None) -> None:
         self.calls: list[Call[Any]] = []  # every one about a job
         self.jobs: list[tuple[str, str]] = []  # acknowledged, with their users
         self._site = site
         self._idle: defaultdict[tuple[str, int], list[_Connection]] = defaultdict(list)
-        self._preferred = defaultdict[str, int](lambda: random.randrange(len(site.replicas)))
+        self._preferred = defaultdict[str, int](
+            lambda: random.randrange(len(site.replicas)) if first_replica is None else first_replica
+        )
         self._room: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(CONNECTIONS_OF_A_USER)
         )

@@ -21,6 +21,7 @@ SLOW = {
     "faults",
     "framework_scripts",
     "hangs",
+    "history",
     "lab",
     "mesh",
     "pods",

@@ -1,0 +1,1 @@
+"""What the history and a long queue of batch scripts cost."""
