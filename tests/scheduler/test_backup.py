@@ -10,14 +10,14 @@ from msgspec.structs import replace
 from hocket.model.spec import JobSpec
 from hocket.scheduler import backup
 from hocket.scheduler.core.state.snapshot import CHUNK_BYTES
-from hocket.store.managed.seed import with_lone_etcd
+from hocket.store.managed.seed import VALUES_A_WRITE, with_lone_etcd
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.core.test_digest import digest
 
 
 def test_a_state_that_does_not_compress_is_saved_whole(tmp_path):
     job = (site := Driver()).submit(JobSpec(("train",)))
-    noise = Random(0).randbytes(2 * backup.VALUES_A_WRITE * CHUNK_BYTES)
+    noise = Random(0).randbytes(2 * VALUES_A_WRITE * CHUNK_BYTES)
     site.state.put_job(replace(site.state.jobs[job], earlier_servers=noise))
     file = tmp_path / "backup"
     with patch.object(backup, "_replay", AsyncMock(return_value=site.state)):

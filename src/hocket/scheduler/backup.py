@@ -28,8 +28,6 @@ from hocket.store.managed import seed
 from hocket.store.managed.disk import sync
 from hocket.store.operator import Operator
 
-VALUES_A_WRITE = 10  # each write starts an etcdctl, and etcd takes at most 1.5 MiB in one
-
 
 async def back_up(operator: Operator, target: Path) -> None:
     """Writes a backup, which holds all that was acknowledged before this call."""
@@ -102,23 +100,11 @@ async def _replace_the_log(target: Path, folder: Path) -> Span:
         await etcdctl("alarm", "disarm")  # the store may be full
         for prefix in layout.LOG_PREFIX, layout.CHUNK_PREFIX:
             await etcdctl("del", prefix, "--prefix")
-        values = _values(state)
-        while some := list(islice(values, VALUES_A_WRITE)):
-            answer = await etcdctl("txn", "--write-out=json", given=_transaction(some))
-        await etcdctl("compaction", "--physical", str(json.decode(answer)["header"]["revision"]))
+        revision = await seed.write(folder, _values(state))
+        await etcdctl("compaction", "--physical", str(revision))
         await etcdctl("defrag")
     await etcdctl("snapshot", "save", target)
     return Span.of(state.ledger.history)
-
-
-def _transaction(values: list[tuple[bytes, bytes]]) -> bytes:
-    """Puts with no condition, as `etcdctl txn` reads them."""
-
-    def quoted(data: bytes) -> str:
-        return '"\\x' + data.hex(" ").replace(" ", "\\x") + '"'
-
-    puts = "".join(f"put -- {quoted(key)} {quoted(value)}\n" for key, value in values)
-    return f"\n{puts}\n\n".encode()
 
 
 async def _replay(folder: Path) -> State:
@@ -139,7 +125,7 @@ def _values(state: State) -> Iterator[tuple[bytes, bytes]]:
     ledger = state.ledger
     manifest = layout.Manifest(position := ledger.position)
     for number, chunk in enumerate(snapshot.encode(state)):
-        yield layout.chunk_key(position, number), zlib.compress(chunk)
+        yield layout.chunk_key(position, number), zlib.compress(chunk, zlib.Z_BEST_SPEED)
         manifest = layout.Manifest(position, number + 1, manifest.size_bytes + len(chunk))
     yield layout.MANIFEST_KEY, msgpack.encode(manifest)
     yield layout.DRAFT_KEY, b"%d" % position

@@ -8,13 +8,18 @@ disk, it is then read back by another, as a member would read it, and all of it 
 import asyncio
 import contextlib
 import hashlib
+import os
 import shutil
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping
 from functools import partial
 from io import BufferedReader
+from itertools import islice
 from pathlib import Path
 from typing import TypeVar
+
+import aiohttp
+from msgspec import json
 
 from hocket.model.errors import HocketError
 from hocket.model.formats import FormatMismatch
@@ -28,6 +33,8 @@ from hocket.store.timeouts import DYING_S
 
 T = TypeVar("T")
 Values = dict[bytes, bytes]
+
+VALUES_A_WRITE = 7  # etcd takes at most 1.5 MiB in one
 
 _SOCKET = "client:0"
 _LONE = {
@@ -242,7 +249,23 @@ async def read(folder: Path, *keys: bytes | str) -> list[tuple[bytes, bytes]]:
     return [(protobuf.text(item, 1), protobuf.text(item, 5)) for item in items]
 
 
-async def etcdctl(folder: Path, *arguments: str | bytes | Path, given: bytes = b"") -> bytes:
+async def write(folder: Path, values: Iterator[tuple[bytes, bytes]]) -> int:
+    """Returns the revision. It goes by HTTP, since etcdctl takes a second to read a megabyte."""
+    handle, revision = os.open(folder, os.O_RDONLY), 0
+    connector = aiohttp.UnixConnector(f"/proc/self/fd/{handle}/{_SOCKET}")  # a short path
+    try:
+        async with aiohttp.ClientSession(connector=connector, raise_for_status=True) as session:
+            while some := list(islice(values, VALUES_A_WRITE)):
+                puts = [{"request_put": {"key": key, "value": value}} for key, value in some]
+                body = json.encode({"success": puts})
+                async with session.post("http://localhost/v3/kv/txn", data=body) as answer:
+                    revision = int(json.decode(await answer.read())["header"]["revision"])
+    finally:
+        os.close(handle)
+    return revision
+
+
+async def etcdctl(folder: Path, *arguments: str | bytes | Path) -> bytes:
     """Runs etcdctl against the lone etcd, which answers only once it has applied its whole log."""
     if any(isinstance(word, bytes) and b"\0" in word for word in arguments):
         raise Damaged("one of its keys cannot be read")
@@ -250,4 +273,4 @@ async def etcdctl(folder: Path, *arguments: str | bytes | Path, given: bytes = b
         await asyncio.sleep(0.01)
     patience = f"--dial-timeout={_DEADLINE}", f"--command-timeout={_DEADLINE}"
     words = f"--endpoints=unix://{_SOCKET}", *patience, *arguments
-    return await run_tool(find_programs().etcdctl, *words, cwd=folder, given=given)
+    return await run_tool(find_programs().etcdctl, *words, cwd=folder)
