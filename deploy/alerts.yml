@@ -15,6 +15,13 @@ groups:
         annotations:
           summary: The store refuses every change.
           runbook: The store or its disk is full
+      - alert: HocketHistoryIsIncomplete
+        expr: hocket_history_whole == 0
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: A replica is no copy of the history. `hocket doctor` says why.
+          runbook: The store or its disk is full
       - alert: HocketReplicaIsDown
         expr: up{job="hocket"} == 0 or hocket_ready == 0
         for: 5m

@@ -3,7 +3,6 @@
 import asyncio
 from pathlib import Path
 
-import pytest
 import uvloop
 
 from hocket.store.managed.process import run_tool
@@ -19,8 +18,3 @@ def test_a_tool_may_end_before_a_busy_replica_turns_to_it(tmp_path, monkeypatch)
 
     monkeypatch.setattr(asyncio, "create_subprocess_exec", start_and_be_late)
     assert uvloop.run(run_tool(Path("/bin/echo"), "done", cwd=tmp_path)) == b"done\n"
-
-
-@pytest.mark.parametrize("size", [0, 5, 2**21])
-def test_a_tool_gets_all_its_input(tmp_path, size):
-    assert uvloop.run(run_tool(Path("/bin/cat"), cwd=tmp_path, given=b"x" * size)) == b"x" * size

@@ -10,10 +10,9 @@ import tempfile
 import zlib
 from collections.abc import Iterator
 from functools import partial
-from itertools import islice
 from pathlib import Path
 
-from msgspec import json, msgpack
+from msgspec import msgpack
 
 from hocket.model.errors import HocketError
 from hocket.scheduler.core.machine import apply

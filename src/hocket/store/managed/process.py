@@ -89,24 +89,17 @@ class Etcd:
             await asyncio.sleep(0.02)
 
 
-async def run_tool(program: Path, *arguments: object, cwd: Path, given: bytes = b"") -> bytes:
-    """Run etcdctl to its end, and return what it printed.
-
-    Its input is a file, since uvloop raises at a write to the pipe of a program that has ended.
-    """
-    with os.fdopen(os.memfd_create("input"), "w+b") as stdin:
-        stdin.write(given)
-        stdin.flush()
-        stdin.seek(0)
-        tool = await asyncio.create_subprocess_exec(
-            program,
-            *(word if isinstance(word, bytes) else str(word) for word in arguments),
-            cwd=cwd,
-            env=ENVIRONMENT,
-            stdin=stdin,
-            stdout=subprocess.PIPE,
-            stderr=subprocess.PIPE,
-        )
+async def run_tool(program: Path, *arguments: object, cwd: Path) -> bytes:
+    """Run etcdctl to its end, and return what it printed."""
+    tool = await asyncio.create_subprocess_exec(
+        program,
+        *(word if isinstance(word, bytes) else str(word) for word in arguments),
+        cwd=cwd,
+        env=ENVIRONMENT,
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+    )
     try:
         printed, complaint = await tool.communicate()
     finally:
