@@ -167,6 +167,13 @@ def test_a_higher_priority_takes_its_servers():
     assert urgent in site.started_s
 
 
+def test_a_policy_that_keeps_no_servers_says_so():
+    site = Breaking(Cluster.regular(1, 4), "best-fit")
+    site.train()
+    site.crash()
+    assert site.record.state == "queued" and rooms.view(site.state, site.record) is None
+
+
 def test_a_cancellation_frees_them_at_once():
     site = Breaking(Cluster.regular(1, 4))
     site.train()
