@@ -24,6 +24,7 @@ from hocket.lab import power, wiring
 from hocket.lab.fabric import Fabric
 from hocket.lab.node import Node
 from hocket.lab.teardown import claim_folder
+from hocket.model import api, routes
 from hocket.model.cluster import Cluster, Routing
 from hocket.model.errors import HocketError
 from hocket.model.planning import Policy
@@ -108,6 +109,7 @@ class Lab:
         cabled_as: Cluster | None = None,
     ) -> None:
         self.cluster = cluster
+        self._is_set_up = False
         self.folder = folder = folder.absolute()
         self._reaper = claim_folder(folder, keep_folder, _OWN_FILES)
         try:
@@ -153,6 +155,19 @@ class Lab:
                 if time.monotonic() > deadline_s:
                     raise HocketError(f"the lab did not come up: {missing}")
                 time.sleep(0.2)
+        self._apply_settings()
+
+    def _apply_settings(self) -> None:
+        """Those of its `Cluster` for which a site's file has no key, once."""
+        cluster, usual = self.cluster, Cluster((), (), 1)
+        if self._is_set_up:
+            return
+        with self.client() as client:
+            if cluster.min_run_s != usual.min_run_s:
+                client.call(routes.STOPS, api.StopSettings(min_run_s=cluster.min_run_s))
+            if cluster.max_delay_s != usual.max_delay_s:
+                client.call(routes.MAX_DELAY, api.MaxDelay(cluster.max_delay_s))
+        self._is_set_up = True
 
     def stop(self) -> None:
         self._reaper.stop()
