@@ -15,10 +15,11 @@ from typing import NamedTuple
 
 from hocket.planner.estimation.estimator import Estimator
 from hocket.planner.network.senders import Network
-from hocket.planner.packing.selection import Choice, Selector
-from hocket.planner.packing.window import Entry
+from hocket.planner.packing.selection import EFFORT, Choice, Selector
+from hocket.planner.packing.window import LEAST_EFFORT, Entry
 from hocket.planner.placement.drafts import NEGLIGIBLE
 from hocket.planner.placement.placer import Candidate
+from hocket.planner.queueing.promise import Promise
 from hocket.planner.stops.eviction import Evictor
 from hocket.planner.stops.mover import URGENT_RETRY_S, Mover
 from hocket.planner.stops.occupants import Occupant
@@ -40,13 +41,18 @@ class Mender:
         self._slots, self._window, self._placer = selector.slots, selector.window, selector.placer
         self._network, self._estimator = network, estimator
         self._evictor = Evictor(network, self._placer)
+        self._promise: Promise | None = None  # as of the last start
+        self._most_effort = 0  # in this call, for finding jobs to stop
 
     def starts(self) -> Iterator[Choice]:
         """The highest priority first, and then the largest job, whose wait idles most."""
         entries = filter(None, map(self._window.get, self._rooms.kept))
+        self._most_effort = self._window.effort + EFFORT
+        self._promise = self._selector.review() if self._rooms.kept else None
         for entry in sorted(entries, key=lambda each: (-each.request.priority, -each.servers)):
             if candidate := self._mend(entry):
                 yield Choice(entry, candidate)
+                self._promise = self._selector.review()
 
     def _mend(self, entry: Entry) -> Candidate | None:
         name, servers = entry.request.name, self._rooms.servers_of(entry.request.name)
@@ -63,17 +69,20 @@ class Mender:
         return None
 
     def _fill(self, entry: Entry, sound: list[int], vacant: set[int]) -> Candidate | None:
-        name, now_s, occupants = entry.request.name, self._window.now_s, []
-        idle = self._slots.idle_but(self._window.avoided(entry))
-        if abs(now_s - entry.stops_tried_s) >= URGENT_RETRY_S:
-            entry.stops_tried_s, occupants = now_s, self._occupants(entry)
-        elif entry.mended_at == self._slots.changes:
+        name, window = entry.request.name, self._window
+        is_due = abs(window.now_s - entry.stops_tried_s) >= URGENT_RETRY_S
+        is_thorough = is_due and window.effort < self._most_effort
+        has_news = self._slots.idle_servers and entry.mended_at != self._slots.changes
+        if not (is_thorough or has_news):
             return None
+        occupants = self._occupants(entry) if is_thorough else []
+        idle = self._slots.idle_but(window.avoided(entry))
         cluster, servers = self._network.cluster, self._rooms.servers_of(name)
         offers, segment = Offers(cluster, idle, occupants), entry.request.segment
         whole = (swap for swap in offers.swaps(servers, vacant, segment) if swap.is_whole)
         options = list(filter(None, (self._priced(entry, s.servers, s.occupants) for s in whole)))
-        if len(offers) >= len(vacant) and not any(self._is_fair(entry, each) for each in options):
+        is_worth_it = bool(options) or (is_thorough and len(offers) >= len(vacant))
+        if is_worth_it and not any(self._is_fair(entry, each) for each in options):
             options += self._afresh(entry, sound, idle, occupants)
         if best := min(options, key=lambda each: each.total_s, default=None):
             self._rooms.mend(name, tuple(best.candidate.servers.tolist()))
@@ -87,8 +96,10 @@ class Mender:
 
     def _occupants(self, entry: Entry) -> list[Occupant]:
         """Those that are expected to have left before the room expires."""
-        left_s = self._rooms.kept[entry.request.name] - self._window.now_s
-        yielding = self._mover.yielding(entry.request, self._window.now_s)
+        now_s = entry.stops_tried_s = self._window.now_s
+        left_s = self._rooms.kept[entry.request.name].until_s - now_s
+        self._window.effort += LEAST_EFFORT + self._mover.search_effort
+        yielding = self._mover.yielding(entry.request, now_s)
         return [each for each in yielding if self._save_s([each]) < left_s]
 
     def _afresh(
@@ -126,8 +137,7 @@ class Mender:
         return option.candidate.draft.cost - shape.fair_cost <= NEGLIGIBLE * entry.servers
 
     def _is_allowed(self, entry: Entry, servers: Sequence[int]) -> bool:
-        promise = self._selector.review()
-        return not promise or promise.allows(entry.request, list(servers))
+        return not self._promise or self._promise.allows(entry.request, list(servers))
 
     def _save_s(self, occupants: list[Occupant]) -> float:
         requests = (job.request for each in occupants for job in each.jobs)

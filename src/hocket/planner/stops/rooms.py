@@ -43,7 +43,7 @@ class _Room:
 class Rooms:
     def __init__(self, slots: Slots, promises: Promises) -> None:
         self._slots, self._promises = slots, promises
-        self.kept: dict[str, float] = {}  # the jobs whose rooms are their last servers: until when
+        self.kept: dict[str, ServersKept] = {}  # the jobs whose rooms began as their last servers
         self._rooms: dict[str, _Room] = {}
         self._given_up: list[str] = []
         self.leaving: dict[str, Leaving] = {}
@@ -89,17 +89,18 @@ class Rooms:
         name = kept.request.name
         self.keep(name, kept.servers, logged=True)
         if name in self._rooms:
-            self.kept[name] = kept.until_s
-            self._promises.restarts[name] = kept.servers, kept.request.killed_s(kept.until_s)
+            self.kept[name] = kept
+            self._promises.keep(name, kept.servers, kept.request.killed_s(kept.until_s))
         else:  # another job was to have some of them
             self._given_up.append(name)
 
     def vacancies(self, name: str, avoided: frozenset[int]) -> set[int]:
         """The ranks whose servers the job cannot use, or that are not being left."""
-        slots, being_left = self._slots, self.slots_being_left()
+        slots, servers = self._slots, self._rooms[name].servers
+        being_left = Counter[int]() if self.is_empty(name) else self.slots_being_left()
         return {
             rank
-            for rank, server in enumerate(self._rooms[name].servers)
+            for rank, server in enumerate(servers)
             if server in avoided
             or not slots.are_usable((server,))
             or slots.free_on(server) + being_left[server] < slots.width
@@ -113,7 +114,8 @@ class Rooms:
             for server in (new := set(servers)).symmetric_difference(old):
                 self._slots.set_kept(server, server in new)
             self._rooms[name] = _Room(servers, logged=False)
-            self._promises.restarts[name] = servers, self._promises.restarts[name][1]
+            kept = self.kept[name]
+            self._promises.keep(name, servers, kept.request.killed_s(kept.until_s))
 
     def note_start(self, name: str) -> None:
         """The log is not told of servers that were kept, in case it hands the start back."""
@@ -129,7 +131,7 @@ class Rooms:
         slots, being_left = self._slots, self.slots_being_left() if self._rooms else Counter()
         for name, room in list(self._rooms.items()):
             if name in self.kept:
-                if now_s > self.kept[name] + LATE_S:
+                if now_s > self.kept[name].until_s + LATE_S:
                     self.give_up(name)
                 continue
             request, leaving = queue.get(name), self.leaving.get(name)
@@ -180,5 +182,5 @@ class Rooms:
         for server in servers:
             self._slots.set_kept(server, False)
         if self.kept.pop(name, None) is not None:
-            del self._promises.restarts[name]
+            self._promises.keep(name, ())
         return servers

@@ -203,7 +203,8 @@ def _requeue(state: State, job: Job, sentence: str, keeps_servers: bool = False)
         holds.hold(state, job, None)
     else:
         job = rooms.keep(state, job) if keeps_servers else job
-        sentence += ", and keeps its sound servers" * bool(job.keeps_until_s)
+        if job.keeps_until_s and any(state.servers[number].usable for number in job.room):
+            sentence += ", and keeps its sound servers"
         holds.enqueue(state, backoff.renew_avoidance(state, job), "requeue", sentence)
 
 
