@@ -20,7 +20,7 @@ def test_a_successor_s_registration_revokes_the_old_credentials() -> None:
     assert not site.state.ledger.revoked_ms
     site.fence(0)
     assert boot(site, "new", "elsewhere", NEW.issued_ms)
-    assert site.state.ledger.revoked_ms == {"server-0": NEW.issued_ms - 1}
+    assert site.state.ledger.revoked_ms["server-0"] == NEW.issued_ms - 1
 
 
 def test_a_replica_still_knows_that_after_a_restart_and_tells_a_restored_log(
@@ -31,16 +31,19 @@ def test_a_replica_still_knows_that_after_a_restart_and_tells_a_restored_log(
         tmp_path / "data",
     )
     first, second = Authenticator(site), Authenticator(site)
+    assert boot(log := Driver(), "old", "host0", OLD.issued_ms)
+    assert boot(log, "new", "elsewhere", NEW.issued_ms)
+    assert len(kept := log.state.ledger.revoked_ms) == 2  # with the mark of its address
 
     async def scene() -> None:
         async with keep_on_disk(first, folder):
             assert first.since_s is None
             first.since_s = 0
-            first.learn({"server-0": NEW.issued_ms - 1})
+            first.learn(kept)
             await asyncio.to_thread(eventually, lambda: any(folder.glob("*.toml")))
         async with keep_on_disk(second, folder):
             assert second.since_s == 0
             assert second.admits(NEW, 0) and not second.admits(OLD, 0)
-            assert second.revoked_beyond({}) == {"server-0": NEW.issued_ms - 1}
+            assert second.revoked_beyond({}) == kept
 
     asyncio.run(scene())

@@ -107,6 +107,9 @@ class Holding(Struct, frozen=True, array_like=True, gc=False):
     tenant: Name
     user: Line
     accelerators: Annotated[int, Meta(ge=0, le=MAX_TASKS)]
+    node_rank: Natural | None = (
+        None  # so that its steps can be reached; none: of an earlier release
+    )
 
 
 class SaveAdvice(Struct, frozen=True, array_like=True, gc=False):
@@ -192,7 +195,7 @@ class Launch(Struct, frozen=True, gc=False):
 
     @property
     def holding(self) -> Holding:
-        return Holding(self.job, self.spec.tenant, self.user, len(self.slots))
+        return Holding(self.job, self.spec.tenant, self.user, len(self.slots), self.node_rank)
 
     @property
     def meeting(self) -> Meeting | None:

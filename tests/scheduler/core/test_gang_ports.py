@@ -10,6 +10,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.messages import Meeting, Status, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.model.steps import PORT_OFFSET
+from hocket.scheduler.core.attempts import gang_ports
 from hocket.scheduler.core.servers import presence
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import OK, Driver
@@ -33,7 +34,7 @@ def leave_a_late_rank(site: Driver, server: int) -> None:
 def test_a_gang_keeps_its_port_after_its_first_server_is_freed() -> None:
     site = Driver()
     for server in 1, 2, 3:
-        while site.state.ledger.position % 128:  # so that no port differs by luck
+        while site.state.ledger.position % 112:  # so that no port differs by luck
             site.do()
         leave_a_late_rank(site, server)
     site.run(WHOLE_SERVER, 0)
@@ -78,13 +79,23 @@ def test_a_server_is_not_removed_while_a_gang_has_its_port_there() -> None:
     assert site.refusal(remove) is None
 
 
-UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody else knows its port")
+def test_none_shares_its_port_with_a_forgotten_gang_whose_agent_is_unheard() -> None:
+    """At whatever positions of the log they are placed."""
+    ports = []
+    for is_restored in False, True:
+        site = Driver()
+        if is_restored:
+            site.do(commands.Restored(int(site.now_s)))
+        ports.append(set())
+        for site.state.ledger.position in range(1000, 1500):
+            ports[-1].add(gang_ports.take(site.state, "1", 0))
+    assert (len(ports[0]), len(ports[1]), ports[0] & ports[1]) == (112, 16, set())
 
 
-@pytest.mark.parametrize("is_heard", [True, pytest.param(False, marks=UNKNOWN)])
+@pytest.mark.parametrize("is_heard", [True, False])
 def test_a_gang_that_a_restore_forgot_keeps_its_port(is_heard: bool) -> None:
     before, restored = Driver(), Driver()
-    while before.state.ledger.position % 128:
+    while before.state.ledger.position % 112:
         before.do()
     leave_a_late_rank(before, 1)
     agent = AgentState("boot", "host1", 9000)
@@ -97,11 +108,12 @@ def test_a_gang_that_a_restore_forgot_keeps_its_port(is_heard: bool) -> None:
     assert isinstance(status, Status)
     if is_heard:
         restored.do(commands.Reported(1, 0, status))
-    while restored.state.ledger.position % 128:
+    while restored.state.ledger.position % 112:
         restored.do()
     restored.state.ledger.keys_in_doubt = False
     restored.run(PAIR, 0, 2)
     assert meeting_place(restored, 0) != meeting_place(before, 1)
+    restored.do(commands.Reported(1, 0, status))
     [launch] = presence.desired(restored.state, 0).launches
     assert launch.taken_ports == (meeting_place(before, 1)[1],)
     restored.do(commands.Reported(1, 0, replace(status, tasks=())))

@@ -304,6 +304,20 @@ def test_the_shell_of_a_forgotten_job_can_still_be_reached(site: Driver) -> None
         steps._find(call, site.state)
 
 
+def test_so_can_a_step_on_any_of_its_servers(site: Driver) -> None:
+    before = Driver()
+    job = before.run(JobSpec(("train",), 24), 2, 0, 3)
+    site.do(commands.Restored(RESTORED_S))
+    for server in 0, 2, 3:
+        [launch] = desired(before.state, server).launches
+        told = {"holdings": (launch.holding,), "meeting": launch.meeting}
+        register(site, server, TaskStatus(job, 1), **told)
+    for node_rank, server in enumerate([2, 0, 3]):
+        call = Mock(path={"job": job}, input=Mock(attempt=1, node_rank=node_rank))
+        call.caller.name = "alice"
+        assert steps._find(call, site.state).server == server
+
+
 def test_but_not_a_script_that_reaches_its_limit_after_the_restore(site: Driver) -> None:
     script = Batch("#!/bin/sh\n", requeue=True)
     job = site.run(JobSpec(("train",), 8, time_limit_s=900.0, batch=script, process_per="job"), 0)
@@ -313,7 +327,6 @@ def test_but_not_a_script_that_reaches_its_limit_after_the_restore(site: Driver)
     assert site.state_of(job) == "failed"
 
 
-ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the last test")
 SCRIPT = JobSpec(("script",), 16, process_per="job", stoppable=True, checkpoint="/ckpt")
 
 
@@ -330,10 +343,20 @@ def test_a_gang_that_was_starting_is_spared_if_one_task_has_since_ended_well(sit
     assert not lose_task_1(site, job).stop
 
 
-@ALIKE
-def test_so_is_a_script_that_saves_if_its_other_server_has_left_for_that(site: Driver) -> None:
-    launch = lose_task_1(site, site.run(SCRIPT, 0, 1))
-    assert launch.save or not launch.stop
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+def test_so_is_a_script_that_saves_if_its_other_server_has_left_for_that(
+    site: Driver, order: tuple[int, int]
+) -> None:
+    """No task leaves for a save until all are held, and the script's own says that it is."""
+    job = site.run(SCRIPT, 0, 1)
+    site.do(commands.Restored(RESTORED_S))
+    for server in order:
+        register(site, server, *[TaskStatus(job, 1, held=True)] * (server == 0))
+    launch = desired(site.state, 0).launches[0]
+    assert launch.save and launch.all_held
+    saved = Exit("exited", 0, save="in_time", checkpoint_changed=True)
+    site.report(0, job, saved, boot="again")
+    assert site.state_of(job) == "held"
 
 
 def test_but_a_gang_does_not_wait_for_ever_for_a_task_that_never_began(site: Driver) -> None:

@@ -132,8 +132,10 @@ def test_nor_does_a_cancellation(site: Driver, waiting: str) -> None:
     assert site.state_of(waiting) == "cancelled"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy revokes nothing")
-def test_nor_if_its_successor_has_a_copy_of_its_credentials(site: Driver, waiting: str) -> None:
+@pytest.mark.parametrize("then", ["it is heard", "it has run nothing", "it is given up"])
+def test_nor_if_its_successor_has_a_copy_of_its_credentials(
+    site: Driver, waiting: str, then: str
+) -> None:
     backup = loaded(snapshot.encode(site.state))
     site.fence(0)
     boot(site, "successor", "elsewhere", 2000)
@@ -142,6 +144,31 @@ def test_nor_if_its_successor_has_a_copy_of_its_credentials(site: Driver, waitin
     restore_and_hear(site, "table")
     site.do(kept, *(commands.KeptRevocations(replica, 3, 0) for replica in range(3)))
     assert site.refusal(commands.Release(waiting, "admin")) == "conflict"
+    if then == "it is given up":
+        site.do(commands.TrustMachines(), kept)
+    else:
+        running = [TaskStatus(waiting, 1)] * (then == "it is heard")
+        assert boot(site, "successor", "elsewhere", 2000, *running)
+        assert desired(site.state, 0).spared == (waiting,) * len(running)
+    refusal = site.refusal(commands.Release(waiting, "admin"))
+    assert refusal == ("conflict" if then == "it is heard" else None)
+
+
+@pytest.mark.parametrize("first", ["the successor", "a fence"])
+def test_a_move_holds_nothing_up_if_the_old_machine_stays_away(
+    site: Driver, waiting: str, first: str
+) -> None:
+    backup = loaded(snapshot.encode(site.state))
+    assert boot(site, "successor", "elsewhere", 2000)
+    kept, site.state = commands.Revoke(site.state.ledger.revoked_ms), backup
+    site.do(commands.Restored(int(START_S) + 60), kept)
+    if first == "a fence":
+        site.fence(0)
+    else:
+        assert boot(site, "successor", "elsewhere", 2000, TaskStatus("999", 1))
+    for server in 1, 2, 3:
+        site.fence(server)
+    assert site.refusal(commands.Release(waiting, "admin")) is None
 
 
 def test_nothing_waits_if_most_replicas_kept_their_revocations(site: Driver, waiting: str) -> None:

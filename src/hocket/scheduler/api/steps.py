@@ -123,13 +123,15 @@ def _find(call: Call[steps.Where], state: State) -> _Task:
 
 
 def _find_forgotten(call: Call[steps.Where], state: State) -> _Task | None:
-    """The job's first task, if only its agent knows of it. The shim checks the user too."""
-    wanted = call.path["job"], call.caller.name
-    for number in state.orphans if call.input.node_rank == 0 else ():
+    """The task, if only its agent knows of it. The shim checks the user too."""
+    wanted = call.path["job"], call.caller.name, call.input.node_rank
+    for number in state.orphans:
         server = state.servers[number]
         is_first = not server.orphans_meeting or server.orphans_meeting.server == number
-        if is_first and any((each.job, each.user) == wanted for each in server.holdings):
-            return _Task(call.path["job"], number)
+        for each in server.holdings:
+            node_rank = 0 if each.node_rank is None and is_first else each.node_rank
+            if (each.job, each.user, node_rank) == wanted:
+                return _Task(each.job, number)
     return None
 
 

@@ -75,6 +75,8 @@ FORMAT_5: Rules = {
     credentials.is_revoked: lambda state, job: False,
     revocations.review_jobs: lambda state, user: None,
     replaced_machines.doubt: lambda state: None,
+    replaced_machines.note_address: lambda state, number, address: None,
+    gang_ports.usual_offsets: lambda state: gang_ports.in_turn(state, gang_ports.OFFSETS),
     save_advice.advise: lambda state, job, servers: None,
     save_advice.count_time: lambda state, until_s: None,
     save_advice.count_fault: lambda state, job: None,

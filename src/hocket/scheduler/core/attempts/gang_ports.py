@@ -3,6 +3,7 @@
 Its first server may go to another job before then, and a late rank must not reach that one.
 Of a job that a restore forgot, the port is known from the agents that still run it. One of
 them may lie, so its word counts only after a restore, and only for the usual ports of such jobs.
+Until all have been heard, new jobs get ports of a reserve, which the forgotten ones left alone.
 """
 
 from itertools import chain
@@ -16,6 +17,7 @@ from hocket.scheduler.core.state.state import State
 
 # Above an agent's first port. They lie between those of jobs of one server and that for steps.
 OFFSETS = range(300, 428)
+_ORDINARY, _RESERVE = OFFSETS[:-16], OFFSETS[-16:]
 _LAST_PORT = 65_535
 
 
@@ -43,8 +45,19 @@ def take(state: State, job: str, number: int) -> int:
     server, live = state.servers[number], meeting_at(state, number)
     taken = {port - server.first_port for port in _taken(state, number)}
     state.put_server(number, replace(server, gangs=(*(each.id for each in live), job)))
-    # The choice varies, since after a restore some agents may not have been heard yet.
-    turn = state.ledger.position % len(OFFSETS)
     beyond = range(PORT_OFFSET + 1, _LAST_PORT - server.first_port + 1)
-    offsets = chain(OFFSETS[turn:], OFFSETS[:turn], beyond)
-    return server.first_port + next((each for each in offsets if each not in taken), OFFSETS[turn])
+    offsets = chain(usual := usual_offsets(state), beyond)
+    return server.first_port + next((each for each in offsets if each not in taken), usual[0])
+
+
+@replaceable
+def usual_offsets(state: State) -> list[int]:
+    """In the order in which they are tried."""
+    ordinary, reserve = in_turn(state, _ORDINARY), in_turn(state, _RESERVE)
+    return reserve + ordinary if state.unheard or state.ledger.unlisted else ordinary + reserve
+
+
+def in_turn(state: State, offsets: range) -> list[int]:
+    """The first varies, since a second restore may forget a job that has one of the reserve."""
+    turn = state.ledger.position % len(offsets)
+    return [*offsets[turn:], *offsets[:turn]]

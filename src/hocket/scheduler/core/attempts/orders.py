@@ -73,5 +73,7 @@ def _may_still_save(job: Job) -> bool:
         return False
     if job.state != "stopping":
         return bool(job.latest.rows.held)
+    if job.restored and job.stop_cause == "failure" and job.spec.runs_once:
+        return job.latest.rows[0].phase == "held"  # for a save, at which its other tasks left
     is_pointless = checkpoints.is_under_way(job) and checkpoints.has_unstarted_task(job)
     return job.stop_cause in ("checkpoint", "time_limit") and not is_pointless

@@ -5,6 +5,7 @@ jobs that wait can be marked as held a few in each entry, from the `agenda`. Run
 """
 
 from hocket.scheduler.core.attempts import holds, tasks
+from hocket.scheduler.core.servers import replaced_machines
 from hocket.scheduler.core.state.commands import Revoke
 from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.job import Job
@@ -16,6 +17,7 @@ def revoke(state: State, command: Revoke) -> None:
     known = state.ledger.revoked_ms
     if news := {name: ms for name, ms in command.revoked_ms.items() if ms > known.get(name, -1)}:
         state.ledger.revoked_ms = known | news  # a new one, by which replicas see the change
+    replaced_machines.note_marks(state, news)
     for role, _, name in (identity.partition("-") for identity in news):
         if role in ("user", "operator") and state.by_key.get(name):
             review_jobs(state, name)

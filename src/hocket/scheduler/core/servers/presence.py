@@ -21,6 +21,7 @@ from hocket.scheduler.core.attempts import (
     tasks,
 )
 from hocket.scheduler.core.attempts.orders import orders_of
+from hocket.scheduler.core.servers import replaced_machines
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import (
     Detached,
@@ -181,6 +182,7 @@ def report(state: State, command: Reported) -> None:
     if booted:
         _note_forgotten_replacement(state, command)
         _revoke_older_credentials(state, command)
+        replaced_machines.note_address(state, number, status.address)
         status = _with_finished(state.servers[number], status)
         server = replace(_register(state, number, status), issued_ms=command.issued_ms)
     if booted or server.replica != command.replica:
@@ -209,7 +211,9 @@ def _note_forgotten_replacement(state: State, command: Reported) -> None:
     """If this machine took over before the restore, the old one's report since proved nothing."""
     server = state.servers[command.server]
     is_another = server.launch_table not in ("", command.status.launch_table)
-    if is_another and server.issued_ms < command.issued_ms < 1000 * state.ledger.restored_s:
+    is_reissued = server.issued_ms < command.issued_ms < 1000 * state.ledger.restored_s
+    is_successor = replaced_machines.is_successor(state, command.server, command.status.address)
+    if is_successor or (is_another and is_reissued):
         state.put_server(command.server, replace(server, restored=True))
 
 
@@ -344,6 +348,8 @@ def check_still_silent(state: State, number: int, incarnation: str, since_s: flo
 def fence(state: State, command: Fence) -> Done:
     number, name = command.server, state.server_name(command.server)
     server = check_still_silent(state, number, command.incarnation, command.silent_since_s)
+    if server.unheard:  # so the operator cannot have meant a machine that it replaced
+        replaced_machines.forget_move(state, number)
     account_for(state, number, replace(disowned(state, server), fenced=command.reason))
     for task in server.tasks:
         tasks.lost(state, task, _FENCED)

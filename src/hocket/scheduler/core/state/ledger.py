@@ -47,6 +47,7 @@ class Ledger(Struct):
     # The `restored_s` of the backup, until it is known that no replaced machine can register.
     machines_in_doubt_since_s: int | None = None
     witnesses: tuple[int, ...] = ()  # replicas that have kept their revocations since then
+    superseded: tuple[int, ...] = ()  # servers that moved since the backup, until heard there
     counts_quotas_anew: bool = False  # until all servers have first been heard since
     unlisted: tuple[int, ...] = ()  # servers whose agents have called since, though they were lost
     untold_attempt: int = 0  # the highest that any server has left out of `Status.released`

@@ -140,6 +140,11 @@ class State:
         if self.unheard:
             name = self.server_name(min(self.unheard))
             return f"{name}, which has not reported or been fenced since the restore"
+        if self.ledger.superseded:
+            name = self.server_name(self.ledger.superseded[0])
+            return (
+                f"the machine that took over {name} since the backup; see `hocket trust-machines`"
+            )
         if self.ledger.machines_in_doubt_since_s is not None:
             return "a machine that is newer than the backup; see `hocket trust-machines --help`"
         return None
