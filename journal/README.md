@@ -21,6 +21,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [launches-and-incarnations](launches-and-incarnations.md) | How the scheduler knows what a server runs, without trusting its disk. |
 | [proving-a-job-gone](proving-a-job-gone.md) | A slot is freed only on proof that every process of its job is gone. |
 | [fencing-without-a-person](fencing-without-a-person.md) | When a silent server may be switched off. |
+| [fencing-a-rack](fencing-a-rack.md) | A silent rack is switched off only if it is off already, or its jobs have stalled elsewhere. |
 | [time-that-cannot-jump](time-that-cannot-jump.md) | The log counts its own time, so no wall clock can break a promise. |
 | [one-procedure-for-every-end](one-procedure-for-every-end.md) | Only a trainer learns of a stop, and an unsafe stop is declined. |
 | [the-last-wrong-results](the-last-wrong-results.md) | Which evidence tells a safe end from an unsafe one, and where there is none. |

@@ -21,6 +21,9 @@ faults was built yet, so a failed job still lost its servers.
 That is 3.3 points, with a standard error of 0.7. A prototype that was given the true rate gained 4.8 on other draws.
 The first advice to the largest job was 459 s, and it moved between 327 and 491 s as the site's faults were counted.
 
+With saves of 120 s, twelve times the first guess, two seeds gained 2.4 and 0.4 points (81.0 to 83.4, and 85.6 to 85.9).
+The simulator holds the wrong guess for a whole first attempt, which the library does not.
+
 ## Whose faults count
 
 - **Every failed attempt.** Rejected. Small jobs crash by their own bugs far more often than their servers break, and
@@ -63,5 +66,8 @@ Intervals in steps were rejected: they need the ranks to agree on a step's lengt
 | A hook that draws random numbers makes the result depend on the clock. | The generators are put back. |
 | The Trainer's `save_total_limit` pushes out the user's own checkpoints. | An advised one is marked, set aside before the next save, and then removed. |
 | With `--restart-if-hung`, each long save is taken for a hang, for ever. | The library tells its shim that it saves, which excuses it up to the save limit. |
+
+All 243 cases of the callbacks' test scripts were run with a save at every step and two crashes. None gave another
+result. Three failed aloud, since their hook makes a folder that the crashed attempt had already made.
 
 A folder of its own for the Trainer's advised checkpoints was rejected: scripts' hooks write to `checkpoint-N` by name.

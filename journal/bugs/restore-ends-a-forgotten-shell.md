@@ -9,6 +9,6 @@ though forgotten jobs are to be left to finish. An independent tester of the ope
 reports each job's user and first server, for quotas and ports. So a replica sends the request there with no key, the agent adds the key, and the shim checks the
 user as ever. While a server has yet to report, the answer is `unavailable`, which the client waits out.
 
-**What is left.** A `hocket exec` on another of the job's servers still ends, since no agent reports its node rank. So does a shell on a server that the backup lacks.
+**What is left.** A shell on a server that the backup lacks still ends. So did a `hocket exec` on another of the job's servers, until agents reported their node ranks too.
 
 **The tests.** `test_the_shell_of_a_forgotten_job_can_still_be_reached` in `tests/scheduler/core/test_restores.py`, and `tests/end_to_end/test_forgotten_shell.py`.

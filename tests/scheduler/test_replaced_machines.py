@@ -31,9 +31,11 @@ def test_a_replica_still_knows_that_after_a_restart_and_tells_a_restored_log(
         tmp_path / "data",
     )
     first, second = Authenticator(site), Authenticator(site)
-    assert boot(log := Driver(), "old", "host0", OLD.issued_ms)
+    log = Driver()
+    assert boot(log, "old", "host0", OLD.issued_ms)
     assert boot(log, "new", "elsewhere", NEW.issued_ms)
-    assert len(kept := log.state.ledger.revoked_ms) == 2  # with the mark of its address
+    kept = log.state.ledger.revoked_ms
+    assert len(kept) == 2  # with the mark of its address
 
     async def scene() -> None:
         async with keep_on_disk(first, folder):

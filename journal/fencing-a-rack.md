@@ -1,0 +1,56 @@
+# Fencing a rack
+
+[Automatic fencing](fencing-without-a-person.md) left alone a whole rack, three servers that fell silent together, and a drained one, since each may only
+be cut off. So a job that lost a rack waited for a person, although the power command answered. A dead rack and a cut-off one look alike, and a lease
+would rest on clocks. Three rules need neither.
+
+| the server | is switched off because | limits |
+| --- | --- | --- |
+| shows as off | it has no live job to guard | none |
+| is on, and each of its jobs has stalled on all its heard servers | those jobs are lost anyway | count racks |
+| has a controller that died with the rack | the rack's feed shows as off, or the second row holds for all of it | likewise |
+
+Each still needs an order in the log, then `off`, then `status`. A feed's order is on every server of the rack, idle ones and those added later too,
+since a late command would kill their new jobs.
+
+## Results
+
+Real DDP over gloo on four servers, of which two are in the rack. One run each, on a machine with a load of about 45.
+
+| | before | the attempt ends | it trains again |
+| --- | --- | --- | --- |
+| the rack loses its power | it waits for a person | 47 s | **53 s** |
+| its switch dies | likewise | 70 s | **76 s** |
+
+The second waits for 40 s of stall and 15 s of confirmation. In both, 11 s go to ending the ranks that are left. The simulator now takes 70 s for a rack,
+in place of 600 s to fail and 1,800 s to be fenced.
+
+In the fault run, three new schedules kill or stop the leader at the power command. With four older ones they made 19 power-offs and no violation.
+`bench/run simulation --racks` does the same on simulated time, and catches four planted bugs.
+
+## What the first design got wrong
+
+- **"Off lifts every limit" trusts the status alone.** A wrapper whose status branch has a syntax error exits with 2, which means off. If its `off` works,
+  it would switch off a whole partitioned site, and confirm each. So the command must first show a server that is heard as on.
+  That server changes with each round, or one broken controller would block all fences.
+- **The rule for stalls with no limit** would switch off thousands of servers when a core switch fails, and Hocket switches none on. With the old limits
+  it would never reach a rack of 25. So the same two settings count racks here.
+- **A stall does not last.** Once the first server is fenced, the other ranks are ended, and stop reporting it. A leader that took over then would have left
+  the rest of the rack for ever. So an attempt that has failed for a lost server counts as stalled.
+- **One order for each replica.** A server's own order replaced its rack's, and was closed while the feed's command could still act. They are now apart.
+- **Judging a silent server read every server,** twice, each second. Counters by rack and an index of the fenced replace that.
+
+## What still waits for a person
+
+A rack that is on and only cut off, if a job lies wholly inside it, or if its ranks elsewhere crash before they have stalled for 40 s. Taking a crash for a
+stall would cover NCCL's quick errors. It was left out, since a job's own bug during a cut of the management network would then switch off a sound rack.
+
+## `hocket fence`
+
+It probed its servers in turn, for 0.5 s each. One request now probes all at once, and fences all or none: an operator who is wrong about one server may
+be wrong about the rest.
+
+## A wrong workload
+
+The first workload of the simulation failed 2 seeds of 200 for want of progress. Both were still running jobs at the deadline: about ten jobs of 40 s that each take
+most of the cluster, with two restarts, do not fit into 600 s. It now has three long jobs. Those 200 seeds had 169 power-offs, 124 lost leaders, and no wrong fence.
