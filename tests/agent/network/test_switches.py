@@ -15,6 +15,7 @@ from hocket.agent.network.switches import Switches
 from hocket.lab import wiring
 from hocket.lab.lab import lab_cluster
 from hocket.model.messages import Peer
+from hocket.model.topology import UP, Link
 from tests.agent.launches import launch
 
 pytestmark = pytest.mark.usefixtures("namespaces")
@@ -28,7 +29,13 @@ UDP = socket.IPPROTO_UDP
 
 @pytest.fixture(autouse=True)
 def patient_probes(monkeypatch):
-    monkeypatch.setattr(Prober.probe, "__defaults__", (2, 60.0))
+    wait_for_answers(monkeypatch, 60.0)
+
+
+def wait_for_answers(monkeypatch, within_s):
+    monkeypatch.setattr(Prober.probe, "__defaults__", (2, within_s))
+    for method in Switches.path_of, Switches._trace:
+        monkeypatch.setattr(method, "__defaults__", (within_s,))
 
 
 @pytest.fixture
@@ -91,3 +98,24 @@ def test_probes_tell_a_rack_from_a_pod_from_the_rest(fabric):
         return [await prober.crossings(ADDRESSES[server]) for server in (1, 2, 4)]
 
     assert asyncio.run(find()) == [(False, False), (True, False), (True, True)]
+
+
+@pytest.mark.parametrize(
+    "is_known",
+    [True, pytest.param(False, marks=pytest.mark.xfail(reason="no number for a silent spine"))],
+)
+def test_a_new_agent_numbers_its_spines_beside_a_dead_link(fabric, monkeypatch, is_known):
+    wait_for_answers(monkeypatch, 1.0)
+    queue = ["tc", "qdisc", "replace", "dev", "spine0", "root", "pfifo", "limit", "0"]
+    subprocess.run([*fabric.enter("rack0"), *queue], check=True)
+
+    async def find():
+        switches = Switches(await Prober.open(Namespace(fabric.enter("server0"))))
+        job = launch(peers=PEERS[:4], spines=2, detours=(Link(0, 0, UP),) * is_known)
+        assert await switches.learn(job, {ADDRESSES[2]: PEERS[2]})
+        ports = range(61_000, 61_040)
+        paths = await asyncio.gather(*(switches.path_of(UDP, ends_to(2, n)) for n in ports))
+        return ports[paths.index(1)]
+
+    port = asyncio.run(find())
+    assert links_taken(fabric, 2, port) == set(CLUSTER.topology.links_on(0, 1, 1))
