@@ -141,6 +141,8 @@ def switch_routes(cluster: Cluster, switch: Switch) -> Iterator[str]:
     yield f"address add {switch.address}/32 dev lo"
     for end, servers in switch.below.items():
         yield from (f"route add {address(server)} {_over([end])}" for server in servers)
+        if end.startswith("rack"):
+            yield f"route add {_FIRST_RACK_ADDRESS + int(end.removeprefix('rack'))} {_over([end])}"
     if not switch.above:
         return
     yield multipath_route(switch.ways_up)

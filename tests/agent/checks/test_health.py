@@ -36,6 +36,13 @@ def test_nothing_starts_until_the_first_check_has_passed(state: AgentState) -> N
     assert feed(state, PASSED) == [StartTask(launch()), CheckHealth(8), status()]
 
 
+def test_a_server_is_sick_from_its_second_failure_in_a_row(state: AgentState) -> None:
+    feed(state, desired(1), HealthChecked("hot"), HealthCheckDue(), PASSED, HealthCheckDue())
+    assert not feed(state, HealthChecked("hot"), HealthCheckDue())[-1].sick
+    assert feed(state, HealthChecked("hot"))[-1].sick
+    assert feed(state, HealthCheckDue(), PASSED)[-1] == status()
+
+
 def test_an_exit_is_reported_with_the_result_of_a_check_that_began_after_it(
     state: AgentState,
 ) -> None:

@@ -15,6 +15,7 @@ from hocket.agent.network.switches import Switches
 from hocket.lab import wiring
 from hocket.lab.lab import lab_cluster
 from hocket.model.messages import Peer
+from hocket.model.plan import Pin, Plan
 from hocket.model.topology import UP, Link
 from tests.agent.launches import launch
 
@@ -98,6 +99,18 @@ def test_probes_tell_a_rack_from_a_pod_from_the_rest(fabric):
         return [await prober.crossings(ADDRESSES[server]) for server in (1, 2, 4)]
 
     assert asyncio.run(find()) == [(False, False), (True, False), (True, True)]
+
+
+def test_spines_are_numbered_though_every_peer_is_pinned_to_one(fabric):
+    subprocess.run(fabric.route_hook(0), input=f"2 {PEERS[2].address} 1\n".encode(), check=True)
+
+    async def find():
+        switches = Switches(await Prober.open(Namespace(fabric.enter("server0"))))
+        job = launch(peers=PEERS[:4], spines=2, plan=Plan(pins=(Pin(0, 2, (1,)),)))
+        assert await switches.learn(job, {ADDRESSES[2]: PEERS[2]})
+        return await switches.path_of(UDP, ends_to(2, 61_000))
+
+    assert asyncio.run(find()) == 1
 
 
 @pytest.mark.parametrize(

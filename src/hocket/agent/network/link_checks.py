@@ -151,7 +151,8 @@ class LinkChecks:
         for _ in range(5):
             if not (missing and switches.prober.has_plenty):
                 return
-            flows = [any_ends(random.choice(self._far)) for _ in range(2 * self._launch.spines)]
+            far = switches.unpinned or self._far
+            flows = [any_ends(random.choice(far)) for _ in range(2 * self._launch.spines)]
             probes = (switches.prober.probe(socket.IPPROTO_UDP, e, within_s=LOST_S) for e in flows)
             for ends, answer in zip(flows, await asyncio.gather(*probes), strict=True):
                 if answer is None:

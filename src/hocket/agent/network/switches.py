@@ -48,6 +48,7 @@ class Switches:
     def __init__(self, prober: Prober, spines: Sequence[str] = ()) -> None:
         """`spines` are the addresses of this pod's, in order, if the operator has given them."""
         self.prober = prober
+        self.unpinned: list[bytes] = []  # an address beyond the spines, to which no pin applies
         self._told = bool(spines)
         self._spines = [socket.inet_aton(address) for address in spines]
         self._spine_count = self._core_count = 0
@@ -55,7 +56,7 @@ class Switches:
         self._other_pods: dict[bytes, int] = {}  # by server's address
         self._bad: set[int] = set()  # spines whose cables were known to be bad, at the last count
         self._counting = asyncio.Lock()
-        self._spines_due_s = self._cores_due_s = -math.inf
+        self._spines_due_s = self._cores_due_s = self._unpinned_due_s = -math.inf
 
     async def learn(self, launch: Launch, peers: Mapping[bytes, Peer]) -> bool:
         """Whether it can tell the spines apart, after probing towards these peers if need be."""
@@ -69,11 +70,13 @@ class Switches:
             for address in peers.keys() & self._other_pods.keys():
                 del self._other_pods[address]
             self._other_pods |= beyond
+            if far and launch.plan.pins and not (launch.steered or self.unpinned):
+                await self._find_unpinned(far)
             if far and not self._knows_spines() and not self._told:
                 bad = {
                     c.upper for c in launch.detours if (c.lower, c.is_core) == (here.rack, False)
                 }
-                await self._count_spines(far, bad)
+                await self._count_spines(self.unpinned or far, bad)
             if beyond and self._knows_spines() and len(self._cores.addresses) < self._core_count:
                 await self._count_cores(beyond)
         return self._knows_spines()
@@ -170,6 +173,16 @@ class Switches:
     async def _trace_any(self, to: Sequence[bytes], last_hop: int) -> list[list[bytes | None]]:
         flows = map(any_ends, random.choices(to, k=AT_ONCE))
         return await asyncio.gather(*(self._trace(socket.IPPROTO_UDP, e, last_hop) for e in flows))
+
+    async def _find_unpinned(self, peers: Sequence[bytes]) -> None:
+        """A route hook pins probes to a peer too. Those to a switch on the way take every spine."""
+        if time.monotonic() < self._unpinned_due_s:
+            return
+        self._unpinned_due_s = time.monotonic() + COUNT_AGAIN_S
+        traces = await self._trace_any(peers, CORE_HOP)
+        if switch := next(filter(None, (beyond for _, beyond in traces)), None):
+            traces = [one for _ in range(2) for one in await self._trace_any([switch], SPINE_HOP)]
+            self.unpinned = [switch] if len({spine for (spine,) in traces if spine}) > 1 else []
 
     async def _count_spines(self, destinations: Sequence[bytes], bad: set[int]) -> None:
         """If just as many fail to answer as have bad cables, those are taken to be the ones."""
