@@ -25,6 +25,6 @@ def count_one_copy_as_all(monkeypatch):
 @pytest.mark.parametrize("plant", [trust_any_disk, count_one_copy_as_all])
 def test_a_planted_bug_is_caught(monkeypatch, plant):
     plant(monkeypatch)
-    with pytest.raises(AssertionError, match="P17"):
+    with pytest.raises(AssertionError, match=r"P2|P17"):
         for seed in range(5):
             simulate_history(seed)

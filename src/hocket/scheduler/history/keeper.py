@@ -10,7 +10,7 @@ import asyncio
 import logging
 import math
 import sqlite3
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 from itertools import islice
 from typing import TypeVar
@@ -57,7 +57,7 @@ T = TypeVar("T")
 
 RECENT_BYTES = 20_000_000  # of finished jobs; beyond that they leave the state early
 MOST_JOB_BYTES = 700_000_000  # in the state, finished or not; the store must hold two snapshots
-RECORDS_A_ROUND = 2_000
+RECORDS_A_ROUND = 1_000
 
 _FAULTS = sqlite3.Error, OSError, DamagedRecord
 
@@ -73,6 +73,8 @@ class Keeper:
         self._pages = Questions[Page](nonce)
         self._asked = asyncio.Queue[tuple[int, AskHistory]]()
         self._proposed, self._proposed_s = Link(), -math.inf
+        self._most_since_s = math.inf  # since when most have had records that are in the state
+        self._stored_s = now_s()
         self._held = HistoryHeld()
         self._held_s = now_s()
         self._told: dict[int, tuple[HistoryHeld, float]] = {}  # by peer, and when
@@ -213,7 +215,7 @@ class Keeper:
     def _forget_written(self, head: Link) -> None:
         links = [link for _, link in self._written]
         self._written = self._written[links.index(head) + 1 :] if head in links else []
-        self._head = head
+        self._head, self._most_since_s = head, math.inf
 
     async def _fetch(self, lacking: Link, span: Span) -> bool:
         self._written = []
@@ -244,17 +246,20 @@ class Keeper:
             self._peers.send(peer, HistoryPage(asked.question, page))
 
     async def _store(self) -> None:
-        if len(self._due()) > len(self._written):
+        if len(due := self._due()) > len(self._written):
+            if len(due) < RECORDS_A_ROUND:  # or a stream would cost an entry for every few jobs
+                await asyncio.sleep(self._stored_s + HISTORY_ROUND_S - now_s())
             await self._log_follower.barrier()  # an old state must not write over later records
+            due = self._due()
         if self.span.head != self._head or self._log_follower.divergence:
             return
-        due, texts, written = self._due(), self.state.scripts.texts, self._written
+        texts, written = self.state.scripts.texts, self._written
         if any(old is not new for (old, _), new in zip(written, due, strict=False)):
             written.clear()  # the state was loaded anew
-        named = [(one, name_in(one.spec) if isinstance(one, Job) else "") for one in due]
-        new = [(one, name * (name in texts)) for one, name in named[len(written) :]]
+        new = [(one, _script_of(one, texts)) for one in due[len(written) :]]
         scripts = {name: texts[name] for _, name in new if name}
         last = written[-1][1] if written else self._head
+        self._stored_s = now_s() if new else self._stored_s
         written += await self._disk.write(partial(self._put, last, new, scripts))
         self._hold(HistoryHeld(written[-1][1] if written else self._head))
 
@@ -324,15 +329,34 @@ class Keeper:
             await wait(self._has_news, HISTORY_ROUND_S)
 
     def _propose(self) -> None:
-        """It can tell that another's records are its own only if it has written as many."""
-        own = {link for _, link in self._written}
-        copies = [h.link for h in self._holdings().values() if not h.lacking and h.link in own]
-        copies.sort(key=lambda link: -link.serial)
-        for link in copies[self._peers.replicas // 2 :][:1]:
-            is_new = link != self._proposed or now_s() - self._proposed_s > REQUEST_S
-            if is_new and link.serial > self.span.head.serial:
-                self._proposed, self._proposed_s = link, now_s()
-                self._proposals.propose(Stored(link), REQUEST_S)
+        """It can tell that another's records are its own only if it has written as many.
+
+        For a moment it waits for all that can write, so that none has to fetch what it had.
+        """
+        head = self.span.head
+        own = {link for _, link in self._written if link.serial > head.serial}
+        sound = [
+            held.link for held in self._holdings().values() if not (held.fault or held.lacking)
+        ]
+        copies = sorted((link for link in sound if link in own), key=lambda link: -link.serial)
+        if len(copies) <= (half := self._peers.replicas // 2):
+            self._most_since_s = math.inf
+            return
+        self._most_since_s = min(self._most_since_s, now_s())
+        if len(copies) == len(sound):
+            link = copies[-1]
+        elif now_s() - self._most_since_s > 2 * HISTORY_ROUND_S:
+            link = copies[half]
+        else:
+            return
+        if link != self._proposed or now_s() - self._proposed_s > REQUEST_S:
+            self._proposed, self._proposed_s = link, now_s()
+            self._proposals.propose(Stored(link), REQUEST_S)
+
+
+def _script_of(record: Job | Reading, texts: Mapping[str, bytes]) -> str:
+    name = name_in(record.spec) if texts and isinstance(record, Job) else ""
+    return name if name in texts else ""
 
 
 def _unavailable(why: str) -> Refused:
