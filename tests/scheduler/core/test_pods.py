@@ -142,12 +142,13 @@ def test_only_flows_between_pods_name_cores_and_only_until_the_pods_change(monke
 
 def test_a_rack_in_the_wrong_pod_is_named():
     state, chain = Driver(PODS).state, rack_checks.Chain()
-    truth, answers = replace(PODS, pod_of=(0, 1, 1, 1)), []
+    truth, answers = replace(PODS, pod_of=(0, 1, 1, 1)), rack_checks.Answers()
     for server in range(8):
         other = chain.question_for(state, server).server
         here, there = truth.place_of(server), truth.place_of(other)
-        answers.append((server, RackChecked(other, here[0] != there[0], here[1] != there[1])))
-    found = rack_checks.findings(PODS, answers).mismatches
+        answers.note(server, RackChecked(other, here[0] != there[0], here[1] != there[1]))
+    assert answers.findings(truth).agreeing == 8
+    found = answers.findings(PODS).mismatches
     view = Mock(rack_mismatches=[cluster_views._mismatch(state, *each) for each in found])
     first, second = (finding.what for finding in _racks(view))
     assert "a core between server1 and server4, but the cluster file has them in one pod" in first

@@ -117,17 +117,14 @@ def test_a_server_in_the_wrong_rack_is_named() -> None:
     state, chain = Driver().state, rack_checks.Chain()
     true_rack_of = list(state.ledger.cluster.rack_of)
     true_rack_of[1] = true_rack_of[2]
-    answers = []
+    answers = rack_checks.Answers()
     for server, rack in enumerate(true_rack_of):
         question = chain.question_for(state, server)
         assert question
-        answers.append(
-            (server, RackChecked(question.server, true_rack_of[question.server] != rack))
-        )
-    assert rack_checks.findings(state.ledger.cluster, answers).mismatches == (
-        (0, 1, False),
-        (1, 2, False),
-    )
+        answers.note(server, RackChecked(question.server, true_rack_of[question.server] != rack))
+    assert answers.findings(state.ledger.cluster).mismatches == ((0, 1, False), (1, 2, False))
+    answers.forget(0)
+    assert answers.findings(state.ledger.cluster).mismatches == ((1, 2, False),)
     (finding,) = _racks(Mock(rack_mismatches=[RackMismatch("gpu0", "gpu1", crosses_spine=True)]))
     assert finding.level == "warning"
     assert (

@@ -10,6 +10,7 @@ from hocket.model.job import Report
 from hocket.model.messages import Measurement
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
+from hocket.scheduler.telemetry.looping import Looping
 from hocket.scheduler.telemetry.loops import LoopTelemetry
 from hocket.scheduler.telemetry.trends import INTERVAL_S, TrendRecorder, goodput
 from tests.scheduler.core.driver import Driver
@@ -21,7 +22,9 @@ DAY_S = 86_400
 
 def test_it_keeps_means_for_a_day_and_leaves_out_what_it_did_not_see() -> None:
     site = Driver()
-    telemetry = Mock(looping=Mock(accelerators={"1": 16}, colliding={"1": 4.0}, holding={}))
+    telemetry = Mock(looping=Looping())
+    telemetry.looping.note("1", 8, colliding=0.1, holding=0.3, until_s=0.0)
+    telemetry.looping.note("1", 16, colliding=0.25, holding=0.0, until_s=0.0)
     recorder = TrendRecorder(Mock(state=site.state), Mock(), telemetry)
     site.run(JobSpec(("train",), 16), 0, 1)
     for _ in range(2):

@@ -5,7 +5,7 @@ spine, and a core, lie between it and the next. That finds a server in the wrong
 that is really two, and two neighbours in the list that are really one, with one question a server.
 """
 
-from collections.abc import Iterable
+import heapq
 
 from hocket.model.cluster import Cluster
 from hocket.model.messages import CheckRack, RackChecked
@@ -31,17 +31,45 @@ class Chain:
         return CheckRack(other, state.servers[other].address) if has_agent else None
 
 
-def findings(cluster: Cluster, answers: Iterable[tuple[int, RackChecked]]) -> RackFindings:
-    agreeing, mismatches = 0, []
-    for server, answer in answers:
+class Answers:
+    """The latest answer of each server that is connected here. Each is judged only once."""
+
+    def __init__(self) -> None:
+        self._cluster: Cluster | None = None  # by which they were judged
+        self._answers: dict[int, RackChecked] = {}
+        self._unjudged: set[int] = set()
+        self._agreeing: set[int] = set()
+        self._mismatches: dict[int, tuple[int, int, bool]] = {}
+
+    def note(self, server: int, answer: RackChecked) -> None:
+        self.forget(server)
+        self._answers[server] = answer
+        self._unjudged.add(server)
+
+    def forget(self, server: int) -> None:
+        self._answers.pop(server, None)
+        self._mismatches.pop(server, None)
+        self._unjudged.discard(server)
+        self._agreeing.discard(server)
+
+    def findings(self, cluster: Cluster) -> RackFindings:
+        if cluster is not self._cluster:
+            self._cluster, self._unjudged = cluster, set(self._answers)
+            self._agreeing, self._mismatches = set(), {}
+        while self._unjudged:
+            self._judge(cluster, self._unjudged.pop())
+        named = heapq.nsmallest(MISMATCHES_NAMED, self._mismatches.values())
+        return RackFindings(len(self._agreeing), tuple(named))
+
+    def _judge(self, cluster: Cluster, server: int) -> None:
+        answer = self._answers[server]
         if answer.crosses_spine is None or answer.server >= cluster.servers:
-            continue
+            return
         rack, pod = cluster.place_of(server)
         other_rack, other_pod = cluster.place_of(answer.server)
         if answer.crosses_spine and answer.crosses_core not in (None, pod != other_pod):
-            mismatches.append((server, answer.server, True))
+            self._mismatches[server] = server, answer.server, True
         elif answer.crosses_spine != (rack != other_rack):
-            mismatches.append((server, answer.server, False))
+            self._mismatches[server] = server, answer.server, False
         else:
-            agreeing += 1
-    return RackFindings(agreeing, tuple(sorted(mismatches)[:MISMATCHES_NAMED]))
+            self._agreeing.add(server)

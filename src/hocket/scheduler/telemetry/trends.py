@@ -21,8 +21,8 @@ INTERVALS_KEPT = 288
 def goodput(state: State, telemetry: LoopTelemetry) -> Goodput:
     busy, idle = state.counters.busy_slots_of_rack.total(), state.counters.free_slots
     looping, unavailable = telemetry.looping, state.accelerators - busy - idle
-    collisions, holds = sum(looping.colliding.values()), sum(looping.holding.values())
-    seen = sum(looping.accelerators.values())
+    collisions, holds = looping.colliding.total, looping.holding.total
+    seen = looping.accelerators.total
     parts = seen - collisions - holds, collisions, holds, idle, unavailable, busy - seen
     return Goodput(*(part / max(1, state.accelerators) for part in parts))
 
