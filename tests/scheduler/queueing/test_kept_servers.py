@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from hocket.lab.lab import lab_cluster
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile
 from hocket.model.messages import Exit, Status, TaskStatus
@@ -136,6 +137,16 @@ def test_it_is_placed_afresh_rather_than_straddle_a_thin_link():
     site.kill(before[0])
     site.run(2)
     assert site.record.attempt == 2 and set(site.servers).isdisjoint(before)
+
+
+def test_its_ranks_are_ordered_anew_if_swaps_would_send_its_ring_through_a_rack_twice():
+    site = Breaking(lab_cluster(3, 2, spines=2))
+    before = site.train(replace(TRAINING, pattern=None))
+    for rank in 1, 3:
+        site.kill(before[rank])
+        site.run(5)
+    racks = [site.state.ledger.cluster.rack_of[server] for server in site.servers]
+    assert site.record.attempt == 3 and len(changed(racks, racks[1:] + racks[:1])) == 3
 
 
 def test_a_segment_is_replaced_whole_if_its_rack_has_no_server_left():

@@ -15,9 +15,9 @@ from typing import NamedTuple
 
 from hocket.planner.estimation.estimator import Estimator
 from hocket.planner.network.senders import Network
+from hocket.planner.packing.patience import SLIGHT
 from hocket.planner.packing.selection import EFFORT, Choice, Selector
 from hocket.planner.packing.window import LEAST_EFFORT, Entry
-from hocket.planner.placement.drafts import NEGLIGIBLE
 from hocket.planner.placement.placer import Candidate
 from hocket.planner.queueing.promise import Promise
 from hocket.planner.stops.eviction import Evictor
@@ -133,8 +133,10 @@ class Mender:
         return _Option(candidate.draft.cost * shape.job.run_s + stops_s, candidate, occupants)
 
     def _is_fair(self, entry: Entry, option: _Option) -> bool:
-        shape = self._window.shape(entry)
-        return option.candidate.draft.cost - shape.fair_cost <= NEGLIGIBLE * entry.servers
+        """The leeway in a fair cost is for fragments, and must not hide a bad order of ranks."""
+        shape, draft = self._window.shape(entry), option.candidate.draft
+        excess = max(draft.cost - shape.fair_cost, draft.lost - shape.sure_loss * entry.servers)
+        return excess <= SLIGHT * entry.servers
 
     def _is_allowed(self, entry: Entry, servers: Sequence[int]) -> bool:
         return not self._promise or self._promise.allows(entry.request, list(servers))
