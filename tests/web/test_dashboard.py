@@ -146,6 +146,21 @@ def test_the_timing_switch_shows_on_the_map_and_in_the_reasons(page: Page, lab: 
     expect(page.locator("main")).to_contain_text("It takes turns")
 
 
+def test_an_outage_is_shown_with_its_cost(page: Page, lab: Lab, capsys) -> None:
+    with lab.client() as client:
+        for other in "3", "2":
+            client.cancel(other)
+        spec = JobSpec(("sh", "-c", "[ $HOCKET_ATTEMPT = 2 ]"), restarts=1)
+        job = client.wait(client.submit(spec).job).job
+    visit(page, lab, "admin", f"jobs/{job}")
+    outages = page.locator(".card", has=page.get_by_role("heading", name="Outages"))
+    expect(outages).to_contain_text("1 in all, for ")
+    expect(outages).to_contain_text("it failed")
+    assert run(["status", job, "--site", str(lab.folder)]) == 0
+    shown = " ".join(capsys.readouterr().out.split())
+    assert "accelerator-hours)" in shown and "when attempt 1 failed" in shown
+
+
 def test_a_stop_is_shown_with_its_reason(page: Page, lab: Lab) -> None:
     site = ["--site", str(lab.folder)]
     with lab.client() as client:

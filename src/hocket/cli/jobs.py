@@ -97,7 +97,11 @@ def status(job: JobId, site: SiteFolder = None, as_json: AsJson = False) -> None
             return
         waiting = None if detail.first_s is None else client.why(job).explanation
     print_fields(
-        _job_fields(detail) | _queue_fields(waiting) | _loop_fields(detail) | _stop_fields(detail)
+        _job_fields(detail)
+        | _queue_fields(waiting)
+        | _loop_fields(detail)
+        | _stop_fields(detail)
+        | _outage_fields(detail)
     )
     typer.secho("\nHistory", bold=True)
     for event in detail.history:
@@ -227,6 +231,20 @@ def _queue_fields(waiting: Explanation | None) -> dict[str, object]:
 
 def _moment(at_s: float) -> str:
     return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(at_s))
+
+
+def _outage_fields(job: JobDetail) -> dict[str, object]:
+    cost = f"{job.outage_s * job.accelerators / 3600:,.2f} accelerator-hours"
+    fields: dict[str, object] = {
+        "Outages": job.outages and f"{job.outages}, for {words.duration(job.outage_s)} ({cost})"
+    }
+    for number, each in enumerate(job.latest_outages, job.outages - len(job.latest_outages) + 1):
+        lasted = words.duration(each.lasted_s) + ("" if each.is_over else " so far")
+        cause = f"lost {each.server_name}" if each.server_name else "failed"
+        fields[f"Outage {number}"] = (
+            f"{lasted} from {_moment(each.at_s)}, when attempt {each.attempt} {cause}"
+        )
+    return fields
 
 
 def _stop_fields(job: JobDetail) -> dict[str, object]:

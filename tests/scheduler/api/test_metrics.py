@@ -3,7 +3,7 @@
 from prometheus_client.parser import text_string_to_metric_families
 
 from hocket.model import api, routes
-from hocket.model.messages import Desired, TaskStatus
+from hocket.model.messages import Desired, Exit, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.site.identity import Identity
 from tests.scheduler.served import Served, request
@@ -50,6 +50,22 @@ def test_every_element_of_an_array_counts(served: Served) -> None:
     served.client("alice").submit(JobSpec(("train",), 2, array="1-5000"))
     assert by_tenant(served, "queued_jobs")["default"] == 5000
     assert by_tenant(served, "queued_accelerators")["default"] == 10_000
+
+
+def test_an_outage_is_told_by_job_and_by_tenant(served: Served) -> None:
+    alice, agent = served.client("alice"), served.agent(0)
+    job = alice.submit(JobSpec(("train",), 4, restarts=1)).job
+    agent.expect(Desired, lambda desired: desired.launches)
+    agent.report(TaskStatus(job, 1, Exit("exited", 1)))
+    agent.expect(Desired, lambda desired: [each.attempt for each in desired.launches] == [2])
+    agent.report(TaskStatus(job, 2))
+    eventually(lambda: alice.status(job).state == "running")
+    lasted_s, name = alice.status(job).outage_s, "outage_accelerator_seconds_total"
+    assert lasted_s >= 1  # its backoff
+    replicas = range(len(served.site.replicas))
+    eventually(lambda: sum(by_tenant(served, name, n)["default"] for n in replicas) == 4 * lasted_s)
+    text = request(served.http(Identity("user", "bob")), "GET", "/metrics")[1].decode()
+    assert f'hocket_job_outage_seconds{{job="{job}"}} {lasted_s}' in text
 
 
 def test_objections_and_declined_stops_are_counted(served: Served) -> None:

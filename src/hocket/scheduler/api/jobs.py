@@ -20,6 +20,7 @@ from hocket.scheduler.api.sharing import estimated_starts
 from hocket.scheduler.core.attempts import checkpoints, resources, rooms, stop_proposals
 from hocket.scheduler.core.attempts.earlier_servers import servers_of
 from hocket.scheduler.core.state import commands, pools
+from hocket.scheduler.core.state.attempt import Outage
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.recipes import recipe_of
@@ -284,6 +285,9 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         straggler=_straggler(replica, job),
         stops=checkpoints.stops_of(replica.state, job),
         objection=stop_proposals.objection(replica.state, job),
+        outages=job.latest.outages.count,
+        outage_s=job.latest.outages.total_s(replica.state.ledger.uptime_s),
+        latest_outages=tuple(_outage(replica.state, each) for each in job.latest.outages.latest),
         save_every_s=job.latest.advice.every_s if job.latest.advice else 0,
         save_stall_s=job.latest.save_stall_s,
         failed_save=replica.state.ledger.failed_save(job),
@@ -305,6 +309,13 @@ def _straggler(replica: Replica, job: Job) -> api.Straggler | None:
     node_rank, slower_by = found
     server = job.placement.servers[node_rank]
     return api.Straggler(server, replica.state.server_name(server), slower_by)
+
+
+def _outage(state: State, outage: Outage) -> api.JobOutage:
+    ledger, is_over = state.ledger, outage.lasted_s is not None
+    lasted_s = ledger.uptime_s - outage.since_s if outage.lasted_s is None else outage.lasted_s
+    name = "" if outage.server is None else state.server_name(outage.server)
+    return api.JobOutage(outage.attempt, ledger.date_of(outage.since_s), lasted_s, is_over, name)
 
 
 def _task_view(state: State, job: Job, number: int) -> api.TaskView:

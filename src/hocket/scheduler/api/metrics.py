@@ -1,6 +1,7 @@
 """What a replica tells Prometheus. Figures of the cluster are as this replica last saw it."""
 
 from collections.abc import Iterator, Mapping
+from heapq import nlargest
 from typing import get_args
 
 from msgspec.structs import asdict
@@ -12,8 +13,14 @@ from hocket.model.api import ServerState
 from hocket.model.detours import cable_name
 from hocket.scheduler.api import cluster_views
 from hocket.scheduler.api.calls import Services
+from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.api.tenant_metrics import TenantMetrics
+from hocket.scheduler.core.state.fault_rate import DAY_S
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.state import State
 from hocket.store import metrics as store_metrics
+
+MOST_JOBS = 50  # with a label of their own
 
 _READY = "Whether it is in touch with the store and the leader"
 _UNREADY = f"# HELP hocket_ready {_READY}\n# TYPE hocket_ready gauge\nhocket_ready 0.0\n".encode()
@@ -40,6 +47,7 @@ class Metrics(Collector):
         self._services = services
         self._tenants = TenantMetrics(services.replica)
         self._by_tenant: list[Metric] = []  # as of the latest scrape
+        self._costliest: list[Job] = []  # likewise
         self._registry = CollectorRegistry()
         self._registry.register(self)
         self._registry.register(store_metrics.REGISTRY)
@@ -56,6 +64,7 @@ class Metrics(Collector):
         """Until the log is read the caller may be revoked, so it gets only what /readyz says."""
         if not self._services.replica.failure:
             self._by_tenant = await self._tenants.survey()
+            self._costliest = await _with_costliest_outages(self._services.replica.state)
         return generate_latest(self._registry) if self._services.replica.has_caught_up else _UNREADY
 
     def collect(self) -> Iterator[Metric]:
@@ -106,12 +115,32 @@ class Metrics(Collector):
         meaning = "The rate that is planned for a link on which probes have found a fault"
         yield _by("link", "bad_link_bits_per_second", meaning, rates)
         yield from self._by_tenant
+        uptime_s = replica.state.ledger.uptime_s
+        outages = {job.id: job.latest.outages for job in self._costliest}
+        meaning = "Outages of the unfinished jobs for which they have cost most"
+        yield _by("job", "job_outages", meaning, {job: it.count for job, it in outages.items()})
+        lasted_s = {job: it.total_s(uptime_s) for job, it in outages.items()}
+        yield _by("job", "job_outage_seconds", "How long those have lasted", lasted_s)
+        meaning = "Faults of the hardware that end an attempt, for each server and day"
+        a_day = replica.state.ledger.fault_rate.a_server_second * DAY_S
+        yield GaugeMetricFamily("hocket_faults_per_server_day", meaning, value=a_day)
         for name, meaning in _OF_A_POOL.items():
             by_pool = {pool.name: getattr(pool, name) for pool in view.pools}
             yield _by("pool", f"pool_{name}", meaning, by_pool)
         for name, (field, meaning) in _OF_A_POD.items() if view.pods else ():
             by_pod = {str(pod.pod): getattr(pod, field) for pod in view.pods}
             yield _by("pod", f"pod_{name}", meaning, by_pod)
+
+
+async def _with_costliest_outages(state: State) -> list[Job]:
+    def cost(job: Job) -> float:
+        return job.accelerators * job.latest.outages.total_s(state.ledger.uptime_s)
+
+    found: list[Job] = []
+    async for some in in_slices([*state.placed(), *state.by_state["queued"].values()]):
+        found += (job for job in some if job.latest.outages.count)
+        found = nlargest(MOST_JOBS, found, key=cost)
+    return found
 
 
 def _by(label: str, name: str, meaning: str, values: Mapping[str, float]) -> GaugeMetricFamily:

@@ -7,7 +7,7 @@ up any number of other names, and those count together.
 from collections import defaultdict
 from collections.abc import Mapping
 
-from prometheus_client import Histogram
+from prometheus_client import Counter, Histogram
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from hocket.model.spec import DEFAULT_TENANT
@@ -33,23 +33,39 @@ class TenantMetrics:
             buckets=_WAITS_S,
             registry=None,
         )
+        self._outages = Histogram(
+            "hocket_tenant_outage_seconds",
+            "Time from a job's failure until it was back at work, counted by the leader",
+            ["tenant"],
+            buckets=_WAITS_S,
+            registry=None,
+        )
+        self._outage_costs = Counter(
+            "hocket_tenant_outage_accelerator_seconds", "What those cost", ["tenant"], registry=None
+        )
+        self._counted = self._waits, self._outages, self._outage_costs
         replica.listeners.append(self._changed)
 
     async def survey(self) -> list[Metric]:
         """Nothing while the replica is out of touch, since it may be replaying old usage."""
         self._label_new_tenants()
         for label in self._zeros():  # or Prometheus would miss a series' first rise
-            self._waits.labels(label)
+            for each in self._counted:
+                each.labels(label)
+        counted = [metric for each in self._counted for metric in each.collect()]
         if not self._replica.ready:
-            return [*self._waits.collect()]
+            return counted
         usage = [*await self._usage(), *await self._queue(), await self._objecting()]
-        return [*self._waits.collect(), *usage]
+        return [*counted, *usage]
 
     def _changed(self, changes: Changes | None) -> None:
-        if changes and changes.waits_s and self._replica.leadership.leading:
+        if changes and (changes.waits_s or changes.outages_s) and self._replica.leadership.leading:
             self._label_new_tenants()
             for tenant, wait_s in changes.waits_s:
                 self._waits.labels(self._label(tenant)).observe(wait_s)
+            for tenant, lasted_s, accelerators in changes.outages_s:
+                self._outages.labels(self._label(tenant)).observe(lasted_s)
+                self._outage_costs.labels(self._label(tenant)).inc(lasted_s * accelerators)
 
     async def _usage(self) -> list[Metric]:
         usage = await cluster_views.usage(self._replica, only_user=None)

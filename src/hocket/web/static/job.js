@@ -30,6 +30,7 @@ export async function jobPage({ id, node_rank: nodeRank = "0" }) {
       links.length > 0 && card("Whom it shares links with", legend(RING_LEGEND), circles)),
     samples.length > 1 && h("div.columns", loopCard(job, samples), driftCard(job, samples)),
     job.stops.length > 0 && stopsCard(job),
+    job.outages > 0 && outagesCard(job),
     log,
     h("div.columns", card("Details", null, jobFacts(job, why.explanation)), card("History", null, history(job))),
   ];
@@ -87,6 +88,19 @@ function stopsCard({ stops }) {
     "Accelerator-hours#": (stop) => format.number(stop.accelerator_s / 3600, 2),
     "Then waited#": (stop) => lasting(stop.waited_s),
   }, stops));
+}
+
+function outagesCard(job) {
+  const cost = (seconds) => format.number(seconds * job.accelerators / 3600, 2);
+  const total = `${job.outages} in all, for ${format.duration(job.outage_s)} `
+    + `(${cost(job.outage_s)} accelerator-hours)`;
+  return card("Outages", total, table({
+    When: (outage) => format.date(outage.at_s),
+    "Attempt#": (outage) => outage.attempt,
+    Because: (outage) => (outage.server_name ? `it lost ${outage.server_name}` : "it failed"),
+    "Lasted#": (outage) => format.duration(outage.lasted_s) + (outage.is_over ? "" : " so far"),
+    "Accelerator-hours#": (outage) => cost(outage.lasted_s),
+  }, job.latest_outages));
 }
 
 function history(job) {

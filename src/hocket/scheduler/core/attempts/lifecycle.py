@@ -19,6 +19,7 @@ from hocket.scheduler.core.attempts import (
     checkpoints,
     hardware,
     holds,
+    outages,
     rooms,
     save_advice,
     stop_proposals,
@@ -127,6 +128,8 @@ def end_attempt(state: State, job: Job) -> None:
         job = replace(job.with_attempt(outcome=NO_OUTCOME), reason="")
     elif end in ("fail", "cancel"):
         job = replace(job, reason=job.reason + _what_was_left_out(state, job))
+    else:
+        job = outages.begin(state, job)
     job = replace(job, latest=job.latest.closed())
     bad_servers.acquit(state, job)
     state.changes.facts.append(replace(_gone(state, job), recovers=end == "recover"))
@@ -209,6 +212,7 @@ def _requeue(state: State, job: Job, sentence: str, keeps_servers: bool = False)
 
 
 def finish(state: State, job: Job, event: Event) -> None:
+    job = outages.end(state, job)
     job = replace(job.with_backoff(until_s=0.0), plan=Plan(job.plan.turns), room=(), standing=None)
     job = replace(job, finished_s=state.ledger.at_s, finished_uptime_s=state.ledger.uptime_s)
     job = replace(job, stored_spec=job.spec.without_secrets(), login=b"")

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from hocket.model.messages import FAILED_CHECK, Exit
 from hocket.model.planning import StopCalledOff, TaskLeft
-from hocket.scheduler.core.attempts import lifecycle, orders
+from hocket.scheduler.core.attempts import lifecycle, orders, outages
 from hocket.scheduler.core.attempts.transitions import judge, move, stop
 from hocket.scheduler.core.state.attempt import NO_OUTCOME, Silence
 from hocket.scheduler.core.state.job import Job
@@ -37,7 +37,7 @@ def started(state: State, task: Task) -> None:
     if attempt.all_started:
         job = replace(job, standing=None)  # until then it may be withdrawn
     if job.state == "starting" and attempt.all_started:
-        job = move(state, job, "run", "is running")
+        job = move(state, outages.note_running(state, job), "run", "is running")
         if job.latest.late_launch_s and not attempt.partly_released:
             state.changes.facts += reintroduce(job, state.ledger)
     else:
@@ -57,7 +57,7 @@ def unwithdrawn(state: State, job: Job) -> Job:
 def looped(state: State, task: Task) -> None:
     job = state.jobs[task.job]
     startup_s = max(1.0, state.ledger.uptime_s - job.latest.placed_uptime_s)
-    state.put_job(job.with_attempt(looped=True, startup_s=startup_s))
+    state.put_job(outages.end(state, job.with_attempt(looped=True, startup_s=startup_s)))
 
 
 def held(state: State, task: Task) -> None:

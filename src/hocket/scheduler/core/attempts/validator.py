@@ -184,6 +184,7 @@ def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> 
         detours=detours.of(state, peers) if is_gang else (),
         advice=save_advice.advise(state, job, len(placement.servers)),
         save_stall_s=job.latest.save_stall_s,
+        outages=job.latest.outages,
         placed_s=ledger.at_s,
         placed_uptime_s=ledger.uptime_s,
         standby=is_gang,

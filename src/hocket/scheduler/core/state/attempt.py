@@ -153,6 +153,29 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     lost: int | None = None  # a server that was lost or cut off, if that is why it failed
 
 
+class Outage(Struct, frozen=True, array_like=True, gc=False):
+    """See `attempts.outages`."""
+
+    attempt: int  # that failed
+    since_s: float  # an uptime
+    server: int | None  # whose hardware caused it
+    lasted_s: float | None = None  # none: it goes on
+
+
+class Outages(Struct, frozen=True, array_like=True, gc=False):
+    count: int = 0
+    over_s: float = 0.0  # the sum of those that have ended
+    latest: tuple[Outage, ...] = ()
+
+    @property
+    def is_open(self) -> bool:
+        return bool(self.latest) and self.latest[-1].lasted_s is None
+
+    def total_s(self, uptime_s: float) -> float:
+        return self.over_s + (uptime_s - self.latest[-1].since_s if self.is_open else 0.0)
+
+
+NO_OUTAGES = Outages()
 NO_OUTCOME = Outcome()
 NO_ROWS = Rows()
 
@@ -171,6 +194,8 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
 
     advice: SaveAdvice | None = None  # see `save_advice`
     save_stall_s: float = 0.0  # as this attempt or an earlier one measured it; 0 if none has
+
+    outages: Outages = NO_OUTAGES  # of its job so far
 
     placed_s: float = 0.0
     placed_uptime_s: float = 0.0

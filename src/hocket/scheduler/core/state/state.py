@@ -44,6 +44,8 @@ class Changes:
     recipes: list[RecipeLearned] = field(default_factory=list)  # that the planner has learned
     ended: list[str] = field(default_factory=list)  # jobs whose attempt is over
     waits_s: list[tuple[str, float]] = field(default_factory=list)  # of first placements; by tenant
+    # Outages that have ended: the tenant, how long each lasted, and of how many accelerators.
+    outages_s: list[tuple[str, float, int]] = field(default_factory=list)
     notes: list[str] = field(default_factory=list)  # what happened and why, as sentences
     # By user and recipe, whose failed save came or went: the job that knows, if there is just one.
     saves: dict[tuple[str, str], str] = field(default_factory=dict)
