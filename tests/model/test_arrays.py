@@ -48,7 +48,7 @@ def test_dependencies_are_written_as_in_slurm() -> None:
 @pytest.mark.parametrize(
     ("text", "complaint"),
     [
-        ("singleton", "'singleton' is not a kind"),
+        ("aftercorr:3", "'aftercorr' is not a kind"),
         ("12", "use afterok:JOB"),
         ("afterok:1?afterok:2", "alternatives"),
         ("afterok", "followed by"),

@@ -64,6 +64,7 @@ def job_variables(line):
         "HOCKET_ADDRESSES": ",".join(f"n{node}" for node in nodes),
         "HOCKET_SERVERS": ",".join(map(str, nodes)),
         "HOCKET_SERVER": "1",
+        "HOCKET_SLOTS": "0,1,2,3,4,5,6,7",
     }
 
 

@@ -28,10 +28,8 @@ def test_sbcast_copies_a_file_whole_and_replaces_another_only_by_force(client) -
 
 def test_a_command_that_is_missing_is_named_at_submission() -> None:
     told = []
-    job_fields(
-        "echo squeue\nme=$(scontrol show job $SLURM_JOB_ID)", ["job"], {}, [POOL], told.append
-    )
-    assert len(told) == 1 and "`scontrol show job`, so line 2" in told[0]
+    job_fields("echo sstat\nme=$(sstat -j $SLURM_JOB_ID)", ["job"], {}, [POOL], told.append)
+    assert len(told) == 1 and "`sstat`, so line 2" in told[0]
 
 
 def test_scontrol_sorts_a_list_and_takes_an_equals_sign(capsys) -> None:

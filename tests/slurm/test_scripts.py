@@ -244,7 +244,6 @@ def test_a_pipeline_of_sbatch_commands(client: Client) -> None:
     ]
     assert shell("sbatch --wait -t 0:01 --wrap 'sleep 600'").returncode
     assert printed(f"sacct -n -o state -j {int(last) + 1}") == "TIMEOUT"
-    assert "only inside a batch script" in shell("srun hostname </dev/null").stderr
 
 
 def test_another_program_of_the_same_name_is_not_replaced(client: Client) -> None:

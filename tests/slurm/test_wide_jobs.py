@@ -23,6 +23,7 @@ def test_a_request_does_not_name_every_server(tmp_path) -> None:
         "HOCKET_ADDRESSES": ",".join(hosts),
         "HOCKET_SERVERS": ",".join(map(str, range(256))),
         "HOCKET_SERVER": "0",
+        "HOCKET_SLOTS": "0,1,2,3,4,5,6,7",
         "HOCKET_EXPORTED": "",
         "SLURM_JOB_NODELIST": hostlist.compress(hosts),
         "SLURM_JOB_GPUS": "0,1,2,3,4,5,6,7",

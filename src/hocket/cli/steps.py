@@ -2,8 +2,6 @@
 
 import inspect
 import os
-import signal
-from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Any, NoReturn
 
@@ -12,17 +10,15 @@ import typer
 from typer import Option
 
 from hocket.cli import submit
-from hocket.cli.attach import attach, own_window
 from hocket.cli.options import JobId, SiteFolder
 from hocket.cli.output import note
-from hocket.client import Client, StillRunning
+from hocket.client import Client
+from hocket.client.attach import QUIET_WAIT_S, attach, await_start, own_window, why_it_ended
 from hocket.client.errors import naming_the_key, submitted
 from hocket.client.steps import Step, StepSpec, Window
 from hocket.model import words
 from hocket.model.errors import HocketError
 from hocket.model.spec import in_words
-
-QUIET_WAIT_S = 2.0  # before a person is told that their job is queued
 
 # The options of `submit` that `shell` takes too.
 SHARED_OPTIONS = {
@@ -126,31 +122,16 @@ def _terminal_variables(window: Window | None) -> list[str]:
 
 
 def _await_shell(client: Client, job: str) -> Step:
-    """Whatever ends the wait cancels the job."""
-    for number in signal.SIGHUP, signal.SIGTERM:
-        signal.signal(number, signal.default_int_handler)
-    try:
-        try:
-            step = client.attach(job, QUIET_WAIT_S)
-        except StillRunning:
-            note(f"Job {job} is queued, and `hocket why {job}` says why. Ctrl-C cancels it.")
-            step = client.attach(job)
-        detail = client.status(job)
-        note(f"Job {job} has started on {detail.tasks[0].server_name}.")
-        if detail.spec.image and detail.tasks[1:]:
-            note(f"A container has no srun. `hocket exec {job} --node-rank N` reaches the others.")
-        return step
-    except KeyboardInterrupt:
-        client.cancel(job)
-        raise HocketError(f"job {job} is cancelled") from None
+    queued = f"Job {job} is queued, and `hocket why {job}` says why. Ctrl-C cancels it."
+    step = await_start(client, job, lambda: note(queued))
+    detail = client.status(job)
+    note(f"Job {job} has started on {detail.tasks[0].server_name}.")
+    if detail.spec.image and detail.tasks[1:]:
+        note(f"A container has no srun. `hocket exec {job} --node-rank N` reaches the others.")
+    return step
 
 
 def _exit(client: Client, job: str, code: int, wait_s: float) -> NoReturn:
-    """Says why, if the command was ended by a signal because its job was."""
-    if code > 128:
-        with suppress(HocketError):
-            with suppress(StillRunning):
-                client.wait(job, wait_s)
-            if reason := client.status(job).reason:
-                note(f"Job {job} has ended, because {reason}.")
+    if reason := why_it_ended(client, job, code, wait_s):
+        note(f"Job {job} has ended, because {reason}.")
     raise typer.Exit(code)

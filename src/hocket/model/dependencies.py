@@ -5,6 +5,7 @@ from functools import lru_cache
 from typing import Literal, NamedTuple, cast, get_args
 
 MOST_DEPENDENCIES = 256
+SINGLETON = "singleton"  # the scheduler finds the jobs that it stands for
 
 After = Literal["afterok", "afternotok", "afterany"]
 
@@ -31,12 +32,12 @@ def parse_dependencies(text: str) -> tuple[Dependency, ...]:
     if "?" in text:
         raise ValueError("dependencies cannot be alternatives (?); a comma requires them all")
     found: dict[Dependency, None] = {}
-    for term in text.split(","):
+    for term in filter(SINGLETON.__ne__, text.split(",")):
         after, *jobs = term.split(":")
         if after not in get_args(After):
             raise ValueError(
                 f"{after[:40]!r} is not a kind of dependency that Hocket has; "
-                "use afterok:JOB, afternotok:JOB or afterany:JOB"
+                "use afterok:JOB, afternotok:JOB, afterany:JOB or singleton"
             )
         if not jobs or not all(map(_JOB.fullmatch, jobs)):
             raise ValueError(f"{after} must be followed by jobs' numbers, as in {after}:12:13_4")

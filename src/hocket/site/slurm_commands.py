@@ -10,7 +10,19 @@ from pathlib import Path
 
 from hocket.model.errors import HocketError
 
-SLURM_COMMANDS = "sbatch", "srun", "sbcast", "sacct", "scancel", "scontrol", "sinfo"
+SLURM_COMMANDS = (
+    "sbatch",
+    "srun",
+    "salloc",
+    "sbcast",
+    "squeue",
+    "sacct",
+    "scancel",
+    "scontrol",
+    "sinfo",
+    "sacctmgr",
+    "sshare",
+)
 PYTHON_VARIABLE = "HOCKET_PYTHON"  # which the next program's first line names
 _IN_JOBS = Path(__file__).with_name("slurm-command")
 

@@ -14,7 +14,7 @@ from hocket.client.logins import login_variables
 from hocket.model.errors import HocketError
 from hocket.model.pool import Pool
 from hocket.model.spec import MOST_PRIORITY, JobSpec, to_spec
-from hocket.slurm.allocation import allocate, variables_of
+from hocket.slurm.allocation import Allocation, allocate, variables_of
 from hocket.slurm.commands import SBATCH
 from hocket.slurm.early_checks import check_steps
 from hocket.slurm.environment import exported, job_named, umask_variable
@@ -66,15 +66,31 @@ def job_fields(
 ) -> dict[str, Any]:
     """The fields of the `JobSpec`. `command` is the script's name and its arguments."""
     check_text(script)
+    fields, allocation = allocation_fields(command, options, pools, tell)
+    check_steps(script, allocation, bool(options.get("container-image")), tell)
+    batch = {
+        "script": script,
+        "gpus": allocation.gpus[0],
+        "append": options.get("open-mode", "").lower().startswith("a"),
+        "requeue": "no-requeue" not in options,
+        "only_if_lost": "requeue" in options,
+        "notice": _notice(options["signal"]) if "signal" in options else None,
+    }
+    usual_output = "slurm-%A_%a.out" if "array" in options else "slurm-%j.out"
+    return fields | {"batch": batch, "output": options.get("output", usual_output)}
+
+
+def allocation_fields(
+    command: Sequence[str], options: Options, pools: Sequence[Pool], tell: Tell
+) -> tuple[dict[str, Any], Allocation]:
+    """Those fields that `sbatch` shares with `salloc`."""
     SBATCH.check_together(options)
     pool = _pool(options, pools)
     allocation = allocate(options, pool)
-    check_steps(script, allocation, bool(options.get("container-image")), tell)
     for note in SBATCH.notes(options):
         tell(note)
     if len(allocation.gpus) > 1 and sum(allocation.gpus) < (held := allocation.accelerators):
         tell(f"A job of several servers takes whole ones, so it holds {held} accelerators.")
-    usual_output = "slurm-%A_%a.out" if "array" in options else "slurm-%j.out"
     variables = exported(options.get("export", "ALL"), login_variables())
     fields = {
         **{field: options[name] for name, field in _AS_THEY_ARE.items() if options.get(name)},
@@ -89,7 +105,6 @@ def job_fields(
         "hold": "hold" in options,
         "restarts": RESTARTS * ("requeue" in options),
         "workdir": str(Path(options.get("chdir", "")).absolute()),
-        "output": options.get("output", usual_output),
         "env": variables.assigned | variables_of(options, allocation) | _variables(options, pool),
         "login_env": variables.inherited | {"SLURM_SUBMIT_HOST": socket.gethostname()},
         "pass_env": variables.named,
@@ -98,15 +113,7 @@ def job_fields(
         fields["segment"] = segment
     if dependency := options.get("dependency"):
         fields["dependency"] = re.sub(r"[0-9_]+", lambda job: job_named(job[0]), dependency)
-    batch = {
-        "script": script,
-        "gpus": allocation.gpus[0],
-        "append": options.get("open-mode", "").lower().startswith("a"),
-        "requeue": "no-requeue" not in options,
-        "only_if_lost": "requeue" in options,
-        "notice": _notice(options["signal"]) if "signal" in options else None,
-    }
-    return fields | {"batch": batch}
+    return fields, allocation
 
 
 def _pool(options: Options, pools: Sequence[Pool]) -> Pool:

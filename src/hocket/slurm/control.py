@@ -8,28 +8,47 @@ from hocket.client import Client
 from hocket.client.several import for_each
 from hocket.gate.job_servers import listed
 from hocket.model import hostlist
+from hocket.model.api import JobQuery
 from hocket.model.batch import REQUEUE_VARIABLE
 from hocket.model.errors import HocketError
 from hocket.slurm.binding import hosts_in
-from hocket.slurm.environment import job_named
 from hocket.slurm.options import Syntax
+from hocket.slurm.selection import FILTERS, check_cluster, job_ids, selected, states_named
+from hocket.slurm.show import CONFIG, RECORDS, show
 
-_SCANCEL = Syntax("Q,quiet")
+_SCANCEL = Syntax(
+    "Q,quiet v,verbose f,full me u,user= n,name= p,partition= A,account= t,states= M,clusters=",
+    FILTERS,
+    {"jobname": "name", "state": "states"},
+)
+_SCONTROL = Syntax("o,oneliner d,details a,all Q,quiet v,verbose")
 
 
 def scancel(arguments: Sequence[str]) -> int:
-    words = _SCANCEL.parse(arguments, mixed=True)[1]
+    options, words = _SCANCEL.parse(arguments, mixed=True)
+    check_cluster(options)
     with Client.for_site() as client:
-        list(for_each(job_ids(words), client.cancel))
+        if options.keys().isdisjoint([*FILTERS, "me"]):
+            list(for_each(job_ids(words), client.cancel))
+            return 0
+        options |= {"jobs": ",".join(words)} if words else {}
+        jobs = [job.job for job in selected(client, options, JobQuery("active"))]
+        only_waiting = states_named(options.get("states", "all")) == {"PENDING"}
+        list(for_each(jobs, lambda job: client.cancel(job, "pending" if only_waiting else None)))
     return 0
 
 
 def scontrol(arguments: Sequence[str]) -> int:
+    options, arguments = _SCONTROL.parse(arguments, mixed=True)
     match [part for word in arguments for part in word.split("=", 1)]:
+        case ["show", what, *name] if (kind := _kind(what)) and len(name) < 2:
+            show(kind, name[0] if name else None, "oneliner" in options)
         case ["show", "hostname" | "hostnames", *lists]:
             for each in lists or [os.environ.get("SLURM_JOB_NODELIST", "")]:
                 # The variable is left out if it is too long.
                 print(*(hosts_in(each) if each else listed("HOCKET_ADDRESSES")), sep="\n")
+        case ["show", "config"]:
+            print(*(f"{name:<23} = {it}" for name, it in CONFIG.items()), sep="\n")
         case ["show", "hostlist", hosts]:
             print(hostlist.compress(hosts_in(hosts)))
         case ["show", "hostlistsorted", hosts]:
@@ -43,17 +62,12 @@ def scontrol(arguments: Sequence[str]) -> int:
             with Client.for_site() as client:
                 list(for_each(job_ids(words), getattr(client, verb)))
         case _:
-            can = "show hostnames, show hostlist, requeue, hold and release"
+            can = "show config, job, node, partition and hostnames; requeue, hold and release"
             raise HocketError(f"Hocket cannot honour `{' '.join(arguments[:2])}`; it has {can}")
     return 0
 
 
-def sinfo(arguments: Sequence[str]) -> int:
-    """DeepSpeed takes a site for Slurm's if this command exists."""
-    raise HocketError("Hocket cannot honour `sinfo`; use `hocket pools` or `hocket servers`")
-
-
-def job_ids(words: Sequence[str]) -> list[str]:
-    if not (jobs := [job_named(job) for word in words for job in word.split(",") if job]):
-        raise HocketError("name a job")
-    return jobs
+def _kind(word: str) -> str | None:
+    """Slurm takes `jobs`, `JobId` and `part` too."""
+    word = word.lower().removesuffix("s").removesuffix("id").removesuffix("name")
+    return next((kind for kind in RECORDS if len(word) > 2 and kind.startswith(word)), None)

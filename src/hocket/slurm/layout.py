@@ -128,13 +128,15 @@ def lay_out(options: Options, shared: BinaryIO, has_input: bool) -> list[Task]:
 
 
 def _slots() -> list[str]:
-    return os.environ.get("SLURM_JOB_GPUS", "").replace(",", " ").split()
+    """Those that the job sees. Snakemake unsets Slurm's variables before it calls srun."""
+    return os.environ["HOCKET_SLOTS"].split(",")[: _widths()[0]]
 
 
 def _widths() -> list[int]:
     """How many GPUs the job sees on each of its nodes. A shell sees all that it holds."""
     nodes = len(job_servers.listed("HOCKET_SERVERS"))
-    return in_full(os.environ.get(GPUS_VARIABLE, "")) or [len(_slots())] * nodes
+    held = os.environ.get("SLURM_JOB_GPUS", "").replace(",", " ").split()
+    return in_full(os.environ.get(GPUS_VARIABLE, "")) or [len(held)] * nodes
 
 
 def _check(options: Options, asked: Options, shape: Shape, candidates: int) -> None:

@@ -6,11 +6,19 @@ from importlib import import_module
 
 from hocket.model.errors import HocketError, complain
 
-_MODULES = {"scancel": "control", "scontrol": "control", "sinfo": "control"}
+_MODULES = {
+    "scancel": "control",
+    "scontrol": "control",
+    "salloc": "login",
+    "sacctmgr": "accounts",
+    "sshare": "accounts",
+}
+_TABLES = "squeue", "sinfo"  # whose -h leaves out the header
 
 
 def run(name: str, arguments: Sequence[str]) -> int:
-    if list(arguments[:1]) in (["--help"], ["-h"], ["--usage"], ["--version"], ["-V"]):
+    asks_for_help = {"--help", "--usage", "--version", "-V", *["-h"] * (name not in _TABLES)}
+    if not asks_for_help.isdisjoint(arguments[:1]):
         print(f"This is Hocket's {name}. Its options are listed in docs/batch-scripts.md.")
         return 0
     exit_code = 1

@@ -63,6 +63,13 @@ class Syntax:
                     break
         return options, others + left
 
+    def words(self, options: Options) -> list[str]:
+        """What `parse` reads as these options."""
+        return [
+            f"--{name}={it}" if it or self.by_name[name].value == "required" else f"--{name}"
+            for name, it in options.items()
+        ]
+
     def _long(self, word: str) -> tuple[Option, str | None]:
         """Any beginning of a name will do, if no other option has it."""
         name, has_value, value = word[2:].partition("=")

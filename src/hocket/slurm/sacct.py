@@ -1,88 +1,74 @@
-"""`sacct -j`: the states of some jobs, in Slurm's words."""
+"""`sacct`: some jobs, or those of a period, in Slurm's words."""
 
-import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 
-from hocket.client import Client, Refused
-from hocket.model.api import JobDetail, JobQuery, JobState, JobSummary
+from hocket.client import Client
+from hocket.model.api import JobQuery, JobSummary
+from hocket.model.dates import parse_period
 from hocket.model.errors import HocketError
 from hocket.model.words import printable
-from hocket.slurm.control import job_ids
-from hocket.slurm.options import Syntax
+from hocket.slurm import job_words as words
+from hocket.slurm.options import Options, Syntax
+from hocket.slurm.selection import FILTERS, check_cluster, selected
 
-JOBS_A_PAGE = 1000
+USUAL_FIELDS = "JobID,JobName,State,ExitCode"
 
 _SACCT = Syntax(
-    "j,jobs= o,format= P,parsable2 p,parsable n,noheader X,allocations", ["jobs", "format"]
+    "j,jobs= u,user= name= r,partition= A,account= s,states= S,starttime= E,endtime= a,allusers "
+    "o,format= b,brief P,parsable2 p,parsable delimiter= n,noheader X,allocations M,clusters= "
+    "L,allclusters noconvert",
+    [*FILTERS, "format"],
+    {"accounts": "account", "fields": "format", "state": "states"},
 )
-_STATES: dict[JobState, str] = {
-    "queued": "PENDING",
-    "held": "PENDING",
-    "starting": "RUNNING",
-    "running": "RUNNING",
-    "stopping": "COMPLETING",
-    "succeeded": "COMPLETED",
-    "cancelled": "CANCELLED",
-}
-
-
-def _state(job: JobSummary) -> str:
-    if job.state != "failed":
-        return _STATES[job.state]
-    return "TIMEOUT" if job.reason.startswith("it reached its time limit") else "FAILED"
-
-
-def _node_list(job: JobSummary) -> str:
-    """A list of an array's elements does not say where they run."""
-    tasks = job.tasks if isinstance(job, JobDetail) else []
-    return ",".join(task.server_name for task in tasks) or "None assigned" * (not job.started_s)
-
-
-def _elapsed(job: JobSummary) -> str:
-    has_run = job.started_s and job.state not in ("queued", "held")
-    ran_s = int((job.finished_s or time.time()) - (job.started_s or 0)) if has_run else 0
-    days, rest_s = divmod(max(0, ran_s), 86_400)
-    return f"{days}-" * (days > 0) + time.strftime("%H:%M:%S", time.gmtime(rest_s))
-
-
-def _date(at_s: float | None) -> str:
-    return time.strftime("%Y-%m-%dT%H:%M:%S", time.localtime(at_s)) if at_s else "Unknown"
-
-
-_FIELDS: dict[str, Callable[[JobSummary], str]] = {
+_FIELDS: dict[str, Callable[[JobSummary], object]] = {
     "JobID": lambda job: job.job,
+    "JobIDRaw": lambda job: job.job,
     "JobName": lambda job: job.name,
     "User": lambda job: job.user,
     "Account": lambda job: job.tenant,
-    "State": _state,
+    "Partition": lambda job: job.pool,
+    "State": words.state,
+    "Reason": words.reason,
     "ExitCode": lambda job: f"{job.exit_code or 0}:0",
-    "NodeList": _node_list,
-    "Submit": lambda job: _date(job.submitted_s),
-    "Start": lambda job: _date(job.started_s),
-    "End": lambda job: _date(job.finished_s),
-    "Elapsed": _elapsed,
+    "NodeList": lambda job: job.nodes or "None assigned",
+    "NNodes": lambda job: job.servers,
+    "ReqTRES": words.resources,
+    "AllocTRES": lambda job: words.resources(job) if words.started_s(job) else "",
+    "Submit": lambda job: words.date(job.submitted_s),
+    "Start": lambda job: words.date(words.started_s(job)),
+    "End": lambda job: words.date(job.finished_s),
+    "Elapsed": lambda job: words.clock(words.ran_s(job)),
+    "ElapsedRaw": words.ran_s,
+    "Timelimit": lambda job: words.clock(job.time_limit_s),
 }
 
 
 def sacct(arguments: Sequence[str]) -> int:
     options, others = _SACCT.parse(arguments, mixed=True)
-    if others or "jobs" not in options:
-        raise HocketError("name the jobs with -j; `hocket jobs --all` lists them")
-    header = list(map(_field, options.get("format", "JobID,JobName,State,ExitCode").split(",")))
-    rows = [] if "noheader" in options else [header]
+    if others:
+        raise HocketError(f"{others[0]} is not an option; name jobs with -j")
+    check_cluster(options)
+    usual = "JobID,State,ExitCode" if "brief" in options else USUAL_FIELDS
+    header = list(map(_field, filter(None, options.get("format", usual).split(","))))
     with Client.for_site() as client:
-        for job in dict.fromkeys(job_ids([options["jobs"]])):
-            rows += (
-                [printable(_FIELDS[name](each)) for name in header]
-                for each in _with_id(client, job)
-            )
+        jobs = selected(client, options, _query(options, "NodeList" in header))
+    rows = [] if "noheader" in options else [header]
+    rows += ([printable(str(_FIELDS[name](job))) for name in header] for job in jobs)
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    bar = options.get("delimiter") or "|"
     for row in rows:
         if options.keys() & {"parsable", "parsable2"}:
-            print("|".join(cell.replace("|", " ") for cell in row) + "|" * ("parsable" in options))
+            print(bar.join(cell.replace(bar, " ") for cell in row) + bar * ("parsable" in options))
         else:
             print(*map(str.rjust, row, widths))
     return 0
+
+
+def _query(options: Options, with_nodes: bool) -> JobQuery:
+    """As in Slurm, the period begins at midnight unless jobs are named."""
+    since = options.get("starttime", None if "jobs" in options else "today")
+    since_s, until_s = parse_period(since, options.get("endtime"))
+    return JobQuery(since_s=since_s, until_s=until_s, nodes=with_nodes)
 
 
 def _field(word: str) -> str:
@@ -90,17 +76,3 @@ def _field(word: str) -> str:
         if name.lower() == word.partition("%")[0].lower():
             return name
     raise HocketError(f"Hocket has no field {word}; it has {', '.join(_FIELDS)}")
-
-
-def _with_id(client: Client, job: str) -> Iterator[JobSummary]:
-    """The job, or the elements of the array. Nothing if it is not known, as in Slurm."""
-    try:
-        detail = client.status(job)
-    except Refused as refusal:
-        if refusal.code == "not_found":
-            return
-        raise
-    if not detail.array:
-        yield detail
-        return
-    yield from reversed([*client.all_jobs(JobQuery(array=job, limit=JOBS_A_PAGE))])

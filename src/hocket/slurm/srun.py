@@ -43,10 +43,11 @@ WITHOUT_PEERS_S = 10.0  # for tasks to end by themselves, once another has faile
 
 def srun(arguments: Sequence[str]) -> int:
     if STEPS_VARIABLE not in os.environ:
-        raise HocketError(
-            "Hocket's srun works only inside a batch script or `hocket shell`; "
-            "to start a job and watch it, use `hocket submit --follow -- COMMAND`"
-        )
+        if "HOCKET_JOB" in os.environ:
+            raise HocketError("inside a job, srun works only in a batch script or `hocket shell`")
+        from hocket.slurm import login  # a job's own srun starts sooner without it
+
+        return login.srun(arguments)
     with Path(os.environ[STEPS_VARIABLE]).open("ab", buffering=0) as shared:
         with failing_the_job():
             options, command = _read(arguments)

@@ -129,3 +129,17 @@ def test_a_backup_that_lacks_a_success_does_not_kill_the_job_that_followed(
     site.report(1, boot="new")
     site.do(Release(job, "admin"))
     assert site.state_of(job) == "cancelled" and "never be met" in site.state.jobs[job].reason
+
+
+def test_a_singleton_waits_for_every_earlier_job_of_its_name_and_user(site: Driver) -> None:
+    def part(name: str = "run", user: str = "alice") -> str:
+        return site.submit(JobSpec(("train",), 8, name, dependency="singleton"), user=user)
+
+    first, second, third = part(), part(), part()
+    others = part("another"), part(user="bob")
+    assert [site.state_of(job) for job in (first, *others)] == ["queued"] * 3
+    site.do(Cancel(second, "alice"))
+    assert site.state_of(third) == "held"
+    site.place(first, 0)
+    site.report(0, first, CRASH)
+    assert site.state_of(third) == "queued"

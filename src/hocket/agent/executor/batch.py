@@ -24,6 +24,7 @@ from hocket.gate.job_servers import fits
 from hocket.model import hostlist
 from hocket.model.arrays import HIGHEST_INDEX, parse_array, split_id
 from hocket.model.batch import (
+    CLUSTER_NAME,
     EXPORTED_VARIABLE,
     REFUSALS_VARIABLE,
     REQUEUE_VARIABLE,
@@ -137,7 +138,7 @@ def batch_variables(
         "SLURM_JOB_USER": launch.user,
         "SLURM_JOB_ACCOUNT": spec.tenant,
         "SLURM_JOB_SEGMENT_SIZE": spec.segment if spec.segment > 1 else None,
-        "SLURM_CLUSTER_NAME": "hocket",
+        "SLURM_CLUSTER_NAME": CLUSTER_NAME,
         "SLURM_JOB_GPUS": ",".join(map(str, launch.accelerators[: batch.gpus])) or None,
         "SLURM_GPUS_ON_NODE": len(devices) or None,
         "SLURM_RESTART_COUNT": launch.earlier_runs or None,

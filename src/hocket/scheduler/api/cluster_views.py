@@ -36,6 +36,7 @@ async def servers(replica: Replica) -> api.ServerList:
             replica=None if server.replica is None else names(server.replica),
             drained=server.drained is not None,
             machine=server.machine,
+            address=server.address,
             pool=cluster.pool_of(number).name,
             pod=cluster.place_of(number)[1] if cluster.pod_of else None,
         )

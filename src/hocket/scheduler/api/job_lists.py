@@ -2,11 +2,10 @@
 
 import heapq
 from collections.abc import Callable, Iterable
-from functools import partial
 
 from msgspec.structs import replace
 
-from hocket.model import api, routes
+from hocket.model import api, hostlist, routes
 from hocket.model.arrays import element_id, id_order, parse_array, split_id
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.shares import Item, in_slices
@@ -36,7 +35,7 @@ async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
     found = {one.job: one for one in recent}
     if _may_be_stored(state, query, recent):
         async for some in in_slices(await _stored(call.replica.history, query)):
-            found |= {job.id: summary(state, job) for job in some}
+            found |= {job.id: summary(state, job, query.nodes) for job in some}
         recent = [found[job] for job in sorted(found, key=id_order, reverse=True)]
     return api.JobList(recent[: query.limit], more=len(recent) > query.limit)
 
@@ -70,7 +69,7 @@ async def _jobs(state: State, query: api.JobQuery) -> list[api.JobSummary]:
     if renamed:
         whole = (job for job in jobs if not job.is_element)
         jobs = heapq.merge(whole, renamed, key=lambda job: id_order(job.id), reverse=True)
-    return await _first(state, jobs, listed, query.limit)
+    return await _first(state, jobs, listed, query.limit, query.nodes)
 
 
 async def _elements_named(state: State, name: str, user: str | None) -> list[Job]:
@@ -103,7 +102,7 @@ async def _elements(state: State, query: api.JobQuery, array: Job) -> list[api.J
         return job if job and _matches(state, query, job) else None
 
     indices = list(parse_array(array.spec.array or "").indices)
-    return await _first(state, reversed(indices), listed, query.limit)
+    return await _first(state, reversed(indices), listed, query.limit, query.nodes)
 
 
 @handlers.of(routes.QUEUE)
@@ -133,12 +132,16 @@ async def _longest_queued_first(state: State) -> list[Job]:
 
 
 async def _first(
-    state: State, items: Iterable[Item], listed: Callable[[Item], Job | None], limit: int
+    state: State,
+    items: Iterable[Item],
+    listed: Callable[[Item], Job | None],
+    limit: int,
+    with_nodes: bool = False,
 ) -> list[api.JobSummary]:
     """One more than the limit, if there are so many."""
     found: list[api.JobSummary] = []
     async for some in in_slices(items):
-        found += map(partial(summary, state), filter(None, map(listed, some)))
+        found += (summary(state, job, with_nodes) for job in map(listed, some) if job)
         if len(found) > limit:
             break
     return found[: limit + 1]
@@ -181,7 +184,7 @@ def _is_in(state: State, wanted: api.StateFilter | None, job: Job) -> bool:
     return job.state in api.STATES_NAMED[wanted]
 
 
-def summary(state: State, job: Job) -> api.JobSummary:
+def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
     shown, started_s, counts = job.state, job.latest.placed_s if job.latest.number else None, None
     if job.array:
         job = state.jobs.get(job.id, job)  # a list may be older than the counts
@@ -190,13 +193,17 @@ def summary(state: State, job: Job) -> api.JobSummary:
             shown = "stopping" if job.cancelled else "running"
         elif not job.is_finished and "queued" not in counts and "held" in counts:
             shown = "held"
+    pool = state.ledger.cluster.pool(job.spec.pool)
+    first_s = job.standing.first_s if job.standing and job.state == "queued" else None
+    servers = job.placement.servers if with_nodes and job.state not in api.PENDING else ()
+    whole = state.jobs.get(split_id(job.id)[0], job) if job.state == "held" else job  # its array
     return api.JobSummary(
         job=job.id,
         key=job.key,
         name=job.spec.name,
         user=job.user,
         tenant=job.spec.tenant,
-        pool=state.ledger.cluster.pool(job.spec.pool).name,
+        pool=pool.name,
         accelerators=job.accelerators,
         priority=job.spec.priority,
         state=shown,
@@ -210,4 +217,10 @@ def summary(state: State, job: Job) -> api.JobSummary:
         finished_s=job.finished_s,
         hung_since_s=job.latest.last_loop_s if job.is_hung else None,
         array=counts,
+        servers=pool.servers_for(job.accelerators),
+        time_limit_s=job.time_left_s,
+        first_s=first_s and state.ledger.date_of(first_s),
+        holds=job.holds or whole.holds,
+        awaited=len(whole.awaits),
+        nodes=hostlist.compress(state.servers[n].address or state.server_name(n) for n in servers),
     )

@@ -261,11 +261,10 @@ def _log_of(job: Job, query: api.LogQuery, servers: int) -> tuple[int, int | Non
 
 def detail(replica: Replica, job: Job) -> api.JobDetail:
     track = replica.telemetry.tracks.get(job.id)
-    first_s = job.standing.first_s if job.standing and job.state == "queued" else None
     size = resources.smallest(replica.state, replica.state.ledger.cluster.pool(job.spec.pool))
     slots = min(job.accelerators, size.slots)
     return api.JobDetail(
-        **asdict(summary(replica.state, job)),
+        **asdict(summary(replica.state, job, with_nodes=True)),
         spec=job.spec.as_shown(),
         cores=size.cores_of(job.spec, slots),
         memory_gib=size.memory_of(job.spec, slots),
@@ -279,7 +278,6 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         history=[api.JobEvent(job.submitted_s, f"was submitted by {job.user}"), *job.history],
         restarts_used=job.restarts_used,
         recipe=job.recipe,
-        holds=job.holds,
         first_failed=job.array.first_failed if job.array else "",
         awaits=tuple(dict.fromkeys(one.job for one in job.awaits)),
         straggler=_straggler(replica, job),
@@ -297,7 +295,6 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         ),
         room=() if job.keeps_until_s else tuple(map(replica.state.server_name, job.room)),
         keeps=rooms.view(replica.state, job),
-        first_s=first_s and replica.state.ledger.date_of(first_s),
         lost_output=job.lost_output,
         failed_rank=job.latest.outcome.failed_rank,
     )

@@ -8,6 +8,8 @@ instead. So is one dated far ahead, since such a horizon would refuse the user's
 has to be right for any of this.
 """
 
+from collections.abc import Mapping
+
 from msgspec import msgpack
 from msgspec.structs import replace
 
@@ -75,6 +77,8 @@ def submit(state: State, command: Submit) -> Acknowledgement:
         pacing.check(state, user, by=user)
         pacing.charge(state, user, len(dependencies.of(spec)))
         dependencies.check(state, spec, user if command.limited else None, command.recalled)
+    namesakes = dependencies.namesakes(state, user, spec)
+    size_bytes += PART_BYTES * len(namesakes)
     text = shared.script or state.scripts.texts.get(script, b"")
     new_bytes = state.logins.new_bytes(shared.pieces) + state.scripts.new_bytes(script, text)
     new_bytes += size_bytes + _elements_bytes(state, spec, size_bytes, shared_bytes)
@@ -97,7 +101,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
         role = "user" if command.limited else "operator"
         job = replace(job, credentials=Issued(role, command.issued_ms))
     if spec.array or spec.dependency or spec.hold or job.may_repeat or is_revoked(state, job):
-        _begin_held(state, job, shared_bytes)
+        _begin_held(state, replace(job, awaits=dependencies.of(spec) + namesakes), shared_bytes)
         dependencies.begin(state, state.jobs[job.id], command.recalled)
     else:
         state.changes.facts += introduce(state.put_job(job), ledger)
@@ -116,7 +120,7 @@ def duplicate(job: Job, command: Submit) -> Acknowledgement:
 
 def _begin_held(state: State, job: Job, shared_bytes: int) -> None:
     spec = job.spec
-    job = replace(job, state="held", awaits=dependencies.of(spec))
+    job = replace(job, state="held")
     job = replace(job, holds=("user",) * spec.hold + ("restore",) * job.may_repeat)
     if spec.array:
         indices = parse_array(spec.array).indices
@@ -129,10 +133,9 @@ def _under_tenant(state: State, user: str, spec: JobSpec) -> JobSpec:
 
     Otherwise anyone could escape a quota or a share by naming another tenant, or mistyping one.
     """
-    members, fair_share = state.ledger.members, state.ledger.fair_share
-    settings = members, state.ledger.quotas, state.ledger.priority_limits, fair_share.shares
+    members, settings = state.ledger.members, _tenant_settings(state)
     is_known = spec.tenant == DEFAULT_TENANT or any(spec.tenant in each for each in settings)
-    if (any(settings) or fair_share.on) and not is_known:
+    if (any(settings) or state.ledger.fair_share.on) and not is_known:
         lists = "`hocket usage` and `hocket shares` list them"
         raise Refused("forbidden", f"there is no tenant {spec.tenant}; {lists}")
     own = [tenant for tenant, users in members.items() if user in users]
@@ -141,6 +144,20 @@ def _under_tenant(state: State, user: str, spec: JobSpec) -> JobSpec:
     if own and spec.tenant == DEFAULT_TENANT:
         return replace(spec, tenant=own[0])
     raise Refused("forbidden", f"{user} is not a member of the tenant {spec.tenant}")
+
+
+def tenants_open_to(state: State, user: str) -> tuple[str, ...]:
+    """Empty where any name will do."""
+    found, settings = set[str](), _tenant_settings(state)
+    if any(settings) or state.ledger.fair_share.on:
+        own = {tenant for tenant, users in state.ledger.members.items() if user in users}
+        found = own or {DEFAULT_TENANT}.union(*settings).difference(state.ledger.members)
+    return tuple(sorted(found))
+
+
+def _tenant_settings(state: State) -> tuple[Mapping[str, object], ...]:
+    ledger = state.ledger
+    return ledger.members, ledger.quotas, ledger.priority_limits, ledger.fair_share.shares
 
 
 def _check_shared(state: State, command: Submit, script: str) -> None:

@@ -10,10 +10,10 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from hocket.model.api import FINISHED, JobState
-from hocket.model.dependencies import Dependency, parse_dependencies
+from hocket.model.dependencies import MOST_DEPENDENCIES, SINGLETON, Dependency, parse_dependencies
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts import holds, lifecycle
-from hocket.scheduler.core.jobs import arrays
+from hocket.scheduler.core.jobs import arrays, pacing
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import Recalled, Refused
 from hocket.scheduler.core.state.job import Job
@@ -24,6 +24,19 @@ DEPENDENCIES_A_STEP = 16  # looking through so many costs as much as a step of t
 
 def of(spec: JobSpec) -> tuple[Dependency, ...]:
     return parse_dependencies(spec.dependency) if spec.dependency else ()
+
+
+def namesakes(state: State, user: str, spec: JobSpec) -> tuple[Dependency, ...]:
+    """What `singleton` stands for: the end of each of the user's jobs that has this one's name."""
+    if SINGLETON not in (spec.dependency or "").split(","):
+        return ()
+    pacing.charge(state, user, len(own := state.by_key[user].values()) // DEPENDENCIES_A_STEP)
+    jobs = map(state.jobs.__getitem__, own)
+    found = [job.id for job in jobs if not job.is_finished and job.spec.name == spec.name]
+    if len(found) > MOST_DEPENDENCIES:
+        many = f"{MOST_DEPENDENCIES} jobs of this name are unfinished"
+        raise Refused("conflict", f"over {many}; use an array with %1 in place of singleton")
+    return tuple(Dependency("afterany", job) for job in sorted(found, key=int))
 
 
 def check(state: State, spec: JobSpec, user: str | None, recalled: Recalled) -> None:

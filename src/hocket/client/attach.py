@@ -11,11 +11,15 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from typing import cast
 
+from hocket.client.client import Client
+from hocket.client.errors import StillRunning
 from hocket.client.steps import Output, Step, StepLost, Window
+from hocket.model.errors import HocketError
 from hocket.model.steps import MAX_WRITE_BYTES, StepSignal
 
 ESCAPE = b"\r~."  # typed on a terminal, it hangs up
 TWICE_WITHIN_S = 1.0  # so does a second Ctrl-C, without a terminal
+QUIET_WAIT_S = 2.0  # before a person is told that their job is queued
 
 _STDIN, _STDOUT, _STDERR = range(3)
 _FORWARDED = signal.SIGINT, signal.SIGQUIT, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2
@@ -33,6 +37,33 @@ def own_window(wanted: bool | None) -> Window | None:
         with suppress(termios.error):
             return Window(*termios.tcgetwinsize(descriptor))
     return Window(24, 80)
+
+
+def await_start(client: Client, job: str, on_waiting: Callable[[], object]) -> Step:
+    """An interactive job's step. Whatever ends the wait cancels the job."""
+    ending = signal.SIGHUP, signal.SIGTERM
+    before = {number: signal.signal(number, signal.default_int_handler) for number in ending}
+    try:
+        with suppress(StillRunning):
+            return client.attach(job, QUIET_WAIT_S)
+        on_waiting()
+        return client.attach(job)
+    except KeyboardInterrupt:
+        client.cancel(job)
+        raise HocketError(f"job {job} is cancelled") from None
+    finally:
+        for number, handler in before.items():
+            signal.signal(number, handler)
+
+
+def why_it_ended(client: Client, job: str, code: int, wait_s: float = QUIET_WAIT_S) -> str:
+    """The job's reason, if a signal ended its command because the job was ended."""
+    if code > 128:
+        with suppress(HocketError):
+            with suppress(StillRunning):
+                client.wait(job, wait_s)
+            return client.status(job).reason
+    return ""
 
 
 def attach(step: Step, has_terminal: bool) -> int:

@@ -1,0 +1,77 @@
+"""Tables as `squeue` and `sinfo` print them, by `--format` or `--Format`."""
+
+import re
+from collections.abc import Callable, Iterable, Sequence
+from typing import Generic, NamedTuple, TypeVar
+
+from hocket.model.errors import HocketError
+from hocket.model.words import printable
+from hocket.slurm.options import Options, cannot_honour
+
+LONG_WIDTH = 20  # of a field in --Format that gives none
+
+Row = TypeVar("Row")
+
+_SHORT = re.compile(r"%(\.?)([0-9]{0,4})(.?)([^%]*)", re.S)
+_LONG = re.compile(r"([\w-]+)(?::(\.?)([0-9]{0,4})(.*))?", re.S)
+
+
+class Field(NamedTuple, Generic[Row]):
+    letter: str  # in --format; empty if it has none
+    name: str  # in --Format
+    title: str
+    read: Callable[[Row], object]
+
+
+class Column(NamedTuple, Generic[Row]):
+    field: Field[Row]
+    width: int  # 0: as it comes
+    to_the_right: bool
+    suffix: str
+
+    def cell(self, value: object) -> str:
+        text = printable(str(value))[: self.width or None]
+        return (text.rjust if self.to_the_right else text.ljust)(self.width) + self.suffix
+
+
+class Layout(Generic[Row]):
+    def __init__(self, fields: Sequence[Field[Row]], options: Options, usual: str) -> None:
+        self._fields, self._prefix = fields, ""
+        if "Format" in options:
+            self.columns = list(map(self._long, options["Format"].split(",")))
+            return
+        text = options.get("format", usual)
+        if text == "%all":
+            text = "|".join(f"%{field.letter}" for field in fields if field.letter)
+        self._prefix = text.partition("%")[0]
+        self.columns = [
+            Column(self.by_letter(letter), int(width or 0), bool(dot), suffix)
+            for dot, width, letter, suffix in _SHORT.findall(text)
+        ]
+
+    def by_letter(self, letter: str) -> Field[Row]:
+        if found := [field for field in self._fields if letter and field.letter == letter]:
+            return found[0]
+        letters = "".join(field.letter for field in self._fields)
+        raise cannot_honour(f"%{letter}", f"the fields that it has are {letters}")
+
+    def has(self, *names: str) -> bool:
+        return any(column.field.name in names for column in self.columns)
+
+    def print(self, rows: Iterable[Row], has_header: bool) -> None:
+        if has_header:
+            print(self._prefix + "".join(each.cell(each.field.title) for each in self.columns))
+        for row in rows:
+            print(self._prefix + "".join(each.cell(each.field.read(row)) for each in self.columns))
+
+    def _long(self, text: str) -> Column[Row]:
+        if not (found := _LONG.fullmatch(text)):
+            raise HocketError(f"--Format={text} is not a field such as JobID:.12")
+        name, dot, width, suffix = found.groups()
+        for field in self._fields:
+            if field.name.lower() == name.lower():
+                return Column(
+                    field, LONG_WIDTH if width is None else int(width or 0), bool(dot), suffix or ""
+                )
+        names = ", ".join(field.name for field in self._fields)
+        raise cannot_honour(f"the field {name}", f"it has {names}")

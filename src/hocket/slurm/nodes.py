@@ -1,0 +1,80 @@
+"""A server in Slurm's words, for `sinfo` and `scontrol show node`."""
+
+from typing import NamedTuple
+
+from hocket.client import Client
+from hocket.model.api import ServerView
+from hocket.model.pool import PoolView
+
+SHORT_STATES = {
+    "idle": "idle",
+    "mixed": "mix",
+    "allocated": "alloc",
+    "draining": "drng",
+    "drained": "drain",
+    "down": "down",
+    "unknown": "unk",
+}
+
+
+class Node(NamedTuple):
+    server: ServerView
+    pool: PoolView
+    is_default: bool  # its pool
+
+    @property
+    def name(self) -> str:
+        """As its jobs know it."""
+        return self.server.address or self.server.name
+
+    @property
+    def state(self) -> str:
+        busy = self.server.busy_slots
+        match self.server.state:
+            case "up":
+                return "allocated" if busy == self.gpus else "mixed" if busy else "idle"
+            case "drained" | "unready":
+                return "draining" if busy else "drained"
+            case "unregistered":
+                return "unknown"
+        return "down"
+
+    @property
+    def mark(self) -> str:
+        """Slurm puts a star after the state of a node that does not answer."""
+        return "*" * (self.server.replica is None)
+
+    @property
+    def gpus(self) -> int:
+        return self.pool.accelerators_per_server
+
+    @property
+    def cores(self) -> int:
+        return self.pool.cores_per_server or self.server.machine.cores
+
+    @property
+    def busy_cores(self) -> int:
+        return self.cores * self.server.busy_slots // self.gpus
+
+    @property
+    def memory_mib(self) -> int:
+        return int(1024 * (self.pool.memory_gib or self.server.machine.memory_gib))
+
+    @property
+    def features(self) -> str:
+        """What --constraint can name."""
+        return self.pool.accelerator.lower() or "(null)"
+
+    def gres(self, count: int) -> str:
+        return ":".join(filter(None, ["gpu", self.pool.accelerator.lower(), str(count)]))
+
+
+def nodes_of(client: Client) -> list[Node]:
+    """Pool by pool, the default first."""
+    servers, pools = client.servers(), client.pools()
+    return [
+        Node(server, pool, pool is pools[0])
+        for pool in pools
+        for server in servers
+        if server.pool == pool.name
+    ]

@@ -1,0 +1,121 @@
+"""`scontrol show job`, `node` and `partition`. Each record is lines of NAME=VALUE pairs."""
+
+from collections.abc import Iterator, Sequence
+from pathlib import PurePosixPath
+
+from hocket.client import Client
+from hocket.model import file_patterns, hostlist
+from hocket.model.api import JobDetail, JobQuery
+from hocket.model.arrays import MOST_ELEMENTS, split_id
+from hocket.model.batch import CLUSTER_NAME
+from hocket.model.errors import HocketError
+from hocket.model.words import printable
+from hocket.slurm import job_words as words
+from hocket.slurm.binding import hosts_in
+from hocket.slurm.nodes import Node, nodes_of
+from hocket.slurm.selection import RECENT_S, selected
+
+CONFIG = {
+    "ClusterName": CLUSTER_NAME,
+    "MaxArraySize": MOST_ELEMENTS,
+    "MinJobAge": f"{RECENT_S} sec",
+}
+
+Record = Sequence[dict[str, object]]
+
+
+def show(kind: str, name: str | None, on_one_line: bool) -> None:
+    with Client.for_site() as client:
+        records = list(RECORDS[kind](client, name))
+    if name and not records:
+        raise HocketError(f"there is no {kind} {name}")
+    for record in records:
+        lines = (" ".join(f"{key}={it}" for key, it in line.items()) for line in record if line)
+        text = (" " if on_one_line else "\n   ").join(map(printable, lines))
+        print(text, end="\n" if on_one_line else "\n\n")
+
+
+def _jobs(client: Client, job: str | None) -> Iterator[Record]:
+    jobs = selected(client, {"jobs": job} if job else {}, JobQuery(None if job else "active"))
+    return (_job(each if isinstance(each, JobDetail) else client.status(each.job)) for each in jobs)
+
+
+def _job(job: JobDetail) -> Record:
+    spec, (array, index) = job.spec, split_id(job.job)
+    of_array = {} if index is None else {"ArrayJobId": array, "ArrayTaskId": index}
+    host = hostlist.expand(job.nodes)[0] if job.nodes else ""
+
+    def file(pattern: str | None) -> str:
+        values = file_patterns.values_of(job.job, job.name, job.user, host or "%N", 0, 0)
+        path = pattern and file_patterns.expand(pattern, values)
+        return str(PurePosixPath(spec.workdir or "", path)) if path else ""
+
+    return [
+        {"JobId": job.job, **of_array, "JobName": job.name},
+        {"UserId": job.user, "Account": job.tenant, "Priority": job.priority},
+        {"JobState": words.state(job), "Reason": words.reason(job)}
+        | {"Dependency": spec.dependency if job.awaits else "(null)"},
+        {"Requeue": int(bool(spec.batch and spec.batch.requeue))}
+        | {"Restarts": job.restarts_used, "BatchFlag": int(bool(spec.batch))}
+        | {"ExitCode": f"{job.exit_code or 0}:0"},
+        {"RunTime": words.clock(words.ran_s(job)), "TimeLimit": words.clock(job.time_limit_s)},
+        {"SubmitTime": words.date(job.submitted_s)},
+        {"StartTime": words.date(words.started_s(job)), "EndTime": words.date(words.end_s(job))},
+        {"Partition": job.pool, "ExcNodeList": spec.exclude or "(null)"},
+        {"NodeList": job.nodes or "(null)"},
+        {"BatchHost": host} if host else {},
+        {"NumNodes": job.servers, "NumCPUs": job.cores * job.servers},
+        {"SegmentSize": spec.segment} if spec.segment > 1 else {},
+        {"ReqTRES": words.resources(job), "AllocTRES": words.resources(job) if host else "(null)"},
+        {"Command": " ".join(spec.command)},
+        {"WorkDir": spec.workdir or ""},
+        {"StdErr": file(spec.error or spec.output)},
+        {"StdOut": file(spec.output)},
+    ]
+
+
+def _nodes(client: Client, names: str | None) -> Iterator[Record]:
+    nodes = nodes_of(client)
+    if names:
+        known = {name: node for node in nodes for name in (node.server.name, node.name)}
+        if unknown := set(hosts := hosts_in(names)).difference(known):
+            raise HocketError(f"there is no node {min(unknown)}")
+        nodes = [known[host] for host in hosts]
+    return map(_node, nodes)
+
+
+def _node(node: Node) -> Record:
+    server = node.server
+    state = {"drained": "IDLE+DRAIN", "draining": "MIXED+DRAIN"}.get(node.state, node.state.upper())
+    return [
+        {"NodeName": node.name},
+        {"CPUAlloc": node.busy_cores, "CPUEfctv": node.cores, "CPUTot": node.cores},
+        {"AvailableFeatures": node.features},
+        {"Gres": node.gres(node.gpus)},
+        {"NodeAddr": node.name, "NodeHostName": node.name},
+        {"RealMemory": node.memory_mib}
+        | {"AllocMem": node.memory_mib * server.busy_slots // node.gpus},
+        {"State": state + "+NOT_RESPONDING" * bool(node.mark)},
+        {"Partitions": node.pool.name},
+        {"CfgTRES": f"cpu={node.cores},mem={node.memory_mib}M,gres/gpu={node.gpus}"},
+        {"AllocTRES": f"cpu={node.busy_cores},gres/gpu={server.busy_slots}" * bool(server.jobs)},
+        {"Reason": server.reason} if server.reason else {},
+    ]
+
+
+def _partitions(client: Client, name: str | None) -> Iterator[Record]:
+    nodes, pools = nodes_of(client), client.pools()
+    for pool in (pool for pool in pools if name in (None, pool.name)):
+        own = [node for node in nodes if node.pool.name == pool.name]
+        cores = sum(node.cores for node in own)
+        yield [
+            {"PartitionName": pool.name},
+            {"Default": "YES" if pool is pools[0] else "NO"},
+            {"DefaultTime": "NONE", "MaxTime": "UNLIMITED"},
+            {"Nodes": hostlist.compress(hostlist.in_order(node.name for node in own)) or "(null)"},
+            {"State": "UP", "TotalCPUs": cores, "TotalNodes": len(own)},
+            {"TRES": f"cpu={cores},node={len(own)},gres/gpu={pool.accelerators}"},
+        ]
+
+
+RECORDS = {"job": _jobs, "node": _nodes, "partition": _partitions}

@@ -1,0 +1,118 @@
+"""`sinfo`: pools as partitions. Nodes that are alike in all that is shown share a row."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+
+from hocket.client import Client
+from hocket.model import hostlist
+from hocket.model.errors import HocketError
+from hocket.slurm.binding import hosts_in
+from hocket.slurm.columns import Field, Layout
+from hocket.slurm.nodes import SHORT_STATES, Node, nodes_of
+from hocket.slurm.options import Options, Syntax
+
+Nodes = Sequence[Node]
+
+_SINFO = Syntax(
+    "p,partition= n,nodes= t,states= o,format= O,Format= h,noheader N,Node s,summarize l,long "
+    "R,list-reasons r,responding d,dead e,exact a,all local noconvert",
+    ["partition", "nodes", "states"],
+)
+_FORMATS = {
+    "list-reasons": "%40E %N",
+    "summarize": "%9P %.5a %.10l %.16F  %N",
+    "Node": "%15N %.6D %9P %6t",
+    "long": "%9P %.5a %.10l %.5c %.8m %.14G %.6D %.11T %N",
+    "": "%9P %.5a %.10l %.6D %.6t %N",
+}
+_IN_USE, _OUT_OF_USE = {"mixed", "allocated"}, {"draining", "drained", "down", "unknown"}
+_NAMED = {
+    **{word: {name} for name, short in SHORT_STATES.items() for word in (name, short)},
+    **dict.fromkeys(["alloc", "allocated"], _IN_USE),
+    "drain": {"draining", "drained"},
+    "all": set(SHORT_STATES),
+}
+
+
+def _of_each(letter: str, name: str, title: str, read: Callable[[Node], object]) -> Field[Nodes]:
+    return Field(letter, name, title, lambda nodes: read(nodes[0]))
+
+
+def _count(nodes: Nodes, states: set[str]) -> int:
+    return sum(node.state in states for node in nodes)
+
+
+def _nodes_by_use(nodes: Nodes) -> str:
+    counts = (_count(nodes, states) for states in (_IN_USE, {"idle"}, _OUT_OF_USE))
+    return "/".join(map(str, [*counts, len(nodes)]))
+
+
+def _cores_by_use(nodes: Nodes) -> str:
+    busy, total = sum(node.busy_cores for node in nodes), sum(node.cores for node in nodes)
+    idle = sum(node.cores - node.busy_cores for node in nodes if node.state not in _OUT_OF_USE)
+    return f"{busy}/{idle}/{total - busy - idle}/{total}"
+
+
+def _names(nodes: Nodes) -> str:
+    return hostlist.compress(hostlist.in_order(node.name for node in nodes))
+
+
+_TOTALS: list[Field[Nodes]] = [
+    Field("D", "Nodes", "NODES", len),
+    Field("N", "NodeList", "NODELIST", _names),
+    Field("A", "NodeAI", "NODES(A/I)", lambda nodes: _nodes_by_use(nodes).rsplit("/", 2)[0]),
+    Field("F", "NodeAIOT", "NODES(A/I/O/T)", _nodes_by_use),
+    Field("C", "CPUsState", "CPUS(A/I/O/T)", _cores_by_use),
+]
+_FIELDS = [
+    _of_each("P", "Partition", "PARTITION", lambda node: node.pool.name + "*" * node.is_default),
+    _of_each("R", "PartitionName", "PARTITION", lambda node: node.pool.name),
+    _of_each("a", "Available", "AVAIL", lambda node: "up"),
+    _of_each("l", "Time", "TIMELIMIT", lambda node: "infinite"),
+    _of_each("L", "DefaultTime", "DEFAULTTIME", lambda node: "n/a"),
+    _of_each("t", "StateCompact", "STATE", lambda node: SHORT_STATES[node.state] + node.mark),
+    _of_each("T", "StateLong", "STATE", lambda node: node.state + node.mark),
+    _of_each("E", "Reason", "REASON", lambda node: node.server.reason or "none"),
+    _of_each("n", "NodeHost", "HOSTNAMES", lambda node: node.name),
+    _of_each("o", "NodeAddr", "NODE_ADDR", lambda node: node.name),
+    _of_each("c", "CPUs", "CPUS", lambda node: node.cores),
+    _of_each("m", "Memory", "MEMORY", lambda node: node.memory_mib),
+    _of_each("G", "Gres", "GRES", lambda node: node.gres(node.gpus)),
+    _of_each("", "GresUsed", "GRES_USED", lambda node: node.gres(node.server.busy_slots)),
+    _of_each("f", "Features", "AVAIL_FEATURES", lambda node: node.features),
+    _of_each("b", "Features_act", "ACTIVE_FEATURES", lambda node: node.features),
+    *_TOTALS,
+]
+
+
+def sinfo(arguments: Sequence[str]) -> int:
+    options, others = _SINFO.parse(arguments, mixed=True)
+    if others:
+        raise HocketError(f"{others[0]} is not an option; name nodes with -n")
+    usual = next(text for name, text in _FORMATS.items() if name in options or not name)
+    layout = Layout(_FIELDS, options, usual)
+    apart = [column.field.read for column in layout.columns if column.field not in _TOTALS]
+    apart += [_names] * ("Node" in options)
+    rows = defaultdict[tuple[object, ...], list[Node]](list)
+    with Client.for_site() as client:
+        for node in _selected(nodes_of(client), options):
+            rows[tuple(read([node]) for read in apart)].append(node)
+    layout.print(rows.values(), "noheader" not in options)
+    return 0
+
+
+def _selected(nodes: list[Node], options: Options) -> Iterator[Node]:
+    states = _OUT_OF_USE if "list-reasons" in options else _NAMED["all"]
+    if words := set(filter(None, options.get("states", "").lower().split(","))):
+        if unknown := words.difference(_NAMED):
+            raise HocketError(
+                f"{min(unknown)} is not a node's state; there are {', '.join(_NAMED)}"
+            )
+        states = set().union(*(_NAMED[word] for word in words))
+    pools = options["partition"].split(",") if "partition" in options else None
+    hosts = set(hosts_in(options["nodes"])) if "nodes" in options else None
+    for node in nodes:
+        is_named = hosts is None or not hosts.isdisjoint([node.name, node.server.name])
+        is_left_out = ("responding" if node.mark else "dead") in options
+        if is_named and node.state in states and not is_left_out:
+            yield from [node] * (pools is None or node.pool.name in pools)

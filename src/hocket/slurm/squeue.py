@@ -1,0 +1,142 @@
+"""`squeue`: the jobs that wait or run."""
+
+import re
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from itertools import groupby
+
+from msgspec.structs import replace
+
+from hocket.client import Client
+from hocket.model import hostlist
+from hocket.model.api import PENDING, JobQuery, JobSummary
+from hocket.model.arrays import split_id
+from hocket.model.errors import HocketError
+from hocket.slurm import job_words as words
+from hocket.slurm.binding import hosts_in
+from hocket.slurm.columns import Field, Layout
+from hocket.slurm.options import Options, Syntax
+from hocket.slurm.selection import FILTERS, RECENT_S, job_ids, selected
+
+ACTIVE = "PENDING,RUNNING,COMPLETING"
+
+_SQUEUE = Syntax(
+    "j,jobs[=] u,user= me n,name= p,partition= A,account= t,states= w,nodelist= o,format= "
+    "O,Format= S,sort= h,noheader l,long r,array start a,all local noconvert",
+    FILTERS,
+    {"users": "user", "partitions": "partition", "accounts": "account", "nodes": "nodelist"},
+)
+_FORMATS = {
+    "start": "%.18i %.9P %.8j %.8u %.2t %.19S %.6D %20Y %R",
+    "long": "%.18i %.9P %.8j %.8u %.8T %.10M %.9l %.6D %R",
+    "": "%.18i %.9P %.8j %.8u %.2t %.10M %.6D %R",
+}
+_ORDERS: dict[str, Callable[[JobSummary], object]] = {  # of fields whose text does not sort
+    **dict.fromkeys("iAFK", lambda job: [int(n) for n in re.findall("[0-9]+", job.job)]),
+    **dict.fromkeys("tT", lambda job: list(words.SHORT_STATES).index(words.state(job))),
+    "M": words.ran_s,
+    "l": lambda job: job.time_limit_s or float("inf"),
+    "L": lambda job: float("inf") if (left_s := words.left_s(job)) is None else left_s,
+}
+
+
+def squeue(arguments: Sequence[str]) -> int:
+    options, others = _SQUEUE.parse(arguments, mixed=True)
+    if others and "jobs" not in options:
+        raise HocketError(f"{others[0]} is not an option; name jobs with -j")
+    if ids := ",".join(filter(None, [options.pop("jobs", ""), *others])):
+        options["jobs"] = ids
+    options.setdefault("states", "PENDING" if "start" in options else ACTIVE)
+    estimates: dict[str, float] = {}
+    usual = next(text for name, text in _FORMATS.items() if name in options or not name)
+    layout = Layout(_fields(estimates), options, usual)
+    with Client.for_site() as client:
+        jobs = _jobs(client, options, layout.has("NodeList", "ReasonList", "BatchHost"))
+        if layout.has("StartTime") and any(job.state == "queued" for job in jobs):
+            estimates |= client.estimated_starts()
+    if "array" not in options:
+        jobs = list(_with_waiting_elements_joined(jobs))
+    for key in reversed(options.get("sort", "S" if "start" in options else "P,t,-p").split(",")):
+        field = layout.by_letter(key.lstrip("+-"))
+        jobs.sort(key=_ORDERS.get(field.letter, field.read), reverse=key[0] == "-")  # type: ignore[arg-type]
+    layout.print(jobs, "noheader" not in options)
+    return 0
+
+
+def _jobs(client: Client, options: Options, with_nodes: bool) -> list[JobSummary]:
+    query, since_s = JobQuery(nodes=with_nodes or "nodelist" in options), time.time() - RECENT_S
+    if options["states"] in (ACTIVE, "PENDING"):
+        jobs = selected(client, options, replace(query, state="active"))
+    else:
+        jobs = selected(client, options, replace(query, since_s=since_s))
+    if not jobs and "jobs" in options and len(ids := job_ids([options["jobs"]])) == 1:
+        client.status(ids[0])  # as in Slurm, one job that is not known is an error
+    hosts = set(hosts_in(options["nodelist"])) if "nodelist" in options else None
+    if hosts is None:
+        return jobs
+    return [job for job in jobs if job.nodes and not hosts.isdisjoint(hostlist.expand(job.nodes))]
+
+
+def _with_waiting_elements_joined(jobs: list[JobSummary]) -> Iterator[JobSummary]:
+    """An array's waiting elements are one row, such as 12_[3-9]."""
+    for array, group in groupby(jobs, words.array_id):
+        own = list(group)
+        waiting = [job for job in own if job.state in PENDING]
+        if len(waiting) < 2:
+            yield from own
+            continue
+        indices = hostlist.compress(f"_{split_id(job.job)[1]}" for job in waiting)
+        yield replace(waiting[0], job=array + indices)
+        yield from (job for job in own if job.state not in PENDING)
+
+
+def _fields(estimates: Mapping[str, float]) -> list[Field[JobSummary]]:
+    def start(job: JobSummary) -> str:
+        estimated_s = estimates.get(job.job) if job.state in PENDING else None
+        return words.date(words.started_s(job) or estimated_s, "N/A")
+
+    def where(job: JobSummary) -> str:
+        return f"({words.reason(job)})" if job.state in PENDING else job.nodes
+
+    return [
+        Field("i", "JobArrayID", "JOBID", lambda job: job.job),
+        Field("A", "JobID", "JOBID", lambda job: job.job),
+        Field("F", "ArrayJobID", "ARRAY_JOB_ID", words.array_id),
+        Field("K", "ArrayTaskID", "ARRAY_TASK_ID", _index),
+        Field("j", "Name", "NAME", lambda job: job.name),
+        Field("u", "UserName", "USER", lambda job: job.user),
+        Field("a", "Account", "ACCOUNT", lambda job: job.tenant),
+        Field("P", "Partition", "PARTITION", lambda job: job.pool),
+        Field("q", "QOS", "QOS", lambda job: "normal"),
+        Field("t", "StateCompact", "ST", lambda job: words.SHORT_STATES[words.state(job)]),
+        Field("T", "State", "STATE", words.state),
+        Field("r", "Reason", "REASON", words.reason),
+        Field("R", "ReasonList", "NODELIST(REASON)", where),
+        Field("N", "NodeList", "NODELIST", lambda job: job.nodes),
+        Field("B", "BatchHost", "EXEC_HOST", first_node),
+        Field("Y", "SchedNodes", "SCHEDNODES", lambda job: "(null)"),
+        Field("D", "NumNodes", "NODES", lambda job: job.servers),
+        Field("b", "tres-per-node", "TRES_PER_NODE", _gpus_per_node),
+        Field("", "tres-alloc", "TRES_ALLOC", words.resources),
+        Field("p", "Priority", "PRIORITY", lambda job: job.priority),
+        Field("Q", "PriorityLong", "PRIORITY", lambda job: job.priority),
+        Field("V", "SubmitTime", "SUBMIT_TIME", lambda job: words.date(job.submitted_s)),
+        Field("S", "StartTime", "START_TIME", start),
+        Field("e", "EndTime", "END_TIME", lambda job: words.date(words.end_s(job), "N/A")),
+        Field("M", "TimeUsed", "TIME", lambda job: words.clock(words.ran_s(job), False)),
+        Field("l", "TimeLimit", "TIME_LIMIT", lambda job: words.clock(job.time_limit_s, False)),
+        Field("L", "TimeLeft", "TIME_LEFT", lambda job: words.clock(words.left_s(job), False)),
+        Field("", "exit_code", "EXIT_CODE", lambda job: job.exit_code or 0),
+    ]
+
+
+def first_node(job: JobSummary) -> str:
+    return hostlist.expand(job.nodes)[0] if job.nodes else "n/a"
+
+
+def _index(job: JobSummary) -> str:
+    return job.job.partition("_")[2].strip("[]") or "N/A"
+
+
+def _gpus_per_node(job: JobSummary) -> str:
+    return f"gres/gpu:{job.accelerators // job.servers}"
