@@ -12,6 +12,7 @@ from hocket.agent.core.events import (
     TaskId,
     TaskStarted,
 )
+from hocket.agent.core.health import Health
 from hocket.agent.core.state import AgentState
 from hocket.model.messages import NOT_CHECKED_YET, TaskStatus
 from tests.agent.core.test_state import DONE, ONE, desired, feed, status
@@ -37,10 +38,15 @@ def test_nothing_starts_until_the_first_check_has_passed(state: AgentState) -> N
 
 
 def test_a_server_is_sick_from_its_second_failure_in_a_row(state: AgentState) -> None:
-    feed(state, desired(1), HealthChecked("hot"), HealthCheckDue(), PASSED, HealthCheckDue())
-    assert not feed(state, HealthChecked("hot"), HealthCheckDue())[-1].sick
-    assert feed(state, HealthChecked("hot"))[-1].sick
-    assert feed(state, HealthCheckDue(), PASSED)[-1] == status()
+    health, seen = Health(enabled=True), []
+    for failure in "hot", "", "hot", "hot", "":
+        health.hear(HealthChecked(failure))
+        seen.append(health.is_sick)
+    assert seen == [False, False, False, True, False]
+    feed(state, desired(1), HealthChecked("hot"), HealthCheckDue())
+    assert replace(status(), problem="health check: hot", sick=True) in feed(
+        state, HealthChecked("hot")
+    )
 
 
 def test_an_exit_is_reported_with_the_result_of_a_check_that_began_after_it(

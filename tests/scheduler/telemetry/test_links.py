@@ -158,7 +158,9 @@ def test_pinned_flows_are_steered_off_at_once_and_return_ever_later():
     job = site.pair(0)
     site.decide(Replan(job, Plan(pins=(Pin(0, 4, (2,)),)), None))
     for pause_s in 600, 2400:
+        version = site.launch(0).version
         site.check(0.3, lost=0.2)
+        assert site.launch(0).version > version
         assert site.launch(0).planned_paths() == {4: (3,)} and not site.state.asked_to_stop
         site.wait(pause_s - 60)
         assert site.found

@@ -16,6 +16,7 @@ from hocket.scheduler.core.attempts import bad_servers, detours, moves
 from hocket.scheduler.core.state.commands import LeaveLinks, LinkFound
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.links import Finding
+from hocket.scheduler.core.state.plans import put_plan
 from hocket.scheduler.core.state.state import State
 
 FIRST_PAUSE_S = 600.0
@@ -85,8 +86,8 @@ def leave(state: State, command: LeaveLinks) -> None:
     if state.ledger.cluster.routing == "pinned":
         if now != job.latest.detours:
             event = f"is steered off {_names(now)}" if now else "may use all its links again"
-            state.put_job(job.with_attempt(detours=now), event)
-            state.changes.servers.update(job.placement.servers)
+            job = state.put_job(job.with_attempt(detours=now), event)
+            put_plan(state, job, job.plan)  # agents set their routes only for a new version
     elif (new := tuple(filter(now.__contains__, command.cables))) and not obstacle(state, job, new):
         reason = f"its flows cross a bad link, {_names(new)}"
         moves.move(state, job, reason, returns=can_steer_anew(state))
