@@ -29,4 +29,4 @@ was still named. Each of the two tests was tried alone only on made-up reports.
 **Goodput.** A job counts while its reports keep coming. Sums over dictionaries and one heap of
 deadlines keep the sample, which is taken every second, from looking at each job's record.
 
-**Still open.** A lasting slow link is learned into the job's profile, and then counts as no loss.
+A lasting slow link was then still learned into the profile: see [finding-a-bad-link](finding-a-bad-link.md).
