@@ -22,7 +22,7 @@ Real DDP over gloo on four servers, of which two are in the rack. One run each, 
 | the rack loses its power | it waits for a person | 47 s | **53 s** |
 | its switch dies | likewise | 70 s | **76 s** |
 
-The second waits for 40 s of stall and 15 s of confirmation. In both, 11 s go to ending the ranks that are left. The simulator now takes 70 s for a rack,
+A single dead server took 51 s, as before. The second row waits for 40 s of stall and 15 s of confirmation. In both, 11 s go to ending the ranks that are left. The simulator now takes 70 s for a rack,
 in place of 600 s to fail and 1,800 s to be fenced.
 
 In the fault run, three new schedules kill or stop the leader at the power command. With four older ones they made 19 power-offs and no violation.
@@ -38,7 +38,9 @@ In the fault run, three new schedules kill or stop the leader at the power comma
 - **A stall does not last.** Once the first server is fenced, the other ranks are ended, and stop reporting it. A leader that took over then would have left
   the rest of the rack for ever. So an attempt that has failed for a lost server counts as stalled.
 - **One order for each replica.** A server's own order replaced its rack's, and was closed while the feed's command could still act. They are now apart.
-- **Judging a silent server read every server,** twice, each second. Counters by rack and an index of the fenced replace that.
+- **Judging a silent server read every server,** twice, each second. Counters by rack and an index of the fenced replace that. That was not enough:
+  on 100,000 servers, a sweep took 5.2 s with 4,000 silent under one job, and 11 s with 16,000. Crowds are now left out first, and it takes 14 and 52 ms.
+- **One queue for all questions to the command** would have put an operator's fence behind thousands of controllers that do not answer. There are four.
 
 ## What still waits for a person
 
@@ -53,4 +55,4 @@ be wrong about the rest.
 ## A wrong workload
 
 The first workload of the simulation failed 2 seeds of 200 for want of progress. Both were still running jobs at the deadline: about ten jobs of 40 s that each take
-most of the cluster, with two restarts, do not fit into 600 s. It now has three long jobs. Those 200 seeds had 169 power-offs, 124 lost leaders, and no wrong fence.
+most of the cluster, with two restarts, do not fit into 600 s. It now has three long jobs. Those 200 seeds had 169 power-offs, 124 lost leaders, and no wrong fence. With the new workload, 400 seeds had 342 power-offs (165 of feeds), 237 lost leaders, and no violation.

@@ -17,8 +17,13 @@ from tests.scheduler.test_simulation import propose
 
 
 def test_promises_hold_while_racks_die_and_leaders_change():
-    counts = sum((simulate_racks(seed).counts for seed in range(4)), Counter())
-    assert counts["racks switched off"] and counts["leaders lost while they fenced"]
+    """Seeds are run until both have happened, since any change deals each seed anew."""
+    counts, wanted = Counter(), {"racks switched off", "leaders lost while they fenced"}
+    for seed in range(60):
+        counts += simulate_racks(seed).counts
+        if seed >= 2 and wanted <= counts.keys():
+            break
+    assert wanted <= counts.keys()
 
 
 def attempts_after(how, with_controllers, lies=False, drained=False, depose=False, servers=6):

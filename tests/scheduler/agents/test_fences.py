@@ -14,10 +14,11 @@ import pytest
 from hocket.agent.timeouts import LAST_LOOK_S, LONGEST_ANSWER_S, LONGEST_RETRY_S
 from hocket.client import Refused
 from hocket.model import api, messages, routes
+from hocket.model.cluster import Cluster
 from hocket.model.messages import PING_EVERY_S, Desired, LogChunk, Ping, ReadLog, Status
 from hocket.model.spec import JobSpec
 from hocket.scheduler import timeouts
-from hocket.scheduler.agents import sessions
+from hocket.scheduler.agents import power_inquiries, sessions
 from hocket.scheduler.agents.fencing import Fencing
 from hocket.scheduler.agents.silences import Silences
 from hocket.scheduler.api import site as site_routes
@@ -27,7 +28,7 @@ from hocket.scheduler.core.state.server import DEAD_REPLICA, PowerOrder, Server
 from hocket.scheduler.replication.peers import Greeting, Peers, RackFindings
 from hocket.site.config import ReplicaAddress, Site
 from hocket.site.identity import Identity
-from hocket.site.power import PowerFailed
+from hocket.site.power import Power, PowerFailed
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.served import Served, request
 from tests.waiting import DEADLINE_S, eventually
@@ -136,6 +137,27 @@ def test_a_rack_is_fenced_whole_or_not_at_all_and_its_servers_are_asked_at_once(
         for wrong in api.Fences(rack=9), api.Fences(servers=("server2", "gpu")), api.Fences():
             with pytest.raises(Refused, match=r"there is no|name some"):
                 admin.call(routes.FENCE_ALL, wrong)
+
+
+def test_a_silent_pod_is_not_judged_server_by_server_and_holds_up_no_operator() -> None:
+    site, asked = Driver(Cluster.regular(4, 20)), []
+    site.run(JobSpec(("train",), 8 * 80), *range(80))
+    site.do(commands.Detached(0, tuple(range(80))))
+
+    class Mute(Power, frozen=True):
+        async def is_off(self, server: str) -> bool:
+            asked.append(server)
+            return server == "spare" or await asyncio.Future()
+
+    async def scene() -> None:
+        tasks, silences = Mock(create_task=asyncio.create_task), Mock(lasted_s=lambda _: 60)
+        fencing = Fencing(Mute(("any",)), Mock(me=0), silences, AsyncMock(), tasks)
+        with patch("hocket.scheduler.agents.fencing._ground", side_effect=AssertionError):
+            fencing.sweep(site.state, leading=True)
+            await fencing.check_not_on({"spare": Server()})
+
+    asyncio.run(scene())
+    assert len(asked) == power_inquiries.MOST_AT_ONCE + 1
 
 
 def test_the_operators_word_stands_if_the_power_command_fails(tmp_path: Path) -> None:

@@ -118,7 +118,7 @@ class Fencing:
         silent = [n for n in sorted(state.silent) if state.servers[n].tasks]
         self._allowed_since_s = {
             number: self._allowed_since_s.get(number, now_s())
-            for number in silent
+            for number in power_orders.outside_crowds(state, silent, power.most_at_once)
             if lasted_s(number) >= half_s and _ground(state, number, power)
         }
         self._tried_s = {it: at_s for it, at_s in self._tried_s.items() if now_s() - at_s < half_s}
@@ -154,7 +154,9 @@ class Fencing:
         ground = _ground(state, number, power) if self._was_allowed(power, number) else None
         try:
             # A switch that cannot be reached must not use up the limit.
-            if await (power.is_off(name) if ground else self._inquiries.is_off(power, name)):
+            if await (
+                power.is_off(name) if ground else self._inquiries.is_off(power, name, "servers")
+            ):
                 if not ground:
                     heard = state.server_name(_heard(state, power))
                     await self._inquiries.check_sees_power(power, heard)
@@ -181,7 +183,7 @@ class Fencing:
         silences = tuple(silence_of(state, number) for number in numbers)
         limits = power.most_at_once, power.most_an_hour
         try:
-            if is_off := await self._inquiries.is_off(feeds, name):
+            if is_off := await self._inquiries.is_off(feeds, name, "racks"):
                 heard = state.ledger.cluster.rack_of[_heard(state, power)]
                 await self._inquiries.check_sees_power(feeds, f"rack{heard}")
             busy = [number for number in numbers if state.servers[number].tasks]

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Mapping
+from typing import Literal, get_args
 
 from hocket.model import words
 from hocket.scheduler.core.state.commands import Refused
@@ -10,7 +11,9 @@ from hocket.scheduler.core.state.server import Server
 from hocket.scheduler.timeouts import POWER_ANSWER_KEPT_S, POWER_STATUS_S, now_s
 from hocket.site.power import Power, PowerFailed
 
-MOST_AT_ONCE = 64  # runs of a command
+# Each has its own turns, so that nothing waits behind thousands of servers that do not answer.
+Queue = Literal["servers", "racks", "controls", "operators"]
+MOST_AT_ONCE = 64  # runs of a command, for each
 
 logger = logging.getLogger(__name__)
 
@@ -20,13 +23,13 @@ _Silences = tuple[tuple[str, float], ...]  # servers' names, each with the start
 class PowerInquiries:
     def __init__(self, tasks: asyncio.TaskGroup) -> None:
         self._tasks = tasks
-        self._turns = asyncio.Semaphore(MOST_AT_ONCE)
+        self._turns = {queue: asyncio.Semaphore(MOST_AT_ONCE) for queue in get_args(Queue)}
         # Each with the time at which it was asked.
         self._of_operators: dict[_Silences, tuple[float, asyncio.Task[list[str]]]] = {}
         self._controls: dict[str, tuple[float, asyncio.Task[bool | None]]] = {}
 
-    async def is_off(self, power: Power, name: str) -> bool:
-        async with self._turns:
+    async def is_off(self, power: Power, name: str, queue: Queue) -> bool:
+        async with self._turns[queue]:
             return await power.is_off(name)
 
     async def check_sees_power(self, power: Power, heard: str) -> None:
@@ -37,7 +40,10 @@ class PowerInquiries:
         since_s = now_s() - power.silent_s / 2
         self._controls = {name: it for name, it in self._controls.items() if it[0] > since_s}
         if heard not in self._controls:
-            self._controls[heard] = now_s(), self._tasks.create_task(self._status(power, heard))
+            self._controls[heard] = (
+                now_s(),
+                self._tasks.create_task(self._status(power, heard, "controls")),
+            )
         if await asyncio.shield(self._controls[heard][1]) is not False:
             raise PowerFailed(f"the power command does not show {heard} as on, though it is heard")
 
@@ -73,10 +79,10 @@ class PowerInquiries:
         are_off = await asyncio.gather(*(self._status(power, name) for name in names))
         return [name for name, is_off in zip(names, are_off, strict=True) if is_off is False]
 
-    async def _status(self, power: Power, name: str) -> bool | None:
+    async def _status(self, power: Power, name: str, queue: Queue = "operators") -> bool | None:
         """Whether it is off. None if the command does not say."""
         try:
-            return await self.is_off(power, name)
+            return await self.is_off(power, name, queue)
         except PowerFailed as failure:
             logger.warning("Cannot tell whether %s is on, because %s.", name, failure)
             return None

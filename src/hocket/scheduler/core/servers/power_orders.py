@@ -15,8 +15,9 @@ The limits guard live jobs on a server that is only cut off. So an order has one
 A rack's feed is switched off on the last two grounds, if they hold for every server in it.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import chain, islice
+from itertools import chain, compress, islice
 
 from msgspec.structs import replace
 
@@ -73,9 +74,6 @@ def obstacle_when_stalled(
         return UNHEARD
     if server.incomplete or server.orphans:
         return "it may run jobs that the scheduler does not know"
-    for task in server.tasks:
-        if not _has_stalled_elsewhere(state, state.jobs[task.job]):
-            return f"job {task.job} is not known to have stalled"
     racks = {rack_of[number]}
     for other in _silent_with(state, number):
         racks.add(rack_of[other])
@@ -83,7 +81,20 @@ def obstacle_when_stalled(
             return f"servers of more than {most_at_once} racks fell silent at once"
     if len(_of_the_last_hour(state)) >= most_an_hour and not _is_rack_counted(state, number):
         return f"the limit of {most_an_hour} an hour has been reached"
+    for task in server.tasks:
+        if not _has_stalled_elsewhere(state, state.jobs[task.job]):
+            return f"job {task.job} is not known to have stalled"
     return None
+
+
+def outside_crowds(state: State, silent: Sequence[int], most_at_once: int) -> list[int]:
+    """Leaves out those that plainly fell silent with too many racks, without judging each."""
+    rack_of, racks = state.ledger.cluster.rack_of, defaultdict[float, set[int]](set)
+    periods = [state.servers[number].silent_since_s // AT_ONCE_S for number in silent]
+    for number, period in zip(silent, periods, strict=True):
+        if state.servers[number].drained is None:
+            racks[period].add(rack_of[number])
+    return list(compress(silent, (len(racks[period]) <= most_at_once for period in periods)))
 
 
 def rack_obstacle(
@@ -110,14 +121,14 @@ def _has_stalled_elsewhere(state: State, job: Job) -> bool:
     Once one of its servers is fenced, the others are told to end, and report no stall any more.
     """
     attempt = job.latest
-    heard = (row for row in attempt.rows if state.servers[row.server].replica is not None)
     if attempt.lost_peers and job.stop_cause == "failure":
-        return next(heard, None) is not None
+        return any(state.servers[row.server].replica is not None for row in attempt.rows)
     is_resuming = attempt.resumed_s and state.ledger.uptime_s < attempt.resumed_s + RESUMING_S
     if not attempt.rows.stalled or job.is_ending or is_resuming:  # its ranks may wait for a save
         return False
-    first = next(heard, None)
-    return first is not None and first.stalled and all(row.stalled for row in heard)
+    tasks = (state.servers[number].task_of(job.id) for number in state.silent)
+    stale = [attempt.rows[task.node_rank].stalled for task in tasks if task]
+    return 0 < attempt.width - len(stale) == attempt.rows.stalled - sum(stale)
 
 
 def _silent_with(state: State, number: int) -> Iterator[int]:
