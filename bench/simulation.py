@@ -5,6 +5,7 @@ With `--declines`, tasks also decline such stops, and users ask again.
 With `--limits`, jobs have time limits, and Hocket's own planner is held to its latest starts.
 With `--pools`, servers are of two kinds and jobs exclude some; seeds have stops or limits in turn.
 With `--racks`, racks lose their power or their switch, and leaders die as they fence them.
+With `--rooms`, jobs loop and restart, and leaders die as they keep their servers.
 With `--sweeps`, the load of `--limits` also has arrays, dependencies, holds and updates.
 With `--history`, jobs leave for the history at once, and its disks are lost, old, full or slow.
 """
@@ -25,7 +26,12 @@ from tests.scheduler.simulation.checks import Checks
 from tests.scheduler.simulation.histories import simulate_history
 from tests.scheduler.simulation.racks import simulate_racks
 from tests.scheduler.simulation.sweeps import simulate_sweeps
-from tests.scheduler.simulation.world import simulate, simulate_limits, simulate_pools
+from tests.scheduler.simulation.world import (
+    simulate,
+    simulate_limits,
+    simulate_pools,
+    simulate_rooms,
+)
 
 KINDS: dict[str, Callable[[int], Checks]] = {
     "stops": partial(simulate, stops=True),
@@ -35,6 +41,7 @@ KINDS: dict[str, Callable[[int], Checks]] = {
     "sweeps": simulate_sweeps,
     "history": simulate_history,
     "racks": simulate_racks,
+    "rooms": simulate_rooms,
 }
 
 

@@ -87,9 +87,10 @@ def test_a_checkpointing_job_s_limit_runs_on_across_a_fault_and_is_then_renewed_
         assert (site.state_of(job), site.state.jobs[job].time_left_s) == (state, 10_000)
 
 
-def test_a_job_that_begins_anew_after_a_fault_has_its_whole_limit(site):
-    job = looping(site, replace(RESTARTS, time_limit_s=10_000))
-    site.wait(6000)
+@pytest.mark.parametrize(("spec", "ran_s"), [(RESTARTS, 6000), (SAVES, 9000)])
+def test_a_job_that_begins_anew_or_had_little_time_left_has_its_whole_limit(site, spec, ran_s):
+    job = looping(site, replace(spec, time_limit_s=10_000))
+    site.wait(ran_s)
     assert end(site, job, Exit("lost")).time_left_s == 10_000
 
 

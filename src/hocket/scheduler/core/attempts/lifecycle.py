@@ -4,6 +4,7 @@ An attempt is over only when every task is proven gone (see `tasks`), and the ne
 before then.
 """
 
+import math
 from collections.abc import Iterable
 
 from msgspec.structs import replace
@@ -42,6 +43,8 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.plans import put_plan
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
+
+LITTLE_TIME_S = 1800.0  # an attempt that is shorter may spend most of it loading
 
 _OUTCOMES: dict[Event, str] = {"succeed": "succeeded", "fail": "failed", "cancel": "was cancelled"}
 
@@ -162,13 +165,14 @@ def _after_a_fault(job: Job) -> Job:
     """A job that resumes from its checkpoint goes on within its time limit, as after a stop.
 
     With a new one it could break a start that was promised meanwhile, and would lose its servers.
-    Since it has lost work, it gets the new one later if it must.
+    Since it has lost work, it gets the new one later if it must, or now if little time is left.
     """
-    if not job.spec.lasting_checkpoint:
-        return _with_a_new_limit(job)
     ran_s = max(0.0, job.latest.stopped_uptime_s - job.latest.launched_uptime_s)
-    job = checkpoints.with_limit_used(replace(job, ran_s=job.ran_s + ran_s), ran_s)
-    return job.with_backoff(is_owed_time=True)
+    resumed = checkpoints.with_limit_used(replace(job, ran_s=job.ran_s + ran_s), ran_s)
+    left_s = resumed.time_left_s or math.inf
+    if not job.spec.lasting_checkpoint or left_s < max(LITTLE_TIME_S, 2 * job.spec.save_limit_s):
+        return _with_a_new_limit(job)
+    return resumed.with_backoff(is_owed_time=True)
 
 
 def _with_a_new_limit(job: Job) -> Job:
