@@ -20,6 +20,7 @@ import msgspec
 from msgspec import Struct, msgpack
 from msgspec.structs import fields, replace
 
+from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.snapshot import Image
@@ -83,7 +84,10 @@ def hash_record(name: object, record: _Record | None) -> int:
     if isinstance(record, bytes):
         return _hash((name, record))
     if isinstance(record, Job):
-        record = replace(record, stored_spec=record.spec)
+        spec = record.stored_spec  # the same, whether it is packed or not
+        packed = spec if isinstance(spec, bytes) else msgpack.encode(spec)
+        name = name, _canonical_decoder(JobSpec).decode(packed)
+        record = replace(record, stored_spec=b"")
     return _hash((name, _canonical_decoder(record.__class__).decode(msgpack.encode(record))))
 
 
