@@ -113,14 +113,25 @@ so a quieter host alone is unlikely to meet it.
 
 **The first two runs failed the check of P2.** It said "job 2, attempt 3, ran, though its user allowed 2" at f76d8b17, and the
 same of attempt 4 at 8cc1a13d. It found no rank that started twice, and no attempts that overlapped. At 8cc1a13d attempt 3
-never ran, or it would have been named too. The likely cause is that attempts were withdrawn on standby while the replicas
-were starved. The checker excuses that only beside a recorded fault, and this benchmark records none. The runs' records
-were not kept, so this is a guess, and the failure is open. A starved run with `--keep` would show which attempts ran.
+never ran, or it would have been named too. The runs' records were not kept, so it was reproduced twice, with the job's history.
+
+| how | the history | tasks that began |
+| --- | --- | --- |
+| 500 servers: a twelfth of the agents paused for 32 s, and the leader for 5 s | attempt 1 withdrawn after 21 s, since a server "went silent before any task had started" | none of attempt 1; all of 2 and 3 |
+| 8,200 servers: everything on two cores for 60 s, with three elections | the same, after 21 s | likewise |
+
+Both gave the same message, and in both the job had run twice, as its user allowed. So the scheduler kept P2, and the checker's rule
+was right too. The benchmark misled it: it said that every job had one server, and recorded no faults. It now gives the real width,
+and each connection that an agent loses, by the agent's own account. An attempt is excused only if no task began, none was told
+to, and one of its own agents lost its connection meanwhile. Any fault will do if some were never told of it, as in the fault run.
 
 ## What is left
 
 `hocket fence` probes its servers in turn, for 0.5 s each. It took 20 s for 28 servers and 42 s for 70.
 
-Each agent looks up the address of every peer, to tell its job's sockets from others. Where agents go by name, a start
-therefore costs the name server the square of the job's width.
-Looking up fewer would miss traffic. Each agent would have to report its own resolved address, for the list of peers to carry.
+## Names
+
+Each agent looked up every peer, to tell its job's sockets from others, so a start cost the name server the square of the job's
+width. Looking up fewer would miss traffic, and a replica may not see the names that servers do. So each agent looks up its own name
+as it starts, and the list of peers carries the answer. Where that is loopback, as on Debian, it takes the address by which it reaches
+a replica, if that address has its name. Otherwise its peers look it up as before. An address that changes needs the agent restarted.

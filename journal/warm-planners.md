@@ -1,0 +1,57 @@
+# A planner that is always warm
+
+## The problem
+
+A new leader had to brief its planner before it placed anything, and every added server called for a new briefing too.
+`failover_s` counts only acknowledgements, so it hid both. At 12,000 servers with 21,382 jobs running and 140,000 queued, a
+briefing took 3.3 to 3.8 s of the replica's processor time and then 4.2 to 5.4 s of the planner's. Before it came 1.5 s of waiting
+for the election.
+
+## Followers
+
+| option | result |
+| --- | --- |
+| A faster briefing | Not built. It would have to be ten times as fast, and would still grow with the queue. |
+| Pass the log's facts and decisions to the follower's planner | Not built. The log has no fact for a decision that took effect. Each new kind of decision would need a second path, and a missed one would show only after a failover. |
+| Let the follower decide too, and drop its decisions | Not built. It costs a leader's planning, and the two drift apart at once. |
+| Compare each changed job's introduction with the last one | **Chosen.** It reuses the briefing, which is tested already, and a job that changes often between two looks is told once. |
+
+`Changes.replaced` has each job as it was before an entry, so nothing is stored for jobs that do not change. A wide job's
+thousands of reports leave its introduction the same, and cost the planner nothing.
+
+A follower's planner must not act on what it has seen. Each departure marks its neighbours to be timed again, and after a day
+of following it would have replanned them all. So `stand_by` drops the marks, but for jobs on dead links. It learns nothing from
+jobs that end either, since the log brings what the leader's planner has learned.
+
+Taking over costs the replica 0.01 s, and the first round 0.15 to 0.30 s (processor time, three runs, a load of over 100).
+A leader that is deposed is briefed again, since some of its decisions may never have reached the log.
+
+The first version named the kinds of fact that belong to a job's record. A new kind, for kept servers, was then passed on as well
+as derived. It now goes by whether a fact names a job. A follower was also attached to every state of the core's random tests, and
+compared with a briefed planner. Three differences remained. Elements of one array that were queued again are in their order of
+arrival, as in a leader's planner. Some servers' sure ends differed by seconds, probably since a lingering task's is told only once, also
+to a leader's. And it had a room that the briefed one lacked, probably one of two that those tests made overlap.
+
+## An added server
+
+| option | result |
+| --- | --- |
+| Brief a second planner while the first goes on | Not built. It doubles the memory, and forgets all that the first had measured. |
+| Keep spare servers and racks | Not built. Nobody knows which rack or pod the next will be in. |
+| Grow every array in place | Not built for the network, where a new rack moves the core links' numbers. |
+| Lengthen what goes by server, and lay out the network again | **Chosen.** Only the 932 jobs that span racks are entered again. |
+
+That takes 0.07 to 0.12 s for one server. A rack's 25 in one round take 0.09 to 0.14 s, since the planner grows only once.
+It still grows with the site, so at 100,000 servers expect about a second. A pool's first server, and a change of pools, pods,
+stops or the maximum delay, still need a briefing. Logs of earlier releases raise the generation as they did.
+
+## Standing at once
+
+Standing is always safe, but a follower whose own link was reset would depose a sound leader. So replicas tell each other at once
+who has hung up on them, and one stands when a majority say so of the leader. That costs one message's time. A leader that is
+paused, or whose machine loses power, closes nothing and is still replaced after 1.5 s.
+
+## A test that changed
+
+Followers' rounds draw from the simulation's random numbers, so every seed now runs differently. In one, no stop happened to
+succeed, though every promise held. That seed is still judged, and the test now adds runs until it has seen a stop.
