@@ -67,7 +67,7 @@ class LatestStarts:
             assert lag_s <= self._calm_lag_s + 0.1, "P14: the uptime fell behind"
 
     def decided(self, state: State, start: Start) -> None:
-        if not ((job := state.jobs.get(start.job)) and job.is_placed):
+        if (job := state.jobs.get(start.job)) and not job.is_placed:
             self._counts["refused starts"] += 1
             now_s = state.ledger.uptime_s
             self._refused.append((now_s, killed_s(job, now_s), start.placement))
