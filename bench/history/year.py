@@ -52,7 +52,7 @@ def year(folder: Path, reaper: Reaper, jobs: int, users: int, seed: int) -> dict
         "top_users_jobs": counts[user(1)],
     }
     clients = [
-        Client([site.replicas[0].api_url], client_context(site, site.person(name)), 60.0)
+        Client([site.replicas[0].api_url], client_context(site, site.person(name)), 20.0)
         for name in (mean, user(1), "admin")
     ]
     for client in clients:

@@ -38,6 +38,12 @@ def test_a_quota_holds_back_one_tenant_alone(hocket: Shell) -> None:
     hocket.run(f"wait {over}")
     hours = {row["tenant"]: row["accelerator_hours"] for row in hocket.json("usage")["rows"]}
     assert hours["vision"] > 0
+    assert not any(
+        row["accelerator_hours"] for row in hocket.json("usage --until 2020-01-01")["rows"]
+    )
+    assert over in [job["job"] for job in hocket.json("jobs --since now-1h")]
+    assert hocket.json("jobs --until yesterday") == []
+    assert "is not a date" in hocket.refused("jobs --since soon")
 
 
 def test_only_an_operator_lets_users_jump_the_queue(hocket: Shell) -> None:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from hocket.model.spec import JobSpec
 from hocket.scheduler import backup
 from hocket.scheduler.core.state.snapshot import CHUNK_BYTES
+from hocket.scheduler.history import backup_file
 from hocket.store.managed.seed import VALUES_A_WRITE, with_lone_etcd
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.core.test_digest import digest
@@ -23,3 +24,20 @@ def test_a_state_that_does_not_compress_is_saved_whole(tmp_path):
     with patch.object(backup, "_replay", AsyncMock(return_value=site.state)):
         asyncio.run(with_lone_etcd(tmp_path, None, partial(backup._replace_the_log, file)))
     assert digest(asyncio.run(with_lone_etcd(tmp_path, file, backup._replay))) == digest(site.state)
+
+
+def test_etcds_own_tools_restore_a_backup_that_has_a_history(tmp_path):
+    (site := Driver()).submit(JobSpec(("train",)))
+    file, pages = tmp_path / "backup", [Random(0).randbytes(size) for size in (70_001, 3)]
+    with patch.object(backup, "_replay", AsyncMock(return_value=site.state)):
+        asyncio.run(with_lone_etcd(tmp_path, None, partial(backup._replace_the_log, file)))
+    plain = file.read_bytes()
+    assert backup_file.extent(file) is None
+    with backup_file.appending(file) as history:
+        for page in pages:
+            history.add(page)
+    assert digest(asyncio.run(with_lone_etcd(tmp_path, file, backup._replay))) == digest(site.state)
+    extent = backup_file.extent(file)
+    assert list(backup_file.pages(file, extent)) == pages
+    backup_file.copy_the_store(file, extent, tmp_path / "store")
+    assert (tmp_path / "store").read_bytes() == plain

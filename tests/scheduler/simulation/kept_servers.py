@@ -26,7 +26,7 @@ class KeptServers:
     def check(self, command) -> None:
         state, ledger = self._state, self._state.ledger
         start = command.decision if isinstance(command, Decided) else None
-        if isinstance(start, Start) and state.jobs[start.job].is_placed:
+        if isinstance(start, Start) and (job := state.jobs.get(start.job)) and job.is_placed:
             self._note_start(start)
         keepers = {job.id: job for job in state.by_state["queued"].values() if job.keeps_until_s}
         self._since = {name: it for name, it in self._since.items() if name in keepers}

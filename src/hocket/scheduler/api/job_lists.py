@@ -1,5 +1,6 @@
 """The routes that list jobs, and the summary of one."""
 
+import asyncio
 import heapq
 from collections.abc import Callable, Iterable
 
@@ -15,6 +16,8 @@ from hocket.scheduler.core.state.job import PLACED, Job
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history.database import searched_text
 from hocket.scheduler.history.keeper import Keeper
+from hocket.scheduler.history.queries import Queries
+from hocket.scheduler.timeouts import HISTORY_SEARCH_S
 
 handlers = Handlers()
 
@@ -34,8 +37,7 @@ async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
     # The history is read last, so that a job which moves there meanwhile is not missed.
     found = {one.job: one for one in recent}
     if _may_be_stored(state, query, recent):
-        async for some in in_slices(await _stored(call.replica.history, query)):
-            found |= {job.id: summary(state, job, query.nodes) for job in some}
+        found |= {one.job: one for one in await _stored(call.replica.history, query)}
         recent = [found[job] for job in sorted(found, key=id_order, reverse=True)]
     return api.JobList(recent[: query.limit], more=len(recent) > query.limit)
 
@@ -46,14 +48,24 @@ def _may_be_stored(state: State, query: api.JobQuery, recent: list[api.JobSummar
     return bool(state.ledger.history.days) and may_have_ended and not is_the_one
 
 
-async def _stored(history: Keeper, query: api.JobQuery) -> list[Job]:
+async def _stored(history: Keeper, query: api.JobQuery) -> list[api.JobSummary]:
     state, arrays = history.state, set[str]()
     if query.name and not query.array:
         async for some in in_slices(state.jobs.values()):
             arrays.update(job.id for job in some if job.array and job.spec.name == query.name)
     is_default = query.pool == state.ledger.cluster.pools[0].name
     pools = [query.pool or "", *[""] * is_default]
-    return await history.ask("surveys", lambda queries: queries.jobs(query, pools, arrays))
+
+    def listed(queries: Queries) -> list[api.JobSummary]:
+        """In another thread. A finished job's summary only looks up its pool and its servers."""
+        return [summary(state, job, query.nodes) for job in queries.jobs(query, pools, arrays)]
+
+    try:
+        async with asyncio.timeout(HISTORY_SEARCH_S):
+            return await history.ask("surveys", listed)
+    except TimeoutError:
+        advice = "narrow it by dates, a name or a user"
+        raise Refused("unavailable", f"the search of the history took too long; {advice}") from None
 
 
 async def _jobs(state: State, query: api.JobQuery) -> list[api.JobSummary]:

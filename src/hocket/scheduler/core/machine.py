@@ -145,6 +145,7 @@ def apply(state: State, entry: Entry) -> Changes:
     if abs(ledger.date_of(entry.uptime_s) - entry.at_s) > DATE_SLACK_S:
         ledger.origin_s = entry.at_s - entry.uptime_s
     changes.facts += ledger.fair_share.count(ledger.uptime_s)
+    history.read_usage(state)
     _ring_alarms(state)
     bad_servers.try_again(state)
     bad_links.try_again(state)
@@ -166,5 +167,5 @@ def apply(state: State, entry: Entry) -> Changes:
         changes.facts += map(state.quota_fact, sorted(ledger.quotas))
     checkpoints.tell_planner(state)
     resources.judge_sizes(state)
-    history.end_entry(state)
+    history.expire(state)
     return changes

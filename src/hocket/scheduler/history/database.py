@@ -49,7 +49,7 @@ _SCHEMA = """
     CREATE INDEX IF NOT EXISTS by_name ON jobs (name, number, element);
     CREATE INDEX IF NOT EXISTS by_key ON jobs (key) WHERE element < 0;
     CREATE INDEX IF NOT EXISTS by_user ON jobs (
-        user, number, element, states, submitted_s, finished_s, tenant, pool
+        user, number, element, states, submitted_s, finished_s, tenant, pool, text
     ) WHERE element < 0;
 """
 _NOTE_BLOCK = """

@@ -76,18 +76,25 @@ def give_up(state: State, command: GiveUpHistory) -> Done:
 
 
 @replaceable
-def end_entry(state: State) -> None:
+def expire(state: State) -> None:
     ledger, marks = state.ledger, state.ledger.history
     while marks.days and marks.days[0].uptime_s <= ledger.uptime_s - KEPT_S:
         deleted = marks.expired.link.serial
         marks = replace(marks, days=marks.days[1:], expired=marks.days[0], deleted=deleted)
-    if (hour := int(ledger.at_s // READING_S)) != marks.hour:
-        serial = marks.head.link.serial + len(state.finished) + len(marks.readings) + 1
-        marks = replace(marks, hour=hour, readings=marks.readings | {serial: reading(state)})
     ledger.history = marks
 
 
-def reading(state: State) -> Reading:
+@replaceable
+def read_usage(state: State) -> None:
+    """At the first entry of each hour, before that has done anything."""
+    ledger, marks = state.ledger, state.ledger.history
+    if (hour := int(ledger.at_s // READING_S)) != marks.hour:
+        serial = marks.head.link.serial + len(state.finished) + len(marks.readings) + 1
+        readings = marks.readings | {serial: _reading(state)}
+        ledger.history = replace(marks, hour=hour, readings=readings)
+
+
+def _reading(state: State) -> Reading:
     """A running attempt's loss to the network is not in the log, and counts once it has ended."""
     ledger, running = state.ledger, defaultdict[tuple[str, str], list[float]](list)
     for job in state.placed():
