@@ -23,7 +23,6 @@ def simulate_history(seed: int) -> Checks:
     with (
         closing(HistoryWorld(seed)) as world,
         patch.object(compaction, "LEAST_LOG_BYTES", 100_000),
-        patch.object(keeper, "HISTORY_RECENT_S", 0.5),
         patch.object(keeper, "RECORDS_A_ROUND", 3),
         patch.object(database, "PAGE_BYTES", 1500),
     ):
@@ -71,6 +70,7 @@ def _plain(job):
 
 class HistoryWorld(World):
     checks_type = HistoryChecks
+    recent_s = 0.5
 
     def run(self):
         self.checks.platters = self.network.platters

@@ -1,6 +1,7 @@
 """One run: clients and faults for a while, then healing, then the final checks."""
 
 import asyncio
+import math
 from collections.abc import Callable, Coroutine
 from contextlib import closing, suppress
 from functools import partial
@@ -14,6 +15,7 @@ from hocket.model.planning import Policy
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Refused
+from hocket.scheduler.history import keeper
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication import compaction
 from hocket.scheduler.timeouts import until
@@ -64,11 +66,14 @@ class World:
     cluster = CLUSTER
     policy: Policy = "best-fit"
     checks_type = Checks
+    recent_s = math.inf  # these checks look for every job in the state; see `histories`
     healing_s = 35.0  # after the last fault has begun
 
     def __init__(self, seed: int, stops: bool = False) -> None:
         """With `stops`, jobs are of several users, half are stoppable, and planners stop any."""
         self._stops = stops
+        self._recent = patch.object(keeper, "HISTORY_RECENT_S", self.recent_s)
+        self._recent.start()
         self._cluster = replace(self.cluster, min_run_s=0.0) if stops else self.cluster
         self.timeline = timeline = Timeline(seed)
         self.random = timeline.random
@@ -117,6 +122,7 @@ class World:
         return None
 
     def close(self) -> None:
+        self._recent.stop()
         self.timeline.failure = None
         for node in self.network.nodes:
             node.crash()
