@@ -56,6 +56,7 @@ Real DDP on four servers. The step at the end is a multiple of the usual one.
 - That run also learned the slow link into the profile. The guard compared the burst after the allowance for collisions, not before.
 - On a pinned fabric, probes follow the pins, and so saw one spine. They are now addressed to a switch beyond the spines.
 - Agents set routes only for a new plan version, so new detours did nothing unless the planner happened to move the flow too.
+- Just after its flows were steered off, the planner stopped a job to move it, on measurements from before. Its review is now put off.
 - Checking only the cores of a server's own flows would miss a core link that is slow on the way down.
 - With 128 bad cables on 100,000 servers, a scan of all jobs took 254 ms and each start 1.7 ms. With an index by rack they take 72 ms,
   once a minute, and 3 µs. The detours of a job of 16,384 servers take 2 ms, and 50 checks from it 45 ms.
