@@ -1,6 +1,6 @@
 """Dead servers, bad servers and hung jobs, on running clusters with nobody watching.
 
-docs/broken-servers.md defines the figures. Every setting is the default, but that the limit on
+bench/README.md defines the figures. Every setting is the default, but that the limit on
 power-offs in an hour is lifted. It exits with 1 if a figure misses its target.
 """
 
