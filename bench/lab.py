@@ -95,7 +95,12 @@ def report_parts(
     seed: int,
 ) -> None:
     """Runs them side by side, and prints a line for each and then the headlines."""
-    results = dict(zip(runs, side_by_side(*runs.values()), strict=True))
+    print_parts(dict(zip(runs, side_by_side(*runs.values()), strict=True)), headlines, seed)
+
+
+def print_parts(
+    results: dict[str, Figures], headlines: Callable[[dict[str, Figures]], Figures], seed: int
+) -> None:
     for name, each in results.items():
         print(f"{name:9}", *(f"{key} {value:.3f}" for key, value in each.items()))
     rounded = {key: round(value, 4) for key, value in headlines(results).items()}

@@ -7,7 +7,8 @@ is one in which filling racks by number splits both larger jobs; in others it sp
 
 `timed_gain`: two jobs in four racks share only the one core link of each pod. They run timed, then
 free for two spells, and then timed again. `timed_gain_on_ecmp` is the same with two spines and two
-cores, over which the kernel hashes 8 flows a pair.
+cores, over which the kernel hashes 8 flows a pair. Their compute differs by 3 to 6%, so that
+running free they pass through every phase. Equal jobs would keep the offset that timing left them.
 """
 
 import argparse
@@ -22,7 +23,7 @@ from importlib.util import find_spec
 from pathlib import Path
 from statistics import fmean
 
-from bench.lab import Figures, report_parts
+from bench.lab import Figures, print_parts, side_by_side
 from bench.mesh.jobs import LINK_GBPS, WARM_UP_STEPS, submit
 from bench.mesh.turns import LAYERS, timed_and_free
 from bench.tiny import add_tiny
@@ -48,9 +49,9 @@ def open_lab(real: Cluster, told: Cluster, policy: Policy = "hocket") -> Iterato
         yield client
 
 
-def start(client: Client, servers: int, draws: random.Random) -> str:
+def start(client: Client, servers: int, pace: float, draws: random.Random) -> str:
     shape = f"--layers={LAYERS} --width={round((GRADIENT_BYTES / LAYERS / 4) ** 0.5)}"
-    compute = f"--compute-ms={COMPUTE_MS * draws.uniform(0.97, 1.03):.0f} --backward-share=0.05"
+    compute = f"--compute-ms={COMPUTE_MS * pace:.0f} --backward-share=0.05"
     job = submit(client, servers, f"ddp {shape} {compute} --seed={draws.getrandbits(30)}")
     while client.status(job).state == "queued":
         time.sleep(0.05)
@@ -64,7 +65,7 @@ def placing(policy: Policy, knows_pods: bool, seed: int, steps: int) -> Figures:
     real = flat.with_pods((0, 0, 1, 1, 2, 2), 1, 2 * rack_gbps / CORE_OVERSUBSCRIPTION)
     draws = random.Random(seed)
     with open_lab(real, real if knows_pods else flat, policy) as client:
-        jobs = [start(client, size, draws) for size in SIZES]
+        jobs = [start(client, size, draws.uniform(0.97, 1.03), draws) for size in SIZES]
         next_steps_ms(client, jobs, WARM_UP_STEPS)
         steps_ms = next_steps_ms(client, jobs, steps)
         pods = [real.pods_of(task.server for task in client.status(job).tasks) for job in jobs]
@@ -85,22 +86,24 @@ def turns(cores: int, seed: int, steps: int) -> Figures:
     )
     draws, jobs = random.Random(seed), []
     with open_lab(cluster, cluster) as client:
-        for servers in (0, 2), (1, 3):
+        apart = draws.uniform(0.015, 0.03)
+        for servers, pace in ((0, 2), 1 - apart), ((1, 3), 1 + apart):
             use_only(client, cluster, servers)
-            jobs.append(start(client, 2, draws))
+            jobs.append(start(client, 2, pace, draws))
         return timed_and_free(client, jobs, steps)
 
 
-def runs_for(parts: list[str], seed: int, steps: int) -> dict[str, Callable[[], Figures]]:
-    runs: dict[str, Callable[[], Figures]] = {}
-    if "turns" in parts:
-        runs["turns"] = partial(turns, 1, seed, 3 * steps)
-        runs["on_ecmp"] = partial(turns, 2, seed, 3 * steps)
-    if "placing" in parts:
-        runs["hocket"] = partial(placing, "hocket", True, seed, steps)
-        runs["no_pods"] = partial(placing, "hocket", False, seed, steps)
-        runs["best_fit"] = partial(placing, "best-fit", True, seed, steps)
-    return runs
+def runs_for(part: str, seed: int, steps: int) -> dict[str, Callable[[], Figures]]:
+    if part == "turns":
+        return {
+            "turns": partial(turns, 1, seed, 3 * steps),
+            "on_ecmp": partial(turns, 2, seed, 3 * steps),
+        }
+    return {
+        "hocket": partial(placing, "hocket", True, seed, steps),
+        "no_pods": partial(placing, "hocket", False, seed, steps),
+        "best_fit": partial(placing, "best-fit", True, seed, steps),
+    }
 
 
 def headlines(results: dict[str, Figures]) -> Figures:
@@ -125,7 +128,11 @@ def main() -> None:
     options = parser.parse_args()
     if not find_spec("torch"):
         sys.exit("This needs PyTorch: see docs/pytorch.md.")
-    report_parts(runs_for(options.parts, options.seed, options.steps), headlines, options.seed)
+    results: dict[str, Figures] = {}
+    for part in options.parts:  # in turn, or starting the placed jobs would slow one timed spell
+        runs = runs_for(part, options.seed, options.steps)
+        results |= zip(runs, side_by_side(*runs.values()), strict=True)
+    print_parts(results, headlines, options.seed)
 
 
 if __name__ == "__main__":
