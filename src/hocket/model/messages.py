@@ -147,7 +147,7 @@ class Launch(Struct, frozen=True, gc=False):
     lost_peers: tuple[int, ...] = ()  # the node ranks whose servers were fenced or rebooted
     all_held: bool = False  # it is ending, and each of its tasks is held or gone
     awaits_peers: bool = False  # its processes start once every server has started its task
-    cores: int = 0  # as `spines`
+    core_switches: int = 0  # as `spines`
     withdrawn: int = 0  # earlier attempts that never ran
     advice: SaveAdvice | None = None  # if it is stoppable
     unless_begun: bool = False  # with `stop`: a task that has begun runs on
@@ -161,7 +161,9 @@ class Launch(Struct, frozen=True, gc=False):
         """The paths to a peer that are left by the detours. Empty if they need no care."""
         here = self.peers[self.node_rank]
         ends = (here.rack, peer.rack), (here.pod, peer.pod)
-        return open_paths(self.detours, *ends, self.spines, self.cores) if self.detours else ()
+        return (
+            open_paths(self.detours, *ends, self.spines, self.core_switches) if self.detours else ()
+        )
 
     def planned_paths(self) -> dict[int, tuple[int, ...]]:
         """By destination server, the plan's pins, with others in place of those that are closed.
@@ -171,7 +173,7 @@ class Launch(Struct, frozen=True, gc=False):
         here = self.peers[self.node_rank]
         pins = {pin.destination: pin.spines for pin in self.plan.pins if pin.source == here.server}
         for peer in self.peers if self.detours or self.false_starts else ():
-            count = self.spines if peer.pod == here.pod else self.cores
+            count = self.spines if peer.pod == here.pod else self.core_switches
             if peer.server in pins and count:
                 left = self.open_paths(peer) or range(count)
                 shifted = ((path + self.false_starts) % count for path in pins[peer.server])

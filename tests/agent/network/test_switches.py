@@ -47,7 +47,7 @@ def fabric():
 
 async def switches_of_server_0(fabric):
     switches = Switches(await Prober.open(Namespace(fabric.enter("server0"))))
-    job = launch(peers=PEERS, spines=2, cores=6)
+    job = launch(peers=PEERS, spines=2, core_switches=6)
     assert await switches.learn(job, dict(zip(ADDRESSES[1:], PEERS[1:], strict=True)))
     return switches
 

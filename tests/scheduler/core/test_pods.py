@@ -51,7 +51,7 @@ def test_a_job_runs_on_while_its_site_gets_pods():
     assert (after.state, after.attempt) == ("running", before.attempt)
     assert (after.version, after.plan.pins) == (before.version + 1, (Pin(0, 4, (1,)),))
     (launch,) = desired(site.state, 2).launches
-    assert ([peer.pod for peer in launch.peers], launch.cores) == ([0, 0, 1], 4)
+    assert ([peer.pod for peer in launch.peers], launch.core_switches) == ([0, 0, 1], 4)
     site.do(SetPods(PodSettings((0, 0, 0, 0))))
     assert site.state.ledger.cluster == FLAT
 

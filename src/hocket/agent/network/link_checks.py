@@ -171,8 +171,8 @@ class LinkChecks:
         flows = zip(own.destinations, own.spines, strict=True) if own else ()
         cores = [core for server, core in flows if server in self._beyond and core >= 0]
         cores += (n for pin in launch.plan.pins if pin.source in self._beyond for n in pin.spines)
-        if launch.cores <= MOST_CORES:
-            cores = list(range(launch.cores))
+        if launch.core_switches <= MOST_CORES:
+            cores = list(range(launch.core_switches))
         for core in list(dict.fromkeys(cores))[:MOST_CORES] if self._beyond else ():
             if _Cable(core, True) not in self._across and self._switches.prober.has_plenty:
                 ends = any_ends(random.choice(list(self._beyond.values())))

@@ -62,7 +62,7 @@ class SpineFinder:
         here = launch.peers[launch.node_rank]
         self._launch, self._peers = launch, peers
         self._choices = {  # how many paths lead to each peer in another rack
-            address: launch.spines if peer.pod == here.pod else launch.cores
+            address: launch.spines if peer.pod == here.pod else launch.core_switches
             for address, peer in peers.items()
             if peer.rack != here.rack
         }

@@ -281,12 +281,12 @@ class NetworkRunner:
 
 
 def _layout(launch: Launch) -> tuple[int, list[int]]:
-    return launch.cores, [peer.pod for peer in launch.peers]
+    return launch.core_switches, [peer.pod for peer in launch.peers]
 
 
 def _has_a_choice(launch: Launch) -> bool:
     """Whether there are paths for probes to tell apart."""
-    return max(launch.spines, launch.cores) > 1
+    return max(launch.spines, launch.core_switches) > 1
 
 
 def _is_steered(launch: Launch) -> bool:

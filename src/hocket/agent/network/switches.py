@@ -64,9 +64,9 @@ class Switches:
         far = [address for address, peer in peers.items() if peer.rack != here.rack]
         beyond = {address: peer.pod for address, peer in peers.items() if peer.pod != here.pod}
         async with self._counting:
-            if launch.cores != self._core_count:
+            if launch.core_switches != self._core_count:
                 self._cores, self._cores_due_s = _Cores(), -math.inf
-            self._spine_count, self._core_count = launch.spines, launch.cores
+            self._spine_count, self._core_count = launch.spines, launch.core_switches
             for address in peers.keys() & self._other_pods.keys():
                 del self._other_pods[address]
             self._other_pods |= beyond

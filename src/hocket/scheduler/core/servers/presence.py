@@ -112,7 +112,7 @@ def _launch(state: State, task: Task) -> Launch:
         stop=orders.stop or (row.started and orders.command_ended),
         unless_begun=orders.unless_begun,
         spines=cluster.spines if has_paths else 0,
-        cores=cluster.cores if has_paths else 0,
+        core_switches=cluster.cores if has_paths else 0,
         detours=attempt.detours if steered or cluster.routing == "pinned" else (),
         false_starts=attempt.false_starts,
         first_loops_within_s=hangs.first_loops_within_s(job),
