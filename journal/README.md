@@ -29,6 +29,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [the-last-wrong-results](the-last-wrong-results.md) | Which evidence tells a safe end from an unsafe one, and where there is none. |
 | [a-record-for-each-attempt](a-record-for-each-attempt.md) | An attempt has a row for each task, and its outcome is one function of them. |
 | [old-formats](old-formats.md) | All that opens a released format lives in one folder. |
+| [a-year-of-history](a-year-of-history.md) | Finished jobs move to SQLite, and a hash chain tells which disks hold them. |
 | [porters](porters.md) | TLS is ended in processes beside the replica. |
 | [warm-planners](warm-planners.md) | A follower's planner is kept as a briefing would leave it, and an added server is a fact. |
 | [simulating-the-replicas](simulating-the-replicas.md) | The production replicas and agents run on simulated time, and each seed replays. |

@@ -1,0 +1,69 @@
+# A year of history
+
+Finished jobs were kept in the state for 7 days or 150 MB. A user with 100 variables could queue 7,035
+scripts, and the history held as many. The aim was 150,000 scripts, and a user's year from 20 million jobs in 1 s,
+with no loss when a disk is lost or old. All times below are from a 32-core machine at a load of 55 to 90.
+
+## Which records count
+
+A replica's disk may be empty, old, from before a restore, or written by a replica that had diverged. Three designs were
+weighed, and only the last was built.
+
+| design | why not |
+| --- | --- |
+| A position in the log for each disk | A restore uses the same positions again for other jobs. |
+| That, with the time of the last restore, as Raft has terms | It misses a false `vouch`, and a diverged replica. |
+| **A hash chain, whose last link is in the state** | |
+
+The chain hashes a job's canonical form, as the digest does, since its bytes differ between replicas. A replica fetches
+*backwards* from the state's link, so it need trust no peer, and stops where its own copy joins. Nothing is deleted after a restore:
+questions are bounded by the state's serial, and stale records are overwritten in time. A backup and a restore use the same pages.
+
+Only whole copies vote. That makes a hole on every disk stop the history, so `hocket give-up-history` exists.
+
+## Keys
+
+A user's horizon used to be a week old. It is now ten minutes old, so a slow clock would have had its keys refused. A submission
+therefore goes to the log first, and only if it is refused does its replica look in the history and send it again with what it found.
+Dependencies work in the same way. An ordinary submission reads no disk.
+
+## Usage
+
+The first plan was a sum over jobs, which took 0.25 s for 2 million in a prototype. That is 2.5 s for an operator, and a job
+that spans a date would be charged to one side. So the history has an hourly reading of all totals, and a period is the difference
+of two. The price is that usage is taken as even within an hour.
+
+## What went wrong on the way
+
+- A replica's certificate is not taken at the API's port, so a backup signs itself a token.
+- At first a majority moved records on at once. The third replica then lacked them, and fetched what it had just had in memory.
+  Each move also woke the next, for a few jobs. Now they wait 1.8 s for all sound replicas, and write about once a second.
+- An array's elements shared up to 4,000 bytes of its spec. A test showed a snapshot 1.4 times as large as what was charged,
+  since it repeats the spec for each element. An element now pays for its record, and for what its packed spec has beyond 1,000 bytes.
+- Of 400 simulated seeds, 3 failed. In two, a checker looked in the state for a job that had left. In the third, a reading was taken at the end of an
+  entry, and the checker applies an entry's commands one by one. It is now taken at the start.
+- Turning the collector off did nothing for a backup's replay (3.8 s of processor against 3.2).
+
+## Each lever
+
+| lever | before | after |
+| --- | --- | --- |
+| a script named by its digest, for one of 2.6 KB | about 5,400 bytes a job | 2,772 |
+| a small spec charged as it is kept, packed | 2,772 | 1,569 |
+| the queue's room, with the 130 MB that finished jobs gave up and more | 300 MB | 600 MB |
+| a search of 20,000 jobs, with their text in the user's index | 3.0 s cold, 0.16 warm | 0.18, 0.08 |
+| the same of 2.7 million | no answer in 60 s | 10.7 cold, 1.3 warm |
+| a list of 20,000, with summaries made off the replica's thread | 1.3 to 2.4 s | 1.2 to 1.5 |
+| a backup of 140,000 plain jobs, written by HTTP and not by `etcdctl txn` | 9.0 s of processor | 6.3 |
+
+Storing a job costs 47 to 54 µs in another thread, fetching it 32 to 41 µs for both sides, and dropping it 4 to 5 µs. It takes 900 bytes.
+Applying a plain submission went from 32 to 37 µs, and a cancellation from 20 to 23, in three alternate runs.
+
+## What is left
+
+- **A whole year's list** of 20,000 jobs takes 1.2 to 1.5 s, and 6 to 8 s from a cold disk, since each record is a random read. Keeping
+  records in the order of their users would mend that, but they are fetched and checked in the order of their serials.
+- **A backup** of 150,000 scripts takes 11.6 s, where a plain copy of the store took 1. Nearly all of it builds the state, with a flat profile,
+  and that is the price of a backup with no log.
+- Each backup holds the whole history, and a restore sends it at 5 MB a second, which is the proxy's limit.
+- Submissions of over 4 KB go two at a time through each replica, so the 150,000 took 15 minutes on the busy machine.
