@@ -200,7 +200,9 @@ class Trial:
 
 
 def _has_an_outcome(job: JobDetail) -> bool:
-    return bool(job.finished_s or (job.stops and job.stops[0].took_s is not None))
+    """A job that names a checkpoint runs again after a shutdown."""
+    runs_again = job.attempt > 1 or job.state == "queued"
+    return bool(job.finished_s or runs_again or (job.stops and job.stops[0].took_s is not None))
 
 
 def _told(job: JobDetail) -> str:
