@@ -8,6 +8,7 @@ from hocket.model.plan import Pin
 from hocket.model.planning import JobQueued, Start
 from hocket.model.topology import flow_hash
 from hocket.planner.policies import make_planner
+from hocket.planner.policies.baselines import StandIn
 from hocket.planner.policies.choosing import nested_racks, tree_racks
 from hocket.sim.network.network import Network
 from hocket.sim.network.routing import Router
@@ -131,6 +132,12 @@ def test_best_fit_stays_in_the_tightest_pod_that_holds_the_job():
     assert tree_racks(idle, pod_of, 3) == [0, 1, 2]
     assert tree_racks(idle, pod_of, 4) == [10, 11, 20, 21]
     assert tree_racks(idle, pod_of, 5) == [30, 31, 32, 40, 41]
+
+
+def test_the_stand_in_for_a_loading_planner_keeps_jobs_within_pods(tmp_path):
+    planner = StandIn(load_one_pool(write(tmp_path, pods=[[2, 2]] * 3)))
+    starts = [start(planner, f"job{n}", servers) for n, servers in enumerate((2, 4, 4, 2))]
+    assert [planner.cluster.pods_of(it.placement.servers) for it in starts] == [{0}, {1}, {2}, {0}]
 
 
 def test_switches_takes_the_tightest_pods_and_waits_for_the_fewest(cluster):
