@@ -24,7 +24,9 @@ from hocket.model.planning import (
 from tests.planner.driver import Driver, loop
 
 RACK_OF = (0, 0, 0, 1, 1, 2, 2, 2, 2, 4, 4, 4, 5, 1)  # uneven, out of order, and rack 3 is empty
+POD_OF = (1, 0, 1, 2, 0, 3)  # so pod 2 is empty
 LINKS = 6 * 2 * 2
+ALL_LINKS = LINKS + 4 * 4 * 2
 
 shares = st.floats(0, 1)
 amounts = st.floats(0, 1e14) | st.floats(1, 1000)
@@ -38,10 +40,14 @@ reports = st.builds(Report, st.integers(1, 10**6), amounts, amounts, amounts, am
 
 class AnyFacts(RuleBasedStateMachine):
     @initialize(
-        routing=st.sampled_from(["hashed", "probed", "pinned", "sprayed"]), hash_known=st.booleans()
+        routing=st.sampled_from(["hashed", "probed", "pinned", "sprayed"]),
+        hash_known=st.booleans(),
+        has_pods=st.booleans(),
     )
-    def build(self, routing: Routing, hash_known: bool) -> None:
+    def build(self, routing: Routing, hash_known: bool, has_pods: bool) -> None:
         cluster = Cluster(RACK_OF, (400.0,) * LINKS, 2, routing=routing, hash_known=hash_known)
+        if has_pods:
+            cluster = replace(cluster, link_gbps=(400.0,) * ALL_LINKS, pod_of=POD_OF, cores=4)
         self.driver = Driver(cluster)
         self.sizes: dict[str, int] = {}
         self.unusable: set[int] = set()
@@ -52,6 +58,8 @@ class AnyFacts(RuleBasedStateMachine):
                 servers, slots = decision.placement.servers, decision.placement.slots
                 assert len(set(servers)) * len(slots) == self.sizes[decision.job]
                 assert self.unusable.isdisjoint(servers)
+                segment = self.driver.planner.running[decision.job].request.segment
+                assert self.driver.cluster.keeps_segments(servers, segment)
 
     @rule(
         accelerators=st.sampled_from([1, 3, 8, 16, 16, 32, 32, 48]),
@@ -72,6 +80,7 @@ class AnyFacts(RuleBasedStateMachine):
         self.sizes[name] = accelerators
         mesh = mesh_of(pattern, accelerators // 8, stages) if pattern and accelerators > 8 else ()
         request = Request(name, accelerators, 0.0, profile, limit_s, priority, mesh=mesh)
+        request = replace(request, segment=2 if accelerators > 8 and name[-1] in "147" else 1)
         self.tell(JobQueued(replace(request, recipe=name[-1], stoppable=name[-1] != "1")))
 
     @precondition(lambda self: self.driver.stops)
@@ -113,9 +122,9 @@ class AnyFacts(RuleBasedStateMachine):
         (self.unusable.discard if usable else self.unusable.add)(server)
         self.tell(ServerChanged(server, usable))
 
-    @rule(link=st.integers(0, LINKS - 1), gbps=st.sampled_from([0.0, 100.0, 400.0]))
+    @rule(link=st.integers(0, ALL_LINKS - 1), gbps=st.sampled_from([0.0, 100.0, 400.0]))
     def change_link(self, link: int, gbps: float) -> None:
-        self.tell(LinkChanged(link, gbps))
+        self.tell(LinkChanged(link % len(self.driver.cluster.link_gbps), gbps))
 
     @rule(job=st.none() | st.sampled_from("012"), on=st.booleans())
     def switch_timing(self, job: str | None, on: bool) -> None:
@@ -125,7 +134,9 @@ class AnyFacts(RuleBasedStateMachine):
     def plans_make_sense(self) -> None:
         for name, plan in self.driver.plans.items():
             assert self.driver.planner.explain(name)
-            assert all(0 <= pin.spines[0] < 2 for pin in plan.pins)
+            for pin in plan.pins:
+                racks = RACK_OF[pin.source], RACK_OF[pin.destination]
+                assert 0 <= pin.spines[0] < self.driver.cluster.topology.paths(*racks)
             if turns := plan.turns:
                 assert self.driver.planner.timing_on
                 assert self.driver.planner.running[name].request.timing
