@@ -10,7 +10,7 @@ from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import frame
 from hocket.model.messages import MAX_LOST_PEERS, PeerList
 from hocket.model.peer_lists import PeerListSender
-from hocket.scheduler.agents.fan_out import SERVERS_A_TURN, FanOut
+from hocket.scheduler.agents.fan_out import LIGHT_VISITS, SERVERS_A_TURN, FanOut
 from hocket.scheduler.core.servers.presence import desired
 from tests.scheduler.core.wide_jobs import ENDS, Site
 
@@ -84,5 +84,15 @@ def test_many_servers_are_told_in_slices_and_a_few_at_once():
         for turns in 1, 2, 3, 3:
             assert told == list(range(turns * SERVERS_A_TURN))
             await asyncio.sleep(0)
+
+    asyncio.run(run())
+
+
+def test_more_servers_are_told_in_a_turn_if_they_are_sent_little():
+    async def run():
+        told = []
+        FanOut(lambda server: told.append(server) or True).add(range(20 * SERVERS_A_TURN))
+        await asyncio.sleep(0)
+        assert told == list(range((1 + LIGHT_VISITS) * SERVERS_A_TURN))
 
     asyncio.run(run())

@@ -5,10 +5,12 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterable
 
 SERVERS_A_TURN = 128  # of the event loop
+LIGHT_VISITS = 8  # count as one. Or the first servers' answers would hold up the others' orders
 
 
 class FanOut:
-    def __init__(self, visit: Callable[[int], None]) -> None:
+    def __init__(self, visit: Callable[[int], bool | None]) -> None:
+        """`visit` may say that it was light, since it sent little."""
         self._visit = visit
         self._waiting = OrderedDict[int, None]()
         self._is_scheduled = False
@@ -27,7 +29,11 @@ class FanOut:
             asyncio.get_running_loop().call_soon(self._take_turn)
 
     def _take_turn(self) -> None:
-        count = min(SERVERS_A_TURN, len(self._waiting))
-        servers = [self._waiting.popitem(last=False)[0] for _ in range(count)]
-        self._is_scheduled = False
-        self.add(servers)
+        left = SERVERS_A_TURN * LIGHT_VISITS
+        try:
+            while self._waiting and left > 0:
+                is_light = self._visit(self._waiting.popitem(last=False)[0])
+                left -= 1 if is_light else LIGHT_VISITS
+        finally:
+            self._is_scheduled = False
+            self._schedule()
