@@ -205,6 +205,19 @@ with socket.socket(socket.AF_INET6 if socket.has_dualstack_ipv6() else socket.AF
     assert scheduler.exit_of("0").code == scheduler.exit_of("7").code == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing holds the port meanwhile")
+def test_nor_one_that_comes_later(server: AgentProcess, scheduler: Scheduler) -> None:
+    port = 61_000 + os.getpid() % 4000
+    server.start(scheduler, "--no-cgroups", single_user=False)
+    first = launch("1", "echo $MASTER_PORT; sleep 600", peers=(Peer(0, "127.0.0.1", port),))
+    scheduler.desire(first)
+    take = (
+        f"import socket; socket.socket().bind(('', {int(eventually(lambda: scheduler.log('1')))}))"
+    )
+    scheduler.desire(first, launch("2", command=python(take), slots=(1,)))
+    assert not scheduler.exit_of("2").is_success
+
+
 LEAVE_A_CONNECTION = """
 import os, socket
 listener = socket.socket()

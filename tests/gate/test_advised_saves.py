@@ -115,3 +115,58 @@ def test_the_trainer_keeps_the_checkpoints_that_it_would_have_kept(tmp_path, lim
     assert not run(tmp_path, text, [3, 8], advised=True).error
     found = {each.name for each in tmp_path.glob("*checkpoint-*")}
     assert found == {f"checkpoint-{step}" for step in steps}
+
+
+def with_callback(hook):
+    return f"""
+import transformers
+class Own(transformers.TrainerCallback):
+    {hook}
+callbacks.append(Own())
+"""
+
+
+@frameworks
+@pytest.mark.slow
+def test_a_folder_that_the_script_has_named_like_a_checkpoint_is_left_alone(tmp_path):
+    hook = """def on_epoch_end(self, args, state, control, **more):
+        (own := folder / f"checkpoint-{state.global_step}").mkdir(exist_ok=True)
+        (own / "adapter").touch()"""
+    text = script("habits", "Trainer", with_callback(hook))
+    assert not run(tmp_path, text, advised=True).error
+    assert len(list(tmp_path.glob("checkpoint-*/adapter"))) == 3
+
+
+@frameworks
+@pytest.mark.slow
+def test_a_full_disk_leaves_no_rank_at_the_barrier_for_the_best_model(tmp_path):
+    hook = """def on_step_end(self, args, state, control, **more):
+        state.best_global_step = 1 if state.global_step > 1 else None"""
+    full = """
+def save_model(self, *given, usual=transformers.Trainer.save_model, **more):
+    if self.args.should_save and self.state.global_step == 2:
+        raise OSError("No space left on device")
+    usual(self, *given, **more)
+transformers.Trainer.save_model = save_model
+options = dict(save_strategy="steps", save_steps=100, ddp_timeout=20)
+"""
+    text = script("habits", "Trainer", with_callback(hook) + full)
+    assert not run(tmp_path, text, ranks=2, advised=True).error
+    assert "No space" in (tmp_path / "output").read_text()
+
+
+@frameworks
+@pytest.mark.slow
+def test_a_rank_that_dies_as_the_first_ends_its_save_changes_no_result(tmp_path):
+    habit = """
+import os, time, transformers
+def save(self, to, usual=transformers.Trainer._save_optimizer_and_scheduler):
+    usual(self, to)
+    if self.args.process_index and self.state.global_step == 4 and os.environ["CRASHES"] == "True":
+        time.sleep(1), crash()  # by when a first rank that did not wait would be done
+transformers.Trainer._save_optimizer_and_scheduler = save
+"""
+    text = script("habits", "Trainer", habit)
+    whole = run(tmp_path / "whole", text, ranks=2, crashes=False)
+    job = run(tmp_path / "advised", text, ranks=2, advised=True)
+    assert (job.error, job.attempts, job.results) == ("", 2, whole.results)

@@ -213,6 +213,16 @@ def test_but_not_one_that_is_as_it_was(tmp_path):
     assert judge(tmp_path, script("habits", "Lightning", habit), [[4]]) == ("exact", "")
 
 
+def test_nor_one_that_only_a_constructor_sets(tmp_path):
+    habit = """
+class Helper:
+    def __init__(self): torch.set_flush_denormal(False)
+helper = Helper()
+def at_epoch_end(model): helper
+"""
+    assert judge(tmp_path, script("habits", "Lightning", habit), [[4]]) == ("exact", "")
+
+
 OPEN = {
     "a file that the replayed step adds to twice": SCRATCH.replace('write_text("")', "touch()"),
     "a library's hidden variable": UNNAMED + "at_epoch_end = after = lambda model: count_up()",

@@ -1,4 +1,4 @@
-"""Writes out what an exit would have, for a process that is about to be killed."""
+"""Writes out what a process that is killed, or a server that loses its power, would lose."""
 
 import ctypes
 import gc
@@ -8,6 +8,7 @@ import os
 import stat
 import sys
 from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 _FILES = frozenset((io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom))
@@ -22,6 +23,13 @@ def flush_output() -> None:
         with suppress(Exception):  # it is closed, or its disk is full
             each.flush()  # type: ignore[union-attr]
     ctypes.CDLL(None).fflush(None)
+
+
+def sync_files(checkpoint: Path) -> None:
+    """Call it before an earlier checkpoint is removed. It may be one file or a folder."""
+    for file in filter(Path.is_file, (checkpoint, *checkpoint.rglob("*"))):
+        with suppress(FileNotFoundError), file.open("rb") as opened:
+            os.fsync(opened.fileno())
 
 
 def _is_on_a_disk(file: Any) -> bool:

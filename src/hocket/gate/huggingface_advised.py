@@ -10,6 +10,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+from hocket.gate.flushing import sync_files
+
 EARLIER = "earlier-"  # before a checkpoint's name, so that `save_total_limit` does not count it
 MARK = "hocket_advised"  # a file in the checkpoint
 
@@ -36,6 +38,7 @@ def set_aside(folder: Path) -> None:
 def drop_earlier(folder: Path) -> None:
     """Once every rank has saved into `folder`."""
     for each in list(folder.parent.glob(f"{EARLIER}checkpoint-*/{MARK}")):
+        sync_files(folder)
         shutil.rmtree(each.parent, ignore_errors=True)
 
 

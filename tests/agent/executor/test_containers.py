@@ -218,17 +218,27 @@ def test_a_container_outlives_the_data_folder(server: Server, scheduler: Schedul
     assert end_after_losing(server.agent.data, server, scheduler).is_success
 
 
-@pytest.mark.xfail(strict=True, reason="its files then have no place but the data folder")
-def test_even_if_nothing_can_be_kept_beside_that(server: Server, scheduler: Scheduler) -> None:
-    """As when the folder is a disk of its own."""
+def test_even_if_all_may_write_beside_that(server: Server, scheduler: Scheduler) -> None:
     server.agent.data.parent.chmod(0o1777)
     assert end_after_losing(server.agent.data, server, scheduler).is_success
+
+
+def test_or_if_that_is_a_disk_of_its_own(server: Server, scheduler: Scheduler) -> None:
+    server.agent.kill()
+    subprocess.run(
+        ["mount", "-t", "tmpfs", "-o", "size=64m", "none", server.agent.data], check=True
+    )
+    try:
+        server.agent.start(scheduler, devices_option(server.agent), single_user=False)
+        assert end_after_losing(server.agent.data, server, scheduler).is_success
+    finally:
+        subprocess.run(["umount", "--lazy", server.agent.data], check=True)
 
 
 def test_a_job_whose_container_loses_its_files_is_lost(
     server: Server, scheduler: Scheduler
 ) -> None:
-    server.agent.data.parent.chmod(0o1777)
+    server.agent.data.parent.chmod(0o777)
     end = end_after_losing(server.agent.data, server, scheduler)
     assert end.cause == "lost" and "files were removed" in end.detail
 

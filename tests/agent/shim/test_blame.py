@@ -47,6 +47,8 @@ def test_a_victim_is_never_named(servers, cgroups, tmp_path, lingers_s):
         (NCCL, True),
         (GLOO + TORCHRUN, True),
         ("", False),
+        ("ConnectionResetError: [Errno 104] Connection reset by peer\n", False),  # a download
+        ("BrokenPipeError: [Errno 32] Broken pipe\n", False),
         ("[rank0]: ValueError: the loss is NaN\n" + GLOO + TORCHRUN, False),
         (GLOO + TORCHRUN + "  traceback : Signal 11 (SIGSEGV) received by PID 7\n", False),
         pytest.param("", True, marks=pytest.mark.xfail(strict=True, reason="it does not say so")),

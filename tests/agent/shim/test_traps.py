@@ -102,6 +102,12 @@ def test_it_runs_though_a_process_uses_up_the_grace(start, stoppable):
     assert job.has("kept")
 
 
+def test_also_if_nothing_is_left_to_kill_below_the_script(start):
+    script = f"trap ': >kept' EXIT; ({STAYS} &); {UNTIL_UP}; mkfifo idle; : >ready; read <>idle"
+    (job := start(script, grace_s=1)).cancel()
+    assert job.has("kept")
+
+
 @pytest.mark.parametrize("first", ["trap 'COPY' INT", "trap 'COPY' TERM", "trap 'COPY' EXIT"])
 def test_traps_run_under_sigint(start, first):
     job = start(f"{first.replace('COPY', COPY)}; {TRAIN}; publish", warning_signal="SIGINT")
@@ -185,7 +191,7 @@ def test_a_trap_that_tells_its_trainer_to_save_needs_a_name_and_the_status_says_
     assert job.saves("cancel") if trainer else "give --trainer bash" in job.cancel().fault
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its next command may be its save")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its text tells what follows")
 @pytest.mark.parametrize(
     ("shell", "options"),
     [with_program("dash", "dash", {"stoppable": False}), ("bash", {"trainer": "bash"})],
@@ -195,9 +201,10 @@ def test_a_script_that_is_itself_warned_does_not_go_on_after_its_trap(start, she
 
 
 @pytest.mark.parametrize("shell", [with_program("dash", "dash")])
-def test_but_one_that_is_not_named_never_goes_on_after_work_that_the_warning_ends(start, shell):
+def test_but_its_trap_keeps_the_results_of_a_program_that_cannot_save(start, shell):
     work = python(
         "import time\nwhile time.process_time() < 1: pass\nopen('ready', 'w')\ntime.sleep(600)"
     )
-    script = shlex.quote(f"trap : TERM; {work}; publish")
-    assert "use bash" in start(f"exec {shell} -c {script}", stoppable=False).cancel().fault
+    script = shlex.quote(f"trap ': >kept; exit' TERM; {work}; publish")
+    (job := start(f"exec {shell} -c {script}", stoppable=False)).cancel()
+    assert job.has("kept")

@@ -10,7 +10,7 @@ from contextlib import ExitStack
 import pytest
 
 from hocket.agent.shim import worlds
-from hocket.agent.shim.work import are_copies, program_source, work_digest
+from hocket.agent.shim.work import program_source, work_digest
 from hocket.agent.shim.worlds import Worlds, cannot_meet
 from tests.waiting import eventually
 
@@ -115,45 +115,19 @@ def test_a_time_stamp_of_now_makes_no_other_work(form):
     assert work(0) == work(61) != work(7200)
 
 
-def copies(*values):
-    by_argument = (work_digest(["--epochs", "1", f"--of={it}"], {}) for it in values)
-    by_variable = (work_digest([], {"OF": it}) for it in values)
-    return {are_copies(*by_argument), are_copies(*by_variable)}
-
-
 @pytest.mark.parametrize(
     "values",
-    [
-        ("17321", "845"),
-        ("run-402118735", "run-417250004"),
-        ("/tmp/tmp.qKzAbcdWxy", "/tmp/tmp.0Ab3dE9fGh"),
-        ("3f2a9c1e-77b0-4e21-9d55-0123456789ab", "c0ffee11-abcd-4ef0-8a1b-fedcba987654"),
-        ("9e107d9d", "12345678"),
-    ],
+    [("1337", "2718"), ("9e107d9d", "3f2a9c1e"), ("/tmp/tmp.qKzAbcdWxy", "/tmp/tmp.0Ab3dE9fGh")],
 )
-def test_what_differs_by_chance_makes_no_other_work(values):
-    assert copies(*values) == {True}
-
-
-@pytest.mark.parametrize(
-    "values",
-    [
-        ("books", "code"),
-        ("0.003", "0.01"),
-        ("1e-4", "3e-4"),
-        ("1234", "1235"),
-        ("24690", "37035"),
-        ("1024", "2048"),
-        ("17321/part-00001", "845/part-00002"),
-    ],
-)
-def test_but_a_sweep_or_a_shard_does(values):
-    assert copies(*values) == {False}
+def test_a_sweep_is_not_failed_though_its_values_look_random(job, values):
+    for server, value in enumerate(values):
+        job.run(server, value, rank=0)
+    assert job.verdicts() == ["", ""]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sweep would look the same")
-def test_a_short_random_number_makes_no_other_work_either():
-    assert copies("7", "42") == {True}
+def test_a_random_number_makes_no_other_work():
+    assert work_digest(["--name", "17321"], {}) == work_digest(["--name", "845"], {})
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="copies would look the same")

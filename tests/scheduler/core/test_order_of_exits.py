@@ -203,6 +203,15 @@ def test_a_script_runs_again_if_a_cut_made_it_crash_long_after(site: Driver) -> 
     assert site.state_of(job) == "queued"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a silence in the log counts")
+def test_a_script_runs_again_if_only_its_srun_saw_the_cut(site: Driver) -> None:
+    script = Batch("#!/bin/sh\n", only_if_lost=True)
+    job = site.run(JobSpec(("script",), 16, process_per="job", batch=script, restarts=3), 0, 1)
+    site.report(0, job, replace(CRASH, unreached=(1,)))
+    site.report(1, job, TOLD)
+    assert site.state_of(job) == "queued"
+
+
 @pytest.mark.parametrize("first", [0, 1])
 def test_a_requeue_that_a_shutdown_overtakes_is_not_told_as_a_save(site: Driver, first) -> None:
     job = site.run(JobSpec(("train",), 16, stoppable=True, checkpoint="/run"), 0, 1)

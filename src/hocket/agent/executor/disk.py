@@ -9,14 +9,15 @@ work/JOB.ATTEMPT/   its working folder if it named none; removed only if it is l
 audit.jsonl         every order that was accepted or rejected
 
 A job cannot outlive its container's files. So all that the runtime keeps for a task, until that is
-forgotten, is beside the data folder, in NAME-containers/JOB.ATTEMPT/. If that would be on another
-disk, or where others may write, or if another's files are there, it is inside, in containers/.
+forgotten, is beside the data folder, in NAME-containers/JOB.ATTEMPT/. It is inside, in containers/,
+only if that place is unsafe, or is on another disk that has too little room.
 """
 
 import hashlib
 import logging
 import os
 import shutil
+import stat
 import subprocess
 import tempfile
 from collections.abc import Container, Iterator
@@ -37,6 +38,7 @@ from hocket.model.messages import MAX_FINISHED, MAX_RELEASED, RELEASED_ATTEMPTS,
 
 KEPT_LOGS = 2000
 KEPT_LOG_BYTES = 4 << 30
+IMAGE_BYTES = 128 << 30  # room for the unpacked images of a server's jobs
 AUDIT_BYTES = 64 << 20
 
 _MARK = "submission-"
@@ -61,7 +63,12 @@ class AgentDisk:
     def container_folder(self, task: TaskId) -> Path:
         """Where a task that starts now is to have it."""
         beside, inside = self._homes_of_containers()
-        return (beside if _may_use_beside(self.folder) else inside) / _name(task)
+        with suppress(OSError):
+            if _may_use_beside(self.folder) and _has_room_beside(self.folder):
+                beside.mkdir(0o700, exist_ok=True)
+                if _may_use_beside(self.folder):  # or another account has just taken the name
+                    return beside / _name(task)
+        return inside / _name(task)
 
     def _homes_of_containers(self) -> tuple[Path, Path]:
         return Path(f"{self.folder}-containers"), self.folder / "containers"
@@ -241,14 +248,24 @@ def _tasks_in(folder: Path) -> list[TaskId]:
 
 
 def _may_use_beside(folder: Path) -> bool:
-    """The folder above must be on its disk, and let all pass, but only the agent write."""
+    """The folder above must let all pass, and nobody but the agent replace what is the agent's."""
     with suppress(OSError):
-        above = folder.parent.stat()
-        is_own = above.st_uid == os.geteuid() and above.st_mode & 0o033 == 0o011
-        is_same_disk = not folder.exists() or folder.stat().st_dev == above.st_dev
-        is_free = not _holds_anothers_files(Path(f"{folder}-containers"))
-        return is_own and is_same_disk and is_free and os.access(folder.parent, os.W_OK)
+        above, home = folder.parent.stat(), Path(f"{folder}-containers")
+        is_own = above.st_uid == os.geteuid() and above.st_mode & 0o011 == 0o011
+        if above.st_mode & 0o022:
+            is_taken = os.path.lexists(home) and home.lstat().st_uid != os.geteuid()
+            is_own = is_own and bool(above.st_mode & stat.S_ISVTX) and not is_taken
+        return is_own and not _holds_anothers_files(home) and os.access(folder.parent, os.W_OK)
     return False
+
+
+def _has_room_beside(folder: Path) -> bool:
+    """Images must not fill a small system disk, where the data folder has a large one."""
+    home = Path(f"{folder}-containers")
+    beside = home if home.exists() else folder.parent
+    if not folder.exists() or folder.stat().st_dev == beside.stat().st_dev:
+        return True
+    return shutil.disk_usage(beside).free >= min(shutil.disk_usage(folder).free, IMAGE_BYTES)
 
 
 def _holds_anothers_files(home: Path) -> bool:

@@ -35,13 +35,14 @@ _WORKER_VARIABLES = {  # by one that marks a worker: its rank and size, in the w
 }
 _ACCELERATE_MARK = "ACCELERATE_MIXED_PRECISION"  # it gives this to whatever it starts
 _OF_A_WORLD = {"WORLD_SIZE", "MASTER_ADDR", "PMI_SIZE", "OMPI_COMM_WORLD_SIZE"}
+_WORK_TICKS = 80  # of processor time: more than a script's small commands take
 _WORLDS_KEPT = 32
 
 
 class World(NamedTuple):
     """This server's part of what one launcher has started."""
 
-    work: str  # of the workers' command line and the user's variables, for `work.are_copies`
+    work: str  # a digest of the workers' command line, and of the user's variables
     size: int
     servers: int
     has_rank_zero: bool
@@ -134,7 +135,7 @@ class LauncherWatch:
                 is_busy = True
                 if is_launched:
                     continue  # a trainer, with many threads and helpers
-                self.has_other_work |= process.has_worked
+                self.has_other_work |= process.busy_ticks > _WORK_TICKS
             left += ((child, is_launched or key in found) for child in process.children())
         self.launchers, self._scanned_s = found, now_s
         self.idle_s = 0.0 if is_busy else self.idle_s + passed_s

@@ -19,9 +19,8 @@ OUTPUT_LINES = 5
 OUTPUT_LETTERS = 600
 _READ_BYTES = 1 << 16
 _ERROR = re.compile(r"(\[\w+\]: ?)?[\w.]*(Error|Exception)(:|$)")
-_PEER_LEFT = re.compile(  # in the words of gloo, NCCL, PyTorch's store and Python
-    "Connection (closed|reset) by peer|remote process exit|ncclRemoteError|DistNetworkError"
-    "|BrokenPipeError"
+_PEER_LEFT = re.compile(  # in the words of gloo, NCCL and PyTorch's store
+    "gloo.*Connection (closed|reset) by peer|remote process exit|ncclRemoteError|DistNetworkError"
 )
 _ONLY_LEADS_ON = re.compile("ChildFailedError|DistBackendError")
 _OWN_SIGNAL = re.compile(r"Signal \d+ \(SIG(?!TERM|ABRT)")  # in torchrun's summary

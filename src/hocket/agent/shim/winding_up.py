@@ -100,17 +100,15 @@ class WindingUp:
     def _not_to_be_warned(self) -> set[Member]:
         """Shells, and what would pass the warning on to one, or would die of it above one.
 
-        A shell that has its own way with the signal is left to that, if it runs no trainer and no
-        other work after which it could go on.
+        Where nothing could save, a shell that has its own way with the signal is left to that.
         """
         survey, found = self._survey, set[Member]()
-        work = (it for it in survey.members if it.role != "shell" and it.process.has_worked)
-        busy = {it.root for it in (*survey.trainers, *survey.services, *survey.clients, *work)}
+        could_save = {it.root for it in (*survey.trainers, *survey.services, *survey.clients)}
         for member in reversed(survey.members):
             dies = member.process.dies_of(self._number)
             if member.role == "shell":
                 has_own_way = member in survey.unsafe_traps or member.process.ignores(self._number)
-                found.update([member] if member.root in busy or not has_own_way else [])
+                found.update([member] if member.root in could_save or not has_own_way else [])
             elif member.role == "wrapper" or (
                 (dies or member.role == "launcher") and not found.isdisjoint(member.children)
             ):
@@ -173,12 +171,13 @@ class WindingUp:
             waiting.end_within(max(least_s, deadline_s - time.monotonic()))
 
     def _run_traps(self, shell: Member) -> None:
-        if arm_traps(shell, lambda it: ask(self._orders, it, self._waiting.left_s)):
+        limit_s = max(self._waiting.left_s, BEGINNING_TRAPS_S * bool(self._orders["grace_s"]))
+        if arm_traps(shell, lambda it: ask(self._orders, it, limit_s)):
             self._freezer.thaw([shell.process])
             self._send([shell] if shell.process.is_paused else [], signal.SIGCONT)
         elif shell.is_alive():
             self._kill([shell])
-            self.fault = f"prlimit failed, so {shell.name} ran no trap" * bool(self._waiting.left_s)
+            self.fault = f"prlimit failed, so {shell.name} ran no trap" * bool(limit_s)
 
     def _kill(self, members: Iterable[Member]) -> list[Member]:
         killed = list(members)

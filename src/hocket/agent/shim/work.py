@@ -11,15 +11,12 @@ from pathlib import Path
 _DIFFERS_BY_SERVER = re.compile(  # without the user's meaning to give each other work
     r"(HOCKET|SLURMD?|PET|APPTAINER|SINGULARITY|ENROOT|XDG|NCCL|GLOO|UCX|FI|TRITON|WANDB)_.*"
     r"|.*(RANK|VISIBLE_DEVICES|PORT|ADDR|CACHE(_DIR|_PATH)?|EXTENSIONS_DIR)"
-    r"|PATH|HOSTNAME|TMPDIR|TE?MP|OLDPWD|LS_COLORS"
+    r"|PATH|HOSTNAME|TMPDIR|TE?MP|OLDPWD"
 )
 _PICKS_A_SHARD = re.compile(
     r"SLURM_(NODE|PROC|LOCAL)ID|SLURMD_NODENAME|(?!(LOCAL|GROUP|ROLE|CROSS)_)\w+_RANK"
 )
-_MAY_BE_DRAWN = re.compile(  # a UUID, a hash or a task's tag, a temporary name, or a number
-    r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}|[0-9a-f]{8,}|(?<=tmp)\.?\w{8,}|\d+"
-)
-_MOST_NUMBERS, _MOST_DIGITS, _ROUND_DIGITS = 400, 18, 3
+_TASK_S_NAME = r"hocket-[0-9a-f]{16}"  # in the paths of its files in /dev/shm
 _LOCAL_RANK_OPTION = re.compile(r"--local[-_]rank=\d+")
 _STAMP_MINUTES = range(-10, 2)  # from now
 _MOST_SOURCE_BYTES = 1 << 18
@@ -27,8 +24,6 @@ _MOST_SOURCE_BYTES = 1 << 18
 
 def work_digest(arguments: list[str], variables: dict[str, str], source: str = "") -> str:
     """Of a command line, its step and the user's own variables, without any time stamp of now.
-
-    What may have been drawn at random is left out. Its numbers follow the digest.
 
     A server's number counts too if the program's `source` reads it. One that makes its own process
     group reads it for that purpose, and torchrun's variables then prevail.
@@ -42,26 +37,8 @@ def work_digest(arguments: list[str], variables: dict[str, str], source: str = "
     )
     words = [word for word in arguments if not _LOCAL_RANK_OPTION.fullmatch(word)]
     text = repr([words, own, variables.get("SLURM_STEP_ID")])
-    text = re.sub(_time_stamps(), "", text)
-    drawn = [it[0] for it in _MAY_BE_DRAWN.finditer(text)][:_MOST_NUMBERS]
-    digest = hashlib.sha256(_MAY_BE_DRAWN.sub("#", text, _MOST_NUMBERS).encode()).hexdigest()[:16]
-    numbers = (it if it.isdecimal() and len(it) <= _MOST_DIGITS else "?" for it in drawn)
-    return " ".join([digest, *numbers])
-
-
-def are_copies(work: str, other: str) -> bool:
-    """Unless the two differ in a way that chance does not explain."""
-    (digest, *numbers), (others_digest, *others) = work.split(" "), other.split(" ")
-    return digest == others_digest and not any(map(_are_chosen, numbers, others))
-
-
-def _are_chosen(*numbers: str) -> bool:
-    """Two round numbers, as in a sweep, or two that count up, as shards and offsets do."""
-    if len(set(numbers)) == 1 or not all(map(str.isdecimal, numbers)):
-        return False
-    low, high = sorted(map(int, numbers))
-    are_round = all(len(it.strip("0")) <= _ROUND_DIGITS for it in numbers)
-    return are_round or low % (high - low or 1) == 0
+    text = re.sub(f"{_TASK_S_NAME}|{_time_stamps()}", "", text)
+    return hashlib.sha256(text.encode()).hexdigest()[:16]
 
 
 def _time_stamps() -> str:

@@ -22,7 +22,6 @@ from hocket.agent.shim.orders import Json, Orders
 from hocket.agent.shim.peers import calling
 from hocket.agent.shim.process_tree import read_process
 from hocket.agent.shim.signals import wake_main_thread
-from hocket.agent.shim.work import are_copies
 from hocket.agent.timeouts import (
     ASK_WORLDS_S,
     CHECK_COPIES_S,
@@ -138,8 +137,8 @@ class Worlds:
         elsewhere = {work for each in list(self._others_rank_zeros.values()) for work in each}
         local = [it for it in list(self._watch.worlds) if it.has_rank_zero]
         for each in worlds:
-            starters = {it.starter for it in local if are_copies(it.work, each.work)}
-            if len(starters) < 2 and not any(are_copies(it, each.work) for it in elsewhere):
+            starters = {it.starter for it in local if it.work == each.work}
+            if len(starters) < 2 and each.work not in elsewhere:
                 return ""
         return (
             f"its launchers ran separate copies of one command, each with WORLD_SIZE={world.size} "

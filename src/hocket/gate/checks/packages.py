@@ -38,7 +38,9 @@ CACHES = {
 _SETTER = re.compile(r"(?:set_|enable_|disable_)(\w+)|set(\w+)")
 _READERS = "get_{}", "get{}", "is_{}_enabled", "{}_enabled"
 _ODD_READERS = {"field_size_limit": "field_size_limit", "chdir": "getcwd", "setlocale": ""}
-_SETS_NO_RESULT = re.compile("_seed|state|grad|threads|Threads|verbosity|progress|print|log|warn")
+_SETS_NO_RESULT = re.compile(
+    "_seed|state|grad|threads|Threads|verbosity|progress|print|log|warn|set_device|rlimit|itimer"
+)
 
 F = TypeVar("F", bound=Callable[..., Any])
 

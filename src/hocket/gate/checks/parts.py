@@ -46,6 +46,7 @@ _CACHED: Any = type(cache(int))
 _CLASS_NOTES = re.compile(r"__(annotations|slotnames|dataclass_\w+|pydantic_\w+|signature)__")
 _MANY_ITEMS, _CHUNK_ITEMS, _CHUNK_BYTES = 1000, 4096, 1 << 22
 _HOOK_TABLES = {key for key in vars(torch.nn.Module()) if "hooks" in key}
+_SETTING_UP = "__init__", "__post_init__", "setup", "prepare_data"  # which every attempt repeats
 _IMMUTABLE_TYPE = 1 << 8
 
 
@@ -217,6 +218,8 @@ def _of_function(function: Any) -> Parts:
     parts |= {f"={name}": it for name, it in imported.items() if not is_known(name)}
     if names & {"environ", "getenv"}:
         parts |= {f"=os.environ.{it}": os.environ.get(it) for it in names if it.isidentifier()}
+    if code.co_name in _SETTING_UP:
+        parts = {key: it for key, it in parts.items() if not _is_setter(it)}
     defaults = function.__defaults__, function.__kwdefaults__
     return {**parts, **vars(function), "<defaults>": defaults}
 

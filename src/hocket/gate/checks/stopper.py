@@ -209,10 +209,10 @@ def any_rank(flag: bool) -> bool:
     return bool(flags)
 
 
-def together(action: Callable[[], object]) -> None:
+def together(action: Callable[..., object], *arguments: object, **more: object) -> None:
     """Ends in a barrier. If it fails on one rank it raises on all, so that none waits for ever."""
     try:
-        action()
+        action(*arguments, **more)
     except Exception:
         any_rank(True)
         raise
