@@ -23,7 +23,8 @@ job that is not measured yet counts at its servers' rate. So doubt hides a fault
 | 25 Mbit/s, downward only | | | 39 |
 
 A link is slow below a ratio of 0.6, twice in a row. Three jobs that slowed each other 1.5 to 3 times on a sound fabric raised no alarm
-in two runs, with gates and without, and with a 6 s loop. The machine's load reached 230 meanwhile. Answers are timed by the kernel.
+in five runs, with gates and without, and with a 6 s loop. The lowest of the 76 ratios that were logged was 1.11. The machine's load
+reached 230 during two of the runs, which matters little, since the kernel times the answers.
 
 ## Getting off it
 
@@ -48,6 +49,9 @@ Real DDP on four servers. The step at the end is a multiple of the usual one.
 | down for 2 s in 10 | 2.2 | 1.00 | 23 s |
 | dead | never trains | 1.00 | 65 s, by its hang |
 | a core link at a tenth; a hashed fabric with an idle rack | | 1.02; 1.01 | 25 s; 26 s |
+
+Two emulated jobs on one pinned link at a twentieth were 4 and 6 times slower. Within 40 s both were as fast as before, with their
+profiles unchanged and no server named. The link was then mended, and was back in use ten minutes after it had been found.
 
 ## What failed
 
