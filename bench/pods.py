@@ -32,6 +32,7 @@ from hocket.client import Client
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.model.cluster import Cluster
 from hocket.model.planning import Policy
+from tests.lab.planner import await_planner
 
 PARTS = ("placing", "turns")
 SIZES = 2, 4, 4, 2
@@ -43,7 +44,11 @@ GRADIENT_BYTES = 1_600_000  # alone on a core link, a job of 2 then sends for 40
 @contextmanager
 def open_lab(real: Cluster, told: Cluster, policy: Policy = "hocket") -> Iterator[Client]:
     folder = Path(tempfile.mkdtemp(prefix="hocket-bench-"))
-    with Lab(told, folder, policy=policy, cabled_as=real) as lab, lab.client() as client:
+    with (
+        Lab(told, folder, policy=policy, replicas=1, cabled_as=real) as lab,
+        lab.client() as client,
+    ):
+        await_planner(lab)
         assert lab.fabric
         lab.fabric.limit_servers()
         yield client

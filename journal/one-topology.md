@@ -36,4 +36,4 @@ The simulator sums a tier's loads with one function, called for racks and for po
    slows may be learned as a long one. Flows between pods are not pinned, since the spine search
    favours low numbers, which meet at the same cores.
 3. The baselines that also wait for the fewest racks within a pod, and segments.
-4. Live sites: `model/flows.py`, pools, added racks, islands and the views assume two tiers.
+4. Live sites, which [came later](pods-in-real-bytes.md).

@@ -41,3 +41,37 @@ joined further up. One such level is taken, and among several the operator choos
 often plain powers of two, with no switch behind them. Saved files that shaped the readers: `scontrol
 show topoconf` prints unused plugins as `{}` and empty lists as nothing; generators write `- 2,4,8` as
 one item; a `flat` topology is often the default; and clouds label nodes that have no accelerators.
+
+100,000 servers in 250 pods import in 1.0 s of processor time from a `topology.conf`, 1.7 s from
+YAML, and 4.3 s from 135 MB of nodes, each to the same file.
+
+## Real jobs
+
+`bench/run pods --seed N`, one run a seed, on 32 cores with a load of 50 to 95.
+
+| seed | `placed_gain` | `gain_over_best_fit` | `timed_gain` | `timed_gain_on_ecmp` |
+| --- | --- | --- | --- | --- |
+| 0 | 1.34 | 1.00 | 1.08 | 1.13 |
+| 1 | 1.39 | 1.00 | 1.07 | 1.09 |
+| 2 | 1.34 | 1.00 | 1.07 | 1.06 |
+
+Every job was within a pod. The placed gain is against Hocket told only of racks, in an order of
+arrival that was chosen to show it. `best-fit`, told of the pods, places these jobs as well as Hocket.
+The timed figures include the jobs' first steps, before their loops are known.
+
+Earlier runs, and what they changed:
+
+- Before the planner knew pods, seed 0 gave a `placed_gain` of 0.99. Timing made no plan, yet its
+  gain read 0.95, which shows the noise of the first method.
+- **The first method gave a `timed_gain` of 0.99, 1.03 and 0.93,** and 1.10, 1.10 and 0.94 on ECMP. It had
+  two faults. On seeds 0 and 2 the two jobs' loops were nearly equal, so a free spell kept the offset
+  that timing had left: its bursts took 262 ms, as if alone. And the placed jobs started during the
+  first timed spell, whose compute rose from 407 to 430 ms. The jobs now differ by 3 to 6%, and the
+  parts run in turn. It remains true that equal jobs which happen to be apart lose 2 to 5% by taking turns.
+- **Seeds 1 and 2 first gave a `placed_gain` of 1.03 and 1.01,** with both larger jobs split, where seed 0
+  gave 1.30. The stand-in for a planner that is slow to load chose by racks alone, and by itself made
+  that same split. It now chooses pods first. The three seeds then gave 1.30, 1.30 and 1.34. The
+  benchmark has since been made to wait for the real planner, which is the table above.
+
+In a lab with 8 core switches, flows took exactly their planned cores under `probed` and `pinned`, by the links'
+own counters. With two ways down from each core, steered flows still took their planned spines.
