@@ -51,6 +51,28 @@ Standing is always safe, but a follower whose own link was reset would depose a 
 who has hung up on them, and one stands when a majority say so of the leader. That costs one message's time. A leader that is
 paused, or whose machine loses power, closes nothing and is still replaced after 1.5 s.
 
+## With real processes
+
+One run of `bench/run scale --servers 3000 --load 0.3 --parts placing --seed 5`, with 42,000 queued, on 32 cores with a load of about 60.
+Two runs at 12,000 servers, this and the part `acks`, collapsed under a load of 90 before they measured anything. So **the targets are not shown.**
+
+| | the longest time with no start, s |
+| --- | --- |
+| no fault, with only 15 cancellations a second | 0.74 |
+| a rack added | 0.72 |
+| three killed leaders | 0.68, 1.87, 1.33 |
+
+In the slowest, the election's write took 1.3 s, probably while the store elected its own leader. No start was handed back.
+A follower's planner used 0.01 of a core, and the leader's 0.12. Feeding it took about 0.008 of a follower's core at 150 submissions a second.
+Each planner now holds the queue: the largest had 255 MiB here, and an empty one about 200. With 100,000 queued at 12,000 servers a leader's had 348.
+
+## Planning while decisions are committed
+
+A burst of 400 starts at 3,000 servers costs the planner 0.35 s of processor time and each replica 0.9 s, and the two take turns.
+The branch `tried/planning-beside-commits` lets the planner decide up to four times, with no new facts, while its starts go into the log.
+In both runs of that, some jobs of the benchmark's first wave then waited beside free servers, so no burst was timed. The same seed filled
+without it. The likely cause is that the planner saw too few of the wave to take it for a flood, but that was not shown. It was dropped.
+
 ## A test that changed
 
 Followers' rounds draw from the simulation's random numbers, so every seed now runs differently. In one, no stop happened to

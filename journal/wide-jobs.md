@@ -125,6 +125,22 @@ was right too. The benchmark misled it: it said that every job had one server, a
 and each connection that an agent loses, by the agent's own account. An attempt is excused only if no task began, none was told
 to, and one of its own agents lost its connection meanwhile. Any fault will do if some were never told of it, as in the fault run.
 
+## Orders before answers
+
+With 128 servers to a turn, the first servers' answers filled the turns, and the last servers were told late. These are runs at
+6,000 servers with a load of about 60, so the processor times of a replica are the fair columns. The first two rows ran side by side.
+
+| servers a turn | `wide_start_cpu_s` | `wide_restart_cpu_s` | `replica_mib` |
+| --- | --- | --- | --- |
+| 128 | 1.19, 1.10, 1.22 | 2.27, 2.85, 2.79 | 527, 523, 531 |
+| 1,024 | 0.92, 0.92, 0.93 | 2.09, 2.34, 2.21 | 736, 734, 741 |
+| 128 that get the list of peers, or 1,024 others (**chosen**) | 0.79, 1.09, 1.11 | 2.19, 2.35, 3.63 | 522, 527, 537 |
+
+So the chosen one gains a little in a start, and nothing that is sure in a restart, whose slowest run took 10 s. The work is the same, but more of it comes after the last task
+has begun. Leaving a server's indexes alone when its record is unchanged gained up to 5 µs of a report's 30, which is within the noise.
+Applying a restart costs about 100 µs for each exit, 26 for each ready task and 36 for each start: 2.7 s at 16,384 servers.
+The full size was not run again.
+
 ## What is left
 
 `hocket fence` probes its servers in turn, for 0.5 s each. It took 20 s for 28 servers and 42 s for 70.
