@@ -162,7 +162,7 @@ def test_a_rank_that_dies_as_the_first_ends_its_save_changes_no_result(tmp_path)
 import os, time, transformers
 def save(self, to, usual=transformers.Trainer._save_optimizer_and_scheduler):
     usual(self, to)
-    if self.args.process_index and self.state.global_step == 4 and os.environ["CRASHES"] == "True":
+    if os.environ["HOCKET_ATTEMPT"] == os.environ["RANK"] == "1" and self.state.global_step == 4:
         time.sleep(1), crash()  # by when a first rank that did not wait would be done
 transformers.Trainer._save_optimizer_and_scheduler = save
 """
@@ -170,3 +170,15 @@ transformers.Trainer._save_optimizer_and_scheduler = save
     whole = run(tmp_path / "whole", text, ranks=2, crashes=False)
     job = run(tmp_path / "advised", text, ranks=2, advised=True)
     assert (job.error, job.attempts, job.results) == ("", 2, whole.results)
+
+
+@frameworks
+@pytest.mark.slow
+def test_a_crash_as_lightning_s_checkpoint_is_replaced_leaves_the_earlier_one(tmp_path):
+    habit = """
+import os
+if (folder / "last").exists():
+    os.rename(folder / "last", folder / "last.old")  # as if it were a folder of shards
+"""
+    job = run(tmp_path, script("habits", "Lightning", habit), [5], advised=True)
+    assert (job.error, job.steps) == ("", 10)

@@ -139,3 +139,24 @@ def test_a_crash_in_a_hook_of_the_save_does_not_skip_it(tmp_path, step, ranks):
     text = script("everyday", "Trainer", f"{habit}options['save_steps'] = {step}")
     job, whole = (run(tmp_path / str(it), text, ranks=ranks, crashes=it) for it in (True, False))
     assert (job.error, job.attempts, job.results) == ("", 2, whole.results)
+
+
+def test_a_crash_between_the_ranks_notes_of_that_hook_runs_it_on_all_or_none(tmp_path):
+    habit = """
+import time
+options["save_steps"], saves = 4, []
+class Notes(T.TrainerCallback):
+    def on_save(self, args, state, *unused, **more):
+        torch.distributed.all_reduce(total := torch.tensor([state.global_step]))
+        saves.append(total.item())
+def save(what, *given, usual=torch.save, **more):
+    if saves and os.environ["HOCKET_ATTEMPT"] == os.environ["RANK"] == "1":
+        time.sleep(1), crash()
+    usual(what, *given, **more)
+torch.save = save
+callbacks.append(Notes()), keep.append("saves")
+def after(): return saves
+"""
+    text = script("everyday", "Trainer", habit)
+    job, whole = (run(tmp_path / str(it), text, ranks=2, crashes=it) for it in (True, False))
+    assert (job.error, job.attempts, job.results) == ("", 2, whole.results)

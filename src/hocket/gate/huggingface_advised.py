@@ -5,10 +5,7 @@ next save of any kind, and never counts against `save_total_limit`.
 """
 
 import shutil
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
 
 from hocket.gate.flushing import sync_files
 
@@ -40,18 +37,3 @@ def drop_earlier(folder: Path) -> None:
     for each in list(folder.parent.glob(f"{EARLIER}checkpoint-*/{MARK}")):
         sync_files(folder)
         shutil.rmtree(each.parent, ignore_errors=True)
-
-
-@contextmanager
-def saving(folder: Path, args: Any) -> Iterator[None]:
-    """Meanwhile the Trainer deletes and publishes nothing. A save that fails takes no room."""
-    limit, pushes = args.save_total_limit, args.push_to_hub
-    args.save_total_limit, args.push_to_hub = None, False
-    try:
-        yield
-    except Exception:
-        if args.should_save:
-            shutil.rmtree(folder, ignore_errors=True)
-        raise
-    finally:
-        args.save_total_limit, args.push_to_hub = limit, pushes

@@ -13,8 +13,8 @@ from hocket.gate.draws import SeededBatches, has_persistent_workers, samplers_of
 _OF_THE_TRAINER = """control callback_handler optimizer _tr_loss _total_loss_scalar current_flos
     _globalstep_last_logged _initial_global_step _signature_columns _memory_tracker gather_function
     current_gradient_accumulation_steps _eval_dataloaders _mixed_mesh_grads _gen_kwargs
-    push_in_progress _load_rng_state _maybe_log_save_evaluate _run_epoch get_batch_samples
-    _finalize_training _save_checkpoint"""
+    push_in_progress _save_checkpoint"""
+HOOKED = "_load_rng_state _maybe_log_save_evaluate _run_epoch get_batch_samples _finalize_training"
 _AS_IT_LOADS = "changes as the data is loaded; draw from the global generators, and count nothing"
 
 
@@ -31,7 +31,7 @@ class TrainerWatch(Watch):
         callbacks = by_class(trainer.callback_handler.callbacks)
         has_adapters = hasattr(model, "peft_config")  # and then only they are saved
         snapshot.leave_out_weights(model, lambda tensor: tensor.requires_grad or not has_adapters)
-        snapshot.excuse(trainer, _OF_THE_TRAINER.split())
+        snapshot.excuse(trainer, f"{_OF_THE_TRAINER} {HOOKED}".split())
         snapshot.excuse(trainer.state, (it.name for it in fields(trainer.state)))
         for part in model.modules():
             snapshot.excuse(part, ["training"])  # which each step sets
