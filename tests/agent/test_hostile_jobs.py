@@ -16,7 +16,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.agent.executor.limits import inherits_real_time
-from hocket.agent.shim.tags import batch_path, channel_path, remove_channel
+from hocket.agent.shim.tags import channel_path, file_path, remove_channel
 from hocket.model.batch import MOST_SCRIPT_LETTERS
 from hocket.model.messages import Exit, Peer
 from hocket.model.spec import JobSpec
@@ -159,7 +159,7 @@ def test_a_deep_folder_in_the_place_of_a_batch_script_s_is_left_alone(
         subprocess.run(["sh", "-c", deep, channel_path(tag)], user=ALICE, check=True)
         remove_channel(tag)
     finally:
-        subprocess.run(["rm", "-rf", batch_path(tag)], check=True)
+        subprocess.run(["rm", "-rf", file_path(tag, "batch")], check=True)
 
 
 @pytest.mark.usefixtures("server")

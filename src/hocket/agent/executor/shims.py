@@ -41,14 +41,12 @@ from hocket.agent.shim.shm import new_tmpfs
 from hocket.agent.shim.signals import BEGIN, GIVE_UP, SIGNALS
 from hocket.agent.shim.tags import (
     SHARED_MEMORY,
-    key_path,
+    file_path,
     kill_tagged,
     name_of,
     process_ids,
     remains_of,
     remove_channel,
-    servers_path,
-    socket_path,
 )
 from hocket.agent.timeouts import KILL_AGAIN_S
 from hocket.gate.channel import CHANNEL_BYTES, Timing, pack_timing
@@ -174,10 +172,10 @@ def spawn_shim(
         files = {RECORD: record, BELL: ringer, ERRORS: errors, CHANNEL: channel}
         files |= {TABLE: table, TMPFS: tmpfs, PLANS: planned}
         files[KEPT] = kept.fileno() if kept else errors
-        _write_in_shm(servers_path(tag), orders["servers_text"], orders, tmpfs)
+        _write_in_shm(file_path(tag, "servers"), orders["servers_text"], orders, tmpfs)
         if listener:
             if orders["starts_steps"]:
-                _write_in_shm(key_path(tag), orders["step_key"], orders, tmpfs)
+                _write_in_shm(file_path(tag, "key"), orders["step_key"], orders, tmpfs)
             if listener.family == socket.AF_UNIX:
                 _bind_in_shm(listener, tag, orders, tmpfs)
             files[LISTENER] = listener.fileno()
@@ -194,7 +192,7 @@ def _write_in_shm(path: Path, text: str, orders: Orders, tmpfs: int) -> None:
 
 
 def _bind_in_shm(listener: socket.socket, tag: int, orders: Orders, tmpfs: int) -> None:
-    name = socket_path(tag).name
+    name = file_path(tag, "socket").name
     os.fchmod(listener.fileno(), 0o600)
     listener.bind(f"/proc/self/fd/{tmpfs}/{name}")
     os.chown(name, *owner_of(orders) or (-1, -1), dir_fd=tmpfs, follow_symlinks=False)

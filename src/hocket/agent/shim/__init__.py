@@ -1,1 +1,1 @@
-"""The shim, which is the parent process of one task. It imports the standard library only."""
+"""The parent process of one task. To start quickly, it imports only the standard library."""

@@ -1,4 +1,4 @@
-"""The folder that a batch job gets in its /dev/shm. Standard library only, for the shim.
+"""The folder that a batch job gets in its /dev/shm.
 
 It has the job's script, a link for each of Slurm's commands, a file that its sruns share, one to
 which `scontrol requeue` writes, and one in which `srun` notes a step that it refused. So a job

@@ -6,7 +6,6 @@ limits belong on its cgroup too, and any process that joins it is ended with the
 
 Where one of our controllers is still mounted as version 1, its limits go on a *twin*: a
 cgroup of the same name in that controller's hierarchy, which is joined and removed with this one.
-Standard library only, for the shim.
 """
 
 import os

@@ -1,4 +1,4 @@
-"""Whether the checkpoint that a job named has been written. Standard library only, for the shim.
+"""Whether the checkpoint that a job named has been written.
 
 A file counts if it is newer than the newest that was there when the stop began, so no two clocks
 must agree. If finding that one takes too long, the signal is not kept waiting. The file system's

@@ -1,7 +1,7 @@
 """The process that keeps a task's container: a child of the shim that is no part of the job.
 
 It adopts the runtime's helpers, so that the job's warning signal reaches none of them. The job may
-need them to read its files while it saves. Standard library only, for the shim.
+need them to read its files while it saves.
 """
 
 import os

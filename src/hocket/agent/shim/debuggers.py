@@ -2,7 +2,7 @@
 
 A child can make the shim its tracer, and then stops at every signal until it is let go. A tracer
 elsewhere can keep a dead child from being reaped, or stop a killed one just before it frees its
-memory and files. Standard library only, for the shim.
+memory and files.
 """
 
 import ctypes

@@ -9,7 +9,7 @@
 
 A stop is first proposed. The shim then takes the first two steps, or declines, and a stop that is
 called off leaves the job unharmed. No other end can be declined. It leaves out what is unsafe, and
-says so. Standard library only, for the shim.
+says so.
 """
 
 import math

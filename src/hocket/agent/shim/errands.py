@@ -1,4 +1,4 @@
-"""Short scripts by which a shim looks at a job's files. Standard library only, for the shim.
+"""Short scripts by which a shim looks at a job's files.
 
 Another process looks, under the job's account: root may not read a shared file system, and a read
 may hang. The job can pause or take over that process, so it is in the job's cgroup and is not

@@ -1,7 +1,7 @@
 """A task's tree of processes at one moment, with what each one's name says about it.
 
 The lists here are allow-lists. A program that is in none of them is unknown, and `survey` trusts
-it with nothing. Standard library only, for the shim.
+it with nothing.
 """
 
 import re

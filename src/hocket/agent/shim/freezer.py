@@ -1,4 +1,4 @@
-"""Freezes some of a task's processes, and thaws them unharmed. Standard library only, for the shim.
+"""Freezes some of a task's processes, and thaws them unharmed.
 
 With a cgroup they are moved into a child of it that is always frozen. No parent notices that, and
 no SIGCONT undoes it. Without one they get SIGSTOP: parents first, so that none sees its child

@@ -1,7 +1,4 @@
-"""What a shim sheds before it forks, so that its job inherits nothing from the agent or a job.
-
-Standard library only, for the shim.
-"""
+"""What a shim sheds before it forks, so that its job inherits nothing from the agent or a job."""
 
 import ctypes
 import errno

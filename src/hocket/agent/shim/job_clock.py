@@ -2,7 +2,7 @@
 
 A crash follows its cause within milliseconds, so one server's wrong clock would blame the wrong
 rank. Each shim therefore measures its clock against its parent's in a tree, whose root is the
-job's first server. Standard library only, for the shim.
+job's first server.
 """
 
 import math

@@ -6,7 +6,7 @@ launch only when it is done with the last.
 
 The table is one file under /run, which cannot come back old as a disk can. It is there whole or
 not at all. A new one gets a new random id, and the log believes the table only if it has the id
-that the server last registered with. Standard library only, for the shim.
+that the server last registered with.
 """
 
 import fcntl

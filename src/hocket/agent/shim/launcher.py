@@ -6,7 +6,7 @@ with the agent's variables, and is given a shell to run, which applies the submi
 Their variables travel under other names, since a command line can be read by every account.
 
 A step is started through the job's whole command line up to there, and then through a second such
-shell for its own choices. Standard library only, for the shim.
+shell for its own choices.
 """
 
 import os

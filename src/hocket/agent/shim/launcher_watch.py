@@ -1,7 +1,7 @@
 """Follows a task's launchers in /proc: torchrun (also inside Accelerate), deepspeed and mpirun.
 
 The variables that a launcher gives its workers say which world it has made, whatever options,
-scripts and settings files led to that. `worlds` judges them. Standard library only, for the shim.
+scripts and settings files led to that. `worlds` judges them.
 """
 
 import os

@@ -4,7 +4,7 @@ The oldest segment is dropped when a new one begins. Offsets count all that was 
 what a full disk did not take, so a reader can follow a log and tell when it has missed a part. A
 task has one log of all its processes, and if they are several, a shorter one of each. They are
 synced before its exit is reported, and only then is their folder sealed with an empty file. So a
-log that a crash or an old disk has cut short has no seal. Standard library only, for the shim.
+log that a crash or an old disk has cut short has no seal.
 """
 
 import os
@@ -137,9 +137,5 @@ def copy_to_logs(pipes: Mapping[int, int], folder: Path, tails: dict[int, bytes]
             _sync(folder / SEAL)
     if not (fault := next((log.fault for log in logs if log.fault), "")):
         return LostOutput()
-    why = f"its log could not be kept in full ({fault})"
-    return (
-        LostOutput(lost_output=why)
-        if all(have_ends)
-        else LostOutput(lost_output=why, short_log=True)
-    )
+    loss = LostOutput(lost_output=f"its log could not be kept in full ({fault})")
+    return loss if all(have_ends) else {**loss, "short_log": True}

@@ -1,4 +1,4 @@
-"""Keeps Slurm's long lists of hosts out of srun's requests. Standard library only, for the shim.
+"""Keeps Slurm's long lists of hosts out of srun's requests.
 
 Every shim knows its job's hosts. So srun sends such a list as node ranks, such as `@[0-16383]`, and
 the shim writes the names again.

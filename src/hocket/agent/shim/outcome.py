@@ -22,11 +22,6 @@ class Saved(TypedDict, total=False):
     ran_s: float
 
 
-class Blame(TypedDict, total=False):
-    rank: int
-    failed_s: float
-
-
 class Circumstances(TypedDict, total=False):
     cut_short: str
     lost_peer: int
@@ -40,10 +35,12 @@ class LostOutput(TypedDict, total=False):
     short_log: bool
 
 
-class ExitRecord(Saved, Blame, Circumstances, LostOutput):
+class ExitRecord(Saved, Circumstances, LostOutput):
     cause: str
     code: int | None
     detail: str
+    rank: NotRequired[int]
+    failed_s: NotRequired[float]
     unreached: NotRequired[list[int]]
     out_of_memory_gib: NotRequired[float]
 

@@ -1,4 +1,4 @@
-"""Copies a process's output to the files that its job named. Standard library only, for the shim.
+"""Copies a process's output to the files that its job named.
 
 A `tee` stands between the process and the shim. It runs as the job does: under its account, in
 its cgroup, and through the site's launcher. So root neither opens nor writes a path that a user
@@ -59,16 +59,10 @@ def copy_output_to(
     file: OutputFile, launcher: Sequence[str], variables: Mapping[str, str], announce: int
 ) -> None:
     """For the job's process, before its exec. Raises OSError if the file cannot be opened."""
+    umask = umask_command(variables, PREFIX)
 
     def shell(script: str) -> list[str]:
-        return [
-            *launcher,
-            "/bin/sh",
-            "-c",
-            umask_command(variables, PREFIX) + script,
-            "hocket",
-            file["path"],
-        ]
+        return [*launcher, "/bin/sh", "-c", umask + script, "hocket", file["path"]]
 
     opening = shell(_OPEN.format(redirection=">" if file["truncate"] else ">>"))
     opened = subprocess.run(opening, env=variables, capture_output=True, check=False)

@@ -6,7 +6,7 @@ all are held. The scheduler says so when it can. The shims also spread a `roll` 
 which is all that a time limit or a shutdown needs. They are silent while the job trains.
 
 A task is gone only if its shim or the scheduler says so. A closed port proves nothing, since a task
-may outlive its shim, and a firewall may answer for it. Standard library only, for the shim.
+may outlive its shim, and a firewall may answer for it.
 """
 
 import json

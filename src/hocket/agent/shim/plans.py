@@ -1,4 +1,4 @@
-"""Copies each plan from the agent into the gate file. Standard library only, for the shim.
+"""Copies each plan from the agent into the gate file.
 
 The job can keep a writer of that file waiting for the kernel's lock, and such a writer cannot even
 be killed. An agent that waited there could not be restarted. This thread holds up nothing but the

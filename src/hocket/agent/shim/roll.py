@@ -4,7 +4,6 @@ A set of node ranks is the bits of an integer: 2 KiB for 16,384 servers. Knowled
 two rolls are merged by their union, in any order and any number of times. A shim exchanges rolls
 with the servers at a distance of 1, 4, 16 and so on in each direction: 14 for 16,384 servers. News
 reaches all of them in about 10 rounds, and finds its way around any that are silent or gone.
-Standard library only, for the shim.
 """
 
 from typing import NamedTuple
@@ -37,9 +36,8 @@ class Roll(NamedTuple):
     @classmethod
     def from_json(cls, body: Json, servers: int) -> "Roll":
         there, held, gone = (int(ranks, 16) & everyone(servers) for ranks in body["sets"])
-        if (ended_by := body["ended_by"]) is not None and not 0 <= (
-            ended_by := int(ended_by)
-        ) < servers:
+        ended_by = None if body["ended_by"] is None else int(body["ended_by"])
+        if ended_by is not None and not 0 <= ended_by < servers:
             raise ValueError("the node rank is out of bounds")
         return cls(there, held, gone, ended_by, bool(body["must_save"]))
 

@@ -2,7 +2,6 @@
 
 The agent makes a tmpfs that is mounted nowhere, and puts the gate's file in it. The shim mounts
 it over /dev/shm in a mount namespace of its own, which the job inherits.
-Standard library only, for the shim.
 """
 
 import ctypes

@@ -1,7 +1,6 @@
 """From a shim's fork to a process of its job, or of a step.
 
 Until the account has been changed, nothing is used that a user has chosen.
-Standard library only, for the shim.
 """
 
 import fcntl

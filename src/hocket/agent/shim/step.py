@@ -5,7 +5,6 @@ A thread for each process turns its output into events. It stops reading while t
 
 The shim's main thread takes the steps' one lock whenever it reaps. A job can keep the reader or
 writer of a pipe waiting in the kernel, so no pipe is touched under that lock, or by that thread.
-Standard library only, for the shim.
 """
 
 import binascii

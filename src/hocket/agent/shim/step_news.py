@@ -3,7 +3,7 @@
 A script rarely checks `srun`'s exit code, so its own code says nothing of a step that was lost or
 refused. Each process that starts steps therefore tells this shim, as `client.step_news` describes.
 After bad news the process is kept waiting until the job has been signalled, so that its script
-cannot go on as if the step had run. Standard library only, for the shim.
+cannot go on as if the step had run.
 """
 
 import threading

@@ -3,13 +3,12 @@
 A caller's first bytes, its TLS greeting, must ask for a server name that is made from the attempt's
 key. The kernel holds back callers that have sent nothing, until it runs out of room for them. Those
 that then get through wait here, where the address that has most loses its oldest.
-Standard library only, for the shim.
 """
 
 import select
 import socket
+from collections import Counter
 from contextlib import suppress
-from typing import Any
 
 from hocket.agent.timeouts import STEP_CONNECTION_S
 
@@ -23,8 +22,7 @@ class StepPort:
     def __init__(self, listener: socket.socket, name: str) -> None:
         self._listener = listener
         self._name = name.encode()
-        self._silent: dict[Any, dict[int, socket.socket]] = {}  # by address, then by descriptor
-        self._addresses: dict[int, Any] = {}
+        self._silent: dict[int, tuple[socket.socket, str]] = {}  # with its address, oldest first
         self._poll = select.poll()
         self._poll.register(listener, select.POLLIN)
         listener.setblocking(False)
@@ -34,7 +32,7 @@ class StepPort:
         """The next caller that may go on. Raises `OSError` once the listener is shut down."""
         while True:
             ready = {descriptor for descriptor, _ in self._poll.poll()}
-            for descriptor in ready & self._addresses.keys():
+            for descriptor in ready & self._silent.keys():
                 if self._admits(caller := self._take(descriptor)):
                     return caller
             with suppress(BlockingIOError, ConnectionError):
@@ -52,18 +50,13 @@ class StepPort:
         caller.close()
         return False
 
-    def _hold(self, caller: socket.socket, address: Any) -> None:
-        if len(self._addresses) >= MOST_SILENT:
-            oldest, *_ = max(self._silent.values(), key=len)
-            self._take(oldest).close()
-        self._silent.setdefault(address, {})[caller.fileno()] = caller
-        self._addresses[caller.fileno()] = address
+    def _hold(self, caller: socket.socket, address: str) -> None:
+        if len(self._silent) >= MOST_SILENT:
+            counts = Counter(of for _, of in self._silent.values())
+            self._take(max(self._silent, key=lambda it: counts[self._silent[it][1]])).close()
+        self._silent[caller.fileno()] = caller, address
         self._poll.register(caller, select.POLLIN)
 
     def _take(self, descriptor: int) -> socket.socket:
         self._poll.unregister(descriptor)
-        address = self._addresses.pop(descriptor)
-        caller = self._silent[address].pop(descriptor)
-        if not self._silent[address]:
-            del self._silent[address]
-        return caller
+        return self._silent.pop(descriptor)[0]

@@ -1,7 +1,4 @@
-"""One process of a step: opening its terminal or its pipes, and reading them to their end.
-
-Standard library only, for the shim.
-"""
+"""One process of a step: opening its terminal or its pipes, and reading them to their end."""
 
 import os
 import select

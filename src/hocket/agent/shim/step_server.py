@@ -7,8 +7,6 @@ A job whose command runs once may start steps on all its servers, with no schedu
 uses TLS, where both ends must hold a key that was made for this attempt alone. That goes over TCP,
 or for a job of one server, which has neighbours, over a Unix socket in the job's own /dev/shm.
 The shims of any job of several servers reach each other in the same way: see `peers`.
-
-Standard library only, for the shim.
 """
 
 import json

@@ -5,7 +5,7 @@ which it waits for an order to stop. So no step starts once the task has been to
 step's processes are the shim's children, to be warned, killed and proven gone like any other.
 
 A request from the job itself has been checked by nobody. Whatever is wrong with one must end as a
-refusal, or in the forked process. Standard library only, for the shim.
+refusal, or in the forked process.
 """
 
 import binascii

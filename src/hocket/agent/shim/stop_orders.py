@@ -1,4 +1,4 @@
-"""What a shim and its agent tell each other about stops. Standard library only, for the shim.
+"""What a shim and its agent tell each other about stops.
 
 The agent sends all that it wants, and the answer is all that the shim has to report. It asks when
 its orders change, when the shim rings its bell, and when it adopts the task. So neither a lost

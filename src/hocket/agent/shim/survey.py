@@ -12,7 +12,7 @@ Any other unknown program with a handler is a *service*. Trainers, services and 
 keep running while the task is held, as do launchers, filters, mounts and srun. The rest is frozen.
 Never loosen a rule here to let a script through: add to `family`'s lists, or ask for a name.
 
-A survey changes nothing. Standard library only, for the shim.
+A survey changes nothing.
 """
 
 import re

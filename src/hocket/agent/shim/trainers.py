@@ -13,7 +13,6 @@ JSON. A line is the sender's whole state, and nothing is acknowledged.
     shim      {"ask": N, "force": ...}                      save and park; with 0, train on
 
 With "force" the end cannot be declined, so objections do not count.
-Standard library only, for the shim.
 """
 
 import json

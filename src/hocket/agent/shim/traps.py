@@ -1,4 +1,4 @@
-"""Runs a frozen bash's traps, and none of its other commands. Standard library only, for the shim.
+"""Runs a frozen bash's traps, and none of its other commands.
 
 Each bash of a job reads `PRELUDE` through BASH_ENV, which gives it a trap on SIGRTMAX. That trap
 runs the script's own trap on the job's signal and then exits, so the trap on EXIT runs too. Both

@@ -1,6 +1,6 @@
 """The soft limits that `srun` passes on to its tasks, in variables, as Slurm does.
 
-One that is above a server's hard limit becomes that. Standard library only, for the shim.
+One that is above a server's hard limit becomes that.
 """
 
 import re

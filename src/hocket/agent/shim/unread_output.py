@@ -1,7 +1,4 @@
-"""Keeps a trainer that prints from waiting for a frozen reader, and finds its last words.
-
-Standard library only, for the shim.
-"""
+"""Keeps a trainer that prints from waiting for a frozen reader, and finds its last words."""
 
 import os
 import re

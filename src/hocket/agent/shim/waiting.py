@@ -1,4 +1,4 @@
-"""How a shim's main thread waits while its job ends. Standard library only, for the shim."""
+"""How a shim's main thread waits while its job ends."""
 
 import math
 import time

@@ -2,7 +2,7 @@
 
 The main thread ends a job with care, and for that it reads the job's files in /proc and its log. A
 job can keep such a reader waiting, and would then outlive its time limit and its cancellation. This
-thread touches nothing that a job can hold. Standard library only, for the shim.
+thread touches nothing that a job can hold.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""The last steps of `ending`: tell, traps and kill. Standard library only, for the shim."""
+"""The last steps of `ending`: tell, traps and kill."""
 
 import signal
 import time

@@ -1,4 +1,4 @@
-"""Tells whether two launchers were given the same work. Standard library only, for the shim."""
+"""Tells whether two launchers were given the same work."""
 
 import hashlib
 import os

@@ -1,4 +1,4 @@
-"""The working folder of a job that named none. Standard library only, for the shim.
+"""The working folder of a job that named none.
 
 It lies on the agent's disk, which may be emptied or replaced between the agent's making it and the
 job's start. So the job's process makes it again if it has to.

@@ -6,7 +6,6 @@
     no rendezvous     torchrun has waited for `RENDEZVOUS_S`, and no server can still join it
 
 A shim asks its neighbours only when one of these is due, so a sound job costs one question.
-Standard library only, for the shim.
 """
 
 import os

@@ -58,11 +58,8 @@ def _leaves(value: Any) -> Iterator[tuple[str, int, list[float]]]:
             is_exact = not (flat.is_floating_point() or flat.is_complex())
             yield str(tuple(value.shape)), checksum(flat) if is_exact else 0, samples.tolist()
     elif isinstance(value, str):  # a path's folder may be the attempt's own
-        yield (
-            str(zlib.crc32(ascii(Path(value).name if value[:1] == "/" else value).encode())),
-            0,
-            [],
-        )
+        text = Path(value).name if value[:1] == "/" else value
+        yield str(zlib.crc32(ascii(text).encode())), 0, []
     elif isinstance(value, Mapping):
         for key in sorted(value, key=str):
             yield from _leaves(value[key])

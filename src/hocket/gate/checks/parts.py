@@ -63,11 +63,8 @@ def parts_of(thing: Any) -> Parts:  # noqa: C901
         return {}
     if kind.__name__ == "GenerationConfig":  # into which Seq2SeqTrainer writes the defaults
         usual: Parts = getattr(thing, "_get_default_generation_params", dict)()
-        return {
-            key: it
-            for key, it in vars(thing).items()
-            if key[0] != "_" and it not in (None, usual.get(key))
-        }
+        public = ((key, it) for key, it in vars(thing).items() if key[0] != "_")
+        return {key: it for key, it in public if it not in (None, usual.get(key))}
     if kind in _HOLDERS:
         return {f"<{at}>": it for at, it in enumerate(gc.get_referents(thing))}
     if kind is _CACHED:

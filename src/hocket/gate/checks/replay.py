@@ -15,6 +15,7 @@ import zlib
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import torch
 
@@ -98,7 +99,7 @@ class Replay:
 
     def _watch(self, owner: Any, name: str) -> None:
         """A step that calls it does not repeat, unless in another thread or on a local socket."""
-        usual, own, thread = getattr(owner, name), vars(owner).get(name), threading.current_thread()
+        usual, thread = getattr(owner, name), threading.current_thread()
 
         def watched(first: Any, *rest: Any, **more: Any) -> Any:
             is_local = getattr(first, "family", None) == socket.AF_UNIX
@@ -106,8 +107,7 @@ class Replay:
                 self._found["is_repeatable"] = False
             return usual(first, *rest, **more)
 
-        setattr(owner, name, watched)
-        self._watching.callback(lambda: setattr(owner, name, own) if own else delattr(owner, name))
+        self._watching.enter_context(patch.object(owner, name, watched))
 
 
 def _generators(model: Any) -> str:

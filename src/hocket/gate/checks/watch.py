@@ -1,6 +1,7 @@
 """Watches one training, and says why a later attempt could not resume it exactly."""
 
 import decimal
+import re
 import sys
 from collections.abc import Callable, Collection, Iterable
 from contextlib import ExitStack
@@ -99,11 +100,8 @@ class Watch:
     def begin(self, saved: dict[str, Any]) -> None:
         """Call it when the first hooks have run. It raises if this attempt must not go on."""
         self.kept = Kept(self._names.keep, self.snapshot.places, self.model)
-        hooks = [
-            name
-            for name, why in self.lasting.items()
-            if saved and "attributes" not in saved and why == FIRST_HOOK
-        ]
+        first_hooks = [name for name, why in self.lasting.items() if why == FIRST_HOOK]
+        hooks = first_hooks if saved and "attributes" not in saved else []
         self.refuse([*saved.get("unsaved", ()), *hooks])
         self.kept.restore(saved.get("kept", {}))
         restore_tensors(self.model, saved.get("tensors", {}))
@@ -239,11 +237,7 @@ def _members(optimizers: list[Any]) -> int:
 
 def _settings() -> Parts:
     modules = vars(torch.nn.modules.module) | vars(sys.modules["torch.optim.optimizer"])
-    hooks = [
-        len(it)
-        for key, it in modules.items()
-        if key.startswith("_global") and key.endswith("hooks")
-    ]
+    hooks = (len(it) for key, it in modules.items() if re.fullmatch("_global.*hooks", key))
     return {
         "torch.global_hooks": sum(hooks),
         "torch.default_dtype": torch.get_default_dtype(),
