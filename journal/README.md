@@ -21,6 +21,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [launches-and-incarnations](launches-and-incarnations.md) | How the scheduler knows what a server runs, without trusting its disk. |
 | [proving-a-job-gone](proving-a-job-gone.md) | A slot is freed only on proof that every process of its job is gone. |
 | [fencing-without-a-person](fencing-without-a-person.md) | When a silent server may be switched off. |
+| [keeping-a-failed-jobs-servers](keeping-a-failed-jobs-servers.md) | A failed job keeps its sound servers, and the planner prices their replacements. It has each lever's gain under faults. |
 | [leaving-a-sick-server](leaving-a-sick-server.md) | A job leaves a slow or failing server by itself, unless the evidence follows the job. |
 | [finding-a-bad-link](finding-a-bad-link.md) | A link is bad if probes wait there for longer than its traffic explains. |
 | [fencing-a-rack](fencing-a-rack.md) | A silent rack is switched off only if it is off already, or its jobs have stalled elsewhere. |

@@ -1,0 +1,89 @@
+# Keeping a failed job's servers
+
+**The problem.** On a full cluster one crashed rank cost a job all its servers. They went to later jobs during its backoff
+of 1 s, and it then waited for an hour or two. On a site with a few huge jobs, those trained for 70% of their time. And a
+checkpointing job with no restarts failed for good at its first lost server.
+
+## Design
+
+- The entry that ends an attempt makes its servers the job's room, in rank order. An alarm in the state machine ends that
+  after 10 minutes, whatever planner runs. A room reserves no slot, so P2 and P3 do not rest on it.
+- The room includes servers that the job cannot use. The planner sees those as vacancies, so one that reboots, or passes its
+  check again, is simply used.
+- While a dead server awaits its fence, the watchdog puts off the partial release. Otherwise the sound servers were gone a second
+  after their tasks.
+- Agents report that a task has looped. Only the first such report of an attempt enters the log. An attempt that the hardware
+  ends while it loads hands its room on: for 2,048 servers that is one fault in 25.
+- The planner counts a job in its backoff against its quota, or the tenant's next job would take that.
+- A job could be what breaks its servers. Ten faults in a row, each within a server-day, end its free restarts. A bound in
+  minutes would have caught a sound job of 16,384 servers about once in 150 days.
+
+## Each lever by itself
+
+3,000 servers for five days. Four jobs of 512 to 2,048 servers have priority and offer 60% of the capacity. Jobs and faults are
+those of [the baseline](faults-in-the-simulator.md), the stride is 32, and all columns but the first are means over the seeds.
+Jobs save hourly, unless their owners *tune* that. `bench/run outages --workloads FOLDER` switches the levers.
+
+| | goodput by seed, % | mean | huge jobs train | they first start after, min | outage: median, p90, min |
+| --- | --- | --- | --- | --- | --- |
+| no lever | 85.2, 90.9, 89.1, 87.8 | 88.2 | 70% | 45 | 40, 176 |
+| keep the servers | 85.0, 88.2, 89.8, 88.1 | 87.8 | 85% | 140 | 7.5, 8.7 |
+| [advise an interval](how-often-to-save.md) | 88.7, 91.7, 92.6, 91.1 | 91.0 | 77% | 43 | 37, 221 |
+| [leave a sick server](leaving-a-sick-server.md) | 87.8, 90.8, 90.5, 93.1 | 90.5 | 79% | 43 | 38, 187 |
+| **all three** | 92.8, 93.9, 94.3, 95.0 | **94.0** | **94.2%** | 21 | 7.5, 8.8 |
+| all three, owners tune | 92.7, 94.0, 94.7, 94.8 | 94.1 | 94.3% | 25 | 7.5, 8.7 |
+| `best-fit-expedite` | 88.8, 88.0, 91.2, 88.9 | **89.2** | 88% | 351 | 7.7, 16.5 |
+| `switches-1h-expedite` | 88.9, 87.0, 90.4, 89.4 | 88.9 | 87% | 366 | 7.4, 16.5 |
+| `best-fit-expedite`, owners tune | 91.3, 91.6, 91.8, 91.5 | 91.5 | 92% | 395 | 7.8, 17.0 |
+| `switches-1h-expedite`, owners tune | 92.1, 91.5, 93.2, 91.6 | **92.1** | 93% | 345 | 8.2, 16.7 |
+
+Other settings of Slurm were not run. Hocket's delays are the same in all its rows, with racks fenced in 70 s. What remains with
+all three, in points: broken servers 2.3, reloading 1.1, checkpoints 1.0, lost work 0.9, stops 0.4 and idle servers 0.2.
+One seed's huge jobs first started later than before any of this work (32 against 17 minutes).
+
+**Keeping alone gains no goodput**, though a prototype gained 2.1 points. It wins 1.7 points of idle servers and stops, and loses
+as much: huge jobs now run where small ones did, and with hourly saves they lose 6.1 points of work in place of 4.8. They also
+start later, since the job before them no longer drops its servers. It pays once saves are frequent.
+
+On the benchmark's own `frontier` site, on which nothing was tuned, FRONTIER
+
+**On 8 sites with no huge jobs,** two seeds each:
+
+| | goodput, % | outages | median, p90, min | over 15 min | runs, and sites, that break the guard | its mean use |
+| --- | --- | --- | --- | --- | --- | --- |
+| no lever | 90.2 | 93 | 112, 922 | 79 | 3, 0 | 0.81 |
+| keep | 90.6 | 101 | 5.5, 7.1 | 3 | 3, 0 | 0.86 |
+| all three | 90.8 | 89 | 5.5, 7.8 | 4 | 3, 0 | 0.86 |
+
+The standard error of a difference is about 0.3 points. Before this work the same runs made 90.5, and broke the guard in 2 runs and at 1 site.
+
+## What went wrong
+
+- **The latest start took the room.** The kept servers looked free, so the first job was promised them, and the restart then
+  broke that promise. With no time limits this happened at every failure. A new promise now counts the restart, and the servers that it still lacks.
+- **A new time limit broke older promises.** At first about one outage in ten on the 8 sites took hours, mostly for that
+  reason. Ignoring the promise would have let a job that crashes on purpose starve the queue. Now the limit of a checkpointing job runs on
+  across a fault, and is renewed once if the job reaches it. A restart may also go on until an overdue job's latest start. That left
+  four long outages in 89. The simulator enforces no limit, so it does not charge for that renewal.
+- The fault run then found a job that was shut down at its limit, and ran again with 0.1 s. With under 30 minutes left, it is renewed at once.
+- **Two fair swaps made a bad ring.** It passed through one rack twice, and ran 1.37 times slower in the lab. The leeway in a fair
+  cost had hidden that. A fresh placement is now tried whenever a swap would lose 1% that could be avoided.
+- A fault was learned as the end of a run, which taught the planner that the recipe is short.
+- The lab dropped its cluster's `min_run_s`, so no small job could be stopped there.
+
+We did not keep huge jobs off servers that were just repaired. Only 5 of 83 faults that hit them were on such servers.
+
+## Cost
+
+Processor seconds for the planner's round that mends a ring, in a cluster six times its size, on a busy machine:
+
+| servers | in place | an idle server | a stop | with a fresh placement forced |
+| --- | --- | --- | --- | --- |
+| 1,024 | 0.02 | 0.02 | 0.02 | 0.03 |
+| 4,096 | 0.07 | 0.05 | 0.04 | 0.10 |
+| 16,384 | 0.40 | 0.23 | 0.34 | 0.48 |
+
+With 500 jobs that keep servers at once among 23,000 stoppable ones, a round takes about 1 s, and starts 32 or stops 2.
+
+In the lab, a PyTorch job of 4 servers on a full cluster trained again 18 s after a crash, 70 s after a hang, and 58 s after a server died
+and small jobs were stopped. Each was run once, with the machine's load at 55 to 140. Of the last, 33 s went to the fence, and 11 s to the grace of ranks that were stuck.
