@@ -41,11 +41,12 @@ Other settings of Slurm were not run. Hocket's delays are the same in all its ro
 all three, in points: broken servers 2.3, reloading 1.1, checkpoints 1.0, lost work 0.9, stops 0.4 and idle servers 0.2.
 One seed's huge jobs first started later than before any of this work (32 against 17 minutes).
 
-**Keeping alone gains no goodput**, though a prototype gained 2.1 points. It wins 1.7 points of idle servers and stops, and loses
-as much: huge jobs now run where small ones did, and with hourly saves they lose 6.1 points of work in place of 4.8. They also
+**Keeping alone gains no goodput**, though a prototype gained 2.1 points. It wins 1.5 points of idle servers and stops, and loses
+as much: huge jobs now run where small ones did, and with hourly saves they lose 6.1 points of work in place of 4.6. They also
 start later, since the job before them no longer drops its servers. It pays once saves are frequent.
 
-On the benchmark's own `frontier` site, on which nothing was tuned, FRONTIER
+On the benchmark's own `frontier` site, on which nothing was tuned, Hocket makes 94.1, 93.5, 93.9 and 92.9 (mean 93.6), and huge jobs train 94% of the time.
+`best-fit-expedite` makes 87.6 there.
 
 **On 8 sites with no huge jobs,** two seeds each:
 
@@ -85,5 +86,5 @@ Processor seconds for the planner's round that mends a ring, in a cluster six ti
 
 With 500 jobs that keep servers at once among 23,000 stoppable ones, a round takes about 1 s, and starts 32 or stops 2.
 
-In the lab, a PyTorch job of 4 servers on a full cluster trained again 18 s after a crash, 70 s after a hang, and 58 s after a server died
-and small jobs were stopped. Each was run once, with the machine's load at 55 to 140. Of the last, 33 s went to the fence, and 11 s to the grace of ranks that were stuck.
+In the lab, a PyTorch job of 4 servers on a full cluster trained again 7 and 18 s after a crash, 70 s after a hang, and 52 and 58 s after a server
+died and small jobs were stopped. The machine's load was 55 to 140. Of the last, 33 s went to the fence, and 11 s to the grace of ranks that were stuck.
