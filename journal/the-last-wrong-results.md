@@ -2,7 +2,7 @@
 
 Seven wrong results and ten losses were left about the shim and the gate. For each we asked what evidence tells the good case
 from the bad one. Where there is some, it is now used. Where the two cases are the same to any observer, the line moved to
-"What cannot be prevented", with a test that is expected to fail.
+"What cannot be prevented", with a test that is expected to fail. [An independent check](#what-an-independent-check-undid) then undid the first two rows.
 
 | case | evidence now used | what is left |
 | --- | --- | --- |
@@ -43,3 +43,40 @@ Repeating that would bring discovery back, so such a checkpoint is refused by na
 | silently wrong | 3 | 0 | 37 |
 
 The last 37 lack state that 0.2 never saw. Failing a run in which anything unnamed changes later would catch some, and would fail sound runs too.
+
+## What an independent check undid
+
+| fix | what it cost | now |
+| --- | --- | --- |
+| numbers that look random | A sweep over the seeds 1337 and 2718, over commits, or over shards in temporary folders was failed. Release 0.2 ran them all. | Undone. Any difference but a time stamp or a cache makes other work. |
+| no `sh` trap above a busy program | `trap 'cp -r $TMPDIR/out ~; exit' TERM` lost its results, in order to protect a script whose trap lacks `exit`. | Undone. The bug is open, since reading or tracing the script could tell the two apart. |
+| setters with no getter | One that only a constructor names declined every stop, and so put off every advised save. | Those in constructors and `setup` do not count, nor `set_device` and `setrlimit`. |
+| a victim's last words | A download's "Connection reset by peer", or any `BrokenPipeError`, was told as a lost peer. | Only the words of gloo, NCCL and the store count. |
+
+Three more lines are open again, since evidence or a means exists: a short cut that `srun` saw, a victim that prints nothing (the kernel
+knows who closed first), and a late neighbour's bind (Landlock could refuse it).
+
+## What it found in advised saves, and in traps
+
+The first five were shown by a test that failed before its fix.
+
+- A `checkpoint-N` that the script had made, with no state of the Trainer, was taken for an advised one and deleted at the next save.
+- The Trainer's first rank ends a checkpoint without waiting for the others. If one died just then, it resumed with other random numbers, and nothing said so.
+- If the first rank's disk was full, the others hung at the Trainer's barrier for the best model. Both are mended by a barrier that carries failure after each part of a save.
+- What an `on_save` counted in `keep` depended on when Hocket had advised a save. It is now put back.
+- A trap was skipped if the grace ran out just as its shell had no child left: `prlimit` got 0 s. It first showed as one failure at a load of 246.
+- By reading: nothing was synced before it replaced the last checkpoint, which matters most for saves that are meant for power cuts. No test cuts the power.
+  A crash could also leave a sharded checkpoint under another name, or have `on_save` run again on some ranks only.
+
+On a real lab of two servers, the four recipes saved at every step, had ranks killed at random moments and were stopped once. All ended with the weights of an undisturbed run.
+
+## An image beside a data folder that is a disk of its own
+
+The files now go beside the folder, on the other disk, if that has 128 GiB free or at least as much as the folder's. Always using it could fill a small system disk.
+An unlinked file on a loop device would stay on the large disk, but dies with it, and needs `mkfs` for each job (not run).
+
+## Why the shim and the gate are not shorter
+
+Writing things once saved about 90 lines. The other cuts that were weighed each drop something that the manual promises: the second procedure
+for jobs that are not stoppable, trainers that have only a handler, `SaveSignal`, checks before training, clocks, and checkpoints of 0.2.
+One client for the messenger would save about 35 lines, but puts a blocking pipe on the path by which 16,384 servers agree (not built).

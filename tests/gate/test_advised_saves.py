@@ -182,3 +182,15 @@ if (folder / "last").exists():
 """
     job = run(tmp_path, script("habits", "Lightning", habit), [5], advised=True)
     assert (job.error, job.steps) == ("", 10)
+
+
+@frameworks
+@pytest.mark.slow
+def test_what_a_hook_of_the_save_counts_does_not_depend_on_the_advice(tmp_path):
+    hook = "def on_save(self, args, state, control, **more): saves.append(state.global_step)"
+    habit = "saves, options = [], dict(save_steps=4)\nkeep.append('saves')\n"
+    text = script(
+        "habits", "Trainer", f"{habit}def after(model): return saves{with_callback(hook)}"
+    )
+    job, whole = run(tmp_path / "advised", text, advised=True), run(tmp_path / "whole", text)
+    assert (job.error, job.results) == ("", whole.results)

@@ -141,10 +141,12 @@ class Stopper:
                 print(f"hocket: an advised save is put off: {explain(objections)}", file=sys.stderr)
             self._stops.note_saved()
             return
-        draws = get_draws([torch.default_generator])
+        kept, generators = self._watch.kept, [torch.default_generator]
+        draws, before = get_draws(generators), kept.state_if_any()
         with self._stops.saving():
             self._save(save, objections)
-        set_draws([torch.default_generator], draws)  # no result may depend on when it saved
+        set_draws(generators, draws)  # no result may depend on when it saved
+        kept.restore(dict(before.items() - kept.state_if_any().items()))
 
     def _save(self, save: Save, objections: Objections) -> str:
         """Returns this rank's failure. If no rank has one, the next step is recorded."""
