@@ -14,6 +14,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [gate-budget](gate-budget.md) | A job's gate sets aside any plan that harms it. |
 | [watching-the-backward-pass](watching-the-backward-pass.md) | The PyTorch hook holds the backward pass, and never sends gradients itself. |
 | [planning-from-matrices](planning-from-matrices.md) | The planner works from each job's traffic matrix, and learns it by recipe. |
+| [planning-on-pods](planning-on-pods.md) | The core is a second tier of the same kind, and only a shortlist of racks is priced. |
 | [steering-by-source-ports](steering-by-source-ports.md) | Flows are steered over spines by their source ports, with no hook into switches. |
 | [a-queue-with-a-promise](a-queue-with-a-promise.md) | The first job in the queue has a latest start, and the planner is free within that. |
 | [when-a-stop-pays](when-a-stop-pays.md) | When it pays to stop a job and move it. |

@@ -28,12 +28,4 @@ The simulator sums a tier's loads with one function, called for racks and for po
   92.8, 70.9 and 76.9. On the first, `hocket` made 96.7, `tidy` 94.0, `switches` 93.3, `cassini` 93.2,
   `first-fit` 86.7 and `ideal` 98.3. Each is one run at a stride of 400.
 
-## Not done
-
-1. Hocket's placement does not know pods. Restrict `Holes` to each of the tightest few pods in
-   `Placer.drafts`, and price a draft's cut on the core.
-2. Give pods lanes in `Loads`. Until then `hindrance` leaves out the core, so a burst that the core
-   slows may be learned as a long one. Flows between pods are not pinned, since the spine search
-   favours low numbers, which meet at the same cores.
-3. The baselines that also wait for the fewest racks within a pod, and segments.
-4. Live sites, which [came later](pods-in-real-bytes.md).
+[Planning on pods](planning-on-pods.md) is what was built on this.
