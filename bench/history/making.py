@@ -108,7 +108,7 @@ def _make_part(file: Path, first: int, year: Year) -> Counter[str]:
         counts[owner] += 1
     with closing(Database.open(file, "rwc").made()) as database:
         database.sql.executescript("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF")
-        for index in "by_number", "by_name", "by_key", "by_user":
+        for index in "by_number", "by_number_twin", "by_name", "by_key", "by_key_twin", "by_user":
             database.sql.execute(f"DROP INDEX {index}")
         with database.transaction():
             database.put(some, {})

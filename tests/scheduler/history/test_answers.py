@@ -31,12 +31,12 @@ HELD = {"hold": True, "workdir": "/", "login_env": {"TOKEN": SECRET}}
 
 
 @pytest.fixture
-def site(tmp_path, monkeypatch):
+def site(tmp_path, monkeypatch, request):
     monkeypatch.setattr(messages, "AGENT_SILENT_S", 1e6)
     monkeypatch.setattr(keeper, "HISTORY_ROUND_S", timeouts.RETRY_S)
     monkeypatch.setattr(disk, "SPARED_BYTES", 0)
     monkeypatch.setattr(history, "READING_S", 1e12)
-    with Served(tmp_path, replicas=3) as running:
+    with Served(tmp_path, replicas=getattr(request, "param", 3)) as running:
         yield running
 
 

@@ -32,6 +32,9 @@ class SimulatedDisk(Disk):
     async def read(self, lane, work):
         return await self.write(work)
 
+    async def salvage(self, span):
+        return False
+
     def check_room(self):
         if self._platter.full:
             raise OSError("its disk is full")

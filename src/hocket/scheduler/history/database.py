@@ -5,12 +5,16 @@ Only `records` and `scripts` hold anything of their own. The other tables are fo
 A disk may be old, or hold records that a restore has since forgotten, so no record counts just for
 being here. `breaks` lists those that do not follow from the one before them. That makes it quick
 to find the latest that is lacking, going back from the link that the state names.
+
+SQLite has no checksums, and a damaged index would say that a job or a key does not exist. So those
+two indexes have twins, which must agree with them.
 """
 
 import sqlite3
 import zlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Literal
 
@@ -19,7 +23,7 @@ from hocket.model.arrays import split_id
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.history import records
-from hocket.scheduler.history.records import Envelope, Record, Span
+from hocket.scheduler.history.records import DamagedFile, Envelope, Record, Span
 from hocket.scheduler.replication.peers import Page
 
 SEARCHED_CHARACTERS = 4096  # of a job's name and command
@@ -46,8 +50,10 @@ _SCHEMA = """
         submitted_s, finished_s, text
     );
     CREATE INDEX IF NOT EXISTS by_number ON jobs (number, element);
+    CREATE INDEX IF NOT EXISTS by_number_twin ON jobs (number, element);
     CREATE INDEX IF NOT EXISTS by_name ON jobs (name, number, element);
-    CREATE INDEX IF NOT EXISTS by_key ON jobs (key) WHERE element < 0;
+    CREATE INDEX IF NOT EXISTS by_key ON jobs (key, user) WHERE element < 0;
+    CREATE INDEX IF NOT EXISTS by_key_twin ON jobs (key, user) WHERE element < 0;
     CREATE INDEX IF NOT EXISTS by_user ON jobs (
         user, number, element, states, submitted_s, finished_s, tenant, pool, text
     ) WHERE element < 0;
@@ -66,6 +72,20 @@ _NOTE_BREAKS = """
     LEFT JOIN records AS before ON before.serial = own.serial - 1
     WHERE own.serial BETWEEN ? AND ? AND before.chain IS NOT own.previous
 """
+_INDEXED = {  # by index: which rows it has, and its columns
+    "by_number": ("TRUE", "number, element"),
+    "by_name": ("TRUE", "name, number, element"),
+    "by_key": ("element < 0", "key, user"),
+    "by_user": (
+        "element < 0",
+        "user, number, element, states, submitted_s, finished_s, tenant, pool, text",
+    ),
+}
+_NOT_INDEXED = " OR ".join(
+    f"({rows} AND NOT EXISTS (SELECT 1 FROM jobs INDEXED BY {index} WHERE {rows} AND"
+    f" +serial = own.serial AND ({columns}) IS (own.{columns.replace(', ', ', own.')})))"
+    for index, (rows, columns) in _INDEXED.items()
+)
 
 
 def state_bits(states: Iterable[JobState]) -> int:
@@ -92,6 +112,7 @@ def sealed_scripts(texts: Mapping[str, bytes]) -> dict[str, bytes]:
 class Database:
     def __init__(self, sql: sqlite3.Connection) -> None:
         self.sql = sql
+        sql.text_factory = partial(str, errors="replace")  # so that `check` can mend it
 
     @classmethod
     def open(cls, file: Path, mode: Literal["ro", "rwc"]) -> "Database":
@@ -121,7 +142,10 @@ class Database:
         while link and self.has(link):
             query = "SELECT serial - 1, previous FROM breaks JOIN records USING (serial)"
             query += " WHERE serial <= ? ORDER BY serial DESC LIMIT 1"
-            link = span.first_from(Link(*self.sql.execute(query, [link.serial]).fetchone()))
+            found = self.sql.execute(query, [link.serial]).fetchone()
+            if not found or found[0] >= link.serial:
+                raise DamagedFile
+            link = span.first_from(Link(*found))
         return link
 
     def rest_before(self, serial: int) -> Link:
@@ -142,6 +166,11 @@ class Database:
             page.records.append(sealed)
             link, size_bytes = envelope.previous, size_bytes + len(sealed)
         return page
+
+    def sealed(self, serial: int) -> bytes:
+        """Not yet checked, and empty if it is not here."""
+        found = self.sql.execute("SELECT sealed FROM records WHERE serial = ?", [serial]).fetchone()
+        return found[0] if found else b""
 
     def script_of(self, envelope: Envelope) -> bytes:
         """Sealed, and checked."""
@@ -217,6 +246,8 @@ class Database:
         query += " USING (serial) WHERE serial > ? ORDER BY serial LIMIT ?"
         serial, found = 0, self.sql.execute(query, [after, CHECKED_A_STEP]).fetchall()
         for previous, chain, sealed, *listed, serial in found:
+            if sealed != self.sealed(serial):  # its row is out of order, so it cannot be deleted
+                raise DamagedFile
             envelope = records.envelope_of(sealed, serial)
             scripts = {envelope.script: self.script_of(envelope)} if envelope.script else {}
             is_whole = (envelope.previous.chain, envelope.link.chain) == (previous, chain)
@@ -224,6 +255,10 @@ class Database:
                 is_whole &= listing(serial, job) == tuple(listed)
             if not is_whole:
                 self.put([Record(envelope, sealed, envelope.content())], scripts)
+        self._note_breaks(after + 1, serial)
+        query = f"SELECT 1 FROM jobs AS own WHERE serial BETWEEN ? AND ? AND ({_NOT_INDEXED})"
+        if self.sql.execute(query, [after + 1, serial]).fetchone():
+            raise DamagedFile
         return serial
 
     def _links_from(self, serial: int) -> list[Link]:

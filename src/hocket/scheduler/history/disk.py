@@ -13,7 +13,9 @@ from itertools import count
 from pathlib import Path
 from typing import Literal, TypeVar
 
+from hocket.scheduler.history import salvage
 from hocket.scheduler.history.database import Database
+from hocket.scheduler.history.records import Span
 from hocket.store.managed.disk import sync
 
 logger = logging.getLogger(__name__)
@@ -26,11 +28,7 @@ SPARED_BYTES = 500_000_000  # of the disk, for the store's member, without which
 
 _THREADS: dict[Lane, int] = {"writes": 1, "lookups": 2, "surveys": 2}
 _STEPS_BETWEEN_LOOKS = 1_000_000  # of a query, at whether anyone still waits for it
-
-
-def is_corruption(error: Exception) -> bool:
-    code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-    return code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+_SALVAGED_A_STEP = 2_000
 
 
 class Disk:
@@ -39,6 +37,7 @@ class Disk:
         self._lanes = {lane: ThreadPoolExecutor(n, "history") for lane, n in _THREADS.items()}
         self._database: Database | None = None  # for writes
         self._opened: os.stat_result
+        self._salvaged: dict[Path, int] = {}  # the last serial that was looked for in each file
 
     async def write(self, work: Callable[[Database], T]) -> T:
         """In one transaction, which is on the disk when this returns."""
@@ -58,8 +57,12 @@ class Disk:
             given_up.set()
 
     async def set_aside(self) -> None:
-        """Keeps a file that SQLite cannot read under another name. The next write begins anew."""
+        """Keeps a damaged file under another name. The next write begins anew."""
         await self._run("writes", self._set_aside)
+
+    async def salvage(self, span: Span) -> bool:
+        """Copies some records from a file that was set aside. Returns whether there was one."""
+        return await self._run("writes", lambda: self._salvage(span))
 
     def check_room(self) -> None:
         if (free_bytes := shutil.disk_usage(self.file.parent).free) < SPARED_BYTES:
@@ -101,9 +104,29 @@ class Disk:
 
     def _set_aside(self) -> None:
         self._close()
-        names = (self.file.with_name(f"damaged-{number}.db") for number in count(1))
-        kept = next(name for name in names if not name.exists())
-        for suffix in "-wal", "-shm", "":
-            with suppress(FileNotFoundError):
-                Path(f"{self.file}{suffix}").rename(f"{kept}{suffix}")
-        logger.error("The history's file is damaged. It is kept as %s, and fetched anew.", kept)
+        _rename(self.file, "salvaging")
+        logger.error("The history's file is damaged. Copying what can be read to a new one.")
+
+    def _salvage(self, span: Span) -> bool:
+        if (file := min(self.file.parent.glob("salvaging-*.db"), default=None)) is None:
+            return False
+        first = self._salvaged.get(file, span.expired) + 1
+        page = salvage.readable(file, serials := range(first, first + _SALVAGED_A_STEP))
+        if page and (page.records or first <= span.head.serial):
+            self.check_room()
+            self._write(lambda database: database.take(page, span))
+            self._salvaged[file] = serials[-1]
+        else:
+            self._salvaged.pop(file, None)
+            logger.info("The damaged file is kept as %s.", _rename(file, "damaged"))
+        return True
+
+
+def _rename(file: Path, prefix: str) -> Path:
+    names = (file.with_name(f"{prefix}-{number}.db") for number in count(1))
+    new = next(name for name in names if not name.exists())
+    for suffix in "-wal", "-shm", "":
+        with suppress(FileNotFoundError):
+            Path(f"{file}{suffix}").rename(f"{new}{suffix}")
+    sync(file.parent)
+    return new

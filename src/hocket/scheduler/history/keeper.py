@@ -2,8 +2,8 @@
 
 Each replica writes the state's oldest records to its own disk, and tells the others the last one's
 link. Equal links mean equal records, so one that has diverged is no copy. Whoever sees a majority
-proposes `Stored`. A replica whose history is not whole is no copy either, and answers nothing from
-it, until it has fetched what it lacks from the others.
+proposes `Stored`. A replica whose history is not whole is no copy either, until it has fetched what
+it lacks from the others. If none has that, they go on storing, so that the state does not fill.
 """
 
 import asyncio
@@ -15,6 +15,9 @@ from functools import partial
 from itertools import islice
 from typing import TypeVar
 
+from msgspec.structs import replace
+
+from hocket.scheduler.core.jobs.admission import has_room
 from hocket.scheduler.core.jobs.history import unstored
 from hocket.scheduler.core.state.commands import GiveUpHistory, Refused, Stored
 from hocket.scheduler.core.state.history_marks import Link, Reading
@@ -23,9 +26,10 @@ from hocket.scheduler.core.state.scripts import name_in
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history import records
 from hocket.scheduler.history.database import Database, sealed_scripts
-from hocket.scheduler.history.disk import Disk, Lane, is_corruption
+from hocket.scheduler.history.disk import Disk, Lane
 from hocket.scheduler.history.queries import Queries
-from hocket.scheduler.history.records import DamagedRecord, Span
+from hocket.scheduler.history.records import DamagedFile, DamagedRecord, Span
+from hocket.scheduler.history.salvage import is_corruption
 from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.replication.peers import (
     AskHistory,
@@ -59,7 +63,7 @@ RECENT_BYTES = 20_000_000  # of finished jobs; beyond that they leave the state 
 MOST_JOB_BYTES = 700_000_000  # in the state, finished or not; the store must hold two snapshots
 RECORDS_A_ROUND = 1_000
 
-_FAULTS = sqlite3.Error, OSError, DamagedRecord
+_FAULTS = sqlite3.Error, OSError, DamagedRecord, DamagedFile
 
 
 class Keeper:
@@ -98,12 +102,17 @@ class Keeper:
         held = self._holdings().get(replica, HistoryHeld())
         if not held.lacking:
             return held.fault
-        first, last = held.link.serial + 1, held.lacking.serial
+        first, last = max(held.rest.serial, self.span.expired) + 1, held.lacking.serial
+        if self._all_lack(held.lacking):
+            advice = "run `hocket store restore-history`, or else `hocket give-up-history`"
+            return f"it lacks records {first:,} to {last:,}, which no replica has; {advice}"
         return f"it lacks records {first:,} to {last:,}, and is asking the others for them"
 
-    def check_room(self) -> None:
-        """Finished jobs stay in the state while they cannot be stored, so no more may come."""
-        if self.state.finished_bytes + self.state.active_bytes > MOST_JOB_BYTES:
+    def check_room(self, user: str) -> None:
+        """Finished jobs stay in the state while they cannot be stored, and use their user's room."""
+        state = self.state
+        held_bytes = state.finished_bytes_of[user] + state.active_bytes_of[user]
+        if not has_room(held_bytes, 0, state.finished_bytes + state.active_bytes, MOST_JOB_BYTES):
             why = "submissions must wait until most replicas have stored the finished jobs"
             raise Refused("retry_later", f"{why}; if that lasts, see `hocket doctor`")
 
@@ -131,11 +140,22 @@ class Keeper:
             case HistoryPage(question, page):
                 self._pages.answer(question, page)
 
-    async def ask(self, lane: Lane, question: Callable[[Queries], T]) -> T:
-        """Of all the records that have left the state by now, and perhaps of later ones."""
+    async def ask(
+        self,
+        lane: Lane,
+        question: Callable[[Queries], T],
+        is_found: Callable[[T], bool] | None = None,
+    ) -> T:
+        """Of all the records that have left the state by now, and perhaps of later ones.
+
+        While some are lacking, the only answer is one that `is_found` in those that follow them.
+        """
 
         def answer(span: Span, database: Database) -> list[T]:
-            return [] if database.lacking(span) else [question(Queries(database, span))]
+            if not (lacking := database.lacking(span)):
+                return [question(Queries(database, span))]
+            later = Queries(database, span._replace(expired=lacking.serial))
+            return [found] if is_found and is_found(found := question(later)) else []
 
         deadline_s = now_s() + HISTORY_AWAITED_S
         while not (answers := await self._read(lane, partial(answer, self.span))):
@@ -170,7 +190,7 @@ class Keeper:
                 raise Refused("conflict", f"replica {replica} may have more of the history: {why}")
         if (lacking := holdings[0].lacking) is None:
             raise Refused("conflict", "the history is whole, so there is nothing to give up")
-        rest = max((held.link for held in holdings.values()), key=lambda link: link.serial)
+        rest = max((held.rest for held in holdings.values()), key=lambda link: link.serial)
         return GiveUpHistory(lacking.serial, rest)
 
     async def _read(self, lane: Lane, work: Callable[[Database], T]) -> T:
@@ -192,9 +212,16 @@ class Keeper:
             span = self.span
             if span.head != self._head:
                 self._forget_written(span.head)
+            if await self._disk.salvage(span):
+                self._hold(HistoryHeld(fault="it is copying what is left of a damaged file"))
+                return True
             if lacking := await self._disk.write(lambda database: database.lacking(span)):
-                return await self._fetch(lacking, span)
-            await self._store()
+                if await self._fetch(lacking, span):
+                    return True
+                if not self._all_lack(lacking):
+                    return False
+                await self._disk.write(lambda it: it.check(lacking.serial - 1))  # a bad row?
+            await self._store(self._held if lacking else HistoryHeld())
             return await self._tidy()
         except Exception as error:  # the replica goes on without a history, whatever is wrong
             self._written = []
@@ -205,8 +232,8 @@ class Keeper:
     async def _clear_damage(self) -> None:
         if damage := self._damage:
             self._written = []
+            self._hold(HistoryHeld(fault=str(damage)))
             if isinstance(damage, DamagedRecord):
-                logger.error("Fetching it again, because %s.", damage)
                 await self._disk.write(lambda it: it.set_aside(damage.serial))
             else:
                 await self._disk.set_aside()
@@ -218,15 +245,24 @@ class Keeper:
         self._head, self._most_since_s = head, math.inf
 
     async def _fetch(self, lacking: Link, span: Span) -> bool:
-        self._written = []
+        if not self._all_lack(lacking):
+            self._written = []
         rest = await self._disk.write(lambda database: database.rest_before(lacking.serial))
-        self._hold(HistoryHeld(rest, lacking))
+        self._hold(HistoryHeld(self._last_written, lacking, rest))
         reached = filter(self._peers.reaches, self._peers.others)
         for peer in sorted(reached, key=lambda peer: bool(self.trouble(peer))):
             page = await self._pages.ask(partial(self._ask_for, peer, lacking), HISTORY_PAGE_S)
             if page and page.records:
                 return await self._disk.write(partial(self._take, page, span)) != lacking
         return False
+
+    def _all_lack(self, link: Link) -> bool:
+        lacked = [held.lacking for held in self._holdings().values()]
+        return lacked == [link] * self._peers.replicas
+
+    @property
+    def _last_written(self) -> Link:
+        return self._written[-1][1] if self._written else self._head
 
     def _ask_for(self, peer: int, link: Link, question: int) -> None:
         self._peers.send(peer, AskHistory(question, link))
@@ -245,7 +281,7 @@ class Keeper:
                 page = Page([], {})
             self._peers.send(peer, HistoryPage(asked.question, page))
 
-    async def _store(self) -> None:
+    async def _store(self, held: HistoryHeld) -> None:
         if len(due := self._due()) > len(self._written):
             if len(due) < RECORDS_A_ROUND:  # or a stream would cost an entry for every few jobs
                 await asyncio.sleep(self._stored_s + HISTORY_ROUND_S - now_s())
@@ -258,10 +294,9 @@ class Keeper:
             written.clear()  # the state was loaded anew
         new = [(one, _script_of(one, texts)) for one in due[len(written) :]]
         scripts = {name: texts[name] for _, name in new if name}
-        last = written[-1][1] if written else self._head
         self._stored_s = now_s() if new else self._stored_s
-        written += await self._disk.write(partial(self._put, last, new, scripts))
-        self._hold(HistoryHeld(written[-1][1] if written else self._head))
+        written += await self._disk.write(partial(self._put, self._last_written, new, scripts))
+        self._hold(replace(held, link=self._last_written))
 
     def _put(
         self,
@@ -336,7 +371,9 @@ class Keeper:
         head = self.span.head
         own = {link for _, link in self._written if link.serial > head.serial}
         sound = [
-            held.link for held in self._holdings().values() if not (held.fault or held.lacking)
+            held.link
+            for held in self._holdings().values()
+            if not held.fault and (not held.lacking or self._all_lack(held.lacking))
         ]
         copies = sorted((link for link in sound if link in own), key=lambda link: -link.serial)
         if len(copies) <= (half := self._peers.replicas // 2):

@@ -15,7 +15,7 @@ from hocket.scheduler.core.state.history_marks import Reading
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.history import records
 from hocket.scheduler.history.database import BLOCK_JOBS, Database, state_bits
-from hocket.scheduler.history.records import DamagedRecord, Span
+from hocket.scheduler.history.records import DamagedFile, DamagedRecord, Span
 
 Place = tuple[int, int]  # a job's number and element
 _NUMBER = re.compile("[1-9][0-9]{0,17}")
@@ -47,14 +47,13 @@ class Queries:
         """With its whole script. An element that was never made has only its array's record."""
         if (place := place_of(job_id)) is None:
             return None
-        for serial, *_ in self._select("by_number", "number = ? AND element = ?", place):
-            return self._job(serial, with_script=True)
+        if job := self._only("by_number", "number = ? AND element = ?", place):
+            return job
         array = self.job(str(place[0])) if place[1] >= 0 else None
         return array and elements.unmade_of(array, job_id)
 
     def made_by(self, user: str, key: str) -> Job | None:
-        found = self._select("by_key", "element < 0 AND key = ? AND user = ?", [key, user])
-        return next((self._job(serial, with_script=True) for serial, *_ in found), None)
+        return self._only("by_key", "element < 0 AND key = ? AND user = ?", [key, user])
 
     def jobs(self, query: JobQuery, pools: Sequence[str], arrays: Collection[str]) -> list[Job]:
         """The newest that match, and one more than the limit. They lack their scripts.
@@ -62,10 +61,11 @@ class Queries:
         `pools` are the ways to name the query's pool. `arrays` are those in the state that have the
         query's name, whose elements are not listed apart.
         """
-        return [
-            self._job(serial, with_script=False)
-            for serial in islice(self._serials(query, pools, arrays), query.limit + 1)
-        ]
+        serials = islice(self._serials(query, pools, arrays), query.limit + 1)
+        found = [self._job(serial, with_script=False) for serial in serials]
+        if query.user and any(job.user != query.user for job in found):
+            raise DamagedFile
+        return found
 
     def readings_around(self, at_s: float) -> list[Reading]:
         """The last up to this date and the first after it, of those that exist."""
@@ -111,6 +111,13 @@ class Queries:
             befores.append((0 if high is None else BLOCK_JOBS * (high + 1), -1))
         return first, min(befores)
 
+    def _only(self, index: str, where: str, values: Sequence[object]) -> Job | None:
+        query = f"SELECT serial FROM jobs INDEXED BY {{}} WHERE {self._counts} AND {where}"
+        found = self._sql.execute(query.format(index), values).fetchall()
+        if found != self._sql.execute(query.format(f"{index}_twin"), values).fetchall():
+            raise DamagedFile
+        return self._job(found[0][0], with_script=True) if found else None
+
     def _is(self, number: int, name: str | None) -> bool:
         where = "number = ? AND element = -1 AND name = ?"
         return any(self._select("by_number", where, [number, name]))
@@ -122,8 +129,7 @@ class Queries:
         return self._sql.execute(f"{select} WHERE {self._counts} AND {where}", values)
 
     def _envelope(self, serial: int) -> records.Envelope:
-        found = self._sql.execute("SELECT sealed FROM records WHERE serial = ?", [serial])
-        return records.envelope_of((found.fetchone() or [None])[0], serial)
+        return records.envelope_of(self._database.sealed(serial), serial)
 
     def _job(self, serial: int, *, with_script: bool) -> Job:
         envelope = self._envelope(serial)

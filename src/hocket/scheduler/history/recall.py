@@ -32,7 +32,7 @@ async def find(history: Keeper, job_id: str) -> Job:
     if job := elements.known(history.state, job_id):
         return replace(job, stored_spec=history.state.scripts.whole(job.spec))
     if _may_be_stored(history.state, job_id):
-        job = await history.ask("lookups", lambda queries: queries.job(job_id))
+        job = await history.ask("lookups", lambda queries: queries.job(job_id), bool)
     return job or history.state.job(job_id)
 
 
@@ -53,7 +53,7 @@ async def submit(history: Keeper, write: Write, whole: Submit) -> Acknowledgemen
 
     It may have to look again, since jobs go on leaving the state meanwhile.
     """
-    history.check_room()
+    history.check_room(whole.user)
     spec, shared = admission.split(history.state, whole)
     whole = replace(whole, spec=spec, shared=shared)
     command = _without_what_is_known(history.state, whole)
@@ -84,7 +84,7 @@ async def _mended(
     account = history.state.ledger.accounts.get(user)
     if refusal.problem.code == "key_expired" and account and account.last_stored > recalled.serial:
         serial = history.span.head.serial
-        if job := await history.ask("lookups", lambda it: it.made_by(user, command.key)):
+        if job := await history.ask("lookups", lambda it: it.made_by(user, command.key), bool):
             return admission.duplicate(job, command)
         return replace(command, recalled=Recalled(serial, recalled.ended))
     return command
@@ -103,7 +103,8 @@ async def _ended(history: Keeper, command: Submit) -> dict[str, Ended]:
     state = history.state
     jobs = {one.job: elements.known(state, one.job) for one in dependencies.of(command.spec)}
     if gone := [name for name, job in jobs.items() if not job and _may_be_stored(state, name)]:
-        jobs |= await history.ask("lookups", lambda it: {name: it.job(name) for name in gone})
+        found = await history.ask("lookups", lambda it: list(map(it.job, gone)), all)
+        jobs.update(zip(gone, found, strict=True))
     return {
         name: Ended(job.user, job.state) for name, job in jobs.items() if job and job.is_finished
     }

@@ -27,6 +27,11 @@ class DamagedRecord(HocketError):
         self.serial = serial
 
 
+class DamagedFile(HocketError):
+    def __init__(self) -> None:
+        super().__init__("the tables of the history's file disagree")
+
+
 class Span(NamedTuple):
     """The records that a history must have."""
 

@@ -97,8 +97,9 @@ class Revoked(Struct, frozen=True, tag=True):
 
 
 class HistoryHeld(Struct, frozen=True, tag=True):
-    link: Link = Link()  # the last record on its disk; if it lacks one, the last before that
+    link: Link = Link()  # the last record that it has written
     lacking: Link | None = None
+    rest: Link = Link()  # the last that it has before that
     fault: str = ""
 
 

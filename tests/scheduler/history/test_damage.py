@@ -1,0 +1,166 @@
+"""Damage to a history's file costs only the records that it hits, and never gives a wrong answer."""
+
+import asyncio
+import sqlite3
+from contextlib import closing, suppress
+from random import Random
+
+import pytest
+from msgspec import json
+from msgspec.structs import replace
+
+from hocket.model import api, routes
+from hocket.model.spec import JobSpec, new_key
+from hocket.scheduler.core.state.commands import Cancel
+from hocket.scheduler.core.state.history_marks import Link
+from hocket.scheduler.history import disk, keeper, records
+from hocket.scheduler.history.database import Database
+from hocket.scheduler.history.queries import Queries
+from hocket.scheduler.history.records import Span
+from tests.scheduler.core.driver import Driver
+from tests.scheduler.history.test_answers import HELD, site, store_all, troubles
+from tests.scheduler.served import request
+from tests.waiting import eventually
+
+__all__ = ["site"]
+
+PAGE_BYTES = 4096
+
+
+def written(folder, count):
+    """Returns the file, its span and its jobs."""
+    driver, link, made = Driver(), Link(), []
+    for number in range(count):
+        job = driver.submit(JobSpec(("train",)), f"key-{number:04}")
+        driver.do(Cancel(job, "alice"))
+        made.append(records.after(link, driver.state.jobs[job]))
+        link = made[-1].envelope.link
+    with closing(Database.open(folder / disk.FILE, "rwc").made()) as database:
+        with database.transaction():
+            database.put(made, {})
+    return folder / disk.FILE, Span(link, 0, {}), [one.content for one in made]
+
+
+def pages_of(file, name):
+    with closing(sqlite3.connect(file)) as sql:
+        query = "SELECT pageno FROM dbstat WHERE name = ? AND pagetype = 'leaf' ORDER BY path"
+        return [PAGE_BYTES * (number - 1) for (number,) in sql.execute(query, [name])]
+
+
+def overwrite(file, offset, data):
+    with file.open("r+b") as opened:
+        opened.seek(offset)
+        opened.write(data)
+
+
+@pytest.mark.parametrize("name", ["by_key", "by_number", "by_user", "jobs", "records"])
+def test_a_flipped_bit_never_hides_a_job_or_its_key(tmp_path, name):
+    file, span, jobs = written(tmp_path, 30)
+    whole, random, pages = file.read_bytes(), Random(name), pages_of(file, name)
+    used = [at for page in pages for at in range(page, page + PAGE_BYTES) if whole[at]]
+    for at in random.sample(used, 100):
+        file.write_bytes(whole)
+        overwrite(file, at, bytes([whole[at] ^ 1 << random.randrange(8)]))
+        with closing(Database.open(file, "ro")) as database:
+            queries = Queries(database, span)
+            for job in jobs:
+                with suppress(*keeper._FAULTS):
+                    assert queries.made_by(job.user, job.key).id == job.id
+                with suppress(*keeper._FAULTS):
+                    assert queries.job(job.id).key == job.key
+
+
+@pytest.mark.parametrize("name", ["by_user", "by_name", "jobs"])
+def test_reading_back_finds_a_row_that_has_changed(tmp_path, name):
+    file, span, jobs = written(tmp_path, 3)
+    (page,) = pages_of(file, name)
+    text = b"alice" if name == "by_user" else jobs[0].spec.name.encode() or b"\x03"
+    overwrite(file, file.read_bytes().rindex(text, page, page + PAGE_BYTES), b"\xff")
+
+    async def mend(folder):
+        try:
+            await folder.write(lambda database: database.check(0))
+        except keeper._FAULTS as error:
+            assert keeper.is_corruption(error)
+            await folder.set_aside()
+        while await folder.salvage(span):
+            pass
+        return await folder.write(lambda it: it.sql.execute("PRAGMA integrity_check").fetchall())
+
+    with closing(disk.Disk(tmp_path)) as folder:
+        assert asyncio.run(mend(folder)) == [("ok",)]
+    with closing(Database.open(file, "ro")) as database:
+        assert len(Queries(database, span).jobs(api.JobQuery(user="alice"), [], [])) == 3
+
+
+def finish(site, monkeypatch, count):
+    """Returns their submissions, by job, once they are in the history."""
+    alice, made = site.client("alice"), {}
+    for _ in range(count):
+        submission = api.Submission(new_key(), JobSpec(("x",), **HELD))
+        made[job := alice.call(routes.SUBMIT, submission).job] = submission
+        alice.cancel(job)
+    store_all(site, monkeypatch)
+    return made
+
+
+def files(site):
+    return [site.data_folder(n) / "history" / disk.FILE for n in range(len(site.site.replicas))]
+
+
+@pytest.mark.parametrize(
+    ("site", "name"), [(1, "by_number"), (1, "jobs"), (3, "records")], indirect=["site"]
+)
+def test_a_bad_page_on_every_disk_loses_nothing_that_can_be_read(site, monkeypatch, name):
+    made = finish(site, monkeypatch, 40)
+    eventually(lambda: all(site.client("alice", n).jobs().jobs for n in range(len(files(site)))))
+    site.__exit__()
+    for number, file in enumerate(files(site)):
+        with closing(sqlite3.connect(file)) as sql:
+            sql.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        overwrite(file, pages_of(file, name)[number], b"?" * PAGE_BYTES)
+    site.again().__enter__()
+    for replica in range(len(files(site))):
+        alice = site.client("alice", replica)
+        assert all(alice.status(job).state == "cancelled" for job in made)
+        assert all(alice.call(routes.SUBMIT, one).job == job for job, one in made.items())
+
+
+@pytest.mark.parametrize("site", [1, 3], indirect=True)
+def test_a_record_that_all_have_lost_does_not_stop_the_history(site, monkeypatch):
+    _, lost, newer = finish(site, monkeypatch, 3)
+    eventually(lambda: all(site.client("alice", n).jobs().jobs for n in range(len(files(site)))))
+    site.__exit__()
+    for file in files(site):
+        with closing(sqlite3.connect(file)) as sql, sql:
+            sql.execute("UPDATE records SET sealed = substr(sealed, 2) WHERE serial = 3")
+    site.again().__enter__()
+    eventually(lambda: all("3 to 3, which no replica has" in each for each in troubles(site)))
+
+    ((later, submission),) = finish(site, monkeypatch, 1).items()
+    alice = site.client("alice")
+    assert {alice.status(job).state for job in (newer, later)} == {"cancelled"}
+    assert alice.call(routes.SUBMIT, submission).job == later
+    assert alice.submit(JobSpec(("x",), dependency=f"afterany:{newer}:{later}", **HELD))
+    connection = site.http(site.site.person("alice"))
+    assert request(connection, "GET", f"/v1/jobs/{lost}")[0] == 503
+    unused = replace(submission, key=submission.key.replace(".", ".unused", 1))
+    assert request(connection, "POST", "/v1/jobs", json.encode(unused))[0] == 503
+
+    assert "without 1 of" in site.client().call(routes.GIVE_UP_HISTORY, api.Input()).message
+    assert len(alice.jobs(api.JobQuery(state="finished")).jobs) == 3
+
+
+@pytest.mark.parametrize("site", [1], indirect=True)
+def test_a_flood_that_cannot_be_stored_keeps_out_only_its_user(site, monkeypatch):
+    monkeypatch.setattr(disk, "SPARED_BYTES", 2**62)
+    monkeypatch.setattr(keeper, "MOST_JOB_BYTES", 30_000)
+    connection, spec = site.http(site.site.person("alice")), JobSpec(("x",), **HELD)
+    while True:
+        body = json.encode(api.Submission(new_key(), spec))
+        status, answer = request(connection, "POST", "/v1/jobs", body)
+        if status != 200:
+            break
+        site.client("alice").cancel(json.decode(answer)["job"])
+    assert b"hocket doctor" in answer
+    assert request(site.http(site.site.person("bob")), "POST", "/v1/jobs", body)[0] == 200
