@@ -24,7 +24,7 @@ def lost_copies(scene: Scene, how: Amnesia) -> None:
         faults.cut_power(replicas=[replica])
         faults.swap_disks([rig.lab.replicas[replica]], how)
         faults.restart(rig.lab.replicas[replica], rig.lab.replicas[c])
-        _ask_everywhere(scene, jobs)
+        ask_everywhere(scene, jobs)
         expect("a whole cluster", lambda: not rig.ailing())
 
 
@@ -38,7 +38,7 @@ def from_a_backup(scene: Scene) -> None:
         faults.swap_disks(rig.lab.replicas, "empty disk")
         faults.restart(*rig.lab.replicas)
         expect("a restore", partial(restores, scene))
-    _ask_everywhere(scene, jobs)
+    ask_everywhere(scene, jobs)
     scene.wait(TIMEOUTS_S)
     cancel_held(scene)
 
@@ -51,7 +51,7 @@ def _in_the_history(scene: Scene) -> list[Job]:
     return jobs
 
 
-def _ask_everywhere(scene: Scene, jobs: list[Job]) -> None:
+def ask_everywhere(scene: Scene, jobs: list[Job]) -> None:
     def is_found(job: Job, replica: int) -> bool:
         return bool(scene.load.look(job, replica))
 

@@ -1,15 +1,22 @@
 """What one hostile user tries to do to the others."""
 
+import re
+from contextlib import closing
 from functools import partial
+from http.client import HTTPSConnection
 
 from msgspec.structs import replace
 
 from hocket.client import Client
 from hocket.model import api
 from hocket.model.errors import HocketError
+from hocket.scheduler.history.keeper import RECENT_BYTES
+from hocket.site.config import ReplicaAddress, Site
+from hocket.site.tls import client_context
 from tests.faults import hostile
 from tests.faults.challenges import INTRUDER
 from tests.faults.rig import expect
+from tests.faults.schedules.histories import ask_everywhere
 from tests.faults.schedules.scene import BRIEF, RESIDENT_GANG, TIMEOUTS_S, Scene
 
 LONG_QUEUE = 15_000
@@ -79,9 +86,9 @@ def fence_behind_logs(scene: Scene) -> None:
 
 
 def flush_history(scene: Scene) -> None:
-    """Bulky jobs are submitted and cancelled by the thousand. P1 judges the others'."""
+    """Bulky jobs are submitted and cancelled by the thousand, and must move to the history."""
     operator = scene.rig.clients.operator
-    scene.until_finished(scene.submit(BRIEF))
+    scene.until_finished(bystander := scene.submit(BRIEF))
     marker = hostile.own_job(scene.rig.lab.site, "long-log")
     expect("the marker to finish", lambda: operator.status(marker).state == "succeeded")
     enough = operator.cluster().jobs.get("cancelled", 0) + BULKY_JOBS
@@ -89,6 +96,19 @@ def flush_history(scene: Scene) -> None:
     expect("a flood", lambda: operator.cluster().jobs.get("cancelled", 0) > enough, FILLING_S)
     earlier = api.JobQuery(user=INTRUDER, state="finished", before=str(int(marker) + 1))
     expect("the marker still to be listed", lambda: operator.jobs(earlier).jobs[0].job == marker)
+    flood = api.JobQuery(user=INTRUDER, state="cancelled", limit=1000)
+    expect("the flood to be listed", lambda: len(list(operator.all_jobs(flood))) > BULKY_JOBS)
+    for replica in scene.rig.lab.site.replicas:
+        expect("the flood to leave memory", partial(_holds_little, scene.rig.lab.site, replica))
+    ask_everywhere(scene, [bystander])
+
+
+def _holds_little(site: Site, replica: ReplicaAddress) -> bool:
+    tls = client_context(site, site.person())
+    with closing(HTTPSConnection(replica.host, replica.api_port, context=tls)) as connection:
+        connection.request("GET", "/metrics")
+        found = re.search(b"\nhocket_finished_bytes (.+)", connection.getresponse().read())
+    return bool(found and float(found[1]) < 2 * RECENT_BYTES)
 
 
 def mistyped_tenant(scene: Scene) -> None:

@@ -1,4 +1,4 @@
-"""Damage to a history's file costs only the records that it hits, and never gives a wrong answer."""
+"""Damage to a history's file costs only the records that it hits, and gives no wrong answer."""
 
 import asyncio
 import sqlite3
@@ -35,10 +35,10 @@ def written(folder, count):
         driver.do(Cancel(job, "alice"))
         made.append(records.after(link, driver.state.jobs[job]))
         link = made[-1].envelope.link
-    with closing(Database.open(folder / disk.FILE, "rwc").made()) as database:
-        with database.transaction():
-            database.put(made, {})
-    return folder / disk.FILE, Span(link, 0, {}), [one.content for one in made]
+    database = Database.open(file := folder / disk.FILE, "rwc").made()
+    with closing(database), database.transaction():
+        database.put(made, {})
+    return file, Span(link, 0, {}), [one.content for one in made]
 
 
 def pages_of(file, name):

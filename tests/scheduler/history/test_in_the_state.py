@@ -2,6 +2,7 @@
 
 import asyncio
 import zlib
+from random import Random
 from types import SimpleNamespace
 
 import pytest
@@ -14,7 +15,7 @@ from hocket.scheduler.core.jobs import admission, history
 from hocket.scheduler.core.state import elements, snapshot
 from hocket.scheduler.core.state.commands import Cancel, Recalled, Refused, Submit
 from hocket.scheduler.core.state.digest import hash_record
-from hocket.scheduler.core.state.history_marks import Link
+from hocket.scheduler.core.state.history_marks import KeyDates, Link
 from hocket.scheduler.history import recall, records, usage
 from hocket.scheduler.history.queries import Queries
 from hocket.scheduler.history.records import Span
@@ -44,6 +45,31 @@ def test_an_old_key_is_taken_only_if_the_history_is_known_to_lack_it():
     assert site.state.count("cancelled") == 0
     again = Submit("alice", dated_key(START_S), SPEC, recalled=Recalled(head))
     assert site.refusal(again) == "key_expired"
+
+
+def test_a_clock_that_was_years_ahead_erases_nothing_and_refuses_no_new_key():
+    site, years_s, recalled = Driver(), 10 * history.KEPT_S, Recalled()
+    keys = [dated_key(START_S + by_s) for by_s in (0, years_s, 1)]
+    for key, jump_s in zip(keys, (0, years_s, -years_s), strict=True):
+        site.clock_error_s += jump_s
+        site.do(Cancel(site.do(Submit("alice", key, SPEC, recalled=recalled)).job, "alice"))
+        store(site)
+        recalled = Recalled(site.state.ledger.history.head.link.serial)
+    assert site.state.count("cancelled") == 3
+    site.wait(history.KEPT_S)
+    codes = [
+        site.refusal(Submit("alice", key, SPEC, recalled=recalled))
+        for key in (*keys, dated_key(site.now_s))
+    ]
+    assert codes == ["key_expired"] * 3 + [None]
+
+
+def test_a_few_periods_cover_every_date():
+    random, dates_s, keys = Random(0), [], KeyDates()
+    for _ in range(100):
+        dates_s += (more := [random.uniform(0, history.KEPT_S) for _ in range(3)])
+        keys = keys.including(more)
+        assert all(map(keys.covers, dates_s)) and len(keys.periods) <= 4
 
 
 def test_a_script_is_stored_once_and_an_array_pays_for_it_once():

@@ -109,7 +109,7 @@ class Keeper:
         return f"it lacks records {first:,} to {last:,}, and is asking the others for them"
 
     def check_room(self, user: str) -> None:
-        """Finished jobs stay in the state while they cannot be stored, and use their user's room."""
+        """Finished jobs stay in the state until they are stored, and use their user's room."""
         state = self.state
         held_bytes = state.finished_bytes_of[user] + state.active_bytes_of[user]
         if not has_room(held_bytes, 0, state.finished_bytes + state.active_bytes, MOST_JOB_BYTES):

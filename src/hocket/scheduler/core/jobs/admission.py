@@ -188,7 +188,7 @@ def _check_key(state: State, account: Account, key: str, recalled: int) -> None:
     if key in account.kept_keys:
         raise Refused("key_expired", f"the key {key} made a job that finished long ago")
     forgotten_keys.check(state, key)
-    if (date_s := key_date_s(key)) is not None and date_s <= horizon_s(state, account, recalled):
+    if (date_s := key_date_s(key)) is not None and _may_be_used(state, account, date_s, recalled):
         raise Refused("key_expired", f"the key {key} is too old to tell whether it made a job")
     if credible_date_s(state, key) is None:
         all_held = sum(len(other.kept_keys) for other in state.ledger.accounts.values())
@@ -196,12 +196,12 @@ def _check_key(state: State, account: Account, key: str, recalled: int) -> None:
             raise Refused("conflict", "no more keys can be kept for good; use ones dated now")
 
 
-def horizon_s(state: State, account: Account, recalled: int) -> float:
-    """For a key that is not in the history up to the serial `recalled`."""
-    marks, stored_s = state.ledger.history, account.stored_until_s
-    if recalled >= account.last_stored:
-        stored_s = min(stored_s, max(marks.expired.keys_s, marks.lost_keys_s))
-    return max(account.forgotten_until_s, stored_s)
+def _may_be_used(state: State, account: Account, date_s: float, recalled: int) -> bool:
+    """Of a key that is not in the history up to the serial `recalled`."""
+    marks = state.ledger.history
+    may_be_gone = marks.expired.keys.covers(date_s) or marks.lost_keys.covers(date_s)
+    is_unsure = may_be_gone or recalled < account.last_stored
+    return date_s <= account.forgotten_until_s or (date_s <= account.stored_until_s and is_unsure)
 
 
 @replaceable

@@ -41,37 +41,37 @@ def drop_stored(state: State, command: Stored) -> None:
     records = dict(islice(unstored(state), max(0, last - head.link.serial)))
     if last not in records:
         return
-    keys_s, ended = head.keys_s, Counter(head.ended)
+    dates_s, ended = list[float](), Counter(head.ended)
     for serial, job in records.items():
         if isinstance(job, Job):
             state.forget(job)
             ended[job.state] += not job.array
-            keys_s = max(keys_s, _note_key(state, job, serial))
+            dates_s += _note_key(state, job, serial)
     state.changes.side_effects += len(records)
     day_s = KEPT_S / MARKS
     days = marks.days[:-1] if head.uptime_s // day_s == now_s // day_s else marks.days
     readings = {serial: one for serial, one in marks.readings.items() if serial > last}
-    days += (Mark(command.link, now_s, keys_s, dict(ended)),)
+    days += (Mark(command.link, now_s, head.keys.including(dates_s), dict(ended)),)
     state.ledger.history = replace(marks, days=days, readings=readings)
 
 
-def _note_key(state: State, job: Job, serial: int) -> float:
+def _note_key(state: State, job: Job, serial: int) -> list[float]:
     """Returns its date, if that is credible."""
     if job.is_element:  # its array has the key
-        return 0.0
+        return []
     account = state.ledger.accounts[job.user]
     account.last_stored = serial
     if (date_s := credible_date_s(state, job.key)) is None:
         account.kept_keys.add(job.key)
-        return 0.0
+        return []
     account.stored_until_s = max(account.stored_until_s, date_s)
-    return date_s
+    return [date_s]
 
 
 def give_up(state: State, command: GiveUpHistory) -> Done:
     marks, last = state.ledger.history, command.last
     holes = {last: command.rest} | marks.holes
-    state.ledger.history = replace(marks, holes=holes, lost_keys_s=marks.head.keys_s)
+    state.ledger.history = replace(marks, holes=holes, lost_keys=marks.head.keys)
     return Done(f"The history goes on without {last - holes[last].serial:,} of its records.")
 
 

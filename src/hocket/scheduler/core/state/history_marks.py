@@ -5,10 +5,38 @@ The history is a row of *records*: each finished job, and an hourly reading of u
 it. So the last one's `Link` tells whether a disk holds this site's history, and all of it.
 """
 
+from collections.abc import Iterable
+
 from msgspec import Struct
 
 from hocket.model.api import JobState
 from hocket.scheduler.core.state.spent import Spent
+
+KEY_PERIODS = 4
+KEY_GAP_S = 86_400.0
+
+
+class KeyDates(Struct, frozen=True, array_like=True):
+    """A few periods that cover some keys' dates.
+
+    The latest date alone would not do: one from a wrong clock would cover all new keys for years.
+    """
+
+    periods: tuple[tuple[float, float], ...] = ()
+
+    def covers(self, date_s: float) -> bool:
+        return any(first_s <= date_s <= last_s for first_s, last_s in self.periods)
+
+    def including(self, dates_s: Iterable[float]) -> "KeyDates":
+        periods: list[tuple[float, float]] = []
+        for first_s, last_s in sorted([*self.periods, *((each, each) for each in dates_s)]):
+            if periods and first_s <= periods[-1][1] + KEY_GAP_S:
+                periods[-1] = periods[-1][0], max(periods[-1][1], last_s)
+            else:
+                periods.append((first_s, last_s))
+            if len(periods) > KEY_PERIODS:
+                periods[:2] = [(periods[0][0], periods[1][1])]
+        return KeyDates(tuple(periods))
 
 
 class Link(Struct, frozen=True, array_like=True):
@@ -29,7 +57,7 @@ class Mark(Struct, frozen=True, array_like=True):
 
     link: Link = Link()
     uptime_s: float = 0.0  # when that one left the state
-    keys_s: float = 0.0  # the latest date of their keys
+    keys: KeyDates = KeyDates()
     ended: dict[JobState, int] = {}  # jobs
 
 
@@ -38,7 +66,7 @@ class HistoryMarks(Struct, frozen=True):
     expired: Mark = Mark()  # what is no longer kept
     deleted: int = 0  # a day behind that, since a backup that is being made may need the rest
     holes: dict[int, Link] = {}  # records that were given up: by the last, the one before the first
-    lost_keys_s: float = 0.0  # a key dated up to here may have been in a hole
+    lost_keys: KeyDates = KeyDates()  # those that may have been in a hole
     readings: dict[int, Reading] = {}  # that are still in the state, by serial
     hour: int = -1  # of the last reading
 
