@@ -11,12 +11,14 @@ DURATION = re.compile(r"^(?:[A-Z_]+, )*([A-Z][A-Z_]*_S) = ", re.M)
 # The durations in these are parameters of a rule or of a measurement, and not waits.
 RULES = (
     "agent/core/",
+    "agent/network/link_checks.py",
     "agent/network/meter.py",
     "agent/network/outflows.py",
     "agent/network/probes.py",
     "agent/network/rhythm.py",
     "scheduler/api/shares.py",
     "scheduler/core/",
+    "scheduler/telemetry/links.py",
     "scheduler/telemetry/representative.py",
     "scheduler/telemetry/trends.py",
     "scheduler/upgrade/",

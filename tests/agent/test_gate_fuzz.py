@@ -143,7 +143,7 @@ def test_a_fault_in_one_job_s_telemetry_costs_only_that_report() -> None:
         connection = Mock(closed=asyncio.get_running_loop().create_future(), send=send)
         parts: dict[str, Any] = {
             "runner": Mock(measure=lambda name: measured[name.job]),
-            "network": Mock(flows=lambda: flows),
+            "network": Mock(flows=lambda: flows, take_link_checks=list),
             "stalls": Mock(look=Mock(side_effect=ValueError)),
         }
         agent = Agent([], ssl.create_default_context(), "here", 1, audit=Mock(), **parts)

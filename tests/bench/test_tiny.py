@@ -72,7 +72,8 @@ def cases(name):
 
 
 def test_the_readme_lists_every_benchmark() -> None:
-    listed = re.findall(r"^\| `(\w+)` \|", (ROOT / "bench/README.md").read_text(), re.M)
+    table = (ROOT / "bench/README.md").read_text().partition("\n## ")[0]
+    listed = re.findall(r"^\| `(\w+)` \|", table, re.M)
     assert sorted(listed) == sorted(SOURCES)
 
 

@@ -109,7 +109,7 @@ def test_the_example_alerts_use_metrics_that_exist(lab: Lab) -> None:
     url = lab.site.replicas[0].api_url
     urlopen(f"{url}/v1/whoami", context=context).close()  # so that a request has been timed
     with urlopen(f"{url}/metrics", context=context) as answer:
-        served = set(re.findall(r"^hocket_\w+", answer.read().decode(), re.MULTILINE))
+        served = set(re.findall(r"^(?:# TYPE )?(hocket_\w+)", answer.read().decode(), re.MULTILINE))
     assert set(re.findall(r"hocket_\w+", alerts)) <= served
 
 

@@ -116,7 +116,7 @@ def _run(  # noqa: C901
         job.attempts += 1
         with FakeShim() as shim, socket.socket() as port:
             port.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            port.bind(("127.0.0.1", 0))
+            port.bind(("", 0))  # PyTorch listens on every address, so all are reserved
             variables = {
                 "HOCKET_STOPS": shim.path,
                 "HOCKET_ATTEMPT": job.attempts,

@@ -13,9 +13,10 @@ from hocket.cli import submit
 from hocket.cli.options import JobId, SiteFolder
 from hocket.cli.output import note
 from hocket.client import Client
-from hocket.client.attach import QUIET_WAIT_S, attach, await_start, own_window, why_it_ended
+from hocket.client.attach import attach, await_start, own_window, why_it_ended
 from hocket.client.errors import naming_the_key, submitted
 from hocket.client.steps import Step, StepSpec, Window
+from hocket.client.timeouts import QUIET_WAIT_S
 from hocket.model import words
 from hocket.model.errors import HocketError
 from hocket.model.spec import in_words

@@ -14,12 +14,11 @@ from typing import cast
 from hocket.client.client import Client
 from hocket.client.errors import StillRunning
 from hocket.client.steps import Output, Step, StepLost, Window
+from hocket.client.timeouts import QUIET_WAIT_S, TWICE_WITHIN_S
 from hocket.model.errors import HocketError
 from hocket.model.steps import MAX_WRITE_BYTES, StepSignal
 
 ESCAPE = b"\r~."  # typed on a terminal, it hangs up
-TWICE_WITHIN_S = 1.0  # so does a second Ctrl-C, without a terminal
-QUIET_WAIT_S = 2.0  # before a person is told that their job is queued
 
 _STDIN, _STDOUT, _STDERR = range(3)
 _FORWARDED = signal.SIGINT, signal.SIGQUIT, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2

@@ -19,12 +19,12 @@ from msgspec import Meta, Struct
 from hocket.agent.network.namespace import Namespace
 from hocket.agent.network.packets import ANY_ADDRESS, Ends, udp_packet
 from hocket.agent.network.switches import Switches
+from hocket.agent.timeouts import RETURN_PROBE_S, RETURN_REPLY_S
 from hocket.model.messages import Peer
 
 ASKED_AT_ONCE = 12  # ports
 MOST_PROBED = 96  # ports, to find those among
 COPIES = 8
-PROBE_S, REPLY_S = 0.1, 0.25  # an answer that is slower has come by a bad link anyway
 TRIES = 2
 QUESTIONS_KEPT = 1024
 
@@ -95,7 +95,9 @@ class ReturnPaths:
         return fallback
 
     async def _paths(self, flows: Iterable[Ends]) -> list[int | None]:
-        probes = (self._switches.path_of(socket.IPPROTO_TCP, ends, PROBE_S) for ends in flows)
+        probes = (
+            self._switches.path_of(socket.IPPROTO_TCP, ends, RETURN_PROBE_S) for ends in flows
+        )
         return await asyncio.gather(*probes)
 
     async def _ask(self, ends: Ends, ports: Sequence[int]) -> Sequence[int | None]:
@@ -103,7 +105,7 @@ class ReturnPaths:
         reply = self._awaited[key] = asyncio.get_running_loop().create_future()
         try:
             self._send(ends.destination, _Question(key[1], ends.destination_port, tuple(ports)))
-            await asyncio.wait([reply], timeout=REPLY_S)
+            await asyncio.wait([reply], timeout=RETURN_REPLY_S)
             return reply.result().paths if reply.done() else ()
         finally:
             del self._awaited[key]

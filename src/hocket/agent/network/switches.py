@@ -20,12 +20,11 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from hocket.agent.network.packets import Ends
 from hocket.agent.network.probes import PROBES_A_SECOND, SPINE_HOP, Prober, any_ends
-from hocket.agent.timeouts import PROBE_ANSWER_S
+from hocket.agent.timeouts import COUNT_AGAIN_S, PROBE_ANSWER_S
 from hocket.model.messages import Launch, Peer
 
 TRIES_A_PATH = 10  # with these many, a given path is missed once in 22,000 times
 AT_ONCE = 8
-COUNT_AGAIN_S = 60.0
 LEAST_CORE_TRIES, MOST_CORE_TRIES = 64, 640  # in one count; the first of them also read hop 4
 COUNTING_SHARE = 0.25  # the most of an agent's probes that counting cores again may take
 

@@ -29,12 +29,11 @@ from typing import NamedTuple
 
 from hocket.agent.shim.signals import wake_main_thread
 from hocket.agent.shim.stop_orders import readable
-from hocket.agent.timeouts import ENDING_POLL_S, PEERS_WAIT_S
+from hocket.agent.timeouts import ENDING_POLL_S, LONGEST_STALL_S, PEERS_WAIT_S
 
 TRAINERS_VARIABLE = "HOCKET_STOPS"
 MOST_TRAINERS = 256
 MOST_LINE_BYTES = 1 << 16
-LONGEST_STALL_S = 86_400.0
 _CREDENTIALS = struct.Struct("3i")  # a process id, and its account and group
 
 
