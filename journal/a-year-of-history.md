@@ -19,7 +19,7 @@ The chain hashes a job's canonical form, as the digest does, since its bytes dif
 *backwards* from the state's link, so it need trust no peer, and stops where its own copy joins. Nothing is deleted after a restore:
 questions are bounded by the state's serial, and stale records are overwritten in time. A backup and a restore use the same pages.
 
-Only whole copies vote. That makes a hole on every disk stop the history, so `hocket give-up-history` exists.
+Only whole copies vote, unless all lack the same record. Then they store what memory has no room for, until a backup or `hocket give-up-history` closes the gap.
 
 ## Keys
 
@@ -43,6 +43,26 @@ of two. The price is that usage is taken as even within an hour.
 - Of 400 simulated seeds, 3 failed. In two, a checker looked in the state for a job that had left. In the third, a reading was taken at the end of an
   entry, and the checker applies an entry's commands one by one. It is now taken at the start.
 - Turning the collector off did nothing for a backup's replay (3.8 s of processor against 3.2).
+
+## What an independent check found
+
+Real labs of one and three replicas met lost, old and read-only disks, a killed leader, and restores over another future and onto new folders, under load.
+None lost a job or a key. Damage *within* a file, and wrong clocks, did harm:
+
+| fault | what it did | now |
+| --- | --- | --- |
+| a flipped bit in an index | A key was not found, and so could make a second job. The read-back never looked at indexes. | Twin indexes must agree, and the read-back looks each row up. |
+| one bad page | The whole file was set aside. One replica lost everything, and so did three that each had a bad page somewhere. | Its records are copied out one by one. The chain says which count. |
+| a record that no replica has | Nothing more was stored, and at 700 MB nobody could submit. | Storing goes on, and later jobs are found. |
+| a flood while the history cannot be written | It kept every user out. | Its user's finished jobs count against that user. |
+| a key from a clock ten years ahead | After a year, or a gap that was given up, its user could not submit until that date. | The state keeps four periods of dates, and not only the latest. |
+| another site's backup, and then giving up | Its records were adopted. | They must agree with the state's daily links. Those of the day on which two histories parted cannot be told. |
+
+At first a history with a gap stored jobs at their usual age. But a disk that merely failed to mount would then come back without them, so they now stay while they fit.
+
+Listing 20,000 of 2 million jobs, without a server, took 0.70 to 0.85 s of processor, and 0.52 to 0.79 with one query for a page's records (three alternate runs, at a load of 90).
+Cold, it went from 3.2 to 4.0 s of wall time to 2.2 to 4.0. Eight threads halved the cold reads alone (1.6 s to 0.85), which would still miss, so they were left out.
+A backup of 140,000 jobs took 4.1 to 4.8 s of processor after its copy, 2.8 of it in rebuilding the state. The collector again made no difference.
 
 ## Each lever
 

@@ -14,9 +14,9 @@ from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler.core.state.commands import Cancel
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.history import disk, keeper, records
-from hocket.scheduler.history.database import Database
+from hocket.scheduler.history.database import Database, sealed_scripts
 from hocket.scheduler.history.queries import Queries
-from hocket.scheduler.history.records import Span
+from hocket.scheduler.history.records import DamagedRecord, Span
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.history.test_answers import HELD, site, store_all, troubles
 from tests.scheduler.served import request
@@ -27,17 +27,17 @@ __all__ = ["site"]
 PAGE_BYTES = 4096
 
 
-def written(folder, count):
+def written(folder, count, script=""):
     """Returns the file, its span and its jobs."""
     driver, link, made = Driver(), Link(), []
     for number in range(count):
         job = driver.submit(JobSpec(("train",)), f"key-{number:04}")
         driver.do(Cancel(job, "alice"))
-        made.append(records.after(link, driver.state.jobs[job]))
+        made.append(records.after(link, driver.state.jobs[job], script))
         link = made[-1].envelope.link
     database = Database.open(file := folder / disk.FILE, "rwc").made()
     with closing(database), database.transaction():
-        database.put(made, {})
+        database.put(made, sealed_scripts({script: b"echo"}))
     return file, Span(link, 0, {}), [one.content for one in made]
 
 
@@ -93,6 +93,23 @@ def test_reading_back_finds_a_row_that_has_changed(tmp_path, name):
         assert len(Queries(database, span).jobs(api.JobQuery(user="alice"), [], [])) == 3
 
 
+@pytest.mark.xfail(strict=True, raises=DamagedRecord, reason="its jobs count as damaged too")
+def test_a_damaged_script_costs_only_its_text(tmp_path):
+    file, span, _ = written(tmp_path, 2, "#script")
+    with closing(Database.open(file, "rwc")) as database:
+        database.sql.execute("UPDATE scripts SET sealed = substr(sealed, 2)")
+        assert Queries(database, span).job("1").state == "cancelled"
+
+
+def test_giving_up_adopts_no_records_that_are_known_to_be_anothers(tmp_path):
+    file, span, _ = written(tmp_path, 5)
+    with closing(Database.open(file, "ro")) as database:
+        own, others = records.envelope_of(database.sealed(2)).link, Link(4, 0)
+        assert database.rest_before(9, [own, Link(8, 0)]) == span.head
+        assert database.rest_before(9, [own, others]) == own
+        assert database.rest_before(9, [others]) == Link()
+
+
 def finish(site, monkeypatch, count):
     """Returns their submissions, by job, once they are in the history."""
     alice, made = site.client("alice"), {}
@@ -137,6 +154,7 @@ def test_a_record_that_all_have_lost_does_not_stop_the_history(site, monkeypatch
     site.again().__enter__()
     eventually(lambda: all("3 to 3, which no replica has" in each for each in troubles(site)))
 
+    monkeypatch.setattr(keeper, "RECENT_BYTES", 0)
     ((later, submission),) = finish(site, monkeypatch, 1).items()
     alice = site.client("alice")
     assert {alice.status(job).state for job in (newer, later)} == {"cancelled"}

@@ -208,6 +208,7 @@ def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
     pool = state.ledger.cluster.pool(job.spec.pool)
     first_s = job.standing.first_s if job.standing and job.state == "queued" else None
     servers = job.placement.servers if with_nodes and job.state not in api.PENDING else ()
+    names = [state.servers[number].address or state.server_name(number) for number in servers]
     whole = state.jobs.get(split_id(job.id)[0], job) if job.state == "held" else job  # its array
     return api.JobSummary(
         job=job.id,
@@ -234,5 +235,5 @@ def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
         first_s=first_s and state.ledger.date_of(first_s),
         holds=job.holds or whole.holds,
         awaited=len(whole.awaits),
-        nodes=hostlist.compress(state.servers[n].address or state.server_name(n) for n in servers),
+        nodes=hostlist.compress(names) if names else "",
     )

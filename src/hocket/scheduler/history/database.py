@@ -140,17 +140,28 @@ class Database:
         """The latest record of the span that is not here. None if the history is whole."""
         link = span.first_from(span.head)
         while link and self.has(link):
-            query = "SELECT serial - 1, previous FROM breaks JOIN records USING (serial)"
-            query += " WHERE serial <= ? ORDER BY serial DESC LIMIT 1"
-            found = self.sql.execute(query, [link.serial]).fetchone()
-            if not found or found[0] >= link.serial:
-                raise DamagedFile
-            link = span.first_from(Link(*found))
+            link = span.first_from(self._before_the_run_of(link))
         return link
 
-    def rest_before(self, serial: int) -> Link:
-        """The latest record that is older, whether or not it is of this history."""
-        return next(iter(self._links_from(serial - 1)), Link())
+    def rest_before(self, serial: int, known: Sequence[Link]) -> Link:
+        """The latest older record that may be of the history which has the `known` links."""
+        while rest := self._links_from(serial - 1):
+            serial = self._before_the_run_of(rest[0]).serial + 1
+            within = [link for link in known if serial <= link.serial <= rest[0].serial]
+            if not within or self.has(within[-1]):
+                return rest[0]
+            if last := next(filter(self.has, reversed(within)), None):
+                return last
+        return Link()
+
+    def _before_the_run_of(self, link: Link) -> Link:
+        """A run's records each follow from the one before."""
+        query = "SELECT serial - 1, previous FROM breaks JOIN records USING (serial)"
+        query += " WHERE serial <= ? ORDER BY serial DESC LIMIT 1"
+        found = self.sql.execute(query, [link.serial]).fetchone()
+        if not found or found[0] >= link.serial:
+            raise DamagedFile
+        return Link(*found)
 
     def page(self, link: Link) -> Page:
         """This record, if it is here, and some of those that lead up to it."""

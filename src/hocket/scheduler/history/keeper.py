@@ -3,7 +3,7 @@
 Each replica writes the state's oldest records to its own disk, and tells the others the last one's
 link. Equal links mean equal records, so one that has diverged is no copy. Whoever sees a majority
 proposes `Stored`. A replica whose history is not whole is no copy either, until it has fetched what
-it lacks from the others. If none has that, they go on storing, so that the state does not fill.
+it lacks from the others. If none has that, they store only what the state has no room for.
 """
 
 import asyncio
@@ -247,7 +247,8 @@ class Keeper:
     async def _fetch(self, lacking: Link, span: Span) -> bool:
         if not self._all_lack(lacking):
             self._written = []
-        rest = await self._disk.write(lambda database: database.rest_before(lacking.serial))
+        known = [mark.link for mark in self.state.ledger.history.days]
+        rest = await self._disk.write(lambda database: database.rest_before(lacking.serial, known))
         self._hold(HistoryHeld(self._last_written, lacking, rest))
         reached = filter(self._peers.reaches, self._peers.others)
         for peer in sorted(reached, key=lambda peer: bool(self.trouble(peer))):
@@ -282,11 +283,11 @@ class Keeper:
             self._peers.send(peer, HistoryPage(asked.question, page))
 
     async def _store(self, held: HistoryHeld) -> None:
-        if len(due := self._due()) > len(self._written):
+        if len(due := self._due(held)) > len(self._written):
             if len(due) < RECORDS_A_ROUND:  # or a stream would cost an entry for every few jobs
                 await asyncio.sleep(self._stored_s + HISTORY_ROUND_S - now_s())
             await self._log_follower.barrier()  # an old state must not write over later records
-            due = self._due()
+            due = self._due(held)
         if self.span.head != self._head or self._log_follower.divergence:
             return
         texts, written = self.state.scripts.texts, self._written
@@ -315,12 +316,11 @@ class Keeper:
         database.put(made, sealed_scripts(scripts))
         return [(record.content, record.envelope.link) for record in made]
 
-    def _due(self) -> list[Job | Reading]:
+    def _due(self, held: HistoryHeld) -> list[Job | Reading]:
+        """None is due by its age while some are lacking, since the right disk may come back."""
         state, due = self.state, []
-        excess_bytes, old_s = (
-            state.finished_bytes - RECENT_BYTES,
-            state.ledger.uptime_s - HISTORY_RECENT_S,
-        )
+        excess_bytes = state.finished_bytes - RECENT_BYTES
+        old_s = -math.inf if held.lacking else state.ledger.uptime_s - HISTORY_RECENT_S
         for _, one in islice(unstored(state), RECORDS_A_ROUND):
             uptime_s = one.finished_uptime_s if isinstance(one, Job) else one.uptime_s
             if uptime_s > old_s and excess_bytes <= 0:

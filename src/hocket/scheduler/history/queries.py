@@ -61,8 +61,11 @@ class Queries:
         `pools` are the ways to name the query's pool. `arrays` are those in the state that have the
         query's name, whose elements are not listed apart.
         """
-        serials = islice(self._serials(query, pools, arrays), query.limit + 1)
-        found = [self._job(serial, with_script=False) for serial in serials]
+        serials = list(islice(self._serials(query, pools, arrays), query.limit + 1))
+        select = "SELECT serial, sealed FROM records"
+        select += " WHERE serial IN (SELECT value FROM json_each(?))"
+        sealed = dict(self._sql.execute(select, [json.dumps(serials)]))  # in the order of the disk
+        found = [_job_in(records.envelope_of(sealed.get(serial), serial)) for serial in serials]
         if query.user and any(job.user != query.user for job in found):
             raise DamagedFile
         return found
@@ -116,7 +119,7 @@ class Queries:
         found = self._sql.execute(query.format(index), values).fetchall()
         if found != self._sql.execute(query.format(f"{index}_twin"), values).fetchall():
             raise DamagedFile
-        return self._job(found[0][0], with_script=True) if found else None
+        return self._job(found[0][0]) if found else None
 
     def _is(self, number: int, name: str | None) -> bool:
         where = "number = ? AND element = -1 AND name = ?"
@@ -131,14 +134,18 @@ class Queries:
     def _envelope(self, serial: int) -> records.Envelope:
         return records.envelope_of(self._database.sealed(serial), serial)
 
-    def _job(self, serial: int, *, with_script: bool) -> Job:
-        envelope = self._envelope(serial)
-        if not isinstance(job := envelope.content(), Job):
-            raise DamagedRecord(serial)
-        if with_script and envelope.script:
+    def _job(self, serial: int) -> Job:
+        job = _job_in(envelope := self._envelope(serial))
+        if envelope.script:
             text = records.unsealed(self._database.script_of(envelope))
             return replace(job, stored_spec=scripts.joined(job.spec, text))
         return job
+
+
+def _job_in(envelope: records.Envelope) -> Job:
+    if not isinstance(job := envelope.content(), Job):
+        raise DamagedRecord(envelope.link.serial)
+    return job
 
 
 def _filters(query: JobQuery, pools: Sequence[str]) -> tuple[str, list[str], list[object]]:
