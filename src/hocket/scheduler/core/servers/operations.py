@@ -101,7 +101,7 @@ def tell_of_growth(state: State) -> None:
         ledger.generation += 1
         return
     link_gbps = list(cluster.link_gbps)
-    for link, gbps in ledger.link_gbps.items():
+    for link, gbps in ledger.changed_gbps().items():
         link_gbps[link] = gbps
     state.changes.facts.append(ClusterGrew(replace(cluster, link_gbps=tuple(link_gbps))))
 
