@@ -45,7 +45,8 @@ class Rooms:
         self._slots, self._promises = slots, promises
         self.kept: dict[str, ServersKept] = {}  # the jobs whose rooms began as their last servers
         self._rooms: dict[str, _Room] = {}
-        self._given_up: list[str] = []
+        self._given_up: dict[str, None] = {}
+        self._overlapping: dict[str, RoomKept | ServersKept] = {}  # the log has them, but not we
         self.leaving: dict[str, Leaving] = {}
 
     def __contains__(self, name: object) -> bool:
@@ -64,7 +65,7 @@ class Rooms:
         self.leaving.setdefault(job.request.name, Leaving(job, since_s, saving))
 
     def note_gone(self, name: str) -> Leaving | None:
-        if name in self.kept:
+        if name in self.kept or isinstance(self._overlapping.get(name), ServersKept):
             self._drop(name)
         return self.leaving.pop(name, None)
 
@@ -85,14 +86,25 @@ class Rooms:
             for server in servers:
                 self._slots.set_kept(server, True)
 
+    def note_room(self, room: RoomKept) -> None:
+        self._given_up.pop(room.job, None)
+        self.keep(room.job, room.servers, logged=True)
+        if room.servers and room.job not in self._rooms:
+            self._overlapping[room.job] = room
+
     def note_kept(self, kept: ServersKept) -> None:
         name = kept.request.name
-        self.keep(name, kept.servers, logged=True)
+        self.note_room(RoomKept(name, kept.servers))
         if name in self._rooms:
             self.kept[name] = kept
             self._promises.keep(name, kept.servers, kept.request.killed_s(kept.until_s))
         else:  # another job was to have some of them
-            self._given_up.append(name)
+            self._overlapping[name] = kept
+
+    def stand_by(self) -> None:
+        """Another planner settles whose the servers are, and the log may show that bit by bit."""
+        for fact in list(self._overlapping.values()):
+            self.note_kept(fact) if isinstance(fact, ServersKept) else self.note_room(fact)
 
     def vacancies(self, name: str, avoided: frozenset[int]) -> set[int]:
         """The ranks whose servers the job cannot use, or that are not being left."""
@@ -123,7 +135,7 @@ class Rooms:
 
     def give_up(self, name: str) -> tuple[int, ...]:
         if name in self.kept or (name in self._rooms and self._rooms[name].logged):
-            self._given_up.append(name)
+            self._given_up[name] = None
         return self._drop(name)
 
     def release(self, queue: Queue, now_s: float) -> Iterator[tuple[str, tuple[int, ...]]]:
@@ -163,7 +175,9 @@ class Rooms:
 
     def news(self) -> list[RoomKept]:
         """What the log has not been told."""
-        news, self._given_up = [RoomKept(name, ()) for name in self._given_up], []
+        lost = (name for name, fact in self._overlapping.items() if isinstance(fact, ServersKept))
+        news = [RoomKept(name, ()) for name in (*lost, *self._given_up)]
+        self._overlapping, self._given_up = {}, {}
         for name, room in self._rooms.items():
             if not room.logged:
                 room.logged = True
@@ -178,6 +192,7 @@ class Rooms:
         return since_s, max((each.killed_s for each in own), default=now_s)
 
     def _drop(self, name: str) -> tuple[int, ...]:
+        self._overlapping.pop(name, None)
         servers = self._rooms.pop(name).servers if name in self._rooms else ()
         for server in servers:
             self._slots.set_kept(server, False)
