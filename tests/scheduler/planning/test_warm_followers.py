@@ -1,14 +1,18 @@
 """Neither an election nor an added server makes jobs wait for a briefing."""
 
+import asyncio
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
 from hocket.model.api import NewServer
+from hocket.model.planning import ClusterGrew
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.planning.planner_host import PlannerHost
-from hocket.scheduler.timeouts import ELECTION_S
+from hocket.scheduler.planning.planner_process import PlannerFailed
+from hocket.scheduler.timeouts import ELECTION_S, PLANNER_HUNG_S
 from tests.scheduler.simulation.world import World
 
 
@@ -84,3 +88,60 @@ def test_no_planner_is_briefed_for_an_added_rack(site, monkeypatch):
     site.wait(2.0)
     assert len(site.state.servers) == 9
     assert site.state.jobs["1"].state == "running"
+
+
+def take_over_at_once(site, monkeypatch):
+    """The next replica must then fill the servers that are free, with no start handed back."""
+    forbid_briefings(monkeypatch)
+    leader = site.state.ledger.leader
+    site.nodes[leader].crash()
+    site.wait(0.01)
+    site.hang_up(leader, {0, 1, 2} - {leader})
+    site.submit("last", site.state.counters.free_slots)
+    site.wait(ELECTION_S / 3)
+    assert site.state.ledger.leader == (leader + 1) % 3
+    assert [job.attempt for job in site.state.placed()] == [1, 1]
+
+
+@pytest.mark.parametrize("after_s", [0.0, PLANNER_HUNG_S], ids=["dies", "hangs"])
+def test_a_followers_planner_is_replaced_though_nothing_happens(site, monkeypatch, after_s):
+    site.submit("first", 16)
+    site.wait(5.0)
+    node = site.nodes[(site.state.ledger.leader + 1) % 3]
+
+    async def fail(round_):
+        await asyncio.sleep(after_s)
+        node._planner, node.replica.planning._exchange = PlannerHost("best-fit"), node._play
+        raise PlannerFailed("it is gone")
+
+    node.replica.planning._exchange = fail
+    site.wait(after_s + 5.0)
+    take_over_at_once(site, monkeypatch)
+
+
+def test_a_follower_that_had_diverged_plans_from_the_state_that_it_reloaded(site, monkeypatch):
+    site.submit("first", 16)
+    site.wait(5.0)
+    replica = site.nodes[(site.state.ledger.leader + 1) % 3].replica
+    replica.state.put_job(replace(replica.state.jobs["1"], reason="planted"))
+    replica.planning._exchange.__self__._planner._planner.slots.set_usable(5, False)
+    site.wait(40.0)
+    assert replica.comparison.divergences == 1
+    take_over_at_once(site, monkeypatch)
+
+
+@pytest.mark.parametrize("after_leader", [0, 1], ids=["leader", "follower"])
+def test_a_planner_that_lags_is_owed_one_copy_of_the_cluster(site, after_leader):
+    node, grown = site.nodes[(site.state.ledger.leader + after_leader) % 3], []
+
+    async def lag(round_):
+        grown.extend(it.cluster.servers for it in round_.facts if isinstance(it, ClusterGrew))
+        await asyncio.sleep(3.0)
+        return await node._play(round_)
+
+    node.replica.planning._exchange = lag
+    site.wait(1.5)
+    for number in range(20):
+        site.write(commands.AddServer(NewServer(f"new{number}", rack=0)))
+    site.wait(10.0)
+    assert grown == [26]

@@ -48,6 +48,7 @@ from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.state import Changes
 from hocket.scheduler.planning.explanations import Explanations
 from hocket.scheduler.planning.following import Untold
+from hocket.scheduler.planning.pending import Pending
 from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
 from hocket.scheduler.replication.leadership import Leadership
 from hocket.scheduler.replication.log_follower import LogFollower
@@ -90,8 +91,9 @@ class Planning:
         self._failed_s: deque[float] = deque([-math.inf] * FAILURES_BORNE, FAILURES_BORNE)
         self.plainly = False
         self._is_loading = True
+        self._answered_s = -math.inf
         self._awaited_s = math.inf  # since when a job may have waited only for that
-        self._facts: list[Fact] = []
+        self._facts = Pending()
         self._new_requests: list[str] = []
         self._measured: dict[str, Measurement] = {}
         self._explanations = Explanations()
@@ -109,7 +111,7 @@ class Planning:
             if self._leadership.leading:
                 self._wake.set()
         elif changes.facts or changes.new_requests:
-            self._facts += changes.facts
+            self._facts.add(changes.facts)
             self._new_requests += changes.new_requests
             self._wake.set()
 
@@ -141,7 +143,7 @@ class Planning:
             if self._is_briefed() and self.plainly == plainly:
                 await (self._plan() if self._is_current() else self._follow())
                 continue
-            self._briefed, self._facts, self._measured, self.plainly = None, [], {}, False
+            self._briefed, self._facts, self._measured, self.plainly = None, Pending(), {}, False
             if self._may_brief(plainly):
                 await self._brief(plainly)
             elif self._is_loading:
@@ -152,7 +154,7 @@ class Planning:
 
     async def _play(self, round_: Round) -> PlannerReply:
         reply = await self._exchange(round_)
-        self._is_loading = reply.is_loading
+        self._is_loading, self._answered_s = reply.is_loading, timeouts.now_s()
         return reply
 
     def _settings(self) -> tuple[int, int]:
@@ -211,6 +213,8 @@ class Planning:
             return
         await self._tell(self._noting_adoptions(facts))
         await self._tell(iter(self._flows.take_news()))
+        if timeouts.now_s() > self._answered_s + PLANNER_TICK_S:
+            await self._play(Round())  # so that one that is dead or hung is replaced in good time
         if not self._leadership.leading:
             await timeouts.wait(self._wake, FOLLOWING_S)
 
@@ -226,8 +230,8 @@ class Planning:
     async def _plan(self) -> None:
         ledger = self._log_follower.state.ledger
         generation, seen = ledger.generation, ledger.position
-        facts = [*self._facts, *self._take_new_requests(), *self._flows.take_news()]
-        facts, self._facts = facts + self._take_measurements(), []
+        facts = [*self._facts.take(), *self._take_new_requests(), *self._flows.take_news()]
+        facts += self._take_measurements()
         was_loading = self._is_loading
         outcome = await self._play(Round(None, facts, self._leadership.uptime_s))
         await self._commit(generation, seen, outcome.decisions, was_loading)

@@ -6,6 +6,7 @@ introduced afresh if that differs. The other facts are passed on as they are.
 """
 
 from collections.abc import Iterator
+from itertools import chain
 
 from hocket.model.planning import (
     Fact,
@@ -20,6 +21,7 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import introduce
 from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.state import Changes, State
+from hocket.scheduler.planning.pending import Pending
 
 _Change = tuple[str, Job | None, Job | None]  # a job, with its record as it was told, and as it is
 
@@ -29,25 +31,28 @@ class Untold:
 
     def __init__(self) -> None:
         self._told: dict[str, Job | None] = {}
-        self._facts: list[Fact] = []
+        self._facts = Pending()
+        # Whether a job is stoppable also depends on how others of its recipe have saved.
+        self._rejudged: dict[str, None] = {}
 
     def note(self, changes: Changes) -> None:
         for name, old in changes.replaced.items():
             self._told.setdefault(name, old)
-        self._facts += (fact for fact in changes.facts if not _is_in_a_record(fact))
-        self._facts += changes.recipes
+        self._facts.add(fact for fact in changes.facts if not _is_of_a_job(fact))
+        self._facts.add(changes.recipes)
+        self._rejudged |= {it.job: None for it in changes.facts if isinstance(it, StoppableChanged)}
 
     def take(self, state: State) -> Iterator[Fact | None]:
         """The facts as of this call, however much later they are read. None marks work done."""
         jobs = [(name, old, state.jobs.get(name)) for name, old in self._told.items()]
-        others, self._told, self._facts = self._facts, {}, []
-        return _facts(jobs, others, state.ledger)
+        rejudged = filter(None, map(state.jobs.get, self._rejudged))
+        last = [StoppableChanged(job.id, state.ledger.planner_may_stop(job)) for job in rejudged]
+        self._told, self._rejudged = {}, {}
+        return chain(_facts(jobs, self._facts.take(), state.ledger), last)
 
 
-def _is_in_a_record(fact: Fact) -> bool:
-    """Whether a job is stoppable also depends on how others of its recipe have saved."""
-    is_of_a_job = hasattr(fact, "request") or bool(getattr(fact, "job", None))
-    return is_of_a_job and not isinstance(fact, StoppableChanged)
+def _is_of_a_job(fact: Fact) -> bool:
+    return hasattr(fact, "request") or bool(getattr(fact, "job", None))
 
 
 def _facts(jobs: list[_Change], others: list[Fact], ledger: Ledger) -> Iterator[Fact | None]:

@@ -17,15 +17,7 @@ from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
 from hocket.model.frames import frame
-from hocket.model.planning import (
-    WHOLE_QUEUE,
-    ClusterGrew,
-    Fact,
-    JobAdopted,
-    JobQueued,
-    LinkChanged,
-    Policy,
-)
+from hocket.model.planning import WHOLE_QUEUE, ClusterGrew, JobAdopted, JobQueued, Policy
 from hocket.planner.warm import warm_up, warm_up_the_stand_in
 from hocket.scheduler.core.state.interning import interned_request
 from hocket.scheduler.memory import tune_memory
@@ -43,9 +35,11 @@ class PlannerHost:
         if round_.cluster:
             self._planner = planner_for(self._policy, _as_steered(round_.cluster), round_.plainly)
         planner = self._planner
-        for fact in _growing_at_once(round_.facts):
+        for fact in round_.facts:
             if isinstance(fact, JobQueued | JobAdopted):
                 planner.tell(replace(fact, request=interned_request(fact.request)))
+            elif isinstance(fact, ClusterGrew):
+                planner.tell(ClusterGrew(_as_steered(fact.cluster)))
             else:
                 planner.tell(fact)
         if round_.follows:
@@ -55,25 +49,6 @@ class PlannerHost:
             return PlannerReply(decisions, planner.busy, planner.forecast(round_.backlogs))
         explanation = planner.explain(round_.explain) if round_.explain else None
         return PlannerReply(decisions, planner.busy, explanation)
-
-
-def _growing_at_once(facts: list[Fact]) -> list[Fact]:
-    """Growing by a rack costs as much as growing by a server, so a later growth joins an earlier.
-
-    Not across a link's change, which names the link by its number at the time.
-    """
-    fewer: list[Fact] = []
-    growth_at: int | None = None
-    for fact in facts:
-        if not isinstance(fact, ClusterGrew):
-            growth_at = None if isinstance(fact, LinkChanged) else growth_at
-            fewer.append(fact)
-        elif growth_at is None:
-            growth_at = len(fewer)
-            fewer.append(ClusterGrew(_as_steered(fact.cluster)))
-        else:
-            fewer[growth_at] = ClusterGrew(_as_steered(fact.cluster))
-    return fewer
 
 
 def _as_steered(cluster: Cluster) -> Cluster:
