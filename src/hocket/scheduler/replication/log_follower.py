@@ -187,13 +187,13 @@ class LogFollower:
                 )
                 await asyncio.sleep(STORE_BEHIND_S)
                 return False
-            position, advanced_s = self.position, self.advanced_s
+            position, epoch, advanced_s = self.position, self.state.ledger.epoch, self.advanced_s
             while self.position < head:
                 if not (await self._read_entries() or await self._read_snapshot()):
                     return False
             while self._early:
                 self._apply_if_next(self._early.popleft())
-            if self.position == position + 1:
+            if (self.position, self.state.ledger.epoch) == (position + 1, epoch):
                 # A leader that died while appending leaves one entry, which is no sign of life.
                 self.advanced_s = max(advanced_s, self.current_s)
             self.current_s = now_s()
