@@ -112,7 +112,7 @@ def _missing(calls: list[checked.Call], found: list[checked.Call]) -> list[check
 
 def _client_records(calls: list[Call[Any]]) -> Iterator[checked.Call]:
     keys: dict[str, str] = {}
-    for call in calls:
+    for call in (call for call in calls if call.route is not routes.WHY):
         answer, times_s = call.answer, (call.sent_s, call.answered_s)
         if isinstance(call.given, api.Submission):
             spec = call.given.spec
@@ -149,8 +149,9 @@ def _server_records(all_: list[records.Record]) -> Iterator[checked.Record | che
             stamp = it.incarnation, it.epoch, it.position
             yield checked.Verdict(one.server, one.at_s, it.verdict, *stamp, it.launches)
             continue
-        if isinstance(one, records.Left):  # only this excuses an attempt that was withdrawn
-            yield checked.Fault("partition", one.at_s, one.at_s, (one.server,))
+        if isinstance(one, records.Left):
+            # It excuses an attempt that was withdrawn. A partition would also excuse one that ran.
+            yield checked.Fault("pause", one.at_s, one.at_s, (one.server,))
             continue
         process = alive.setdefault(place := (one.server, one.job, one.attempt), str(number))
         match one:

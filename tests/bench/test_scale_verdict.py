@@ -113,3 +113,15 @@ def test_an_attempt_is_free_only_if_one_of_its_agents_went_away_while_it_was_on_
         seen.append(Began(5.0, server, "1", 2, "key", server, (0, 1), (0,)))
     broken = [] if is_sound else ["P2: job 1, attempt 2, ran, though its user allowed 1"]
     assert judge([replace(SUBMITTED, given=gang)], [FOUND], seen) == broken
+
+
+def test_a_lost_connection_excuses_no_attempt_that_ran():
+    seen = []
+    for attempt in 1, 2, 3:
+        at_s, launch = 2.0 * attempt, AuditedLaunch("1", attempt, attempt, None, stop=False)
+        seen.append(Audited(at_s, 0, Audit("accept", "boot", 2, attempt, (launch,))))
+        seen += Began(at_s, 0, "1", attempt, "key", 0, (0,), (0,)), Left(at_s + 0.5, 0)
+        seen.append(Ended(at_s + 1.0, 0, "1", attempt, 1))
+    given = api.Submission("key", JobSpec(("train",), restarts=1))
+    broken = judge([replace(SUBMITTED, given=given)], [FOUND], seen)
+    assert broken == ["P2: job 1, attempt 3, ran, though its user allowed 2"]
