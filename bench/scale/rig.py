@@ -21,6 +21,7 @@ from bench.scale.users import Call, Users
 from hocket.lab.reaper import Reaper
 from hocket.model import api, routes
 from hocket.model.cluster import Cluster
+from hocket.model.planning import Waiting
 from hocket.model.spec import JobSpec
 from hocket.site.config import ReplicaAddress, Site
 from hocket.site.create import create_site
@@ -35,6 +36,8 @@ FLEETS = 12  # at the least. A fleet does its agents' handshakes one by one, as 
 READS_PER_S = 50
 OVERVIEWS_PER_S = 0.5
 PATIENCE_S = 180.0
+WAVE_S = 10.0
+MOST_ASKED = 50
 
 
 def make_site(folder: Path, servers: int, replicas: Sequence[ReplicaAddress]) -> Site:
@@ -91,7 +94,7 @@ class Rig:
                 [absent.pop() for _, spec in wave for _ in range(spec.accelerators // ACCELERATORS)]
             )
             await self.until_up(self.servers - len(absent))
-            await self.run_all(wave)
+            await self._run_wave(wave)
         self.start_agents(absent)
         await self.until_up(self.servers)
         await self.run_all([job for job in jobs if job[1].accelerators <= ACCELERATORS])
@@ -112,6 +115,21 @@ class Rig:
         calls = await in_bulk(lambda job: self.users.submit(*job), jobs)
         if not await self.until_started(calls):
             raise TimeoutError("jobs for which there was room did not start")
+
+    async def _run_wave(self, jobs: Sequence[tuple[str, JobSpec]]) -> None:
+        """The last few are no flood to the planner, and may choose to wait for a better place."""
+        calls = await in_bulk(lambda job: self.users.submit(*job), jobs)
+        left, started = {call.result.job for call in calls}, self.observer.started_s
+        deadline_s = time.time() + PATIENCE_S
+        while not await self.observer.until(lambda: left <= started.keys(), WAVE_S):
+            if time.time() > deadline_s:
+                raise TimeoutError("jobs for which there was room did not start")
+            for job in sorted(left - started.keys())[:MOST_ASKED]:
+                why = (await self.users.call(routes.WHY, job=job)).result.explanation
+                if isinstance(why, Waiting) and why.reason == "fit":
+                    say(f"job {job} waits for a better place, and is cancelled")
+                    await self.users.call(routes.CANCEL, job=job)
+                    left.remove(job)
 
     async def until_started(self, calls: Iterable[Call[api.Acknowledgement]]) -> bool:
         jobs = {call.result.job for call in calls}
