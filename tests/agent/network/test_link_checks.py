@@ -1,11 +1,14 @@
 """What rounds of probes show, and a real job on a link that slows down."""
 
+import asyncio
 import math
 import subprocess
+from unittest.mock import Mock
 
 import pytest
 
-from hocket.agent.network.link_checks import sightings
+from hocket.agent.network.link_checks import FOLLOW_UP_S, LinkChecks, sightings
+from hocket.agent.network.probes import SPINE_HOP, Answer
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.lab.trial import Emulation, Trial
 from hocket.model.job import Profile
@@ -33,6 +36,25 @@ def test_a_brief_queue_single_losses_and_what_hits_all_cables_are_not():
     assert not seen(spine=([LOST] + [QUICK] * 4) * 10)
     assert not seen(spine=[LOST] * 50, other=[LOST] * 50)
     assert not seen(spine=[QUEUED] * 50, other=[QUEUED] * 50)
+
+
+def test_switches_that_limit_their_answers_or_give_none_are_not_taken_for_bad_links():
+    limited = ([QUICK] + [LOST] * 4) * 10
+    assert not seen(spine=limited, other=limited[::-1])
+    assert not seen(spine=[None] * 50)
+    assert seen(spine=[LOST] * 50, core=[None] * 50) == {SPINE: (1, 1)}
+
+
+@pytest.mark.parametrize("is_dead", [False, True])
+def test_a_probe_is_lost_only_if_the_next_switch_does_not_answer_either(is_dead):
+    async def probe(protocol, ends, hops, within_s):
+        if hops == SPINE_HOP or is_dead:
+            return await asyncio.sleep(2 * FOLLOW_UP_S)
+        return Answer(b"leaf", False, QUICK)
+
+    switches = Mock(prober=Mock(probe=probe))
+    checks = LinkChecks(Mock(peers=[Mock()], node_rank=0), {}, switches, Mock())
+    assert asyncio.run(checks._time(Mock(is_core=False), Mock())) == (LOST if is_dead else None)
 
 
 def test_a_core_is_not_blamed_for_the_spine_before_it():

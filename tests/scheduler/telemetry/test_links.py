@@ -124,6 +124,29 @@ def test_late_answers_on_an_idle_link_are_no_fault():
     assert not site.found
 
 
+def test_a_queue_that_outlasts_the_jobs_bursts_is_other_traffic():
+    site = Site()
+    site.pair(0)
+    site.check(0.9, times=4)
+    assert not site.found and not site.state.asked_to_stop
+
+
+@pytest.mark.xfail(reason="nothing counts the traffic that is no job's", strict=True)
+def test_other_traffic_that_slows_a_job_is_no_fault_of_the_link():
+    site = Site()
+    site.loop(site.pair(0), 4000)
+    site.check(0.9)
+    assert not site.found
+
+
+def test_links_that_an_operator_took_out_count_towards_half_of_a_racks():
+    site = Site()
+    site.do(commands.SetLink(site.state.ledger.cluster.uplink(0, 0), 0.0))
+    for upper in 1, 2, 3:
+        site.check(1.0, lost=1.0, upper=upper)
+    assert [cable.upper for cable in site.found] == [1]
+
+
 def test_a_job_that_sends_both_ways_at_once_does_not_explain_twice_the_queue():
     site = Site()
     job = site.pair(0)

@@ -4,6 +4,9 @@ A check sends rounds of probes, one across each cable, that die at its upper end
 back later than the round's quickest has waited in a queue. The scheduler knows what all jobs send
 there, so it says whether that is a fault: see `scheduler.telemetry.links`.
 
+A switch may limit its answers, or give none. So a probe that goes unanswered is followed by one
+that dies a hop further on, and a check counts only if some cable's switch answers reliably.
+
 Only a job's first and last server in each rack check: when it starts, when it sends less than it
 did, and otherwise rarely.
 """
@@ -14,6 +17,7 @@ import random
 import socket
 import time
 from collections.abc import Mapping, Sequence
+from functools import partial
 from itertools import count, groupby
 from typing import NamedTuple, NoReturn
 
@@ -27,7 +31,8 @@ from hocket.model.messages import Launch, LinksChecked, Peer
 ROUNDS, SURVEY_ROUNDS = 50, 12  # a survey of many cables picks the few that are then checked
 FEW = round(PROBES_A_SECOND * CHECK_S / ROUNDS)
 MOST_CORES = 16
-QUEUED_S, LOST_S = 0.002, 2.0
+QUEUED_S, FOLLOW_UP_S, LOST_S = 0.002, 0.1, 2.0
+RELIABLE = 0.9  # of the probes, answered
 LOST_IN_A_ROW = 3  # a full queue, or a switch that limits its answers, loses them singly
 LEAST_BLOCKED = 0.25
 DEVIATIONS = 1.5  # by which a share is lowered, for the chance in so few probes
@@ -44,7 +49,8 @@ class _Cable(NamedTuple):
     is_core: bool
 
 
-RoundTrips = Mapping[_Cable, float]  # in one round; infinite where the probe was lost
+# In one round. Infinite where the probe was lost, and None where the switch only did not answer.
+RoundTrips = Mapping[_Cable, float | None]
 
 
 def is_checker(launch: Launch) -> bool:
@@ -55,12 +61,15 @@ def is_checker(launch: Launch) -> bool:
 
 def sightings(rounds: Sequence[RoundTrips], spines: int) -> tuple[Sighting, ...]:
     """A core's cable lies behind a spine's, and is not blamed for what that one shows."""
+    answers = (sum(each[c] not in (None, math.inf) for each in rounds) for c in rounds[-1])
+    if max(answers) < RELIABLE * len(rounds):
+        return ()
     found = []
     for cable in rounds[-1]:
         late = _late(rounds, cable)
         share = sum(late) / len(late)
         blocked = max(0.0, share - DEVIATIONS * math.sqrt(share * (1 - share) / len(late)))
-        runs = groupby(each[cable] == math.inf for each in rounds if min(each.values()) < math.inf)
+        runs = groupby(each[cable] == math.inf for each in rounds if _quickest(each) < math.inf)
         lengths = (len(list(run)) for is_lost, run in runs if is_lost)
         lost = sum(length for length in lengths if length >= LOST_IN_A_ROW) / len(rounds)
         if blocked >= LEAST_BLOCKED or lost >= LEAST_LOST:
@@ -71,7 +80,11 @@ def sightings(rounds: Sequence[RoundTrips], spines: int) -> tuple[Sighting, ...]
 
 
 def _late(rounds: Sequence[RoundTrips], cable: _Cable) -> list[bool]:
-    return [each[cable] > min(each.values()) + QUEUED_S for each in rounds]
+    return [(each[cable] or 0.0) > _quickest(each) + QUEUED_S for each in rounds]
+
+
+def _quickest(times: RoundTrips) -> float:
+    return min((each for each in times.values() if each is not None), default=math.inf)
 
 
 class LinkChecks:
@@ -136,10 +149,15 @@ class LinkChecks:
         kept = [cable for cable in cables if cable in self._across]
         return [{cable: each[cable].result() for cable in kept} for each in rounds] if kept else []
 
-    async def _time(self, cable: _Cable, ends: Ends) -> float:
+    async def _time(self, cable: _Cable, ends: Ends) -> float | None:
         switches, hop = self._switches, CORE_HOP if cable.is_core else SPINE_HOP
-        if (answer := await switches.prober.probe(socket.IPPROTO_UDP, ends, hop, LOST_S)) is None:
-            return math.inf
+        probe = partial(switches.prober.probe, socket.IPPROTO_UDP, ends, within_s=LOST_S)
+        async with asyncio.TaskGroup() as group:
+            first = group.create_task(probe(hop))
+            await asyncio.wait([first], timeout=FOLLOW_UP_S)
+            beyond = None if first.done() else await probe(hop + 1)
+        if (answer := first.result()) is None:
+            return None if beyond else math.inf
         if answer.address != switches.address_of(*cable):
             self._across.pop(cable, None)
         return answer.round_trip_s

@@ -3,6 +3,9 @@
 A sound link has a queue only while it sends at its full rate. So the share of the time in which
 probes wait there is at most the share of its capacity that jobs use. A link on which they wait much
 more than that is slow, and the ratio gives its rate. `agent.network.link_checks` sends the probes.
+
+But the queue must be the jobs' own, and so ends with their bursts. One that outlasts them comes from
+other traffic, as when a checkpoint is written, or from a switch that is slow to answer.
 """
 
 import math
@@ -24,6 +27,7 @@ from hocket.scheduler.telemetry.loops import LoopTelemetry
 
 SLOW = 0.6  # a link's use, over the time in which it is blocked
 LEAST_USE = 0.002  # on an idle link, late answers come from the switch's own processor
+BEYOND_BURSTS = 0.1  # of the time, for which it may be blocked while no job is in a burst
 LOSSY_RATE = 0.01  # of its own, for which a link that drops packets is planned
 DEAD = 0.9  # of the time lost. No job could save across it, so a move must wait for a hang
 LEAST_HARM = 0.2  # of its burst, that a job needs the link for; others may share it
@@ -110,7 +114,13 @@ class LinkWatch:
             use = max(*uses, min(use, self._least_burst_share(loads[0][0])))
         if not LEAST_USE <= use < SLOW * seen.blocked:
             return None
+        if seen.blocked > BEYOND_BURSTS + sum(self._burst_share(job) for job, _ in loads):
+            return None
         return LinkFound(cable, float(f"{max(both_ways) / seen.blocked:.2g}"), 0.0)
+
+    def _burst_share(self, job: Job) -> float:
+        track = self._loops.tracks.get(job.id)
+        return track.latest.report.burst_ms / track.latest.report.loop_ms if track else 0.0
 
     def _least_burst_share(self, job: Job) -> float:
         """The share of the time that its bursts would take, if they were as fast as they were."""

@@ -35,9 +35,10 @@ def is_news(state: State, command: LinkFound) -> bool:
     if known := next((each for each in found if each.cable == cable), None):
         has_worsened = command.lost > known.lost + 0.5 or (command.lost and not known.lost)
         return bool(has_worsened) or known.until_s < ledger.uptime_s + FIRST_PAUSE_S / 2
-    beside = sum(each.cable._replace(upper=cable.upper) == cable for each in found)
+    avoided = detours.bad_cables(state).above.get((cable.lower, cable.is_core), ())
+    beside = {*avoided, *(f.cable for f in found if f.cable._replace(upper=cable.upper) == cable)}
     cables = ledger.cluster.cores if cable.is_core else ledger.cluster.spines
-    return len(found) < MOST_FOUND and beside < cables // 2
+    return len(found) < MOST_FOUND and len(beside - {cable}) < cables // 2
 
 
 def note_found(state: State, command: LinkFound) -> None:
