@@ -65,6 +65,7 @@ def validate(state: State) -> None:
     assert set(state.finished) == {job.id for job in jobs if job.is_finished}
     assert {(job.alarm_s, job.id) for job in jobs if job.alarm_s} <= set(state.alarms)
     assert state.set_aside == {n for n, server in enumerate(state.servers) if server.set_aside}
+    assert state.found_slow == {n for n, server in enumerate(state.servers) if server.slow_for}
     sick = {n for n, server in enumerate(state.servers) if server.sick and server.tasks}
     assert set().union(*state.sick_and_busy.values()) == sick
     texts = state.scripts.texts

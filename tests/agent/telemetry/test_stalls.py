@@ -1,8 +1,10 @@
 """When an agent says that a task has stopped looping."""
 
 import os
+import sys
 from collections.abc import Iterator
 from pathlib import Path
+from subprocess import PIPE, Popen
 
 import pytest
 from msgspec.structs import replace
@@ -25,6 +27,7 @@ class Server:
         self._memory = bytearray(CHANNEL_BYTES)
         self._loops = self.said_looped = 0
         self.saves = False
+        self.processes: set[int] = set()
         self._now_s = 0.0
         self.restart_agent()
 
@@ -37,6 +40,9 @@ class Server:
 
     def is_saving(self, name: TaskId) -> bool:
         return self.saves
+
+    def pids(self, name: TaskId) -> set[int]:
+        return self.processes
 
     def stall_note(self, name: TaskId) -> StallNote | None:
         return self._table.stall_note(self._entry)
@@ -57,6 +63,8 @@ class Server:
         for _ in range(seconds // 2):
             self._now_s += 2
             said += self._stalls.look([self.launch], self._now_s)
+            for loading in self._stalls._loading.values():
+                loading._reader.join()
         assert all(event.task == TaskId("1", 1) for event in said)
         self.said_looped += said.count(TaskLooped(TaskId("1", 1)))
         return [event.stalled_s for event in said if isinstance(event, TaskStalled)]
@@ -87,6 +95,19 @@ def test_each_agent_says_once_that_a_task_has_looped(server: Server) -> None:
     server.restart_agent()
     server.wait(10)
     assert server.said_looped == 2
+
+
+def test_a_restart_that_keeps_reading_is_loading_and_not_stalled(server: Server) -> None:
+    server.launch = replace(server.launch, first_loops_within_s=80)
+    program = "while True: input(); open('/dev/zero', 'rb').read(64 << 20); print()"
+    with Popen([sys.executable, "-uc", program], stdin=PIPE, stdout=PIPE, bufsize=0) as loader:
+        server.processes = {loader.pid}
+        for _ in range(20):
+            loader.stdin.write(b"\n")
+            loader.stdout.readline()
+            assert server.wait(30) == []
+        assert server.wait(120) == [80]
+        loader.kill()
 
 
 def test_a_save_is_no_stall_and_excuses_no_later_one(server: Server) -> None:

@@ -90,8 +90,8 @@ class Driver:
     def place(self, job: str, *servers: int, slots: tuple[int, ...] = WHOLE) -> None:
         self.decide(Start(job, Placement(servers, slots), Plan(), None))
 
-    def run(self, spec: JobSpec, *servers: int) -> str:
-        job = self.submit(spec)
+    def run(self, spec: JobSpec, *servers: int, user: str = "alice") -> str:
+        job = self.submit(spec, user=user)
         self.place(job, *servers)
         for server in servers:
             self.report(server, job)

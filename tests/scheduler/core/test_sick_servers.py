@@ -7,6 +7,7 @@ from hocket.model.api import StopSettings
 from hocket.model.cluster import Cluster
 from hocket.model.messages import Exit, Status
 from hocket.model.spec import JobSpec
+from hocket.scheduler.core.attempts import bad_servers
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import Driver
@@ -38,6 +39,13 @@ def lag(site, job, node_rank, slower_by=1.0, from_the_start=False):
 
 def is_asked(site, job):
     return job in site.state.asked_to_stop
+
+
+def avoided(site):
+    """By alice's jobs, or by all."""
+    now_s = site.state.ledger.uptime_s
+    own = {n for n in range(8) if bad_servers.avoided_until_s(site.state, "alice", n) > now_s}
+    return own | site.state.set_aside
 
 
 def resume(site, job, *servers):
@@ -73,7 +81,7 @@ def test_a_job_that_needs_every_server_stays(site):
     job = site.run(replace(PAIR, accelerators=64), *range(8))
     lag(site, job, 3)
     check(site, 0)
-    assert not site.state.asked_to_stop and not site.state.set_aside
+    assert not site.state.asked_to_stop and not avoided(site)
 
 
 def test_nothing_is_moved_while_stops_are_off(site):
@@ -107,20 +115,58 @@ def test_a_job_that_fails_the_check_of_any_server_is_moved_ever_more_rarely(site
     assert 3 <= moves <= 7
 
 
-def test_a_straggler_is_set_aside_for_longer_each_time(site):
+def test_a_straggler_is_avoided_by_that_user_for_longer_each_time(site):
     job = site.run(PAIR, 0, 1)
     lag(site, job, 1, slower_by=0.05)
     assert not is_asked(site, job)
+    for pause_s in 600, 2400:
+        lag(site, job, 1)
+        site.wait(pause_s - 1)
+        assert avoided(site) == {1}
+        site.wait(1)
+        assert not avoided(site)
+        site.say(1, job, answered_stop=1, declined="it is busy")
+
+
+def test_a_job_keeps_its_other_servers_and_is_not_placed_on_its_straggler(site):
+    job = site.run(PAIR, 0, 1)
+    site.say(0, job, looped=True)
     lag(site, job, 1)
-    assert is_asked(site, job) and "in job 1 it computes 100" in site.state.servers[1].set_aside
+    site.agree(job)
+    for server in 0, 1:
+        site.report(server, job, SAVED)
+    assert site.state.jobs[job].room == (0, 1) and site.state.jobs[job].request.avoid == (1,)
+
+
+def test_only_a_second_users_job_gets_a_straggler_set_aside_and_an_operator_undoes_it(site):
+    job = site.run(PAIR, 0, 1)
+    lag(site, job, 1)
     resume(site, job, 0, 2)
-    site.wait(600)
-    other = site.run(PAIR, 3, 1)
-    lag(site, other, 1, from_the_start=True)
-    site.wait(2399)
-    assert is_asked(site, other) and not site.state.servers[1].usable
-    site.wait(1)
-    assert site.state.servers[1].usable
+    assert not site.state.set_aside
+    lag(site, site.run(PAIR, 3, 1, user="bob"), 1, from_the_start=True)
+    assert "in job 2 it computes 100" in site.state.servers[1].set_aside
+    site.do(commands.Drain(1, None))
+    assert not avoided(site)
+
+
+def test_a_job_whose_ranks_lag_in_turn_takes_no_server_from_other_users(site):
+    job = site.run(replace(RIGID, accelerators=24), 0, 1, 2)
+    for node_rank in range(3):
+        lag(site, job, node_rank)
+    site.do(commands.Cancel(job, "alice"))
+    for server in range(3):
+        site.report(server, job, Exit("exited", 143))
+    other = site.run(replace(RIGID, accelerators=24), 0, 1, 2, user="bob")
+    assert site.state_of(other) == "running"
+
+
+def test_a_server_that_its_user_avoids_is_no_spare(site):
+    job = site.run(PAIR, 0, 1)
+    site.run(replace(RIGID, accelerators=40), *range(3, 8))
+    lag(site, job, 1)
+    resume(site, job, 0, 2)
+    lag(site, job, 0)
+    assert not is_asked(site, job)
 
 
 def test_a_rank_that_is_slow_by_its_own_code_costs_its_recipe_one_move(site):
@@ -130,9 +176,9 @@ def test_a_rank_that_is_slow_by_its_own_code_costs_its_recipe_one_move(site):
     lag(site, job, 0, 0.55, from_the_start=True)
     twin = site.run(PAIR, 4, 5)
     lag(site, twin, 0, 0.5)
-    assert not site.state.asked_to_stop and not site.state.set_aside
+    assert not site.state.asked_to_stop and not avoided(site)
     lag(site, twin, 0, 2.0)
-    assert is_asked(site, twin) and site.state.set_aside == {4}
+    assert is_asked(site, twin) and avoided(site) == {4}
 
 
 def test_a_replacement_that_turns_slow_later_is_left_too(site):
@@ -140,15 +186,15 @@ def test_a_replacement_that_turns_slow_later_is_left_too(site):
     lag(site, job, 1)
     resume(site, job, 0, 2)
     lag(site, job, 1)
-    assert is_asked(site, job) and site.state.set_aside == {1, 2}
+    assert is_asked(site, job) and avoided(site) == {1, 2}
 
 
-def test_a_job_that_cannot_move_sets_aside_only_a_server_that_turned_slow(site):
+def test_a_job_that_cannot_move_blames_only_a_server_that_turned_slow(site):
     job = site.run(RIGID, 0, 1)
     lag(site, job, 0, from_the_start=True)
-    assert not site.state.set_aside
+    assert not avoided(site)
     lag(site, job, 1)
-    assert site.state.set_aside == {1} and not is_asked(site, job)
+    assert avoided(site) == {1} and not is_asked(site, job)
 
 
 @pytest.mark.parametrize("stoppable", [False, True])
@@ -161,9 +207,12 @@ def test_on_a_full_site_a_slow_job_leaves_only_if_a_server_can_be_freed(site, st
 
 
 def test_few_stragglers_are_set_aside_at_once(site):
-    for first in 0, 2, 4:
-        lag(site, site.run(replace(PAIR, recipe=f"r{first}"), first, first + 1), 0)
-    assert site.state.set_aside == {0, 2} and len(site.state.asked_to_stop) == 2
+    for first in 0, 3:
+        job = site.run(replace(PAIR, recipe=f"r{first}"), first, first + 1)
+        lag(site, job, 0)
+        resume(site, job, first + 2, first + 1)
+        lag(site, site.run(PAIR, first, 6 + first // 3, user=f"user{first}"), 0)
+    assert site.state.set_aside == {0}
 
 
 def test_a_late_report_of_an_earlier_attempt_does_nothing(site):
@@ -171,4 +220,4 @@ def test_a_late_report_of_an_earlier_attempt_does_nothing(site):
     site.requeue(job)
     resume(site, job, 2, 3)
     site.do(commands.LeaveSlowServer(job, 1, 0, 1.0, False))
-    assert not site.state.asked_to_stop and not site.state.set_aside
+    assert not site.state.asked_to_stop and not avoided(site)

@@ -9,10 +9,12 @@ What has been seen is noted in the launch table, so the next agent counts on fro
 
 import logging
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Protocol
 
 from hocket.agent.core.events import TaskId, TaskLooped, TaskStalled
 from hocket.agent.shim.launch_table import StallNote
+from hocket.agent.telemetry.loading import Loading
 from hocket.agent.telemetry.loops import Progress, gate_progress
 from hocket.agent.timeouts import ABSENCE_S
 from hocket.model.messages import PING_EVERY_S, Launch
@@ -28,6 +30,8 @@ class Tasks(Protocol):
 
     def is_saving(self, name: TaskId) -> bool:
         """Whether its trainer says that it saves, which is no stall."""
+
+    def pids(self, name: TaskId) -> set[int]: ...
 
     def stall_note(self, name: TaskId) -> StallNote | None: ...
 
@@ -88,10 +92,12 @@ class Stalls:
         self._traffic_of = traffic_of
         self._began_s = now_s
         self._watches: dict[TaskId, Watch] = {}
+        self._loading: dict[TaskId, Loading] = {}  # restarts that have yet to loop
 
     def look(self, launches: Iterable[Launch], now_s: float) -> list[TaskLooped | TaskStalled]:
         """Looks at every task, and returns those that have begun to loop, stalled or resumed."""
         watches, self._watches, news = self._watches, {}, list[TaskLooped | TaskStalled]()
+        loading, self._loading = self._loading, {}
         for launch in launches:
             name = TaskId(launch.job, launch.attempt)
             contents = self._tasks.gate_file(name)
@@ -108,7 +114,11 @@ class Stalls:
                 launch.first_loops_within_s,
             )
             stalled_s, had_looped = watch.stalled_s, name in watches and watch.longest_pause_s
-            watch.look(None if self._tasks.is_saving(name) else progress, now_s)
+            is_busy = self._tasks.is_saving(name)
+            if progress and launch.first_loops_within_s and not watch.longest_pause_s:
+                self._loading[name] = loading.get(name) or Loading(partial(self._tasks.pids, name))
+                is_busy |= self._loading[name].has_advanced()
+            watch.look(None if is_busy else progress, now_s)
             if watch.longest_pause_s and not had_looped:
                 news.append(TaskLooped(name))
             if progress and (note := watch.note(has_gate=bool(by_gate))):

@@ -176,7 +176,7 @@ def _servers_in_view(job: JobDetail) -> Iterator[str]:
         yield f"Room is kept for it on {words.listing(job.room)}, once the jobs there have left."
     if job.avoids:
         servers = words.listing(job.avoids)
-        yield f"For now it avoids {servers}, where it or other jobs have just failed."
+        yield f"For now it avoids {servers}, where it or other jobs have just failed or been slow."
 
 
 def _stops(job: JobDetail) -> Iterator[str]:

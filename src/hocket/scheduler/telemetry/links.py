@@ -4,8 +4,8 @@ A sound link has a queue only while it sends at its full rate. So the share of t
 probes wait there is at most the share of its capacity that jobs use. A link on which they wait much
 more than that is slow, and the ratio gives its rate. `agent.network.link_checks` sends the probes.
 
-But the queue must be the jobs' own, and so ends with their bursts. One that outlasts them comes from
-other traffic, as when a checkpoint is written, or from a switch that is slow to answer.
+But the queue must be the jobs' own, and so ends with their bursts. One that outlasts them comes
+from other traffic, as when a checkpoint is written, or from a switch that is slow to answer.
 """
 
 import math

@@ -49,9 +49,16 @@ def before_restart(state: State, job: Job) -> Job:
 
 def renew_avoidance(state: State, job: Job) -> Job:
     """Sets how long a job that goes back to the queue avoids the servers where it failed."""
-    if job.stop_cause != "failure" or not job.backoff.avoid:
-        return job.with_backoff(avoid=(), avoid_until_s=0.0)
+    if job.stop_cause != "failure":
+        job = job.with_backoff(avoid=_slow_in_its_room(state, job))
+    if not job.backoff.avoid:
+        return job.with_backoff(avoid_until_s=0.0)
     return job.with_backoff(avoid_until_s=state.ledger.uptime_s + job.backoff.wait_s + AVOID_S)
+
+
+def _slow_in_its_room(state: State, job: Job) -> tuple[int, ...]:
+    until_s = ((n, bad_servers.slow_until_s(state.servers[n], job.user)) for n in job.room)
+    return tuple(n for n, end_s in until_s if end_s > state.ledger.uptime_s)[:MOST_AVOIDED]
 
 
 def steer_away(state: State, job: Job, placement: Placement) -> bool:

@@ -47,7 +47,7 @@ def blame(state: State, job: Job, number: int) -> None:
     ):  # a shell exits as its last command did
         return
     now_s, server = state.ledger.uptime_s, state.servers[number]
-    since_s = max([now_s - REMEMBERED_S, *_lasting_since_s(state, server)])
+    since_s = max([now_s - REMEMBERED_S, *lasting_since_s(state, server)])
     recent = {each.user: each for each in server.failures if each.last_s > since_s}
     own = recent.pop(job.user, Failures(job.user))
     own = replace(own, count=own.count + 1, last_s=now_s, lasted_s=job.latest.lasted_s)
@@ -108,10 +108,10 @@ def _against_server(state: State, number: int, failures: Iterable[Failures]) -> 
     accounts = state.ledger.accounts
     credible = [each for each in failures if accounts[each.user].failing_on == (number,)]
     is_enough = len(credible) > 1 and sum(each.count for each in credible) >= FAILURES_TO_SET_ASIDE
-    return credible if is_enough and not _lasting_since_s(state, state.servers[number]) else []
+    return credible if is_enough and not lasting_since_s(state, state.servers[number]) else []
 
 
-def _lasting_since_s(state: State, server: Server) -> list[float]:
+def lasting_since_s(state: State, server: Server) -> list[float]:
     """The start time of each job that has been running on the server for a long while."""
     jobs = (state.jobs[task.job] for task in server.tasks if not state.row_of(task).stalled)
     began_s = (job.latest.placed_uptime_s for job in jobs if job.state == "running")
@@ -172,7 +172,11 @@ def cleared(server: Server) -> Server:
 def avoided_until_s(state: State, user: str, number: int) -> float:
     server = state.servers[number]
     own_s = (each.avoided_until_s for each in server.failures if each.user == user)
-    return max([server.avoided_until_s, *own_s])
+    return max([server.avoided_until_s, slow_until_s(server, user), *own_s])
+
+
+def slow_until_s(server: Server, user: str) -> float:
+    return next((each.until_s for each in server.slow_for if each.user == user), 0.0)
 
 
 def try_again(state: State) -> None:

@@ -3,9 +3,10 @@
 A failed check already keeps new jobs away, until one passes. If many servers fail at once, the
 check is more likely at fault than they are, and no job is moved.
 
-A straggler is set aside for a while, as in `bad_servers`. If the same node rank of that recipe then
-lags on another server from its start, the job's own code is the cause: the first server is put
-back, and that lag is not acted on again.
+A job can make any of its servers a straggler. So only its user's jobs avoid that server, until a
+second user's job finds it slow too. Then it is set aside, as in `bad_servers`. If the same node
+rank of a recipe lags on another server from its start, the job's own code is the cause: the first
+server is put back, and that lag is not acted on again.
 """
 
 from collections.abc import Iterator
@@ -14,10 +15,10 @@ from msgspec.structs import replace
 
 from hocket.model import words
 from hocket.scheduler.core.attempts import bad_servers, moves
-from hocket.scheduler.core.state import recipes
+from hocket.scheduler.core.state import pools, recipes
 from hocket.scheduler.core.state.commands import LeaveSickServer, LeaveSlowServer
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.server import Lag
+from hocket.scheduler.core.state.server import Lag, Server, Slowness
 from hocket.scheduler.core.state.state import State
 
 MOST_UNREADY = 0.1  # of a pool's servers
@@ -60,7 +61,7 @@ def _is_widespread(state: State, pool: str) -> bool:
 
 def _lack_of_servers(state: State, job: Job, more_to_lose: int) -> str:
     pool = state.counters.of_pool[state.ledger.cluster.pool(job.spec.pool).name]
-    is_enough = pool.by_state["up"] - more_to_lose >= job.latest.width
+    is_enough = pool.by_state["up"] - len(_avoided(state, job)) - more_to_lose >= job.latest.width
     return "" if is_enough else "too few sound servers would be left for it"
 
 
@@ -79,12 +80,50 @@ def leave_slow(state: State, command: LeaveSlowServer) -> None:
         recipes.put(state.ledger.lags, job.user, job.recipe, lag)
     may_move = not why_it_stays_on_a_straggler(state, job, number)
     longer = f"computes {words.percent(command.slower_by)} longer than the job's other servers"
-    if state.servers[number].usable:
-        first_s = max(bad_servers.FIRST_SET_ASIDE_S, MOVE_S * job.latest.width)
-        bad_servers.set_aside(state, number, first_s, f"in job {job.id} it {longer}", job.user)
+    if _is_open_to(state, job, number):
+        _avoid(state, job, number, f"in job {job.id} it {longer}")
     if may_move:
         is_repeat = known is not None and known.node_rank == lag.node_rank
-        moves.move(state, job, f"{state.server_name(number)} {longer}", is_repeat)
+        moves.move(state, job, f"{state.server_name(number)} {longer}", is_repeat, returns=True)
+
+
+def _avoid(state: State, job: Job, number: int, why: str) -> None:
+    _forget_old_slowness(state)
+    now_s, server = state.ledger.uptime_s, state.servers[number]
+    others = {each.user: each for each in server.slow_for}
+    times = own.times + 1 if (own := others.pop(job.user, None)) else 0
+    first_s = max(bad_servers.FIRST_SET_ASIDE_S, MOVE_S * job.latest.width)
+    pause_s = bad_servers.growing_pause_s(first_s, times)
+    slow_for = *others.values(), Slowness(job.user, now_s + pause_s, times)
+    state.put_server(number, replace(server, slow_for=slow_for[-bad_servers.USERS_KEPT :]))
+    name, is_confirmed = state.server_name(number), any(o.until_s > now_s for o in others.values())
+    state.changes.notes.append(f"{job.user} avoids {name} for {words.duration(pause_s)}: {why}.")
+    if is_confirmed and not (
+        _are_many_set_aside(state) or bad_servers.lasting_since_s(state, server)
+    ):
+        why += ", and another user's job found it slow too"
+        bad_servers.set_aside(state, number, first_s, why, job.user)
+
+
+def _forget_old_slowness(state: State) -> None:
+    since_s = state.ledger.uptime_s - bad_servers.REMEMBERED_S
+    for number in sorted(state.found_slow):
+        server = state.servers[number]
+        if (kept := tuple(e for e in server.slow_for if e.until_s > since_s)) != server.slow_for:
+            state.put_server(number, replace(server, slow_for=kept))
+
+
+def _avoided(state: State, job: Job) -> list[Server]:
+    """The usable servers of its pool that its user avoids."""
+    cluster = state.ledger.cluster
+    own = (n for n in state.found_slow if pools.may_use(cluster, job.spec, n))
+    servers = (state.servers[n] for n in own if not _is_open_to(state, job, n))
+    return [server for server in servers if server.usable]
+
+
+def _is_open_to(state: State, job: Job, number: int) -> bool:
+    server = state.servers[number]
+    return server.usable and bad_servers.slow_until_s(server, job.user) <= state.ledger.uptime_s
 
 
 def is_news(state: State, command: LeaveSlowServer) -> bool:
@@ -97,28 +136,28 @@ def is_news(state: State, command: LeaveSlowServer) -> bool:
         return not known.is_own
     if not why_it_stays_on_a_straggler(state, job, number):
         return True
-    # With no move to test the suspicion, only a server that was seen to turn slow is set aside.
-    may_go = state.servers[number].usable and not _lack_of_servers(state, job, 1)
-    return may_go and not command.from_the_start and not _are_many_set_aside(state)
+    # With no move to test the suspicion, only a server that was seen to turn slow is avoided.
+    may_go = _is_open_to(state, job, number) and not _lack_of_servers(state, job, 1)
+    return may_go and not command.from_the_start
 
 
 def why_it_stays_on_a_straggler(state: State, job: Job, number: int) -> str:
     """A slow job is better than one that waits, so a server must be at hand for it."""
-    is_usable = state.servers[number].usable
-    if is_usable and _are_many_set_aside(state):
-        return "too many servers are set aside already"
-    why = moves.obstacle(state, job) or _lack_of_servers(state, job, is_usable)
+    why = moves.obstacle(state, job) or _lack_of_servers(
+        state, job, _is_open_to(state, job, number)
+    )
     return why or ("" if _has_a_spare(state, job) else "no server is free, or can be freed for it")
 
 
 def _are_many_set_aside(state: State) -> bool:
-    return len(state.set_aside) >= max(FEW, int(bad_servers.MOST_SET_ASIDE * len(state.servers)))
+    return len(state.set_aside) >= max(1, int(bad_servers.MOST_SET_ASIDE * len(state.servers)))
 
 
 def _has_a_spare(state: State, job: Job) -> bool:
     cluster = state.ledger.cluster
     pool = cluster.pool(job.spec.pool)
-    return state.counters.of_pool[pool.name].idle > 0 or any(
+    avoided = sum(not server.tasks for server in _avoided(state, job))
+    return state.counters.of_pool[pool.name].idle > avoided or any(
         other.latest.width < job.latest.width
         and other.spec.priority <= job.spec.priority
         and cluster.pool(other.spec.pool) == pool
@@ -139,6 +178,9 @@ def _follows_the_job(known: Lag, job: Job, command: LeaveSlowServer) -> bool:
 
 
 def _put_back(state: State, number: int, job: Job) -> None:
-    if (server := state.servers[number]).set_aside and server.set_aside_for == job.user:
+    before = state.servers[number]
+    slow_for = tuple(each for each in before.slow_for if each.user != job.user)
+    state.put_server(number, server := replace(before, slow_for=slow_for))
+    if server.set_aside and server.set_aside_for == job.user:
         state.put_server(number, bad_servers.cleared(server))
         state.changes.notes.append(f"{state.server_name(number)} is no longer set aside.")

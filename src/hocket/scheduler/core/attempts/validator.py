@@ -127,7 +127,7 @@ def _start(state: State, job: Job, start: Start, command: Decided) -> None:
         _hand_back(state, state.jobs[job.id], "a server has less than when it was submitted")
         return
     if backoff.steer_away(state, job, placement):
-        _hand_back(state, state.jobs[job.id], "jobs keep failing on one of those servers")
+        _hand_back(state, state.jobs[job.id], "jobs keep failing, or are slow, on a server")
         return
     if not job.latest.number:
         state.changes.waits_s.append((job.spec.tenant, ledger.uptime_s - job.queued_uptime_s))

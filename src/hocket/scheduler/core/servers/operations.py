@@ -35,7 +35,8 @@ def bootstrap(state: State, command: commands.Bootstrap) -> None:
 def drain(state: State, command: commands.Drain) -> Done:
     server, name = state.servers[command.server], state.server_name(command.server)
     if command.reason is None:
-        state.put_server(command.server, bad_servers.cleared(replace(server, drained=None)))
+        server = replace(server, drained=None, slow_for=())
+        state.put_server(command.server, bad_servers.cleared(server))
         return Done(f"{name} is no longer drained.")
     state.put_server(command.server, replace(server, drained=command.reason))
     jobs = len({task.job for task in server.tasks}.union(server.orphans))

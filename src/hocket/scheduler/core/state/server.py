@@ -58,6 +58,14 @@ class Lag(Struct, frozen=True, array_like=True, gc=False):
     is_own: bool = False  # it follows the job from server to server
 
 
+class Slowness(Struct, frozen=True, array_like=True, gc=False):
+    """A server was the straggler of this user's job, so that user's jobs avoid it."""
+
+    user: str
+    until_s: float  # an uptime
+    times: int = 0  # that it had been before
+
+
 class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     incarnation: str = ""
     address: str = ""
@@ -82,6 +90,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     power_orders: tuple[PowerOrder, ...] = ()  # while there is one, nothing is placed here
     power_failure: str = ""  # why it was not switched off, in its latest silence
     failures: tuple[Failures, ...] = ()
+    slow_for: tuple[Slowness, ...] = ()
     avoided_until_s: float = 0.0  # by everybody's jobs
     avoided_for: str = ""  # the user whose failure last caused that, and who cannot renew it
     set_aside: str = ""  # the reason

@@ -79,6 +79,7 @@ class State:
         self.asked_to_stop: set[str] = set()  # jobs with a proposed stop
         self.alarms: list[tuple[float, str]] = []  # a heap of jobs' `alarm_s`, some outdated
         self.set_aside: set[int] = set()  # servers
+        self.found_slow: set[int] = set()  # servers
         self.bad_cables = BadCables()  # read it through `detours.bad_cables`
         self.sick_and_busy: defaultdict[str, set[int]] = defaultdict(set)  # servers, by pool
         self.attached: defaultdict[int, set[int]] = defaultdict(set)  # servers, by replica
@@ -232,6 +233,7 @@ class State:
             (self.fenced, server.state == "fenced"),
             (self.with_power_orders, server.power_orders),
             (self.set_aside, server.set_aside),
+            (self.found_slow, server.slow_for),
         ):
             (index.add if belongs else index.discard)(number)
         if server.orphans != old.orphans:
