@@ -6,6 +6,7 @@ With `--limits`, jobs have time limits, and Hocket's own planner is held to its 
 With `--pools`, servers are of two kinds and jobs exclude some; seeds have stops or limits in turn.
 With `--racks`, racks lose their power or their switch, and leaders die as they fence them.
 With `--rooms`, jobs loop and restart, and leaders die as they keep their servers.
+With `--moves`, jobs leave sick servers, stragglers and bad links.
 With `--sweeps`, the load of `--limits` also has arrays, dependencies, holds and updates.
 With `--history`, jobs leave for the history at once, and its disks are lost, old, full or slow.
 """
@@ -24,6 +25,7 @@ from functools import partial
 from bench.tiny import add_tiny
 from tests.scheduler.simulation.checks import Checks
 from tests.scheduler.simulation.histories import simulate_history
+from tests.scheduler.simulation.moves import simulate_moves
 from tests.scheduler.simulation.racks import simulate_racks
 from tests.scheduler.simulation.sweeps import simulate_sweeps
 from tests.scheduler.simulation.world import (
@@ -42,6 +44,7 @@ KINDS: dict[str, Callable[[int], Checks]] = {
     "history": simulate_history,
     "racks": simulate_racks,
     "rooms": simulate_rooms,
+    "moves": simulate_moves,
 }
 
 

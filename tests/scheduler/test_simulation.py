@@ -18,6 +18,7 @@ from hocket.scheduler.core import machine
 from hocket.scheduler.core.attempts import (
     backoff,
     checkpoints,
+    moves,
     rooms,
     stop_proposals,
     tasks,
@@ -35,6 +36,7 @@ from hocket.scheduler.replication import log
 from hocket.scheduler.replication.leadership import Leadership
 from hocket.store.client import Absent
 from tests.scheduler.queueing.test_hostile_streams import forget_standings, let_any_job_start
+from tests.scheduler.simulation.moves import KINDS, simulate_moves
 from tests.scheduler.simulation.nodes import START_S, Node
 from tests.scheduler.simulation.world import (
     CLUSTER,
@@ -72,6 +74,17 @@ def test_failed_jobs_keep_their_servers_through_changes_of_leader() -> None:
     counts = sum((simulate_rooms(seed).counts for seed in range(4)), Counter())
     assert counts["restarts in place"] and counts["restarts with a swap"]
     assert counts["rooms that outlasted a leader"]
+
+
+def test_jobs_leave_sick_servers_and_bad_links_under_faults() -> None:
+    counts = sum((simulate_moves(seed).counts for seed in range(3)), Counter())
+    assert all(counts[kind] for kind in KINDS.values())
+
+
+def test_a_move_of_a_job_that_is_not_stoppable_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(moves, "obstacle", lambda state, job: "it is ending" * job.is_ending)
+    with pytest.raises(AssertionError):
+        simulate_moves(0)
 
 
 @pytest.mark.parametrize("bug", ["forgotten", "unearned"])

@@ -78,6 +78,7 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "stop-and-failover": partial(stops.while_saving, strike=stops.lose_leader),
     "stop-and-lost-agent": partial(stops.while_saving, strike=stops.lose_agent),
     "stop-and-power-cut": partial(stops.while_saving, strike=stops.lose_power),
+    "sick-server": stops.off_a_sick_server,
     "stop-for-priority": stops.for_priority,
     "half-a-stop": stops.half_signalled,
     "ignored-stop": stops.ignored_signal,

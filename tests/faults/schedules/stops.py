@@ -11,7 +11,7 @@ from hocket.model import api, routes
 from tests.faults.history import read_starts
 from tests.faults.load import Job
 from tests.faults.records import Order, Started, Window
-from tests.faults.rig import expect
+from tests.faults.rig import Missed, expect
 from tests.faults.schedules.mayhem import mayhem
 from tests.faults.schedules.scene import BRIEF, RESIDENT_GANG, TIMEOUTS_S, URGENT, Scene
 from tests.faults.schedules.settings import drain
@@ -29,6 +29,32 @@ def while_saving(scene: Scene, strike: Callable[[Scene, int], object]) -> None:
         strike(scene, server)
         scene.flood()
         _await_second_attempt(scene, job)
+
+
+def off_a_sick_server(scene: Scene) -> None:
+    """Nobody asks for this stop. One leader dies before it is due, and the next during it."""
+    job, starts = scene.run(STOPPABLE)
+    server = max(start.server for start in starts)
+    agent, sign = scene.rig.lab.agents[server], scene.rig.records / "sick"
+    command = agent.command
+    with _stops_allowed(scene):
+        try:
+            scene.faults.kill_agent(server)
+            sign.touch()
+            agent.command = [*command, f"--health-check=test ! -e {sign}", "--health-every=1"]
+            scene.faults.restart(agent)
+            leader = scene.rig.leader()
+            scene.depose()
+            scene.faults.restart(scene.rig.lab.replicas[leader])
+            expect("a stop", lambda: (seen := scene.load.look(job)) and seen.stops)
+            scene.depose()
+            scene.flood()
+            _await_second_attempt(scene, job)
+        finally:
+            agent.command = command
+            sign.unlink(missing_ok=True)
+    if any(each.server == server for each in scene.starts(job.key)[len(starts) :]):
+        raise Missed("a move off the sick server")
 
 
 def lose_leader(scene: Scene, _: int) -> None:

@@ -20,6 +20,7 @@ from hocket.scheduler.telemetry.flows import MeasuredFlows
 from hocket.scheduler.telemetry.links import LinkWatch
 from hocket.scheduler.telemetry.loops import LoopTelemetry
 from tests.scheduler.core.driver import Driver
+from tests.scheduler.core.test_sick_servers import resume
 
 PAIR = JobSpec(("true",), accelerators=16, stoppable=True, checkpoint="/saved")
 SAVED = Exit("exited", 0, save="in_time", checkpoint_changed=True)
@@ -36,8 +37,8 @@ def no_event_loop(monkeypatch):
 class Site(Driver):
     """Two racks of four servers. A pair sends up over `spine`, and back over spine 0."""
 
-    def __init__(self, routing="probed", pods=False):
-        cluster = Cluster.regular(2, 4, spines=4, routing=routing, hash_known=False)
+    def __init__(self, routing="probed", pods=False, **fabric):
+        cluster = Cluster.regular(2, 4, spines=4, routing=routing, **{"hash_known": False} | fabric)
         super().__init__(cluster.with_pods((0, 1), 8, GBPS) if pods else cluster)
         follower, self.measured, self._checks = Mock(state=self.state), Mock(), 0
         self.flows = MeasuredFlows(follower, Mock())
@@ -215,6 +216,52 @@ def test_a_job_leaves_a_reported_link_if_it_has_somewhere_to_go(routing, pairs, 
     site.do(commands.SetLink(site.state.ledger.cluster.uplink(0, 2), GBPS / 10))
     site.sweep()
     assert site.state.asked_to_stop == ({job} if is_moved else set())
+
+
+def send(site, job, burst_ms, for_s, sent_bytes=BURST_BYTES):
+    site.loops.settled_burst_ms = {job: burst_ms}.get
+    measurement = Measurement(
+        job, site.state.jobs[job].attempt, 1, Report(5, 800, 0, burst_ms, burst_ms, sent_bytes), 0
+    )
+    site.loops.from_agent(0, [measurement])
+    for _ in range(for_s // 10):
+        site.sweep()
+
+
+def test_where_flows_are_not_seen_a_job_with_far_slower_bursts_is_hashed_again_thrice_at_most():
+    site = Site("hashed", flows_seen=False)
+    job = site.run(PAIR, 0, 4)
+    send(site, job, 200, 20)
+    for _ in range(3):
+        send(site, job, 2000, 40)
+        assert not site.state.asked_to_stop
+        send(site, job, 2000, 700)
+        assert "10 times as long" in site.state.jobs[job].latest.proposal.reason
+        resume(site, job, 0, 4)
+    send(site, job, 2000, 5000)
+    assert not site.state.asked_to_stop
+
+
+@pytest.mark.parametrize("why", ["it sends more", "a neighbour", "one rack", "not stoppable"])
+def test_slower_bursts_that_have_another_cause_move_no_job(why):
+    site = Site("hashed", flows_seen=False)
+    spec = JobSpec(("true",), accelerators=16) if why == "not stoppable" else PAIR
+    job = site.run(spec, 0, 1 if why == "one rack" else 4)
+    send(site, job, 200, 20)
+    if why == "a neighbour":
+        site.run(PAIR, 1, 5)
+    send(site, job, 1000, 200, BURST_BYTES * (5 if why == "it sends more" else 1))
+    assert not site.state.asked_to_stop
+
+
+@pytest.mark.xfail(reason="nothing probes there, and no restart changes a path", strict=True)
+@pytest.mark.parametrize("routing", ["hashed", "sprayed"])
+def test_a_job_gets_off_a_slow_link_where_paths_are_known(routing):
+    site = Site(routing, hash_known=True)
+    job = site.run(PAIR, 0, 4)
+    send(site, job, 200, 20)
+    send(site, job, 2000, 200)
+    assert site.state.asked_to_stop
 
 
 def test_an_operator_puts_a_found_link_back():

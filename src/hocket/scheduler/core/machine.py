@@ -84,6 +84,7 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.LeaveSlowServer: sick_servers.leave_slow,
     commands.LinkFound: bad_links.note_found,
     commands.LeaveLinks: bad_links.leave,
+    commands.HashAgain: bad_links.hash_again,
     commands.AbortGang: standby.abort_gang,
     commands.CallOffStop: stop_proposals.call_off_overdue,
     commands.PartialRelease: lifecycle.release_partly,

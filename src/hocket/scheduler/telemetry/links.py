@@ -17,13 +17,14 @@ from hocket.model.detours import CHECK_S, LEAST_LOST, Sighting, links_of
 from hocket.model.messages import LinksChecked
 from hocket.model.topology import UP, Link
 from hocket.scheduler.core.attempts import bad_links, detours
-from hocket.scheduler.core.state.commands import LeaveLinks, LinkFound
+from hocket.scheduler.core.state.commands import Command, LeaveLinks, LinkFound
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import Changes, State
 from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.telemetry.crossings import Crossings
 from hocket.scheduler.telemetry.flows import MeasuredFlows
 from hocket.scheduler.telemetry.loops import LoopTelemetry
+from hocket.scheduler.telemetry.slow_bursts import SlowBursts
 
 SLOW = 0.6  # a link's use, over the time in which it is blocked
 LEAST_USE = 0.002  # on an idle link, late answers come from the switch's own processor
@@ -55,6 +56,7 @@ class LinkWatch:
         self._checks = deque[tuple[int, LinksChecked]](maxlen=MOST_WAITING)
         self._suspected: dict[_Suspicion, tuple[int, float]] = {}  # in which check, and when
         self._crossings: dict[str, tuple[float, Crossings]] = {}  # by job
+        self._slow_bursts = SlowBursts(loops, self._jobs_below)
         self._bad: dict[Link, float] = {}
         self._near: dict[str, tuple[Link, ...]] = {}  # by job, the detours that it would get now
         self._looked_s = self._scanned_s = -math.inf
@@ -72,9 +74,9 @@ class LinkWatch:
             for by_job in self._crossings, self._near, self.hindering:
                 by_job.pop(job, None)
 
-    def sweep(self, is_leader: bool) -> list[LinkFound | LeaveLinks]:
+    def sweep(self, is_leader: bool) -> list[Command]:
         """What to propose. Each replica judges its own agents' checks."""
-        now_s, commands = self._state.ledger.uptime_s, list[LinkFound | LeaveLinks]()
+        now_s, commands = self._state.ledger.uptime_s, list[Command]()
         for _ in range(min(CHECKS_A_SWEEP, len(self._checks))):
             commands += self._judge(*self._checks.popleft())
         if abs(now_s - self._looked_s) >= LOOK_S:
@@ -82,7 +84,8 @@ class LinkWatch:
             self._suspected = {key: at for key, at in self._suspected.items() if at[1] > since_s}
             self._look()
             commands += self._departures() if is_leader else ()
-        return list(dict.fromkeys(commands))
+        redraws = list(self._slow_bursts.look(self._state))  # followers keep the records too
+        return list(dict.fromkeys(commands + redraws if is_leader else commands))
 
     def _judge(self, server: int, check: LinksChecked) -> Iterator[LinkFound]:
         """It takes two checks in a row."""

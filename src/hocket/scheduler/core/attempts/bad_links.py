@@ -13,7 +13,7 @@ from hocket.model.detours import cable_name, cable_of, links_of
 from hocket.model.planning import LinkChanged
 from hocket.model.topology import Link
 from hocket.scheduler.core.attempts import bad_servers, detours, moves
-from hocket.scheduler.core.state.commands import LeaveLinks, LinkFound
+from hocket.scheduler.core.state.commands import HashAgain, LeaveLinks, LinkFound
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.links import Finding
 from hocket.scheduler.core.state.plans import put_plan
@@ -113,6 +113,19 @@ def can_steer_anew(state: State) -> bool:
     """Whether a job gets off a link by starting again on the same servers."""
     cluster = state.ledger.cluster
     return cluster.routing == "probed" and cluster.flows_seen and cluster.spines > 1
+
+
+def can_only_hash_again(state: State) -> bool:
+    """Whether nothing probes the links, but new connections may take others."""
+    cluster = state.ledger.cluster
+    return not (cluster.flows_seen or cluster.paths_known or cluster.routing == "pinned")
+
+
+def hash_again(state: State, command: HashAgain) -> None:
+    job = state.by_state["running"].get(command.job)
+    if job and job.attempt == command.attempt and not moves.obstacle(state, job):
+        longer = f"its bursts take {command.times_longer} times as long as they did"
+        moves.move(state, job, f"{longer}, and new connections may miss a bad link", returns=True)
 
 
 def _names(cables: tuple[Link, ...]) -> str:

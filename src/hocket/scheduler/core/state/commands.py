@@ -238,6 +238,14 @@ class LeaveLinks(_Command, frozen=True):
     cables: tuple[topology.Link, ...]
 
 
+class HashAgain(_Command, frozen=True):
+    """Starts a job again in place, since its bursts have become so many times longer."""
+
+    job: str
+    attempt: int
+    times_longer: int
+
+
 class CallOffStop(_Command, frozen=True):
     """Calls off a job's proposed stop, if the answers of its tasks are overdue."""
 
@@ -435,6 +443,7 @@ Command = (
     | LeaveSlowServer
     | LinkFound
     | LeaveLinks
+    | HashAgain
     | CallOffStop
     | PartialRelease
     | Reported
