@@ -101,6 +101,10 @@ class SickWorld(World):
             assert not is_for_a_lag or len(self._accusers[number]) > 1, "moves: one user's word"
         racks = [each.cable.lower for each in truth.ledger.findings if each.holds]
         assert all(racks.count(rack) <= SPINES // 2 for rack in racks), "moves: a rack is cut off"
+        if isinstance(command, commands.LinkFound):  # which excuses a failure of a job above it
+            for job in truth.placed():
+                if {command.cable.lower} < {peer.rack for peer in job.latest.peers}:
+                    self.checks._suspect.add((job.id, job.attempt))
         for job in map(truth.jobs.__getitem__, truth.asked_to_stop):
             stop = job.id, job.latest.proposal.number
             if stop not in self._asked and (kind := KINDS.get(type(command))):
