@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Callable
 from contextlib import closing
 from functools import partial
+from itertools import accumulate
 
 import pytest
 from msgspec.structs import replace
@@ -77,14 +78,16 @@ def test_failed_jobs_keep_their_servers_through_changes_of_leader() -> None:
 
 
 def test_jobs_leave_sick_servers_and_bad_links_under_faults() -> None:
-    counts = sum((simulate_moves(seed).counts for seed in range(3)), Counter())
-    assert all(counts[kind] for kind in KINDS.values())
+    """Seeds are added until every kind of move has happened."""
+    totals = accumulate(simulate_moves(seed).counts for seed in range(30))
+    assert any(all(counts[kind] for kind in KINDS.values()) for counts in totals)
 
 
 def test_a_move_of_a_job_that_is_not_stoppable_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(moves, "obstacle", lambda state, job: "it is ending" * job.is_ending)
-    with pytest.raises(AssertionError):
-        simulate_moves(0)
+    with pytest.raises(AssertionError, match="P13"):
+        for seed in range(10):
+            simulate_moves(seed)
 
 
 @pytest.mark.parametrize("bug", ["forgotten", "unearned"])

@@ -42,24 +42,27 @@ class SickWorld(World):
         self._accusers = defaultdict(set)  # users, by server
         self.checks.on_applied = self._check
         self.loop.call_soon(setattr, self.network, "stop_chance", 0.0)
-        for fault in self._sicken, self._lose_probes, self._operate, *[self._accuse] * 8:
+        for fault in self._sicken, self._lose_probes, self._operate, self._accuse, self._accuse:
             for _ in range(5):
                 self.loop.call_at(self.random.uniform(5, FAULTS_S), fault)
         self.loop.call_at(FAULTS_S + self.healing_s - 5, self._undrain_all)
         super().run()
 
     def _spec(self) -> JobSpec:
-        command = "sleep", str(self.random.uniform(3, 10))
-        size, stoppable = self.random.choice([8, 16, 16, 32]), self.timeline.chance(0.7)
+        command = "sleep", str(self.random.uniform(5, 25) if self._is_early() else 1)
+        size, stoppable = self.random.choice([8, 16, 32, 32]), self.timeline.chance(0.7)
         checkpoint = "/run" if stoppable else None
         return JobSpec(command, size, LOOPS, stoppable=stoppable, checkpoint=checkpoint)
+
+    def _is_early(self) -> bool:
+        return self.timeline.now_s < FAULTS_S / 3
 
     def _propose(self, command) -> None:
         self._call(lambda replica: replica.write(command))
 
     def _sicken(self) -> None:
         host = self.random.choice(self.hosts)
-        for after_s, failure in (0, "too hot"), (0.5, "too hot"), (self.random.uniform(2, 15), ""):
+        for after_s, failure in (0, "too hot"), (0.5, "too hot"), (self.random.uniform(4, 20), ""):
             host.loop.call_later(after_s, host.hear, HealthChecked(failure))
 
     def _lose_probes(self) -> None:
@@ -67,19 +70,24 @@ class SickWorld(World):
         link = self.random.choice(self.hosts)._link
         for number in range(2) if link else ():
             link.tell_replica(LinksChecked(number, (seen,)))
+        self.loop.call_later(self.random.uniform(1, 3), self._leave_links)
+
+    def _leave_links(self) -> None:
+        cables = tuple(each.cable for each in self.checks.truth.ledger.findings)
+        for job in self.checks.truth.placed():
+            self._propose_twice(commands.LeaveLinks(job.id, job.attempt, cables))
 
     def _accuse(self) -> None:
         truth, random = self.checks.truth, self.random
         if not (jobs := [job for job in truth.placed() if job.latest.width > 1]):
             return
-        job, cables = random.choice(jobs), tuple(each.cable for each in truth.ledger.findings)
-        node_rank, at_once = random.randrange(job.latest.width), self.timeline.chance(0.5)
+        job, at_once = random.choice(jobs), self.timeline.chance(0.5)
+        node_rank = random.randrange(job.latest.width)
         slow = commands.LeaveSlowServer(job.id, job.attempt, node_rank, 1.0, at_once)
-        leave = commands.LeaveLinks(job.id, job.attempt, cables)
-        command = random.choice(
-            [slow, slow, leave, leave, commands.HashAgain(job.id, job.attempt, 9)]
-        )
-        for after_s in 0.0, random.expovariate(1 / 3):
+        self._propose_twice(random.choice([slow, slow, commands.HashAgain(job.id, job.attempt, 9)]))
+
+    def _propose_twice(self, command) -> None:
+        for after_s in 0.0, self.random.expovariate(1 / 3):
             self.loop.call_later(after_s, self._propose, command)
 
     def _operate(self) -> None:
@@ -101,7 +109,9 @@ class SickWorld(World):
             assert not is_for_a_lag or len(self._accusers[number]) > 1, "moves: one user's word"
         racks = [each.cable.lower for each in truth.ledger.findings if each.holds]
         assert all(racks.count(rack) <= SPINES // 2 for rack in racks), "moves: a rack is cut off"
-        if isinstance(command, commands.LinkFound):  # which excuses a failure of a job above it
+        if isinstance(command, commands.Reported) and command.status.problem:
+            self.checks._suspect.update((it.job, it.attempt) for it in command.status.tasks)
+        if isinstance(command, commands.LinkFound):  # like a failed check, it excuses a failure
             for job in truth.placed():
                 if {command.cable.lower} < {peer.rack for peer in job.latest.peers}:
                     self.checks._suspect.add((job.id, job.attempt))

@@ -132,6 +132,13 @@ def test_a_queue_that_outlasts_the_jobs_bursts_is_other_traffic():
     assert not site.found and not site.state.asked_to_stop
 
 
+def test_a_slow_link_is_found_though_one_server_leaves_each_burst_early():
+    site = Site()
+    site.loop(site.pair(0), 1100)
+    site.check(0.9)
+    assert list(site.found) == [CABLE]
+
+
 @pytest.mark.xfail(reason="nothing counts the traffic that is no job's", strict=True)
 def test_other_traffic_that_slows_a_job_is_no_fault_of_the_link():
     site = Site()

@@ -28,7 +28,8 @@ from hocket.scheduler.telemetry.slow_bursts import SlowBursts
 
 SLOW = 0.6  # a link's use, over the time in which it is blocked
 LEAST_USE = 0.002  # on an idle link, late answers come from the switch's own processor
-BEYOND_BURSTS = 0.1  # of the time, for which it may be blocked while no job is in a burst
+# A job's burst is the shortest that any of its servers has, so a queue of its own lasts longer.
+TIMES_BURSTS, BEYOND_BURSTS = 1.5, 0.1
 LOSSY_RATE = 0.01  # of its own, for which a link that drops packets is planned
 DEAD = 0.9  # of the time lost. No job could save across it, so a move must wait for a hang
 LEAST_HARM = 0.2  # of its burst, that a job needs the link for; others may share it
@@ -117,7 +118,8 @@ class LinkWatch:
             use = max(*uses, min(use, self._least_burst_share(loads[0][0])))
         if not LEAST_USE <= use < SLOW * seen.blocked:
             return None
-        if seen.blocked > BEYOND_BURSTS + sum(self._burst_share(job) for job, _ in loads):
+        in_bursts = sum(self._burst_share(job) for job, _ in loads)
+        if seen.blocked > TIMES_BURSTS * in_bursts + BEYOND_BURSTS:
             return None
         return LinkFound(cable, float(f"{max(both_ways) / seen.blocked:.2g}"), 0.0)
 
