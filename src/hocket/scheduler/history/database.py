@@ -52,8 +52,8 @@ _SCHEMA = """
     CREATE INDEX IF NOT EXISTS by_number ON jobs (number, element);
     CREATE INDEX IF NOT EXISTS by_number_twin ON jobs (number, element);
     CREATE INDEX IF NOT EXISTS by_name ON jobs (name, number, element);
-    CREATE INDEX IF NOT EXISTS by_key ON jobs (key, user) WHERE element < 0;
-    CREATE INDEX IF NOT EXISTS by_key_twin ON jobs (key, user) WHERE element < 0;
+    CREATE INDEX IF NOT EXISTS by_key ON jobs (key, user, element) WHERE element < 0;
+    CREATE INDEX IF NOT EXISTS by_key_twin ON jobs (key, user, element) WHERE element < 0;
     CREATE INDEX IF NOT EXISTS by_user ON jobs (
         user, number, element, states, submitted_s, finished_s, tenant, pool, text
     ) WHERE element < 0;
