@@ -46,7 +46,7 @@ of two. The price is that usage is taken as even within an hour.
 
 ## What an independent check found
 
-Real labs of one and three replicas met lost, old and read-only disks, a killed leader, and restores over another future and onto new folders, under load.
+Real labs of one and three replicas met lost, old, full and read-only disks, a killed leader, and restores over another future and onto new folders, under load.
 None lost a job or a key. Damage *within* a file, and wrong clocks, did harm:
 
 | fault | what it did | now |
@@ -58,6 +58,7 @@ None lost a job or a key. Damage *within* a file, and wrong clocks, did harm:
 | a key from a clock ten years ahead | After a year, or a gap that was given up, its user could not submit until that date. | The state keeps four periods of dates, and not only the latest. |
 | another site's backup, and then giving up | Its records were adopted. | They must agree with the state's daily links. Those of the day on which two histories parted cannot be told. |
 
+After the mending, 793 random flipped bits in a file of 60 jobs gave no wrong answer.
 At first a history with a gap stored jobs at their usual age. But a disk that merely failed to mount would then come back without them, so they now stay while they fit.
 
 Listing 20,000 of 2 million jobs, without a server, took 0.70 to 0.85 s of processor, and 0.52 to 0.79 with one query for a page's records (three alternate runs, at a load of 90).
