@@ -1,8 +1,12 @@
 from unittest.mock import Mock, patch
 
 import pytest
+from msgspec.structs import replace
 
-from hocket.model.messages import PING_EVERY_S, Status
+from hocket.model.messages import PING_EVERY_S, Ping, Status, TaskStatus
+from hocket.model.plan import Placement, Plan
+from hocket.model.planning import Start
+from hocket.model.spec import JobSpec
 from hocket.scheduler.agents import sessions
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import Driver
@@ -23,3 +27,21 @@ def test_a_doubted_server_is_vouched_for_only_if_its_agent_just_spoke(
         now_s.return_value = silent_s
         connected.changed(site.state.changes)
     assert proposals.propose.call_count == reports
+
+
+def test_a_late_report_that_undoes_a_servers_readiness_is_corrected_at_its_next_ping() -> None:
+    site, proposals = Driver(), Mock()
+    job = site.submit(JobSpec(("true",), accelerators=16))
+    site.decide(Start(job, Placement((0, 1), tuple(range(8))), Plan(), None))
+    ready = Status("boot", "boot", "host0", 9000, (), ready=(TaskStatus(job, 1),))
+    site.do(commands.Reported(0, 0, ready))
+    follower = Mock(state=site.state, failure="")
+    connected = sessions.Sessions(0, follower, proposals, Mock(), Mock(), Mock())
+    with patch.object(sessions, "now_s", return_value=0.0) as now_s:
+        connected.receive(session := connected.open(0, Mock()), ready)
+        site.do(commands.Reported(0, 0, replace(ready, ready=())))
+        now_s.return_value = PING_EVERY_S
+        connected.changed(site.state.changes)
+        proposals.propose.assert_not_called()
+        connected.receive(session, Ping(0.0))
+    assert proposals.propose.call_args.args[0].status == ready

@@ -111,6 +111,10 @@ class SickWorld(World):
         assert all(racks.count(rack) <= SPINES // 2 for rack in racks), "moves: a rack is cut off"
         if isinstance(command, commands.Reported) and command.status.problem:
             self.checks._suspect.update((it.job, it.attempt) for it in command.status.tasks)
+        for task in (task for server in truth.servers if server.problem for task in server.tasks):
+            if not truth.row_of(task).started:  # such a gang is given up after 15 s
+                self.checks._harmed.add((task.job, task.attempt))
+                self.checks._unheard.add((task.job, task.attempt))
         if isinstance(command, commands.LinkFound):  # like a failed check, it excuses a failure
             for job in truth.placed():
                 if {command.cable.lower} < {peer.rack for peer in job.latest.peers}:
