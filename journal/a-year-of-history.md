@@ -63,6 +63,7 @@ At first a history with a gap stored jobs at their usual age. But a disk that me
 
 Listing 20,000 of 2 million jobs, without a server, took 0.70 to 0.85 s of processor, and 0.52 to 0.79 with one query for a page's records (three alternate runs, at a load of 90).
 Cold, it went from 3.2 to 4.0 s of wall time to 2.2 to 4.0. Eight threads halved the cold reads alone (1.6 s to 0.85), which would still miss, so they were left out.
+Through a real replica the list still took 1.9 to 2.2 s, and 3.6 cold, at a load of 70. The twin indexes take 60 bytes a job.
 A backup of 140,000 jobs took 4.1 to 4.8 s of processor after its copy, 2.8 of it in rebuilding the state. The collector again made no difference.
 
 ## Each lever
