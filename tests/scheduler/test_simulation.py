@@ -19,6 +19,7 @@ from hocket.scheduler.core import machine
 from hocket.scheduler.core.attempts import (
     backoff,
     checkpoints,
+    hardware,
     moves,
     rooms,
     stop_proposals,
@@ -99,6 +100,17 @@ def test_a_planted_bug_in_kept_servers_is_caught(bug: str, monkeypatch: pytest.M
     with pytest.raises(AssertionError, match="rooms:"):
         for seed in range(10):
             simulate_rooms(seed)
+
+
+@pytest.mark.parametrize(
+    ("rule", "answer", "promise"),
+    [("outlives_faults", True, "P2"), ("fault", 0, "P2"), ("outlives_faults", False, "P13")],
+)
+def test_a_free_restart_too_many_or_too_few_is_caught(rule, answer, promise, monkeypatch) -> None:
+    monkeypatch.setattr(hardware, rule, lambda state, job: answer)
+    with pytest.raises(AssertionError, match=promise):
+        for seed in range(30):
+            (simulate if promise == "P2" else simulate_rooms)(seed)
 
 
 def test_a_job_on_a_server_that_it_excludes_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:

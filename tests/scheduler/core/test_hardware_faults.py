@@ -3,10 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
+from hocket.model.batch import Batch
 from hocket.model.messages import FAILED_CHECK, NOT_CHECKED_YET, Exit
 from hocket.model.planning import RoomKept
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts import hardware, rooms
+from hocket.scheduler.core.attempts.lifecycle import LITTLE_TIME_S
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands
 
@@ -76,22 +78,73 @@ def test_a_job_that_keeps_breaking_its_servers_is_not_excused_for_ever(site, las
     assert (site.state_of(job), site.state.jobs[job].attempt) == (state, hardware.MOST_SOON + 1)
 
 
-def test_a_checkpointing_job_s_limit_runs_on_across_a_fault_and_is_then_renewed_once(site):
-    job = looping(site, SAVES)
+@pytest.mark.parametrize("restarts", [0, 3])
+def test_a_limit_runs_on_across_a_fault_and_only_a_restart_renews_it_once(site, restarts):
+    job = looping(site, replace(SAVES, restarts=restarts))
     site.wait(6000)
     assert end(site, job, Exit("lost")).time_left_s == 4000 + SAVES.save_limit_s
-    for state in "queued", "failed":
+    while site.state_of(job) == "queued":
         again(site, job, 2, 3)
         site.wait(site.state.jobs[job].time_left_s)
         say_to_all(site, job, exit=replace(SAVED, cause="time_limit"))
-        assert (site.state_of(job), site.state.jobs[job].time_left_s) == (state, 10_000)
+    record, renewals = site.state.jobs[job], min(restarts, 1)
+    assert (record.state, record.attempt, record.restarts_used) == (
+        "failed",
+        2 + renewals,
+        renewals,
+    )
 
 
-@pytest.mark.parametrize(("spec", "ran_s"), [(RESTARTS, 6000), (SAVES, 9000)])
-def test_a_job_that_begins_anew_or_had_little_time_left_has_its_whole_limit(site, spec, ran_s):
-    job = looping(site, replace(spec, time_limit_s=10_000))
-    site.wait(ran_s)
-    assert end(site, job, Exit("lost")).time_left_s == 10_000
+@pytest.mark.parametrize(
+    ("spec", "limit_s", "left_s"),
+    [(RESTARTS, 10_000, 10_000), (SAVES, 10_000, LITTLE_TIME_S), (SAVES, 1000, 1000)],
+)
+def test_a_fault_just_before_the_limit_leaves_time_to_load(site, spec, limit_s, left_s):
+    job = looping(site, replace(spec, time_limit_s=limit_s))
+    site.wait(limit_s - 10)
+    assert end(site, job, Exit("lost")).time_left_s == left_s
+
+
+@pytest.mark.parametrize(("spec", "fate"), [(RESTARTS, ("queued", 1)), (SAVES, ("failed", 0))])
+def test_a_script_that_forbids_requeues_gets_no_free_restart(site, spec, fate):
+    job = looping(site, replace(spec, batch=Batch("#!/bin/sh", requeue=False)))
+    record = end(site, job, Exit("lost"))
+    assert (record.state, record.restarts_used) == fate
+
+
+def test_a_job_that_outgrew_its_memory_is_not_excused_by_a_failed_check(site):
+    outgrown = replace(CRASH, out_of_memory_gib=64.0)
+    assert end(site, looping(site, SAVES), outgrown, FAILED_CHECK + "swapping").state == "failed"
+
+
+@pytest.mark.parametrize("spec", [RESTARTS, SAVES])
+def test_a_release_after_a_restore_allows_one_run_whatever_the_hardware_does(site, spec):
+    job = site.submit(spec)
+    site.do(commands.Restored(int(site.now_s)))
+    for server in range(4):
+        site.report(server, replaces=site.state.servers[server].incarnation)
+    assert site.refusal(commands.Release(job, "admin")) is None
+    again(site, job, 1, 0)
+    assert end(site, job, Exit("lost")).state == "failed"
+
+
+@pytest.mark.parametrize("first", ["cancellation", "fault"])
+def test_a_cancellation_beside_a_fault_is_final(site, first):
+    job = looping(site, SAVES)
+    steps = [lambda: site.do(commands.Cancel(job, "alice")), lambda: site.fence(1)]
+    for step in steps if first == "cancellation" else reversed(steps):
+        step()
+    site.say(0, job, exit=KILLED)
+    assert (site.state_of(job), site.state.jobs[job].room) == ("cancelled", ())
+
+
+def test_a_job_that_keeps_crashing_soon_idles_its_servers_for_about_a_minute(site):
+    job, idle_s = looping(site, replace(RESTARTS, restarts=100)), 0.0
+    for _ in range(20):
+        record = end(site, job, CRASH)
+        idle_s += bool(record.room) * record.backoff.wait_s
+        again(site, job, 1, 0)
+    assert 30 < idle_s < 90
 
 
 @pytest.mark.parametrize(("problem", "outcome"), [("", "failed"), (FAILED_CHECK + "ECC", "lost")])

@@ -29,9 +29,13 @@ def fate(job):
     return job.state, job.restarts_used, [stop.outcome for stop in job.stops]
 
 
-def without_its_restart(job, old_fate):
+def is_a_loss(end):
+    return end.cause == "lost" or end.cut_short == "step_lost"
+
+
+def without_its_restart(ends, old_fate):
     """The old release's verdict that a server was lost, for which this one charges nothing."""
-    is_excused = old_fate[:2] == ("queued", 1) and "hardware failed" in job.history[-1].what
+    is_excused = old_fate[:2] == ("queued", 1) and any(map(is_a_loss, ends))
     return ("queued", 0, old_fate[2]) if is_excused else old_fate
 
 
@@ -49,6 +53,7 @@ def test_an_upgrade_gives_no_gang_a_fate_of_its_own(first_exit_in):
             rank = told.latest.outcome.failed_rank
             if rank is not None and (job.exit_code, job.stop_cause) == (told.exit_code, "failure"):
                 assert job.latest.outcome.reason == told.reason, (entry, second)
-            if fate(job) not in (old_fate, without_its_restart(job, old_fate)):
+            ends = second, *(row.exit for row in told.latest.rows if row.exit)
+            if fate(job) not in (old_fate, without_its_restart(ends, old_fate)):
                 presence.report(state := migrated(before), entry.proposals[0].command)
                 assert fate(job) == fate(ended(state, second)), (entry, second, old_fate)

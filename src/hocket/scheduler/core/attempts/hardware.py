@@ -2,7 +2,7 @@
 
 An attempt has met one if a server of its own was lost or cut off, or failed the health check that
 follows each task, or if a link above it began to drop packets.
-Exit codes and a job's output prove nothing.
+Exit codes and a job's output prove nothing. To run out of memory is always the job's own fault.
 
 A job can also be what breaks its servers, and it must not work its way through the cluster. A sound
 server fails once in some hundred days, so many faults in a row that each came within a server-day
@@ -31,16 +31,23 @@ def fault(state: State, job: Job) -> int | None:
 def outlives_faults(state: State, job: Job) -> bool:
     """Whether its user has said that it can safely run again.
 
-    A release after a restore leaves a job no restarts, since nobody knows how many it has had.
+    A release after a restore allows one run, and `--no-requeue` no more than its restarts.
     """
-    return bool(job.spec.checkpoint or (job.spec.restarts and job.attempt < RELEASED_ATTEMPTS))
+    spec = job.spec
+    is_barred = job.attempt >= RELEASED_ATTEMPTS or (spec.batch and not spec.batch.requeue)
+    return bool(spec.checkpoint or spec.restarts) and not is_barred
 
 
 def excuses(state: State, job: Job) -> bool:
     """Whether the job runs again after its failed attempt without using a restart."""
     is_likely = job.backoff.soon_faults < MOST_SOON or not came_soon(job)
     is_hardware = fault(state, job) is not None or detours.meets_losses(state, job)
-    return is_likely and outlives_faults(state, job) and is_hardware
+    return is_likely and outlives_faults(state, job) and is_hardware and not _lacked_memory(job)
+
+
+def _lacked_memory(job: Job) -> bool:
+    exits = (row.exit for row in job.latest.rows if row.exit)
+    return any(end.code and end.out_of_memory_gib is not None for end in exits)
 
 
 def came_soon(job: Job) -> bool:

@@ -153,26 +153,34 @@ def end_attempt(state: State, job: Job) -> None:
             sentence = f"is queued for restart {job.restarts_used} of {job.spec.restarts}"
             _requeue(state, backoff.before_restart(state, job), sentence, keeps_servers)
         case "renew":
-            job = _with_a_new_limit(replace(job, queued_uptime_s=state.ledger.uptime_s, ran_s=0.0))
-            if job.stop_cause == "requeue":  # or a script could go round as fast as the log
-                job = backoff.before_restart(state, job)
-            _requeue(state, job, "is queued again, with a new time limit")
+            _requeue(state, _renewed(state, job), "is queued again, with a new time limit")
         case "requeue":
             _requeue(state, job, "is queued again", keeps_servers)
+
+
+def _renewed(state: State, job: Job) -> Job:
+    job = _with_a_new_limit(replace(job, queued_uptime_s=state.ledger.uptime_s, ran_s=0.0))
+    if job.stop_cause == "requeue":  # or a script could go round as fast as the log
+        return backoff.before_restart(state, job)
+    was_owed = not job.spec.requeue_at_limit
+    return replace(job, restarts_used=job.restarts_used + was_owed)
 
 
 def _after_a_fault(job: Job) -> Job:
     """A job that resumes from its checkpoint goes on within its time limit, as after a stop.
 
     With a new one it could break a start that was promised meanwhile, and would lose its servers.
-    Since it has lost work, it gets the new one later if it must, or now if little time is left.
+    Since it has lost work, it may spend a restart on a new one if it reaches the old.
     """
+    if not job.spec.lasting_checkpoint:
+        return _with_a_new_limit(job)
     ran_s = max(0.0, job.latest.stopped_uptime_s - job.latest.launched_uptime_s)
     resumed = checkpoints.with_limit_used(replace(job, ran_s=job.ran_s + ran_s), ran_s)
-    left_s = resumed.time_left_s or math.inf
-    if not job.spec.lasting_checkpoint or left_s < max(LITTLE_TIME_S, 2 * job.spec.save_limit_s):
+    least_left_s = max(LITTLE_TIME_S, 2 * job.spec.save_limit_s)
+    used_s = min(resumed.limit_used_s, (job.spec.time_limit_s or math.inf) - least_left_s)
+    if used_s <= 0:
         return _with_a_new_limit(job)
-    return resumed.with_backoff(is_owed_time=True)
+    return replace(resumed, limit_used_s=used_s).with_backoff(is_owed_time=True)
 
 
 def _with_a_new_limit(job: Job) -> Job:

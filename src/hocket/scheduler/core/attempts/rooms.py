@@ -9,6 +9,8 @@ Only an attempt that has looped earns that, or a job that always crashes would h
 ever. One that began in such a room hands it on, if its servers failed it before it could loop.
 """
 
+import math
+
 from msgspec.structs import replace
 
 from hocket.model.api import KeptServers
@@ -19,6 +21,7 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 KEEP_S = 600.0
+LONGEST_IDLE_S = 60.0  # of backoff; a longer one means that it keeps failing soon after it starts
 
 
 def is_earned(state: State, job: Job) -> bool:
@@ -51,14 +54,16 @@ def could_keep(state: State, job: Job) -> bool:
     attempt, pool = job.latest, state.ledger.cluster.pool(job.spec.pool)
     has_whole_servers = len(job.placement.slots) == pool.accelerators_per_server
     is_trusted = (attempt.looped or attempt.in_kept_room) and not job.restored
-    return has_whole_servers and is_trusted and not attempt.partly_released
+    tenant = job.spec.tenant
+    has_quota = state.held_by[tenant] <= state.ledger.quotas.get(tenant, math.inf)
+    return has_whole_servers and is_trusted and has_quota and not attempt.partly_released
 
 
 def keep(state: State, job: Job) -> Job:
     """The time that a job took to save does not count against its room."""
     now_s = state.ledger.uptime_s
     until_s = KEEP_S + (now_s if job.stop_cause == "checkpoint" else job.latest.stopped_uptime_s)
-    if until_s <= max(now_s, job.backoff.until_s):
+    if until_s <= max(now_s, job.backoff.until_s) or job.backoff.until_s > now_s + LONGEST_IDLE_S:
         return job
     return replace(job, room=job.placement.servers).with_backoff(room_until_s=until_s)
 

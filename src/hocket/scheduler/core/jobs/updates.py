@@ -78,7 +78,7 @@ def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> boo
     if asks_more := is_longer or new.priority > old.priority:
         job = replace(job, queued_uptime_s=ledger.uptime_s)
     if is_revised := asks_more or new.priority < old.priority:
-        room = job.room if job.keeps_until_s else ()
+        room = job.room if job.keeps_until_s and not is_longer else ()
         job = replace(job, standing=None, room=room, revised=ledger.position)
     job = state.put_job(job, event)
     if job.is_placed:  # it has a new trainer, which may be the cure for a declined stop

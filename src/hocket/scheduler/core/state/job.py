@@ -219,7 +219,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def is_renewable(self) -> bool:
         """Whether it saves at its time limit, and is queued with a new one."""
-        return self.spec.requeue_at_limit or self.backoff.is_owed_time
+        return self.spec.requeue_at_limit or (self.backoff.is_owed_time and self.has_restarts_left)
 
     @property
     def time_left_s(self) -> float | None:
