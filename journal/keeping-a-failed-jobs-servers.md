@@ -74,6 +74,21 @@ The standard error of a difference is about 0.3 points. Before this work the sam
 
 We did not keep huge jobs off servers that were just repaired. Only 5 of 83 faults that hit them were on such servers.
 
+## What an independent check changed
+
+The figures above are from before these changes.
+
+- **The renewal after a fault was a run that nobody had asked for.** A job with a checkpoint and no restarts got a whole second limit
+  for one lost server. Now the renewal uses a restart, as the fault itself used to. A fault near the limit leaves 30 minutes, and not a whole limit.
+- A checkpointing job that was released after a restore, or had `--no-requeue`, ran again after a fault. So did one that ran out of
+  memory and left a failing health check. None does now.
+- **Counting every restart made latest starts too late,** by a whole limit, and for good if the restart never came. Random streams showed it
+  once their jobs looped. Only a job with no limit is counted now. Any other has the maximum delay to restart in.
+- A job that looped and then crashed, time after time, idled its servers through backoffs of 5 minutes, for up to 8 hours and unbilled.
+  It now keeps none through a backoff of over a minute. Nor does one that is over its quota, or asks for a longer limit.
+
+One thing cannot be told apart: a crash, and then the loss of a server while the other tasks are still ending. It counts as a fault.
+
 ## Cost
 
 Processor seconds for the planner's round that mends a ring, in a cluster six times its size, on a busy machine:

@@ -77,6 +77,8 @@ class Referee:
         """Jobs that started in this round count against it only if they were ahead of it."""
         if job.standing and job.standing.latest_start_s is not None:
             return
+        if self._may_be_kept_for_ever(job):
+            return
         state = self._site.state
         claims = self._claims if self._starts else claims_in(state)
         for other, found in reversed(self._starts):
@@ -87,8 +89,20 @@ class Referee:
         assert latest_start_s <= bound_s + 1e-3, "P14: a latest start is later than limits give"
         self.counts["promises"] += 1
 
+    def _may_be_kept_for_ever(self, first: Job) -> bool:
+        """A failed job with no limit has kept its servers, and is in the way as if it ran."""
+        state = self._site.state
+        others = (*state.by_state["queued"].values(), *(job for job, _ in self._starts))
+        return any(
+            job.keeps_until_s and not job.spec.time_limit_s and job.id != first.id
+            for job in others
+            if pool_of(state, job) == self._pool
+        )
+
     def _may_have_been_ahead(self, started: Job, job: Job) -> bool:
         """Under fair share a job's age says nothing, and nearly every job has a standing."""
+        if started.keeps_until_s and started.id in self._were_first:
+            return True
         if self._site.state.ledger.fair_share.on:
             was_first = bool(job.standing and job.standing.first_s)
             outranks = started.spec.priority > job.spec.priority
@@ -118,7 +132,8 @@ class Referee:
             self.excuse()
         sure_s = sure_room_s(site.state, job, claims_in(site.state))
         if latest_s is None:
-            assert sure_s == self._due_s == math.inf, "P14: a latest start is missing"
+            is_unsure = sure_s == math.inf or self._may_be_kept_for_ever(job)
+            assert is_unsure and self._due_s == math.inf, "P14: a latest start is missing"
             return
         assert latest_s <= max(self._due_s, site.now_s), "P14: a latest start was put off"
         bound_s = max(sure_s, job.standing.latest_start_s or 0.0)

@@ -33,6 +33,7 @@ class Conduct(NamedTuple):
     run_s: float
     stubborn: bool = False  # it ignores its warning signal, and never saves
     uneven: bool = False  # its first task ends at once
+    loops: bool = False  # so it keeps its servers if it fails
 
 
 class Site:
@@ -86,6 +87,10 @@ class Site:
 
     def hear(self, server: int) -> None:
         self.silent.discard(server)
+        self._to_report.add(server)
+
+    def end_task(self, server: int, job: str, exit_: Exit) -> None:
+        self._ends[server, job, self.state.jobs[job].attempt] = self.now_s, exit_
         self._to_report.add(server)
 
     def first(self, pool: str | None = None) -> tuple[str, float | None] | None:
@@ -151,11 +156,15 @@ class Site:
                 self._ends[key] = end = min(end, self._when_told(launch), key=lambda each: each[0])
             is_gone = end[0] <= self.now_s
             exit_ = self._ends.pop(key)[1] if is_gone else None
-            tasks.append(TaskStatus(*key[1:], exit_, answered_stop=launch.proposed_stop))
+            news = {"answered_stop": launch.proposed_stop, "looped": self._conduct(launch).loops}
+            tasks.append(TaskStatus(*key[1:], exit_, **news))
         self.do(commands.Reported(server, 0, Status("boot", "", "host", 9000, tuple(tasks))))
 
+    def _conduct(self, launch: Launch) -> Conduct:
+        return self._conducts[launch.job.partition("_")[0]]
+
     def _by_itself(self, launch: Launch) -> _End:
-        spec, conduct = launch.spec, self._conducts[launch.job]
+        spec, conduct = launch.spec, self._conduct(launch)
         run_s = 1.0 if conduct.uneven and launch.node_rank == 0 else conduct.run_s
         if run_s <= (limit_s := spec.time_limit_s or math.inf):
             return self.now_s + run_s, Exit("exited", 0)
@@ -163,7 +172,7 @@ class Site:
         return self.now_s + limit_s + overtime_s, Exit("time_limit")
 
     def _when_told(self, launch: Launch) -> _End:
-        spec, stubborn = launch.spec, self._conducts[launch.job].stubborn
+        spec, stubborn = launch.spec, self._conduct(launch).stubborn
         if not launch.save:
             return self.now_s + stubborn * spec.grace_s, Exit("exited", 143)
         if stubborn:

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from hocket.lab.lab import lab_cluster
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile
+from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts import rooms
@@ -185,11 +186,77 @@ def test_a_policy_that_keeps_no_servers_says_so():
     assert site.record.state == "queued" and rooms.view(site.state, site.record) is None
 
 
-def test_a_cancellation_frees_them_at_once():
+@pytest.mark.parametrize(
+    "command",
+    [
+        commands.Cancel("1", "alice"),
+        commands.PutOnHold("1", "alice"),
+        commands.Update("1", "alice", JobUpdate(time_limit_s=4 * HOUR_S)),
+    ],
+)
+def test_a_cancellation_a_hold_or_a_longer_limit_frees_them_at_once(command):
     site = Breaking(Cluster.regular(1, 4))
-    site.train()
+    site.train(replace(TRAINING, time_limit_s=3 * HOUR_S))
     (waiting,) = site.fill(1)
     site.crash()
-    site.do(commands.Cancel(site.job, "alice"))
+    site.do(command)
     site.settle()
     assert waiting in site.started_s
+
+
+def test_a_promise_made_during_its_backoff_is_no_later_for_it():
+    site = Breaking(Cluster.regular(1, 4))
+    site.train(replace(TRAINING, time_limit_s=20 * DAY_S))
+    site.crash()
+    site.submit(SMALL, LONG, "bob")
+    site.settle()
+    assert site.first()[1] == site.now_s + site.state.ledger.cluster.max_delay_s
+
+
+@pytest.mark.parametrize("is_new_leader", [False, True])
+def test_of_two_that_want_one_spare_one_gets_it_and_the_other_what_comes_next(is_new_leader):
+    site = Breaking(Cluster.regular(1, 10))
+    first, other = site.train(), site.job
+    second, spares = site.train(), site.fill(2)
+    site.kill(second[0])
+    jobs, site.job = [site.job, other], other
+    site.kill(first[0])
+    for running, spare in enumerate(spares, 1):
+        site.elect() if is_new_leader else site.run(5)
+        site.do(commands.Cancel(spare, "bob"))
+        site.run(5)
+        assert sum(site.state.jobs[job].state == "running" for job in jobs) == running
+
+
+@pytest.mark.parametrize("barred_by", ["exclude", "pool"])
+def test_no_server_that_it_may_not_use_replaces_one(barred_by):
+    cluster, spec = Cluster.regular(1, 6), replace(TRAINING, exclude="server4,server5")
+    if barred_by == "pool":
+        cluster, spec = cluster.with_pools(POOLS, [0] * 4 + [1] * 2), TRAINING
+    site = Breaking(cluster)
+    before = site.train(spec)
+    site.fill(1, replace(SAVES, accelerators=4, pool=cluster.pools[-1].name))
+    site.kill(before[0])
+    site.run(HOUR_S)
+    assert (site.record.state, site.record.attempt, site.record.room) == ("queued", 1, ())
+    assert not any(job.stops for job in site.state.jobs.values())
+
+
+def test_a_lower_quota_keeps_it_from_restarting_and_frees_them():
+    site = Breaking(Cluster.regular(1, 4))
+    site.train()
+    (waiting,) = site.fill(1, replace(SMALL, tenant="vision"))
+    site.do(commands.SetQuota("vision", 8), commands.SetQuota("default", 8))
+    site.crash()
+    site.run(5)
+    assert site.record.attempt == 1 and waiting in site.started_s
+
+
+def test_an_element_keeps_its_turn_within_its_array_s_limit():
+    site = Breaking(Cluster.regular(1, 9))
+    array = site.submit(replace(TRAINING, array="0-2%1"), LONG)
+    site.job = f"{array}_0"
+    site.run(60)
+    site.kill(site.servers[0])
+    site.run(60)
+    assert list(site.started_s) == [site.job] and site.record.attempt == 2
