@@ -174,6 +174,7 @@ def test_a_power_order_ends_with_its_command_unless_an_earlier_one_may_still_act
     site.run(JobSpec(("train",), 8), 0)
     site.do(commands.Detached(0, (0,)))
     power = AsyncMock(silent_s=0, timeout_s=60, most_at_once=2, most_an_hour=6, of_racks=None)
+    power.is_off.return_value = False
     power.switch_off.side_effect = [*[PowerFailed("it timed out")] * failed_before, None]
 
     async def sweep() -> None:

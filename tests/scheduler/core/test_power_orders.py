@@ -2,11 +2,13 @@ import pytest
 
 from hocket.model.api import NewServer, Problem
 from hocket.model.cluster import Cluster
-from hocket.model.messages import Status
+from hocket.model.messages import Exit, Status
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.servers import power_orders
+from hocket.scheduler.core.attempts import hangs
+from hocket.scheduler.core.servers import survey
 from hocket.scheduler.core.servers.presence import silence_of
 from hocket.scheduler.core.state import commands, snapshot
+from hocket.scheduler.core.state.server import DEAD_REPLICA
 from tests.scheduler.core.driver import OK, Driver
 from tests.scheduler.invariants import loaded
 
@@ -57,13 +59,13 @@ def test_those_that_were_switched_off_still_count_as_having_fallen_silent(
 
 def test_a_server_that_died_long_before_does_not_count_as_one_of_them(site: Driver) -> None:
     site.do(commands.Detached(0, (2,)))
-    wait(site, power_orders.AT_ONCE_S)
+    wait(site, survey.AT_ONCE_S)
     site.do(commands.Detached(0, (0,)))
     assert not order(site, 0, at_once=1)
 
 
 def test_those_that_do_not_come_back_from_a_restore_fell_silent_at_once(site: Driver) -> None:
-    wait(site, power_orders.AT_ONCE_S)
+    wait(site, survey.AT_ONCE_S)
     site.do(commands.Detached(0, (0,)))
     site.report(0)
     site.do(commands.Restored(int(site.now_s)))
@@ -101,7 +103,7 @@ def test_the_rate_holds_across_leaders_and_counts_a_silence_once(site: Driver) -
     site.epoch, site.state = 2, loaded(snapshot.encode(site.state))
     assert not order(site, 0, replica=1, an_hour=1)
     assert "limit of 1 an hour" in order(site, 2, replica=1, an_hour=1)
-    wait(site, power_orders.HOUR_S)
+    wait(site, survey.HOUR_S)
     assert not order(site, 2, replica=1, an_hour=1)
 
 
@@ -215,3 +217,28 @@ def test_a_feeds_order_holds_every_server_of_its_rack_and_those_added_later(site
     for number in 0, 1, 4:
         site.report(number)
     assert [server.usable for server in site.state.servers] == [False, False, True, True, False]
+
+
+def test_a_job_that_may_be_loading_its_checkpoint_has_not_stalled() -> None:
+    site = Driver()
+    job = site.run(JobSpec(("train",), 32, restarts=1), *range(4))
+    site.say(0, job, looped=True)
+    for server in range(4):
+        site.report(server, job, Exit("exited", 1))
+    site.wait(60)
+    site.place(job, *range(4))
+    for server in range(4):
+        site.say(server, job)
+    stall(site, job, *range(4))
+    silence_racks(site, 0)
+    assert "not known to have stalled" in order(site, 0, ground="stalled")
+    wait(site, hangs.LOADING_S)
+    assert not order(site, 0, ground="stalled")
+
+
+def test_a_whole_rack_is_reclaimed_from_a_dead_replica_at_once(site: Driver) -> None:
+    silence_racks(site, 0)
+    assert not rack_order(site, 0, 1, is_off=True)
+    site.do(commands.AbandonPowerOrder(1, site.state.servers[1].power_orders[0]))
+    owners = [[each.replica for each in server.power_orders] for server in site.state.servers]
+    assert owners == [[DEAD_REPLICA], [DEAD_REPLICA], [], []]

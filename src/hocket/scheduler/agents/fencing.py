@@ -8,6 +8,7 @@ guard against a late power command.
 """
 
 import asyncio
+import heapq
 import logging
 import math
 from collections.abc import Awaitable, Callable, Mapping, Sequence
@@ -17,10 +18,11 @@ from itertools import chain, islice
 from random import Random
 
 from hocket.model.spec import as_line
-from hocket.scheduler.agents.power_inquiries import PowerInquiries
+from hocket.scheduler.agents.power_inquiries import MOST_AT_ONCE, PowerInquiries, Untested
 from hocket.scheduler.agents.silences import Silences
 from hocket.scheduler.core.servers import power_orders
 from hocket.scheduler.core.servers.presence import silence_of
+from hocket.scheduler.core.servers.survey import Survey
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import (
     ClosePowerOrder,
@@ -37,6 +39,8 @@ from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.timeouts import REQUEST_S, now_s
 from hocket.site.power import TIMEOUT_S, Power, PowerFailed
+
+MOST_ORDERS = 256  # under way at once: two large racks
 
 logger = logging.getLogger(__name__)
 
@@ -59,8 +63,9 @@ class Fencing:
         self._tasks = tasks
         self._inquiries = PowerInquiries(tasks)
         self._busy: set[_Target] = set()
-        self._tried_s: dict[_Target, float] = {}  # when its last try ended, if that is recent
+        self._tried_s: dict[_Target, float] = {}  # when its last try ended, while it is overdue
         self._allowed_since_s: dict[int, float] = {}  # by server
+        self._last_survey: Survey | None = None
         self._idle_since_s: dict[tuple[int, PowerOrder], float] = {}
 
     def outlook(self, state: State, number: int) -> str:
@@ -80,11 +85,11 @@ class Fencing:
             return f"not switched off, because replica {leader} leads, and has no fencing.toml"
         if power is None:
             return ""
-        if _ground(state, number, power):
+        if _ground(survey := self._survey(state, power), number):
             return (
                 server.power_failure or f"to be switched off after {power.silent_s:g} s of silence"
             )
-        why = power_orders.obstacle(state, number, power.most_at_once, power.most_an_hour)
+        why = power_orders.obstacle(state, number, survey)
         return "; ".join(filter(None, [f"not switched off, because {why}", server.power_failure]))
 
     async def check_not_on(self, servers: Mapping[str, Server], rack: str = "") -> None:
@@ -101,11 +106,18 @@ class Fencing:
         await self._inquiries.check_none_on(power, servers, rack)
 
     def sweep(self, state: State, leading: bool) -> None:
+        self._last_survey = None
         self._close_idle_orders(state, leading)
         if leading and self._power:
             self._switch_off_overdue(state, self._power)
         else:
             self._allowed_since_s.clear()
+
+    def _survey(self, state: State, power: Power) -> Survey:
+        """It lasts until the next sweep. The log judges each order afresh."""
+        if not self._last_survey or self._last_survey.state is not state:
+            self._last_survey = Survey(state, power.most_at_once, power.most_an_hour)
+        return self._last_survey
 
     def _switch_off_overdue(self, state: State, power: Power) -> None:
         """Begins to switch off the servers that have been silent for too long.
@@ -119,19 +131,35 @@ class Fencing:
         self._allowed_since_s = {
             number: self._allowed_since_s.get(number, now_s())
             for number in power_orders.outside_crowds(state, silent, power.most_at_once)
-            if lasted_s(number) >= half_s and _ground(state, number, power)
+            if lasted_s(number) >= half_s and _ground(self._survey(state, power), number)
         }
-        self._tried_s = {it: at_s for it, at_s in self._tried_s.items() if now_s() - at_s < half_s}
-        for number in silent:
-            if lasted_s(number) < power.silent_s or state.servers[number].unheard:
-                continue
-            rack = state.ledger.cluster.rack_of[number]
-            if power.of_racks and not state.counters.heard_of_rack[rack]:
-                self._try((rack, True), partial(self._fence_rack, power, state, rack))
-            if self._was_allowed(power, number) or number not in self._allowed_since_s:
-                self._try((number, False), partial(self._fence, power, state, number))
-            else:  # so that it is tried as soon as it may be
-                self._tried_s.pop((number, False), None)
+        overdue = [
+            n for n in silent if lasted_s(n) >= power.silent_s and not state.servers[n].unheard
+        ]
+        allowed = [n for n in self._allowed_since_s if self._was_allowed(power, n)]
+        racks = {state.ledger.cluster.rack_of[n] for n in overdue} if power.of_racks else set()
+        dark = [(rack, True) for rack in sorted(racks) if not state.counters.heard_of_rack[rack]]
+        # One that will soon be allowed is left alone, so that it is tried as soon as it may be.
+        asked = [(number, False) for number in overdue if number not in self._allowed_since_s]
+        ordered = [(number, False) for number in sorted(set(allowed).intersection(overdue))]
+        tried_s = self._tried_s
+        self._tried_s = {it: tried_s[it] for it in chain(dark, asked, ordered) if it in tried_s}
+        due_racks = self._next_of(dark, half_s)
+        members = state.ledger.cluster.servers_by_rack() if due_racks else ()
+        for target in due_racks:
+            self._try(target, partial(self._fence_rack, power, state, members[target[0]]))
+        for target in self._next_of(ordered, half_s, MOST_ORDERS) + self._next_of(asked, half_s):
+            self._try(target, partial(self._fence, power, state, target[0]))
+
+    def _next_of(
+        self, targets: Sequence[_Target], pause_s: float, most: int = MOST_AT_ONCE
+    ) -> list[_Target]:
+        """Those to try now: only so many at once, and first those that have waited longest."""
+        by_s, tried_s = now_s() - pause_s, self._tried_s
+        idle = [it for it in targets if it not in self._busy]
+        due = (it for it in idle if tried_s.get(it, by_s) <= by_s)
+        room = most - (len(targets) - len(idle))
+        return heapq.nsmallest(room, due, key=lambda it: tried_s.get(it, -math.inf))
 
     def _was_allowed(self, power: Power, number: int) -> bool:
         return now_s() - self._allowed_since_s.get(number, math.inf) >= power.silent_s / 2
@@ -144,23 +172,27 @@ class Fencing:
                 self._busy.discard(target)
                 self._tried_s[target] = now_s()
 
-        if target not in self._busy and target not in self._tried_s:
-            self._busy.add(target)
-            self._tasks.create_task(run())
+        self._busy.add(target)
+        self._tasks.create_task(run())
 
     async def _fence(self, power: Power, state: State, number: int) -> None:
         name, it = state.server_name(number), silence_of(state, number)
         limits = power.most_at_once, power.most_an_hour
-        ground = _ground(state, number, power) if self._was_allowed(power, number) else None
+        ground = (
+            _ground(self._survey(state, power), number)
+            if self._was_allowed(power, number)
+            else None
+        )
         try:
             # A switch that cannot be reached must not use up the limit.
-            if await (
-                power.is_off(name) if ground else self._inquiries.is_off(power, name, "servers")
-            ):
-                if not ground:
+            if await power.is_off(name):
+                try:
                     heard = state.server_name(_heard(state, power))
                     await self._inquiries.check_sees_power(power, heard)
-                ground = "off"
+                    ground = "off"
+                except Untested:  # so it is taken to be on, and counts against the limits
+                    if not ground:
+                        raise
             if ground:
                 me = self._peers.me
                 order = OrderPowerOff(number, it.incarnation, it.since_s, me, *limits, ground)
@@ -172,23 +204,21 @@ class Fencing:
                 logger.error("Did not fence %s, because %s.", name, failure)
                 await self._offer(commands.PowerOffFailed(number, it.since_s, why))
 
-    async def _fence_rack(self, power: Power, state: State, rack: int) -> None:
-        rack_of, feeds, name = state.ledger.cluster.rack_of, power.of_racks, f"rack{rack}"
+    async def _fence_rack(self, power: Power, state: State, members: Sequence[int]) -> None:
+        feeds, name = power.of_racks, f"rack{state.ledger.cluster.rack_of[members[0]]}"
         assert feeds
-        numbers = [
-            n for n, its in enumerate(rack_of) if its == rack and not state.servers[n].removed
-        ]
+        numbers = [number for number in members if not state.servers[number].removed]
         if any(self._silences.lasted_s(number) < power.silent_s for number in numbers):
             return
         silences = tuple(silence_of(state, number) for number in numbers)
         limits = power.most_at_once, power.most_an_hour
         try:
-            if is_off := await self._inquiries.is_off(feeds, name, "racks"):
+            if is_off := await feeds.is_off(name):
                 heard = state.ledger.cluster.rack_of[_heard(state, power)]
                 await self._inquiries.check_sees_power(feeds, f"rack{heard}")
             busy = [number for number in numbers if state.servers[number].tasks]
             was_allowed = is_off or all(self._was_allowed(power, number) for number in busy)
-            why = power_orders.rack_obstacle(state, numbers, is_off, *limits)
+            why = power_orders.rack_obstacle(state, numbers, is_off, self._survey(state, power))
             if was_allowed and not why:
                 order = OrderRackOff(silences, self._peers.me, *limits, is_off)
                 await self._switch_off(feeds, name, state, order, silences)
@@ -223,8 +253,12 @@ class Fencing:
         opened = {} if earlier else own_orders()  # or an earlier command may still act
         await power.switch_off(name)
         await asyncio.gather(*(self._offer(ClosePowerOrder(*each)) for each in opened.items()))
-        reason = f"switched off by replica {self._peers.me}, having been silent"
-        await self._write(commands.FenceAll(busy, reason))
+        if isinstance(order, OrderRackOff) and self._power:
+            names = [state.server_name(it.server) for it in busy]
+            await self._inquiries.check_none_outlives_its_feed(self._power, names)
+        if busy := tuple(it for it in busy if state.servers[it.server].fenced is None):
+            reason = f"switched off by replica {self._peers.me}, having been silent"
+            await self._write(commands.FenceAll(busy, reason))
 
     def _close_idle_orders(self, state: State, leading: bool) -> None:
         """Closes the power orders that this replica is not working on.
@@ -251,19 +285,19 @@ class Fencing:
             await self._write(command)
 
 
-def _ground(state: State, number: int, power: Power) -> PowerGround | None:
+def _ground(survey: Survey, number: int) -> PowerGround | None:
     """On which a server that is on may be switched off just now."""
-    limits, rack = (power.most_at_once, power.most_an_hour), state.ledger.cluster.rack_of[number]
+    state, rack = survey.state, survey.state.ledger.cluster.rack_of[number]
     if not (
-        power_orders.is_rack_silent(state, rack) or power_orders.obstacle(state, number, *limits)
+        power_orders.is_rack_silent(state, rack) or power_orders.obstacle(state, number, survey)
     ):
         return "silent"
-    return None if power_orders.obstacle_when_stalled(state, number, *limits) else "stalled"
+    return None if power_orders.obstacle_when_stalled(state, number, survey) else "stalled"
 
 
 def _heard(state: State, power: Power) -> int:
     """A server that is. Each round of tries has another, in case its controller is broken."""
     if not (count := sum(map(len, state.attached.values()))):
-        raise Refused("conflict", "no server is heard, so the power command cannot be tested")
+        raise Untested("no server is heard, so the power command cannot be tested")
     place = Random(int(2 * now_s() / power.silent_s)).randrange(count)
     return next(islice(chain(*state.attached.values()), place, None))

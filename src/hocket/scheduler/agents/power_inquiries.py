@@ -2,22 +2,27 @@
 
 import asyncio
 import logging
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from typing import Literal, get_args
 
 from hocket.model import words
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.server import Server
-from hocket.scheduler.timeouts import POWER_ANSWER_KEPT_S, POWER_STATUS_S, now_s
+from hocket.scheduler.timeouts import CONTROLLER_S, POWER_ANSWER_KEPT_S, POWER_STATUS_S, now_s
 from hocket.site.power import Power, PowerFailed
 
 # Each has its own turns, so that nothing waits behind thousands of servers that do not answer.
-Queue = Literal["servers", "racks", "controls", "operators"]
+Queue = Literal["feeds", "controls", "operators"]
 MOST_AT_ONCE = 64  # runs of a command, for each
 
 logger = logging.getLogger(__name__)
 
 _Silences = tuple[tuple[str, float], ...]  # servers' names, each with the start of its silence
+
+
+class Untested(PowerFailed):
+    """The power command's word for off has been neither borne out nor disproved."""
 
 
 class PowerInquiries:
@@ -27,10 +32,6 @@ class PowerInquiries:
         # Each with the time at which it was asked.
         self._of_operators: dict[_Silences, tuple[float, asyncio.Task[list[str]]]] = {}
         self._controls: dict[str, tuple[float, asyncio.Task[bool | None]]] = {}
-
-    async def is_off(self, power: Power, name: str, queue: Queue) -> bool:
-        async with self._turns[queue]:
-            return await power.is_off(name)
 
     async def check_sees_power(self, power: Power, heard: str) -> None:
         """Asks about something that is heard. The command must show that as on.
@@ -44,8 +45,14 @@ class PowerInquiries:
                 now_s(),
                 self._tasks.create_task(self._status(power, heard, "controls")),
             )
-        if await asyncio.shield(self._controls[heard][1]) is not False:
-            raise PowerFailed(f"the power command does not show {heard} as on, though it is heard")
+        if (is_off := await asyncio.shield(self._controls[heard][1])) is not False:
+            why = f"the power command does not show {heard} as on, though it is heard"
+            raise PowerFailed(why) if is_off else Untested(why)
+
+    async def check_none_outlives_its_feed(self, power: Power, names: Sequence[str]) -> None:
+        """A feed that is off may be another rack's, or not the only one of these servers."""
+        if on := await self._seen_on(power, names, "feeds", CONTROLLER_S):
+            raise PowerFailed(f"its feed is off, yet the power command shows {on[0]} as on")
 
     async def check_none_on(self, power: Power, servers: Mapping[str, Server], rack: str) -> None:
         """Refuses an operator's fence if the power command says that one of its servers is on.
@@ -74,15 +81,28 @@ class PowerInquiries:
             raise Refused("conflict", f"{on[0]} is not fenced, since {why}{more}")
 
     async def _those_on(self, power: Power, names: list[str], rack: str) -> list[str]:
-        if rack and power.of_racks and await self._status(power.of_racks, rack):
-            return []
-        are_off = await asyncio.gather(*(self._status(power, name) for name in names))
-        return [name for name, is_off in zip(names, are_off, strict=True) if is_off is False]
+        is_dark = rack and power.of_racks and await self._status(power.of_racks, rack)
+        return await self._seen_on(power, names, "operators", CONTROLLER_S if is_dark else None)
+
+    async def _seen_on(
+        self, power: Power, names: Sequence[str], queue: Queue, within_s: float | None
+    ) -> list[str]:
+        on = set[str]()
+
+        async def ask(name: str) -> None:
+            if await self._status(power, name, queue) is False:
+                on.add(name)
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(within_s):
+                await asyncio.gather(*map(ask, names))
+        return [name for name in names if name in on]
 
     async def _status(self, power: Power, name: str, queue: Queue = "operators") -> bool | None:
         """Whether it is off. None if the command does not say."""
         try:
-            return await self.is_off(power, name, queue)
+            async with self._turns[queue]:
+                return await power.is_off(name)
         except PowerFailed as failure:
             logger.warning("Cannot tell whether %s is on, because %s.", name, failure)
             return None

@@ -37,7 +37,13 @@ from hocket.scheduler.core.jobs import (
     revocations,
     updates,
 )
-from hocket.scheduler.core.servers import operations, power_orders, presence, replaced_machines
+from hocket.scheduler.core.servers import (
+    operations,
+    power_orders,
+    presence,
+    replaced_machines,
+    survey,
+)
 from hocket.scheduler.core.state import commands, credentials
 from hocket.scheduler.core.state.attempt import Attempt
 from hocket.scheduler.core.state.job import Job
@@ -153,8 +159,8 @@ def _unexplained_silences(state: State) -> Iterator[int]:
     return (number for number in state.silent if state.servers[number].drained is None)
 
 
-def _power_obstacle(state: State, number: int, most_at_once: int, most_an_hour: int) -> str | None:
-    why = unreplaced(power_orders.obstacle)(state, number, most_at_once, most_an_hour)
+def _power_obstacle(state: State, number: int, limits: survey.Survey) -> str | None:
+    why = unreplaced(power_orders.obstacle)(state, number, limits)
     return None if why == power_orders.UNHEARD else why
 
 
@@ -190,7 +196,7 @@ FORMAT_1: Rules = {
     presence.follow_up_arrays: lambda state, orphans: None,
     # And less stood in the way of registering, switching off or removing a server.
     presence.is_from_a_rival: lambda state, report: False,
-    power_orders.unexplained_silences: _unexplained_silences,
+    survey.unexplained_silences: _unexplained_silences,
     power_orders.obstacle: _power_obstacle,
     operations.may_be_switched_off: lambda state, server: False,
 }

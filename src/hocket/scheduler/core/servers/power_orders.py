@@ -16,23 +16,20 @@ A rack's feed is switched off on the last two grounds, if they hold for every se
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
-from itertools import chain, compress, islice
+from collections.abc import Iterable, Sequence
+from itertools import compress
 
 from msgspec.structs import replace
 
 from hocket.model.api import Done
-from hocket.scheduler.core.attempts.hangs import RESUMING_S
 from hocket.scheduler.core.servers.presence import check_still_silent
+from hocket.scheduler.core.servers.survey import AT_ONCE_S, Survey, of_the_last_hour
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Refused
-from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import DEAD_REPLICA, PowerOff, PowerOrder
 from hocket.scheduler.core.state.state import State
 
-AT_ONCE_S = 120.0  # silences that began this close together may have one cause
-HOUR_S = 3600.0
 UNHEARD = "it has not been heard since the restore, and may have been moved or removed"
 _GROUNDS = {
     "silent": "it has long been silent",
@@ -42,20 +39,22 @@ _GROUNDS = {
 
 
 @replaceable
-def obstacle(state: State, number: int, most_at_once: int, most_an_hour: int) -> str | None:
+def obstacle(state: State, number: int, survey: Survey) -> str | None:
     """Why a silent server that holds jobs is left to an operator."""
     server, rack = state.servers[number], state.ledger.cluster.rack_of[number]
     if server.drained is not None:
         return "it is drained, so somebody may be working on it"
     if server.incomplete:
         return f"its agent has reported this: {server.problem}"
-    if list(islice(_silent_with(state, number), most_at_once - 1, most_at_once)):
-        return f"more than {most_at_once} fell silent at once, so the network may be at fault"
+    if survey.are_many_servers(server.silent_since_s):
+        return (
+            f"more than {survey.most_at_once} fell silent at once, so the network may be at fault"
+        )
     if is_rack_silent(state, rack):
         return "no server of its rack is heard, so the network may be at fault"
-    recent = _of_the_last_hour(state)
-    if len(recent) >= most_an_hour and not _is_counted(state, number):
-        return f"the limit of {most_an_hour} an hour has been reached"
+    recent = of_the_last_hour(state)
+    if len(recent) >= survey.most_an_hour and not _is_counted(state, number):
+        return f"the limit of {survey.most_an_hour} an hour has been reached"
     if server.unheard:
         return UNHEARD
     return None
@@ -65,24 +64,19 @@ def is_rack_silent(state: State, rack: int) -> bool:
     return state.counters.servers_of_rack[rack] > 1 and not state.counters.heard_of_rack[rack]
 
 
-def obstacle_when_stalled(
-    state: State, number: int, most_at_once: int, most_an_hour: int
-) -> str | None:
+def obstacle_when_stalled(state: State, number: int, survey: Survey) -> str | None:
     """Why the stalls of its jobs are no ground either."""
     server, rack_of = state.servers[number], state.ledger.cluster.rack_of
     if server.unheard:
         return UNHEARD
     if server.incomplete or server.orphans:
         return "it may run jobs that the scheduler does not know"
-    racks = {rack_of[number]}
-    for other in _silent_with(state, number):
-        racks.add(rack_of[other])
-        if len(racks) > most_at_once:
-            return f"servers of more than {most_at_once} racks fell silent at once"
-    if len(_of_the_last_hour(state)) >= most_an_hour and not _is_rack_counted(state, number):
-        return f"the limit of {most_an_hour} an hour has been reached"
+    if survey.are_many_racks(server.silent_since_s, rack_of[number]):
+        return f"servers of more than {survey.most_at_once} racks fell silent at once"
+    if len(of_the_last_hour(state)) >= survey.most_an_hour and not _is_rack_counted(state, number):
+        return f"the limit of {survey.most_an_hour} an hour has been reached"
     for task in server.tasks:
-        if not _has_stalled_elsewhere(state, state.jobs[task.job]):
+        if not survey.has_stalled_elsewhere(task.job):
             return f"job {task.job} is not known to have stalled"
     return None
 
@@ -97,9 +91,7 @@ def outside_crowds(state: State, silent: Sequence[int], most_at_once: int) -> li
     return list(compress(silent, (len(racks[period]) <= most_at_once for period in periods)))
 
 
-def rack_obstacle(
-    state: State, numbers: Sequence[int], is_off: bool, most_at_once: int, most_an_hour: int
-) -> str | None:
+def rack_obstacle(state: State, numbers: Sequence[int], is_off: bool, survey: Survey) -> str | None:
     """Why the feed of a rack, with these silent servers, is left alone."""
     for number in numbers:
         server, name = state.servers[number], state.server_name(number)
@@ -110,40 +102,9 @@ def rack_obstacle(
             continue
         if not server.power_failure:
             return f"the power command of {name} has not failed"
-        if why := obstacle_when_stalled(state, number, most_at_once, most_an_hour):
+        if why := obstacle_when_stalled(state, number, survey):
             return f"for {name}, {why}"
     return None
-
-
-def _has_stalled_elsewhere(state: State, job: Job) -> bool:
-    """On every server that is heard, of which it has one at least.
-
-    Once one of its servers is fenced, the others are told to end, and report no stall any more.
-    """
-    attempt = job.latest
-    if attempt.lost_peers and job.stop_cause == "failure":
-        return any(state.servers[row.server].replica is not None for row in attempt.rows)
-    is_resuming = attempt.resumed_s and state.ledger.uptime_s < attempt.resumed_s + RESUMING_S
-    if not attempt.rows.stalled or job.is_ending or is_resuming:  # its ranks may wait for a save
-        return False
-    tasks = (state.servers[number].task_of(job.id) for number in state.silent)
-    stale = [attempt.rows[task.node_rank].stalled for task in tasks if task]
-    return 0 < attempt.width - len(stale) == attempt.rows.stalled - sum(stale)
-
-
-def _silent_with(state: State, number: int) -> Iterator[int]:
-    """The other servers that fell silent at about the same time."""
-    since_s = state.servers[number].silent_since_s
-    for other in unexplained_silences(state):
-        if other != number and abs(state.servers[other].silent_since_s - since_s) < AT_ONCE_S:
-            yield other
-
-
-@replaceable
-def unexplained_silences(state: State) -> Iterator[int]:
-    """Fenced servers count too, or each fence would make room for the next."""
-    silent = chain(state.silent, state.fenced)
-    return (n for n in silent if state.servers[n].drained is None or _is_counted(state, n))
 
 
 def open_order(state: State, command: commands.OrderPowerOff) -> Done:
@@ -153,7 +114,7 @@ def open_order(state: State, command: commands.OrderPowerOff) -> Done:
         why = UNHEARD if server.unheard else None
     else:
         judge = obstacle if ground == "silent" else obstacle_when_stalled
-        why = judge(state, number, command.most_at_once, command.most_an_hour)
+        why = judge(state, number, Survey(state, command.most_at_once, command.most_an_hour))
     if why:
         raise Refused("conflict", f"{name} is not switched off, because {why}")
     _count(state, number, ground)
@@ -166,10 +127,10 @@ def open_rack_order(state: State, command: commands.OrderRackOff) -> Done:
     rack, ground = rack_of[numbers[0]], "off" if command.is_off else "stalled"
     for one in command.servers:
         check_still_silent(state, one.server, one.incarnation, one.since_s)
-    limits = command.most_at_once, command.most_an_hour
+    survey = Survey(state, command.most_at_once, command.most_an_hour)
     if len(numbers) != state.counters.servers_of_rack[rack]:
         raise Refused("conflict", f"the servers of rack{rack} have just changed")
-    if why := rack_obstacle(state, numbers, command.is_off, *limits):
+    if why := rack_obstacle(state, numbers, command.is_off, survey):
         raise Refused("conflict", f"rack{rack} is not switched off, because {why}")
     for number in numbers:
         if state.servers[number].tasks:
@@ -197,7 +158,7 @@ def _count(state: State, number: int, ground: str) -> None:
     is_counted = _is_counted if ground == "silent" else _is_rack_counted
     if ground != "off" and not is_counted(state, number):
         counted = PowerOff(number, state.servers[number].silent_since_s, state.ledger.uptime_s)
-        state.ledger.power_offs = (*_of_the_last_hour(state), counted)
+        state.ledger.power_offs = (*of_the_last_hour(state), counted)
 
 
 def close_order(state: State, command: commands.ClosePowerOrder) -> None:
@@ -211,10 +172,13 @@ def abandon_order(state: State, command: commands.AbandonPowerOrder) -> Done:
     server, name = state.servers[command.server], state.server_name(command.server)
     if command.order not in server.power_orders:
         raise Refused("conflict", f"the power orders for {name} have just changed; look again")
-    others = [order for order in server.power_orders if order.replica != command.order.replica]
-    of_rack = any(order.of_rack for order in server.power_orders)
-    orders = (*others, PowerOrder(DEAD_REPLICA, state.ledger.position, of_rack))
-    state.put_server(command.server, replace(server, power_orders=orders))
+    mates = sorted(state.with_power_orders) if command.order.of_rack else [command.server]
+    for number in (n for n in mates if command.order in state.servers[n].power_orders):
+        orders = state.servers[number].power_orders
+        others = [order for order in orders if order.replica != command.order.replica]
+        left = PowerOrder(DEAD_REPLICA, state.ledger.position, any(it.of_rack for it in orders))
+        state.put_server(number, replace(state.servers[number], power_orders=(*others, left)))
+    name = f"rack{state.ledger.cluster.rack_of[command.server]}" if command.order.of_rack else name
     return Done(
         f"Replica {command.order.replica}'s order to switch {name} off will be closed "
         "once a power command has had its time."
@@ -227,15 +191,10 @@ def note_failure(state: State, command: commands.PowerOffFailed) -> None:
         state.put_server(command.server, replace(server, power_failure=command.why))
 
 
-def _of_the_last_hour(state: State) -> list[PowerOff]:
-    ledger = state.ledger
-    return [each for each in ledger.power_offs if each.uptime_s > ledger.uptime_s - HOUR_S]
-
-
 def _is_counted(state: State, number: int) -> bool:
     """Whether this silence already counts against the hourly limit. Retries do not count again."""
     silence = number, state.servers[number].silent_since_s
-    return any((each.server, each.silent_since_s) == silence for each in _of_the_last_hour(state))
+    return any((each.server, each.silent_since_s) == silence for each in of_the_last_hour(state))
 
 
 def _is_rack_counted(state: State, number: int) -> bool:
@@ -243,5 +202,5 @@ def _is_rack_counted(state: State, number: int) -> bool:
     rack_of, since_s = state.ledger.cluster.rack_of, state.servers[number].silent_since_s
     return any(
         rack_of[each.server] == rack_of[number] and abs(each.silent_since_s - since_s) < AT_ONCE_S
-        for each in _of_the_last_hour(state)
+        for each in of_the_last_hour(state)
     )
