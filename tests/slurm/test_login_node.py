@@ -5,6 +5,7 @@ import pty
 import signal
 import subprocess
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
@@ -13,6 +14,7 @@ from hocket.model import routes
 from hocket.model.api import JobQuery, Members, Quota
 from hocket.model.errors import HocketError
 from hocket.slurm.columns import Field, Layout
+from hocket.slurm.control import scancel
 from hocket.slurm.job_words import clock
 from tests.slurm.test_scripts import printed, shell
 from tests.waiting import DEADLINE_S, eventually
@@ -151,3 +153,31 @@ def test_the_queue_and_the_nodes_are_shown_as_jobs_know_them(client, commands):
     rows = printed("sacct -nP -S now-1hours --name first,second -o JobName,State,AllocTRES")
     assert rows.splitlines() == ["first|RUNNING|node=2,gres/gpu=16", "second|CANCELLED|"]
     assert printed("sacct -n -S 2020-01-01 -E 2020-01-02") == ""
+
+
+def test_scancel_cancels_no_more_than_slurm_would(client, commands):
+    def waiting():
+        return printed("squeue -h -S i -o %i").split()
+
+    one, _, sweep = (
+        printed(f"sbatch --parsable --hold {options} --wrap true")
+        for options in ("-J a", "-J a,b", "--array=1-9")
+    )
+    printed("scancel -n a -n a,b")
+    printed(f"scancel '{sweep}_[2-4,7]'")
+    assert waiting() == [one, f"{sweep}_[1,5-6,8-9]"]
+    assert printed(f"squeue -h -j '{sweep}_[1-5]' -o '%A %K'") == f"{sweep} 1,5"
+    assert (empty := shell("squeue -h -j ''")).returncode and not empty.stdout
+    printed("HOCKET_USER=admin scancel -t PENDING")
+    assert len(waiting()) == 2
+    printed("HOCKET_USER=admin scancel -u alice")
+    assert not waiting()
+
+
+def test_scancel_lets_no_job_start_that_it_is_about_to_cancel(client, commands):
+    line = "sbatch --parsable -J chain -d singleton {} --wrap true"
+    jobs = [printed(line.format(options)) for options in ("--hold", "", "--array=1-50")]
+    with patch.object(Client, "cancel", autospec=True, side_effect=Client.cancel) as cancel:
+        assert scancel(["--me"]) == 0
+    assert [call.args[1] for call in cancel.call_args_list] == jobs[::-1]
+    assert not client.jobs(JobQuery("active")).jobs

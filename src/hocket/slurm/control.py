@@ -8,18 +8,18 @@ from hocket.client import Client
 from hocket.client.several import for_each
 from hocket.gate.job_servers import listed
 from hocket.model import hostlist
-from hocket.model.api import JobQuery
+from hocket.model.api import PENDING, JobQuery
 from hocket.model.batch import REQUEUE_VARIABLE
 from hocket.model.errors import HocketError
 from hocket.slurm.binding import hosts_in
-from hocket.slurm.options import Syntax
+from hocket.slurm.job_words import array_id
+from hocket.slurm.options import Options, Syntax
 from hocket.slurm.selection import FILTERS, check_cluster, job_ids, selected, states_named
 from hocket.slurm.show import CONFIG, RECORDS, show
 
 _SCANCEL = Syntax(
     "Q,quiet v,verbose f,full me u,user= n,name= p,partition= A,account= t,states= M,clusters=",
-    FILTERS,
-    {"jobname": "name", "state": "states"},
+    synonyms={"jobname": "name", "state": "states"},
 )
 _SCONTROL = Syntax("o,oneliner d,details a,all Q,quiet v,verbose")
 
@@ -28,14 +28,25 @@ def scancel(arguments: Sequence[str]) -> int:
     options, words = _SCANCEL.parse(arguments, mixed=True)
     check_cluster(options)
     with Client.for_site() as client:
-        if options.keys().isdisjoint([*FILTERS, "me"]):
-            list(for_each(job_ids(words), client.cancel))
-            return 0
-        options |= {"jobs": ",".join(words)} if words else {}
-        jobs = [job.job for job in selected(client, options, JobQuery("active"))]
         only_waiting = states_named(options.get("states", "all")) == {"PENDING"}
+        is_filtered = not options.keys().isdisjoint([*FILTERS, "me"])
+        jobs = _chosen(client, options, words) if is_filtered else job_ids(words)
         list(for_each(jobs, lambda job: client.cancel(job, "pending" if only_waiting else None)))
     return 0
+
+
+def _chosen(client: Client, options: Options, words: Sequence[str]) -> list[str]:
+    """The newest that wait come first, so that none starts because another was cancelled.
+
+    Even an operator's filters choose only their own jobs, unless they name a user or a job.
+    """
+    scope = {"jobs": ",".join(words)} if words else {} if "user" in options else {"me": ""}
+    jobs = selected(client, options | scope, JobQuery("active"), ["user", "name"])
+    jobs = sorted(jobs[::-1], key=lambda job: job.state not in PENDING)
+    states = states_named(options.get("states", "all"))
+    if words or not (states == {"PENDING"} or states == states_named("all")):
+        return [job.job for job in jobs]
+    return list(dict.fromkeys(map(array_id, jobs)))  # one request does for a whole array
 
 
 def scontrol(arguments: Sequence[str]) -> int:

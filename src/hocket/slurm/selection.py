@@ -1,14 +1,15 @@
 """Which jobs the options of `squeue`, `scancel` and `sacct` select."""
 
 import getpass
+import re
 from collections.abc import Collection, Iterator, Sequence
-from itertools import product
+from itertools import groupby, product
 
 from msgspec.structs import replace
 
 from hocket.client import Client, Refused
 from hocket.model.api import STATES_NAMED, JobQuery, JobSummary
-from hocket.model.arrays import id_order
+from hocket.model.arrays import element_id, id_order, parse_array, split_id
 from hocket.model.batch import CLUSTER_NAME
 from hocket.model.errors import HocketError
 from hocket.slurm import job_words
@@ -20,10 +21,23 @@ RECENT_S = 300  # for so long squeue shows a finished job to those who ask for i
 FILTERS = "jobs", "user", "name", "partition", "account", "states"  # each takes a list
 
 
+_ID = re.compile(r"([0-9]+)_\[([^\]]*)\]|[^,]+")
+
+
 def job_ids(words: Sequence[str]) -> list[str]:
-    if not (jobs := [job_named(job) for word in words for job in word.split(",") if job]):
+    """Each word is a list such as 7,12_3,13_[1-5,9]."""
+    if not (jobs := [job for word in words for it in _ID.finditer(word) for job in _named(it)]):
         raise HocketError("name a job")
     return list(dict.fromkeys(jobs))
+
+
+def _named(found: re.Match[str]) -> list[str]:
+    if not found[1]:
+        return [job_named(found[0])]
+    try:
+        return [element_id(found[1], index) for index in parse_array(found[2]).indices]
+    except ValueError as error:
+        raise HocketError(str(error)) from None
 
 
 def check_cluster(options: Options) -> None:
@@ -42,10 +56,19 @@ def states_named(text: str) -> set[str]:
     return {full[word] for word in words}
 
 
-def selected(client: Client, options: Options, query: JobQuery) -> list[JobSummary]:
-    """Oldest first, with each array as its elements. A job that is not known is left out."""
+def selected(
+    client: Client, options: Options, query: JobQuery, whole: Collection[str] = ()
+) -> list[JobSummary]:
+    """Oldest first, with each array as its elements. A job that is not known is left out.
+
+    The filters named in `whole` have one value, which may hold a comma.
+    """
     query = replace(query, limit=JOBS_A_PAGE)
-    wanted = {name: options[name].split(",") for name in FILTERS if name in options}
+    wanted = {
+        name: [options[name]] if name in whole else options[name].split(",")
+        for name in FILTERS
+        if name in options
+    }
     if "user" in wanted or "me" in options:
         wanted["user"] = _users(client, wanted.get("user", []), "me" in options)
     if "states" in wanted:
@@ -85,9 +108,12 @@ def _listed(
 
 
 def _with_ids(client: Client, ids: Sequence[str], query: JobQuery) -> Iterator[JobSummary]:
-    for job in ids:
+    """Several elements of one array are picked from its list, which takes far fewer requests."""
+    for array, group in groupby(sorted(ids, key=id_order), lambda job: split_id(job)[0]):
+        own = set(group)
         try:
-            yield from _elements(client, client.status(job), query)
+            jobs = _elements(client, client.status(array if len(own) > 1 else min(own)), query)
+            yield from (job for job in jobs if array in own or job.job in own)
         except Refused as refusal:
             if refusal.code != "not_found":
                 raise

@@ -46,6 +46,8 @@ def squeue(arguments: Sequence[str]) -> int:
         raise HocketError(f"{others[0]} is not an option; name jobs with -j")
     if ids := ",".join(filter(None, [options.pop("jobs", ""), *others])):
         options["jobs"] = ids
+    elif others:  # as from an empty variable, which must not stand for every job
+        raise HocketError("name a job")
     options.setdefault("states", "PENDING" if "start" in options else ACTIVE)
     estimates: dict[str, float] = {}
     usual = next(text for name, text in _FORMATS.items() if name in options or not name)
@@ -100,7 +102,7 @@ def _fields(estimates: Mapping[str, float]) -> list[Field[JobSummary]]:
 
     return [
         Field("i", "JobArrayID", "JOBID", lambda job: job.job),
-        Field("A", "JobID", "JOBID", lambda job: job.job),
+        Field("A", "JobID", "JOBID", lambda job: job.job.partition("_[")[0]),
         Field("F", "ArrayJobID", "ARRAY_JOB_ID", words.array_id),
         Field("K", "ArrayTaskID", "ARRAY_TASK_ID", _index),
         Field("j", "Name", "NAME", lambda job: job.name),
