@@ -161,15 +161,19 @@ def test_scancel_cancels_no_more_than_slurm_would(client, commands):
 
     one, _, sweep = (
         printed(f"sbatch --parsable --hold {options} --wrap true")
-        for options in ("-J a", "-J a,b", "--array=1-9")
+        for options in ("-J a", "-J a,b", "-J sweep --array=1-9")
     )
     printed("scancel -n a -n a,b")
     printed(f"scancel '{sweep}_[2-4,7]'")
     assert waiting() == [one, f"{sweep}_[1,5-6,8-9]"]
     assert printed(f"squeue -h -j '{sweep}_[1-5]' -o '%A %K'") == f"{sweep} 1,5"
     assert (empty := shell("squeue -h -j ''")).returncode and not empty.stdout
+    assert f"JobId={sweep} ArrayJobId={sweep} ArrayTaskId=1,5-6,8-9 " in printed(
+        "scontrol show job"
+    )
+    printed(f"hocket update {sweep}_9 --name last && scancel -n sweep")
     printed("HOCKET_USER=admin scancel -t PENDING")
-    assert len(waiting()) == 2
+    assert waiting() == [one, f"{sweep}_9"]
     printed("HOCKET_USER=admin scancel -u alice")
     assert not waiting()
 

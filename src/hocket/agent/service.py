@@ -111,7 +111,7 @@ async def serve(settings: AgentSettings) -> None:
             ramp_up_s=settings.ramp_up_s,
             stalls=Stalls(processes, runner.progress, time.monotonic()),
             steps=processes,
-            machine=structs.replace(_machine(host), ipv4=ipv4),
+            machine=structs.replace(_machine(host), ipv4=ipv4, board=_board()),
         )
         noting = group.create_task(_recall_earlier_tasks(host, agent))
         await (host.disk_calls.answers(noting) if host.table.is_complete else noting)
@@ -242,6 +242,13 @@ def _machine(host: Host) -> Machine:
     for limit, why in gaps.items():
         log.warning("Jobs are not kept to their %s: %s.", limit, why)
     return Machine(len(host.limits.cores), host.limits.memory_gib, gaps, runtime, uncounted)
+
+
+def _board() -> str:
+    """Only root can read it. See `scheduler.core.servers.replaced_machines`."""
+    with suppress(OSError):
+        return hashlib.sha256(Path("/sys/class/dmi/id/product_uuid").read_bytes()).hexdigest()[:16]
+    return ""
 
 
 def _can_mount() -> bool:

@@ -69,6 +69,7 @@ class Machine(Struct, frozen=True, omit_defaults=True, gc=False):
     container_runtime: Line = ""
     uncounted_ports: Line = ""  # the RDMA ports whose bytes sent cannot be read
     ipv4: Annotated[str, Meta(max_length=15)] = ""  # of the name that it goes by, if it is known
+    board: Annotated[str, Meta(max_length=16)] = ""  # a hash of its firmware's UUID, likewise
 
 
 UNMEASURED = Machine()

@@ -8,13 +8,21 @@ from hocket.client import Client
 from hocket.client.several import for_each
 from hocket.gate.job_servers import listed
 from hocket.model import hostlist
-from hocket.model.api import PENDING, JobQuery
+from hocket.model.api import PENDING, JobQuery, StateFilter
+from hocket.model.arrays import split_id
 from hocket.model.batch import REQUEUE_VARIABLE
 from hocket.model.errors import HocketError
 from hocket.slurm.binding import hosts_in
 from hocket.slurm.job_words import array_id
 from hocket.slurm.options import Options, Syntax
-from hocket.slurm.selection import FILTERS, check_cluster, job_ids, selected, states_named
+from hocket.slurm.selection import (
+    FILTERS,
+    JOBS_A_PAGE,
+    check_cluster,
+    job_ids,
+    selected,
+    states_named,
+)
 from hocket.slurm.show import CONFIG, RECORDS, show
 
 _SCANCEL = Syntax(
@@ -28,25 +36,33 @@ def scancel(arguments: Sequence[str]) -> int:
     options, words = _SCANCEL.parse(arguments, mixed=True)
     check_cluster(options)
     with Client.for_site() as client:
-        only_waiting = states_named(options.get("states", "all")) == {"PENDING"}
+        only: StateFilter = (
+            "pending" if states_named(options.get("states", "all")) == {"PENDING"} else "active"
+        )
         is_filtered = not options.keys().isdisjoint([*FILTERS, "me"])
-        jobs = _chosen(client, options, words) if is_filtered else job_ids(words)
-        list(for_each(jobs, lambda job: client.cancel(job, "pending" if only_waiting else None)))
+        jobs = _chosen(client, options, words, only) if is_filtered else job_ids(words)
+        list(for_each(jobs, lambda job: client.cancel(job, None if only == "active" else only)))
     return 0
 
 
-def _chosen(client: Client, options: Options, words: Sequence[str]) -> list[str]:
+def _chosen(client: Client, options: Options, words: Sequence[str], only: StateFilter) -> list[str]:
     """The newest that wait come first, so that none starts because another was cancelled.
 
     Even an operator's filters choose only their own jobs, unless they name a user or a job.
     """
     scope = {"jobs": ",".join(words)} if words else {} if "user" in options else {"me": ""}
     jobs = selected(client, options | scope, JobQuery("active"), ["user", "name"])
-    jobs = sorted(jobs[::-1], key=lambda job: job.state not in PENDING)
-    states = states_named(options.get("states", "all"))
-    if words or not (states == {"PENDING"} or states == states_named("all")):
-        return [job.job for job in jobs]
-    return list(dict.fromkeys(map(array_id, jobs)))  # one request does for a whole array
+    ids = [job.job for job in sorted(jobs, key=lambda job: job.state in PENDING)][::-1]
+    chosen, arrays = set(ids), {array_id(job) for job in jobs if array_id(job) != job.job}
+    whole = {
+        array  # which then takes one request
+        for array in arrays
+        if all(
+            job.job in chosen
+            for job in client.all_jobs(JobQuery(only, array=array, limit=JOBS_A_PAGE))
+        )
+    }
+    return list(dict.fromkeys(it if (it := split_id(job)[0]) in whole else job for job in ids))
 
 
 def scontrol(arguments: Sequence[str]) -> int:

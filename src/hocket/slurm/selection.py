@@ -8,7 +8,8 @@ from itertools import groupby, product
 from msgspec.structs import replace
 
 from hocket.client import Client, Refused
-from hocket.model.api import STATES_NAMED, JobQuery, JobSummary
+from hocket.model import hostlist
+from hocket.model.api import PENDING, STATES_NAMED, JobQuery, JobSummary
 from hocket.model.arrays import element_id, id_order, parse_array, split_id
 from hocket.model.batch import CLUSTER_NAME
 from hocket.model.errors import HocketError
@@ -84,6 +85,19 @@ def selected(
         if all(it in wanted.get(name, [it]) for name, it in _attributes(job).items())
     }
     return [jobs[job] for job in sorted(jobs, key=id_order)]
+
+
+def with_waiting_elements_joined(jobs: list[JobSummary]) -> Iterator[JobSummary]:
+    """An array's waiting elements are one row, such as 12_[3-9]."""
+    for array, group in groupby(jobs, job_words.array_id):
+        own = list(group)
+        waiting = [job for job in own if job.state in PENDING]
+        if len(waiting) < 2:
+            yield from own
+            continue
+        indices = hostlist.compress(f"_{split_id(job.job)[1]}" for job in waiting)
+        yield replace(waiting[0], job=array + indices)
+        yield from (job for job in own if job.state not in PENDING)
 
 
 def _users(client: Client, names: list[str], is_me: bool) -> list[str]:

@@ -1,11 +1,12 @@
 """`scontrol show job`, `node` and `partition`. Each record is lines of NAME=VALUE pairs."""
 
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import PurePosixPath
 
 from hocket.client import Client
 from hocket.model import file_patterns, hostlist
-from hocket.model.api import JobDetail, JobQuery
+from hocket.model.api import JobDetail, JobQuery, JobSummary
 from hocket.model.arrays import MOST_ELEMENTS, split_id
 from hocket.model.batch import CLUSTER_NAME
 from hocket.model.errors import HocketError
@@ -13,8 +14,9 @@ from hocket.model.words import printable
 from hocket.slurm import job_words as words
 from hocket.slurm.binding import hosts_in
 from hocket.slurm.nodes import Node, nodes_of
-from hocket.slurm.selection import RECENT_S, selected
+from hocket.slurm.selection import RECENT_S, job_ids, selected, with_waiting_elements_joined
 
+REQUESTS_AT_ONCE = 8
 CONFIG = {
     "ClusterName": CLUSTER_NAME,
     "MaxArraySize": MOST_ELEMENTS,
@@ -37,12 +39,23 @@ def show(kind: str, name: str | None, on_one_line: bool) -> None:
 
 def _jobs(client: Client, job: str | None) -> Iterator[Record]:
     jobs = selected(client, {"jobs": job} if job else {}, JobQuery(None if job else "active"))
-    return (_job(each if isinstance(each, JobDetail) else client.status(each.job)) for each in jobs)
+
+    def record(each: JobSummary) -> Record:
+        first = job_ids([each.job])[0]
+        return _job(each if isinstance(each, JobDetail) else client.status(first), each.job)
+
+    with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
+        yield from pool.map(record, with_waiting_elements_joined(jobs))
 
 
-def _job(job: JobDetail) -> Record:
+def _job(job: JobDetail, row: str) -> Record:
+    """`row` may stand for several waiting elements, of which this job is the first."""
     spec, (array, index) = job.spec, split_id(job.job)
-    of_array = {} if index is None else {"ArrayJobId": array, "ArrayTaskId": index}
+    of_array = (
+        {}
+        if index is None
+        else {"ArrayJobId": array, "ArrayTaskId": row.partition("_")[2].strip("[]")}
+    )
     host = hostlist.expand(job.nodes)[0] if job.nodes else ""
 
     def file(pattern: str | None) -> str:
@@ -51,7 +64,7 @@ def _job(job: JobDetail) -> Record:
         return str(PurePosixPath(spec.workdir or "", path)) if path else ""
 
     return [
-        {"JobId": job.job, **of_array, "JobName": job.name},
+        {"JobId": job.job if row == job.job else array, **of_array, "JobName": job.name},
         {"UserId": job.user, "Account": job.tenant, "Priority": job.priority},
         {"JobState": words.state(job), "Reason": words.reason(job)}
         | {"Dependency": spec.dependency if job.awaits else "(null)"},

@@ -2,21 +2,25 @@
 
 import re
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from itertools import groupby
+from collections.abc import Callable, Mapping, Sequence
 
 from msgspec.structs import replace
 
 from hocket.client import Client
 from hocket.model import hostlist
 from hocket.model.api import PENDING, JobQuery, JobSummary
-from hocket.model.arrays import split_id
 from hocket.model.errors import HocketError
 from hocket.slurm import job_words as words
 from hocket.slurm.binding import hosts_in
 from hocket.slurm.columns import Field, Layout
 from hocket.slurm.options import Options, Syntax
-from hocket.slurm.selection import FILTERS, RECENT_S, job_ids, selected
+from hocket.slurm.selection import (
+    FILTERS,
+    RECENT_S,
+    job_ids,
+    selected,
+    with_waiting_elements_joined,
+)
 
 ACTIVE = "PENDING,RUNNING,COMPLETING"
 
@@ -57,7 +61,7 @@ def squeue(arguments: Sequence[str]) -> int:
         if layout.has("StartTime") and any(job.state == "queued" for job in jobs):
             estimates |= client.estimated_starts()
     if "array" not in options:
-        jobs = list(_with_waiting_elements_joined(jobs))
+        jobs = list(with_waiting_elements_joined(jobs))
     for key in reversed(options.get("sort", "S" if "start" in options else "P,t,-p").split(",")):
         field = layout.by_letter(key.lstrip("+-"))
         jobs.sort(key=_ORDERS.get(field.letter, field.read), reverse=key[0] == "-")  # type: ignore[arg-type]
@@ -77,19 +81,6 @@ def _jobs(client: Client, options: Options, with_nodes: bool) -> list[JobSummary
     if hosts is None:
         return jobs
     return [job for job in jobs if job.nodes and not hosts.isdisjoint(hostlist.expand(job.nodes))]
-
-
-def _with_waiting_elements_joined(jobs: list[JobSummary]) -> Iterator[JobSummary]:
-    """An array's waiting elements are one row, such as 12_[3-9]."""
-    for array, group in groupby(jobs, words.array_id):
-        own = list(group)
-        waiting = [job for job in own if job.state in PENDING]
-        if len(waiting) < 2:
-            yield from own
-            continue
-        indices = hostlist.compress(f"_{split_id(job.job)[1]}" for job in waiting)
-        yield replace(waiting[0], job=array + indices)
-        yield from (job for job in own if job.state not in PENDING)
 
 
 def _fields(estimates: Mapping[str, float]) -> list[Field[JobSummary]]:

@@ -92,6 +92,16 @@ def test_none_shares_its_port_with_a_forgotten_gang_whose_agent_is_unheard() -> 
     assert (len(ports[0]), len(ports[1]), ports[0] & ports[1]) == (112, 16, set())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both draw on one reserve")
+def test_nor_with_one_that_began_just_after_an_earlier_restore() -> None:
+    ports = []
+    for after_s in 0, 600:
+        site = Driver()
+        site.do(commands.Restored(int(site.now_s) + after_s))
+        ports.append(gang_ports.take(site.state, "1", 0))
+    assert ports[0] != ports[1]
+
+
 @pytest.mark.parametrize("is_heard", [True, False])
 def test_a_gang_that_a_restore_forgot_keeps_its_port(is_heard: bool) -> None:
     before, restored = Driver(), Driver()

@@ -2,6 +2,7 @@
 
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
+from hocket.scheduler.api import jobs
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import Driver
 
@@ -76,3 +77,13 @@ def test_neither_a_stop_nor_a_last_failure_is_one(site: Driver) -> None:
     restart(site, job, 10, 0)
     end(site, job, 0)
     assert (site.state_of(job), *cost(site, job)) == ("failed", 0, 0, False)
+
+
+def test_its_date_stays_though_the_scheduler_is_away_for_a_day(site: Driver) -> None:
+    job = site.run(SPEC, 0, 1)
+    site.wait(1000)
+    end(site, job, 0, 1)
+    failed_s, site.clock_error_s = site.now_s, 86_400.0
+    restart(site, job, 60, 0, 1)
+    [outage] = site.state.jobs[job].latest.outages.latest
+    assert jobs._outage(site.state, outage).at_s == failed_s

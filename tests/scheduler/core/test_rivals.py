@@ -1,9 +1,11 @@
 """An agent on another machine than the server's proves nothing about that server's tasks."""
 
 import pytest
+from msgspec.structs import replace
 
 from hocket.model.api import NewServer
 from hocket.model.messages import Exit, Status, TaskStatus
+from hocket.model.resources import Machine
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands, snapshot
@@ -20,12 +22,14 @@ def boot(
     issued_ms: int,
     *tasks: TaskStatus,
     finished: tuple[TaskStatus, ...] = (),
+    board: str = "",
 ) -> bool:
     """Whether a new agent of server 0 is registered."""
     name = f"boot{site.state.ledger.position}"
     status = Status(
         name, site.state.servers[0].incarnation, address, 9000, tasks, table, finished=finished
     )
+    status = replace(status, machine=Machine(board=board))
     site.do(commands.Reported(0, 0, status, issued_ms=issued_ms))
     return site.state.servers[0].incarnation == name
 
@@ -152,6 +156,19 @@ def test_nor_if_its_successor_has_a_copy_of_its_credentials(
         assert desired(site.state, 0).spared == (waiting,) * len(running)
     refusal = site.refusal(commands.Release(waiting, "admin"))
     assert refusal == ("conflict" if then == "it is heard" else None)
+
+
+@pytest.mark.parametrize(("board", "refusal"), [("old", "conflict"), ("new", None)])
+def test_nor_if_it_has_its_address_too(site: Driver, waiting: str, board: str, refusal) -> None:
+    assert boot(site, "table", "host0", 2000, board="old")
+    backup = loaded(snapshot.encode(site.state))
+    assert boot(site, "successor", "host0", 2000, board="new")
+    kept, site.state = commands.Revoke(site.state.ledger.revoked_ms), backup
+    site.do(commands.Restored(int(START_S) + 60), kept)
+    assert boot(site, "rebooted", "host0", 2000, board=board)
+    for server in 1, 2, 3:
+        site.fence(server)
+    assert site.refusal(commands.Release(waiting, "admin")) == refusal
 
 
 @pytest.mark.parametrize("first", ["the successor", "a fence"])

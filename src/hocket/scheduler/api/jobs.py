@@ -312,7 +312,7 @@ def _outage(state: State, outage: Outage) -> api.JobOutage:
     ledger, is_over = state.ledger, outage.lasted_s is not None
     lasted_s = ledger.uptime_s - outage.since_s if outage.lasted_s is None else outage.lasted_s
     name = "" if outage.server is None else state.server_name(outage.server)
-    return api.JobOutage(outage.attempt, ledger.date_of(outage.since_s), lasted_s, is_over, name)
+    return api.JobOutage(outage.attempt, outage.at_s, lasted_s, is_over, name)
 
 
 def _task_view(state: State, job: Job, number: int) -> api.TaskView:

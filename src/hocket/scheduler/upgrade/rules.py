@@ -83,7 +83,7 @@ FORMAT_5: Rules = {
     credentials.is_revoked: lambda state, job: False,
     revocations.review_jobs: lambda state, user: None,
     replaced_machines.doubt: lambda state: None,
-    replaced_machines.note_address: lambda state, number, address: None,
+    replaced_machines.note_address: lambda state, number, host: None,
     gang_ports.usual_offsets: lambda state: gang_ports.in_turn(state, gang_ports.OFFSETS),
     outages.begin: lambda state, job: job,
     save_advice.advise: lambda state, job, servers: None,

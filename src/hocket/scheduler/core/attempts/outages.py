@@ -28,7 +28,8 @@ def begin(state: State, job: Job) -> Job:
         times_s.append(attempt.last_loop_s - state.ledger.origin_s)
     silences = (row.silence for row in attempt.rows if row.server == server and row.silence)
     times_s += (each.since_s for each in silences if each.until_s is None)
-    outage = Outage(attempt.number, max(attempt.placed_uptime_s, min(times_s)), server)
+    since_s = max(attempt.placed_uptime_s, min(times_s))
+    outage = Outage(attempt.number, since_s, server, at_s=state.ledger.date_of(since_s))
     latest = (*known.latest, outage)[-KEPT:]
     return job.with_attempt(outages=Outages(known.count + 1, known.over_s, latest))
 

@@ -182,7 +182,7 @@ def report(state: State, command: Reported) -> None:
     if booted:
         _note_forgotten_replacement(state, command)
         _revoke_older_credentials(state, command)
-        replaced_machines.note_address(state, number, status.address)
+        replaced_machines.note_address(state, number, status)
         status = _with_finished(state.servers[number], status)
         server = replace(_register(state, number, status), issued_ms=command.issued_ms)
     if booted or server.replica != command.replica:
@@ -212,7 +212,7 @@ def _note_forgotten_replacement(state: State, command: Reported) -> None:
     server = state.servers[command.server]
     is_another = server.launch_table not in ("", command.status.launch_table)
     is_reissued = server.issued_ms < command.issued_ms < 1000 * state.ledger.restored_s
-    is_successor = replaced_machines.is_successor(state, command.server, command.status.address)
+    is_successor = replaced_machines.is_successor(state, command.server, command.status)
     if is_successor or (is_another and is_reissued):
         state.put_server(command.server, replace(server, restored=True))
 

@@ -160,6 +160,7 @@ class Outage(Struct, frozen=True, array_like=True, gc=False):
     since_s: float  # an uptime
     server: int | None  # whose hardware caused it
     lasted_s: float | None = None  # none: it goes on
+    at_s: float = 0.0  # its date, from which an uptime drifts whenever the scheduler is away
 
 
 class Outages(Struct, frozen=True, array_like=True, gc=False):
