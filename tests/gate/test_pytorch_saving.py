@@ -1,4 +1,4 @@
-"""A process that exits straight after it has asked whether to save."""
+"""A process that exits straight after it has asked whether to save, or made a call of its own."""
 
 import subprocess
 import sys
@@ -9,7 +9,7 @@ from tests.installed import needs
 
 # Gloo's threads get the processor only when the main one sleeps, which it does as Python exits.
 EXITS = """import os, time
-from torch import distributed
+from torch import distributed, ones
 from hocket.gate.pytorch_saving import save_signal
 class SlowToFree:
     def __del__(self, sleep=time.sleep): sleep(0.05)
@@ -28,5 +28,6 @@ for _ in range(60):
 @pytest.mark.slow
 @pytest.mark.timeout(1200)  # its threads run only while their core is idle
 @needs("torch")
-def test_it_exits_cleanly() -> None:
-    subprocess.run([sys.executable, "-c", EXITS], check=True)
+@pytest.mark.parametrize("last", ["time_to_save()", "distributed.all_reduce(ones(1))"])
+def test_it_exits_cleanly(last: str) -> None:
+    subprocess.run([sys.executable, "-c", EXITS.replace("time_to_save()", last)], check=True)

@@ -1,12 +1,18 @@
 """`Stops` and `SaveSignal` for a job that uses torch.distributed."""
 
+import atexit
+import time
 from collections import deque
+from contextlib import suppress
+from pathlib import Path
 
 import torch
 from torch import distributed
 
 from hocket.gate.saving import AnyOf, SaveSignal
 from hocket.gate.stops import Stops
+
+GLOO_LIMIT_S = 30.0
 
 
 def pytorch_stops() -> Stops:
@@ -24,6 +30,7 @@ def _any_of() -> AnyOf | None:
     if not distributed.is_initialized():
         return None
     group = distributed.new_group(backend="gloo")
+    atexit.register(_wait_for_gloo)
     # Were gloo's thread the last to hold a call's tensor, it would need Python to free it. While
     # Python exits that aborts the process, and a good save would be taken for a failed one.
     recent_calls: deque[object] = deque(maxlen=2)
@@ -36,3 +43,16 @@ def _any_of() -> AnyOf | None:
         return bool(flags)
 
     return any_of
+
+
+def _wait_for_gloo() -> None:
+    """The script's own last calls can abort it likewise, if gloo's thread is slow to get a core."""
+    deadline_s = time.monotonic() + GLOO_LIMIT_S
+    while any(map(_is_busy, Path("/proc/self/task").glob("*"))) and time.monotonic() < deadline_s:
+        time.sleep(0.001)
+
+
+def _is_busy(thread: Path) -> bool:
+    with suppress(OSError):  # it has ended
+        return b"(pt_gloo_runloop) R" in (thread / "stat").read_bytes()
+    return False
