@@ -9,6 +9,7 @@ import pytest
 from hocket.model.spec import JobSpec
 from hocket.scheduler.agents.power_inquiries import PowerInquiries
 from hocket.scheduler.core.servers import power_orders
+from hocket.scheduler.core.servers.survey import Survey
 from hocket.scheduler.core.state import commands
 from hocket.site.power import Power
 from tests.scheduler.simulation.hosts import LOOPS
@@ -72,7 +73,7 @@ def believe_any_status(patch):
 
 
 def take_silence_for_a_stall(patch):
-    patch.setattr(power_orders, "_has_stalled_elsewhere", lambda state, job: True)
+    patch.setattr(Survey, "_has_stalled_elsewhere", lambda survey, job: True)
     attempts_after("agents", False)
 
 

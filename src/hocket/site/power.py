@@ -17,6 +17,7 @@ TIMEOUT_S = 60.0
 _OFF = 2
 
 _Command = Annotated[tuple[str, ...], Meta(min_length=1)]
+_Limit = Annotated[int, Meta(ge=1)] | None  # none: see `limits_of`
 _Options = dict[Annotated[str, Meta(pattern=r"^[\w-]+\Z")], Annotated[str, Meta(pattern=r"^.*\Z")]]
 
 
@@ -38,8 +39,8 @@ class Power(Struct, frozen=True, forbid_unknown_fields=True):
     servers: dict[str, _Options] = {}  # by name, options that differ
     silent_s: Annotated[float, Meta(ge=12, le=86_400)] = 30.0
     timeout_s: Annotated[float, Meta(ge=1, le=3600)] = TIMEOUT_S  # for one run of the command
-    most_at_once: Annotated[int, Meta(ge=1)] = 2  # if more fall silent together, none is touched
-    most_an_hour: Annotated[int, Meta(ge=1)] = 6
+    most_at_once: _Limit = None  # if more fall silent together, none is touched
+    most_an_hour: _Limit = None
     feeds: Feeds | None = None
 
     @property
@@ -69,6 +70,14 @@ class Power(Struct, frozen=True, forbid_unknown_fields=True):
         options = {"nodename": server, **self.options, **self.servers.get(server, {})}
         lines = (f"{key}={value.replace('{name}', server)}\n" for key, value in options.items())
         return await run_program(self.command, self.timeout_s, f"{''.join(lines)}action={action}\n")
+
+
+def limits_of(power: Power, servers: int) -> tuple[int, int]:
+    """At once, and in an hour. By default well above what a site's unrelated faults reach."""
+    return (
+        power.most_at_once or max(2, servers // 10_000),
+        power.most_an_hour or max(6, servers // 2_000),
+    )
 
 
 # Automatic fencing is off until `fencing.toml` exists. With it a dead server held its jobs for

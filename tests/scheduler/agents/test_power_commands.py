@@ -13,7 +13,7 @@ from hocket.scheduler.agents import fencing, power_inquiries
 from hocket.scheduler.core.servers import survey
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.server import Server
-from hocket.site.power import Feeds, Power
+from hocket.site.power import Feeds, Power, limits_of
 from hocket.site.programs import ProgramResult
 from tests.scheduler.core.driver import Driver
 
@@ -103,3 +103,10 @@ def test_the_silences_are_read_once_a_sweep_though_all_are_drained() -> None:
     with patch.object(survey, "unexplained_silences", wraps=survey.unexplained_silences) as reads:
         lead(site, lambda _: ON, sweeps=1)
     assert reads.call_count == 1
+
+
+def test_a_large_sites_unrelated_faults_stay_within_the_limits() -> None:
+    """100,000 servers have about 18 an hour, and three within two minutes are common."""
+    assert limits_of(Power(("any",)), 10_000) == (2, 6)
+    assert limits_of(Power(("any",)), 100_000) == (10, 50)
+    assert limits_of(Power(("any",), most_at_once=1, most_an_hour=3), 100_000) == (1, 3)

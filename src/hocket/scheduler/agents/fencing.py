@@ -38,7 +38,7 @@ from hocket.scheduler.core.state.server import DEAD_REPLICA, FORGOTTEN_REPLICA, 
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.timeouts import REQUEST_S, now_s
-from hocket.site.power import TIMEOUT_S, Power, PowerFailed
+from hocket.site.power import TIMEOUT_S, Power, PowerFailed, limits_of
 
 MOST_ORDERS = 256  # under way at once: two large racks
 
@@ -116,7 +116,7 @@ class Fencing:
     def _survey(self, state: State, power: Power) -> Survey:
         """It lasts until the next sweep. The log judges each order afresh."""
         if not self._last_survey or self._last_survey.state is not state:
-            self._last_survey = Survey(state, power.most_at_once, power.most_an_hour)
+            self._last_survey = Survey(state, *limits_of(power, len(state.servers)))
         return self._last_survey
 
     def _switch_off_overdue(self, state: State, power: Power) -> None:
@@ -127,11 +127,12 @@ class Fencing:
         are only asked whether they are off already.
         """
         half_s, lasted_s = power.silent_s / 2, self._silences.lasted_s
+        survey = self._survey(state, power)
         silent = [n for n in sorted(state.silent) if state.servers[n].tasks]
         self._allowed_since_s = {
             number: self._allowed_since_s.get(number, now_s())
-            for number in power_orders.outside_crowds(state, silent, power.most_at_once)
-            if lasted_s(number) >= half_s and _ground(self._survey(state, power), number)
+            for number in power_orders.outside_crowds(state, silent, survey.most_at_once)
+            if lasted_s(number) >= half_s and _ground(survey, number)
         }
         overdue = [
             n for n in silent if lasted_s(n) >= power.silent_s and not state.servers[n].unheard
@@ -177,7 +178,7 @@ class Fencing:
 
     async def _fence(self, power: Power, state: State, number: int) -> None:
         name, it = state.server_name(number), silence_of(state, number)
-        limits = power.most_at_once, power.most_an_hour
+        limits = limits_of(power, len(state.servers))
         ground = (
             _ground(self._survey(state, power), number)
             if self._was_allowed(power, number)
@@ -211,7 +212,7 @@ class Fencing:
         if any(self._silences.lasted_s(number) < power.silent_s for number in numbers):
             return
         silences = tuple(silence_of(state, number) for number in numbers)
-        limits = power.most_at_once, power.most_an_hour
+        limits = limits_of(power, len(state.servers))
         try:
             if is_off := await feeds.is_off(name):
                 heard = state.ledger.cluster.rack_of[_heard(state, power)]
