@@ -25,6 +25,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [keeping-a-failed-jobs-servers](keeping-a-failed-jobs-servers.md) | A failed job keeps its sound servers, and the planner prices their replacements. It has each lever's gain under faults. |
 | [leaving-a-sick-server](leaving-a-sick-server.md) | A job leaves a slow or failing server by itself, unless the evidence follows the job. |
 | [finding-a-bad-link](finding-a-bad-link.md) | A link is bad if probes wait there for longer than its traffic explains. |
+| [slurm-on-a-login-node](slurm-on-a-login-node.md) | Outside a job, `srun` only forwards to an `srun` on the job's first server. |
 | [fencing-a-rack](fencing-a-rack.md) | A silent rack is switched off only if it is off already, or its jobs have stalled elsewhere. |
 | [time-that-cannot-jump](time-that-cannot-jump.md) | The log counts its own time, so no wall clock can break a promise. |
 | [one-procedure-for-every-end](one-procedure-for-every-end.md) | Only a trainer learns of a stop, and an unsafe stop is declined. |

@@ -56,3 +56,26 @@ be wrong about the rest.
 
 The first workload of the simulation failed 2 seeds of 200 for want of progress. Both were still running jobs at the deadline: about ten jobs of 40 s that each take
 most of the cluster, with two restarts, do not fit into 600 s. It now has three long jobs. Those 200 seeds had 169 power-offs, 124 lost leaders, and no wrong fence. With the new workload, 400 seeds had 342 power-offs (165 of feeds), 237 lost leaders, and no violation.
+
+An independent check ran a heavy workload like the first again, with 2,400 s in place of 600 for its jobs: no violation in 110 seeds, with 94 power-offs. The checks for a wrong fence are the same in both.
+
+## What an independent check found
+
+- **A feed was believed against the servers' own controllers.** With the wrong outlet, or a second supply, a rack that was only cut off was fenced while its jobs ran.
+  Its busy servers are now asked after the feed's `status`, for 5 s at most, and one that shows as on stops the fence. An operator's `--rack` had the same hole.
+- **A lone server's "off" was not tested on a heard one,** yet it lifted the hourly limit. Fence agents do nothing for `off` if they take a server for off, so a wrong status also
+  passed the confirmation. A command that shows a heard server as off now fences nothing. If it cannot say, the limits hold.
+- **A job that was loading its checkpoint counted as stalled,** so a cut of the agents' network could switch its rack off. It now has the same time as before a restart for a hang.
+- **The limits did not fit a large site.** By arithmetic, 100,000 servers have 18 faults an hour, against a limit of 6, and a third of them come within two minutes of two others.
+  A server that hangs while it is on would often have waited for a person. The defaults now grow with the site, to 10 at once and 50 an hour there.
+- **`hocket server reclaim` freed one server of a rack's order,** and so took 128 commands.
+- **A crowd stalled the leader.** Each silent server had a task, each rack read every server, and each drained server read every silence. A sweep now surveys the silences once, and
+  starts at most 64 questions, the longest waiting first.
+
+| the first sweep, with 100,096 servers in racks of 128, and 2,300 fenced | processor time before | after |
+| --- | --- | --- |
+| one rack is silent | 0.04 s | 0.003 s |
+| half the site | 2.1 s | 0.04 s |
+| the same, with feeds | 3.8 s | 0.05 s |
+| a drained pod of 3,072 | 7.7 s | 0.01 s |
+| 16,000, and later one rack | 0.8 s | 0.02 s |

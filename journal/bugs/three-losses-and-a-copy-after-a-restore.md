@@ -20,3 +20,6 @@ while any server is unheard, and otherwise only when the other 112 are taken. A 
 **A `hocket exec` on a later server ended,** since no agent said which node rank it had. Each now does.
 
 **The tests** are in `test_rivals.py`, `test_restores.py` and `test_gang_ports.py`, in `tests/scheduler/core`.
+
+**An independent check** found that neither case that was left is impossible to mend. A copy at the same address has another board, so the mark now hashes the
+firmware's UUID too. The port after two restores could be mended by a reserve for each, and is a known issue again. `tests/end_to_end/test_after_a_restore.py` tries the mends on a lab.
