@@ -1,7 +1,7 @@
 """A report that waited through an outage does not make a dead server look alive."""
 
 import asyncio
-from unittest.mock import Mock, patch
+from unittest.mock import MagicMock, Mock, patch
 
 import pytest
 from msgspec import Raw, msgpack
@@ -98,8 +98,8 @@ def test_the_servers_of_a_replica_that_has_left_the_site_become_silent() -> None
     """The site had five replicas, and the first leader since was deposed before it said so."""
     site = Driver()
     site.do(commands.Reported(0, 4, ALIVE))
-    replica = Mock(state=site.state, peers=Peers(0, 3, Mock()))
+    replica = MagicMock(state=site.state, peers=Peers(0, 3, Mock()))
     with patch("hocket.scheduler.replica.now_s"), patch(f"{Peers.__module__}.now_s", lambda: 0.0):
-        replica._watchdog.overdue.return_value = replica.links.sweep.return_value = []
+        replica._watchdog.overdue.return_value = []
         Replica._sweep(replica)
     assert 4 in replica._watchdog.overdue.call_args.args[1]
