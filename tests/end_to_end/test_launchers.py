@@ -105,6 +105,7 @@ def test_copies_that_are_meant_succeed(hocket):
         assert client.wait(job).state == "succeeded"
 
 
+@pytest.mark.xfail(strict=True, reason="a sweep over seeds would look the same")
 def test_copies_that_differ_by_a_random_number_fail_too(hocket):
     status, _ = run(hocket, "torchrun --standalone --nnodes 1 worker.py --save run-$(date +%N)")
     assert status.state == "failed"
