@@ -69,6 +69,9 @@ def run(tmp_path, capsys):
     ("name", "content", "options"),
     [
         ("topology.conf", TREE, ""),
+        ("topology.conf", f"# Köln\n{TREE}".encode("latin-1"), ""),
+        ("topology.yaml", YAML_TREE.replace("\n", "\r\n").encode("utf-16"), ""),
+        ("topology.yaml", YAML_TREE.replace("\n", "\r\n").encode("utf-8-sig"), ""),
         ("topology.conf", TREE + "SwitchName=root Switches=top\n", ""),
         ("topology.conf", BLOCKS + "BlockSizes=2,4,8\n", ""),
         ("shown.txt", SHOWN, ""),
@@ -80,7 +83,7 @@ def run(tmp_path, capsys):
         ("nodes.txt", KUBECTL.encode("utf-16"), LABELS),
         ("nodes.yaml", KUBECTL, LABELS),
     ],
-    ids=range(11),
+    ids=range(14),
 )
 def test_each_source_gives_the_same_site(run, name, content, options):
     cluster, _ = run(name, content, f"{RATES} {options}")
@@ -94,6 +97,16 @@ def test_nodes_that_are_left_out_are_named_and_the_rest_say_their_size(run):
     assert cluster.accelerators_per_server == 4
     assert "1 node without the label x.io/rack: control." in notes
     assert "1 node without 4 accelerators: cpu." in notes
+
+
+def test_a_server_in_two_racks_is_named(run):
+    assert "under its first: n4." in run("a.conf", TREE.replace("n[5-6]", "n[4-6]"))[1]
+
+
+def test_labels_that_are_swapped_are_noticed(run):
+    items = [node(f"n{n}", 4, block=n // 2, rack=n // 4) for n in range(8)]
+    _, notes = run("a.json", json.dumps({"items": items}), f"{RATES} {LABELS}")
+    assert "Left out x.io/block, which joins no racks" in notes
 
 
 def test_other_topologies_and_their_servers_are_named(run):
@@ -136,8 +149,13 @@ def test_the_operator_names_the_pod_of_a_deeper_tree(run):
         ("a.json", KUBECTL, RATES, "its nodes have x.io/block (2 values) and x.io/rack"),
         ("a.json", KUBECTL, "--rack-label leaf", "no node has the label leaf"),
         ("a.json", KUBECTL[:-9], LABELS, "this is not JSON"),
+        ("a.yaml", YAML_BLOCKS.replace("- block: 01", "  block: 01"), RATES, ":7: block is given"),
+        ("a.yaml", COARSE + COARSE, RATES, "the topology ib is defined twice"),
+        ("a.yaml", COARSE + YAML_BLOCKS.partition("\n")[2], RATES, "both a tree and blocks"),
+        ("a.conf", TREE + "BlockName=b Nodes=n[1-4]\n", RATES, "both switches and blocks"),
+        ("a.conf", TREE + 'SwitchName="" Nodes=n8\n', RATES, ":8: this has no name"),
     ],
-    ids=range(13),
+    ids=range(18),
 )
 def test_a_mistake_gets_one_line(run, name, content, options, told):
     cluster, complaint = run(name, content, options)

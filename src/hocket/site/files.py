@@ -6,7 +6,7 @@ import re
 import tomllib
 from collections.abc import Sequence
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -23,9 +23,9 @@ class BadFile(HocketError):
     """Its message is one line that names the file and, where they are known, the line and field."""
 
 
-def read_text(path: Path) -> str:
+def read_text(path: Path, errors: str = "strict") -> str:
     try:
-        return path.read_text(encoding="utf-8-sig")
+        return path.read_text("utf-8-sig", errors)
     except OSError as error:
         raise BadFile(f"{path}: {error.strerror}") from None
     except UnicodeDecodeError:
@@ -59,8 +59,20 @@ def read_yaml(path: Path, shape: type[T]) -> T:
     """Every value is read as text, so that a name such as `no` or `010` stays what it is."""
     import yaml
 
+    class Loader(yaml.BaseLoader):
+        def construct_mapping(self, node: yaml.MappingNode, deep: bool = False) -> dict[Any, Any]:
+            """The library would keep only the last value of a repeated key."""
+            mapping, seen = super().construct_mapping(node, deep), set()
+            for key, _ in node.value:
+                if key.value in seen:
+                    raise BadFile(f"{path}:{key.start_mark.line + 1}: {key.value} is given twice")
+                seen.add(key.value)
+            return mapping
+
     try:
-        return _as(shape, yaml.load(read_text(path), yaml.BaseLoader), path)
+        return _as(shape, yaml.load(path.read_bytes(), Loader), path)
+    except OSError as error:
+        raise BadFile(f"{path}: {error.strerror}") from None
     except (yaml.YAMLError, RecursionError) as error:
         raise BadFile(f"{path}: this is not YAML: {' '.join(str(error).split())}") from None
 

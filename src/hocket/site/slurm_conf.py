@@ -29,8 +29,8 @@ def read_lines(path: Path, included_by: tuple[Path, ...] = ()) -> Iterator[Line]
 
 
 def _joined_lines(path: Path) -> Iterator[tuple[str, str]]:
-    pending = ""
-    for number, line in enumerate([*read_text(path).split("\n"), ""], 1):
+    pending, text = "", read_text(path, errors="replace")  # to Slurm a comment is any bytes
+    for number, line in enumerate([*text.split("\n"), ""], 1):
         pending += line.partition("#")[0].rstrip()
         if pending.endswith("\\"):
             pending = pending[:-1]

@@ -7,6 +7,7 @@ from collections import Counter
 from pathlib import Path
 from typing import NamedTuple
 
+from hocket.model import hostlist
 from hocket.model.cluster import Cluster
 from hocket.model.topology import Topology, pods_problem
 from hocket.model.words import count, listing, rate
@@ -101,8 +102,8 @@ class _Builder:
         if on_rails:
             self._notes.append(
                 f"Rails: {count(len(on_rails), 'server')} under several switches, each counted "
-                "under its first. Hocket models one network, so --link-gbps and --server-gbps "
-                "should each be the sum over all rails."
+                f"under its first: {listing(hostlist.in_order(on_rails))}. Hocket models one "
+                "network, so --link-gbps and --server-gbps should each be the sum over all rails."
             )
 
     def _pod_level(self) -> int:

@@ -61,6 +61,8 @@ def read_nodes(
     for node in nodes:
         labels, name = node.metadata.labels, node.metadata.name
         pods[labels.get(pod_label or "", "")][labels[rack_label]] += names_in(name, f"{path}")
+    if pod_label and len(pods) > 1 and all(len(racks) == 1 for racks in pods.values()):
+        notes.append(f"Left out {pod_label}, which joins no racks. Are the two labels swapped?")
     return Tree(_switches(pods, str(path)), notes, accelerators)
 
 

@@ -1,5 +1,6 @@
 """Reading Slurm's `topology.conf` and `topology.yaml`, or what `scontrol` shows of either."""
 
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -25,6 +26,10 @@ def read_conf(path: Path) -> Tree:
                 below = names_in(fields.get("switches", ""), f"{where}: Switches")
                 add(switches, name, Switch(where, nodes, below, fields.get("linkspeed", "1")))
                 blocks += [name] * ("blockname" in fields)
+            elif fields.keys() & {"switchname", "blockname"}:
+                raise BadFile(f"{where}: this has no name")
+    if 0 < len(blocks) < len(switches):
+        raise BadFile(f"{path}: it has both switches and blocks; give each a topology.yaml entry")
     return Tree(switches | above_blocks(blocks, sizes, str(path)) if blocks else switches)
 
 
@@ -76,6 +81,8 @@ class _Topology(Struct):
 def read_topologies(path: Path, chosen: Sequence[str]) -> Tree:
     """Of a `topology.yaml`. With blocks and a tree, the blocks are the racks, under that tree."""
     listed = read_yaml(path, list[_Topology])
+    if twice := [name for name, n in Counter(one.topology for one in listed).items() if n > 1]:
+        raise BadFile(f"{path}: the topology {listing(twice)} is defined twice")
     usable = {one.topology: own for one in listed if (own := _switches(one, str(path)))}
     defaults = [one.topology for one in listed if one.cluster_default.lower() in ("true", "yes")]
     if not usable:
@@ -107,6 +114,8 @@ def _switches(topology: _Topology, file: str) -> dict[str, Switch]:
     )
     units, switches = tree.switches or block.blocks, dict[str, Switch]()
     where = f"{file}: {topology.topology}"
+    if tree.switches and block.blocks:
+        raise BadFile(f"{where}: it has both a tree and blocks; make them two topologies")
     for number, unit in enumerate([] if isinstance(units, str) else units, 1):
         if not (name := unit.switch or unit.block):
             raise BadFile(f"{where}: entry {number} has no name")
