@@ -93,6 +93,11 @@ def test_the_first_job_is_told_its_latest_start(
     assert "first in the queue" not in told("queued", Waiting("slots"))
 
 
+def test_a_job_with_segments_is_told_that_odd_servers_are_of_no_use() -> None:
+    words = told("queued", Waiting("slots"), spec=JobSpec(("train",), 16, segment=2))
+    assert "a rack's idle servers are of use to it only 2 at a time" in words
+
+
 def test_a_job_is_told_which_server_keeps_its_quota_in_doubt() -> None:
     words = told("queued", Waiting("quota"), now=NOW._replace(unheard_server="gpu3, which is off"))
     assert "may be using it on gpu3, which is off." in words

@@ -170,6 +170,11 @@ def _too_small(explanation: Waiting | Running | None) -> Iterator[str]:
 
 
 def _servers_in_view(job: JobDetail) -> Iterator[str]:
+    if (segment := job.spec.segment) > 1:
+        yield (
+            f"It has segments of {segment} servers, each in one rack, so a rack's idle servers are "
+            f"of use to it only {segment} at a time."
+        )
     if job.spec.exclude:
         yield f"It excludes {job.spec.exclude}, and will not run there even if nothing else does."
     if job.room:
