@@ -5,7 +5,7 @@ therefore a generator, which goes on in later rounds, and the searches take turn
 an integer here, with a bit for each.
 """
 
-from collections.abc import Hashable, Iterator, Mapping
+from collections.abc import Hashable, Iterable, Iterator, Mapping
 from itertools import chain, islice
 from typing import NamedTuple
 
@@ -24,9 +24,11 @@ class Want(NamedTuple):
 
 
 class IslandSearch:
-    def __init__(self, reaches: _Flags) -> None:
-        self._reaches = [_as_set(row) for row in reaches]
-        self._searches: dict[Hashable, Iterator[int]] = {}  # in the order of their turns
+    def __init__(self, reaches: _Flags, kind_of: Iterable[int]) -> None:
+        """`reaches` is [kind, rack], and `kind_of` is by rack."""
+        by_kind = [_as_set(row) for row in reaches]
+        self._reaches = [by_kind[kind] for kind in kind_of]
+        self._searches: dict[Hashable, Iterable, Iterator[int]] = {}  # in the order of their turns
 
     def find(self, wants: Mapping[Hashable, Want]) -> Iterator[_Flags]:
         """One round. New wants go first, and a search that is no longer wanted is dropped."""

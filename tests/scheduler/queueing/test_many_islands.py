@@ -79,7 +79,7 @@ def test_a_search_that_takes_many_rounds_finds_an_island_just_if_there_is_one(
     by_rack = random.integers(0, 7, 9)
     sets = (list(racks) for size in range(1, 10) for racks in combinations(range(9), size))
     most = max(by_rack[racks].sum() for racks in sets if reaches[np.ix_(racks, racks)].all())
-    search = IslandSearch(reaches)
+    search = IslandSearch(reaches, range(len(reaches)))
     hopeless: dict[Hashable, Want] = {n: Want(by_rack, most + n) for n in range(1, 6)}
     found = [
         each for _ in range(600) for each in search.find({**hopeless, "": Want(by_rack, most)})
