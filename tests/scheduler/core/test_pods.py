@@ -16,10 +16,11 @@ from hocket.model.plan import Pin, Plan
 from hocket.model.planning import LinkChanged, Replan
 from hocket.model.pool import Pool
 from hocket.model.spec import JobSpec
+from hocket.model.topology import UP, Link
 from hocket.scheduler.agents import rack_checks
 from hocket.scheduler.api import cluster_views
 from hocket.scheduler.core.servers.presence import desired
-from hocket.scheduler.core.state.commands import AddServer, SetLink, SetPods
+from hocket.scheduler.core.state.commands import AddServer, LinkFound, SetLink, SetPods
 from hocket.scheduler.planning.pool_cluster import PoolCluster
 from hocket.scheduler.telemetry.flows import MeasuredFlows
 from hocket.site.cluster_file import format_cluster, load_cluster
@@ -91,6 +92,16 @@ def test_links_keep_their_marks_and_rates_as_the_site_grows():
     ]
     site.do(SetPods(PodSettings((0, 1, 0, 1, 0, 1), 2, 100.0)))
     assert marked(site) == {"rack3>spine1": 7, "pod0>core1": 5}
+
+
+def test_what_was_found_of_a_core_link_is_not_held_against_the_pod_that_takes_its_number():
+    site, of_rack, of_pod = Driver(PODS), Link(0, 1, UP), Link(1, 3, UP, is_core=True)
+    site.do(LinkFound(of_rack, 0.0, 1.0), LinkFound(of_pod, 0.0, 1.0))
+    job = site.run(JobSpec(("train",), 16), 0, 2)
+    assert set(site.state.jobs[job].latest.detours) == {of_rack, of_pod}
+    site.do(SetPods(PodSettings((1, 0, 1, 0))))
+    assert [each.cable for each in site.state.ledger.findings] == [of_rack]
+    assert site.state.jobs[job].latest.detours == (of_rack,)
 
 
 def test_each_link_is_found_by_its_name():

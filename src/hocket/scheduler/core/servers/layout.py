@@ -63,6 +63,8 @@ def set_pods(state: State, command: commands.SetPods) -> Done:
         told = f"The site has {after.pods:,} pods, joined by {words.count(cores, 'core')}."
     renumber(state, new)
     if new.topology != cluster.topology:
+        found = state.ledger.findings  # a core link's name may now mean another cable
+        state.ledger.findings = tuple(each for each in found if not each.cable.is_core)
         for job in list(state.placed()):
             _move_to_pods(state, job, cluster.topology, new.topology)
     state.ledger.generation += 1
@@ -70,7 +72,7 @@ def set_pods(state: State, command: commands.SetPods) -> Done:
 
 
 def _move_to_pods(state: State, job: Job, before: Topology, after: Topology) -> None:
-    """Tells a job's agents their pods, and unpins the flows whose paths are numbered anew."""
+    """Tells a job's agents their pods, and drops the pins and detours that are numbered anew."""
     if len({peer.rack for peer in job.latest.peers}) < 2:
         return
     rack_of = state.ledger.cluster.rack_of
@@ -81,4 +83,6 @@ def _move_to_pods(state: State, job: Job, before: Topology, after: Topology) -> 
         and not after.crosses_core(rack_of[pin.source], rack_of[pin.destination])
     )
     peers = tuple(replace(peer, pod=after.pod(peer.rack)) for peer in job.latest.peers)
-    put_plan(state, job.with_attempt(peers=peers), replace(job.plan, pins=tuple(pins)))
+    detours = tuple(cable for cable in job.latest.detours if not cable.is_core)
+    job = job.with_attempt(peers=peers, detours=detours)
+    put_plan(state, job, replace(job.plan, pins=tuple(pins)))
