@@ -1,5 +1,6 @@
-"""Random jobs for a site with two pools."""
+"""Random jobs for a site with two pools, and for NVLink domains."""
 
+from collections import Counter
 from random import Random
 
 from msgspec.structs import replace
@@ -27,3 +28,19 @@ def in_any_pool(spec: JobSpec, cluster: Cluster, random: Random) -> JobSpec:
         pool=name,
         exclude=",".join(map(cluster.server_name, excluded)) or None,
     )
+
+
+def in_segments(spec: JobSpec, cluster: Cluster, random: Random) -> JobSpec:
+    """Most jobs of several servers get a segment, and are cut down until the racks hold them."""
+    pool, segment = cluster.pool(spec.pool), random.choice([1, 2, 2, 3])
+    excluded = (spec.exclude or "").split(",")
+    by_rack = Counter(
+        rack
+        for server, rack in enumerate(cluster.rack_of)
+        if cluster.pool_of(server) == pool and cluster.server_name(server) not in excluded
+    )
+    held, servers = sum(n // segment for n in by_rack.values()), pool.servers_for(spec.accelerators)
+    if servers == 1 or not (segments := min(held, -(-servers // segment))):
+        return spec
+    accelerators = segments * segment * pool.accelerators_per_server
+    return replace(spec, accelerators=accelerators, segment=segment)

@@ -59,21 +59,24 @@ def is_large_enough(state: State, job: Job, server: int) -> bool:
 
 def reach_each_other(state: State, servers: Iterable[int]) -> bool:
     cluster, gbps = state.ledger.cluster, state.ledger.link_gbps
+    topology = cluster.topology
     return all(
         any(
-            gbps.get(cluster.uplink(one, spine)) != 0 != gbps.get(cluster.downlink(other, spine))
-            for spine in range(cluster.spines)
+            all(gbps.get(link) != 0 for link in topology.links_on(one, other, path))
+            for path in range(topology.paths(one, other))
         )
         for one, other in permutations(cluster.racks_of(servers), 2)
     )
 
 
-def most_together(state: State, servers: list[int]) -> int:
-    """How many of these could hold one job, by trying every set of racks."""
-    if not state.ledger.link_gbps:
-        return len(servers)
+def most_together(state: State, servers: list[int], segment: int = 1) -> int:
+    """How many of these could hold one job, in whole segments, by trying every set of racks."""
     cluster = state.ledger.cluster
     racks = range(cluster.racks)
+    by_rack = ([number for number in servers if cluster.rack_of[number] == rack] for rack in racks)
+    servers = [number for own in by_rack for number in own[len(own) % segment :]]
+    if not state.ledger.link_gbps:
+        return len(servers)
     sets = (some for size in range(cluster.racks + 1) for some in combinations(racks, size))
     each = ([number for number in servers if cluster.rack_of[number] in some] for some in sets)
     return max(len(own) for own in each if reach_each_other(state, own))
@@ -84,6 +87,7 @@ def sure_room_s(state: State, job: Job, claims: Claims) -> float:
     cluster, now_s = state.ledger.cluster, state.ledger.uptime_s
     pool, usable = cluster.pool(job.spec.pool), open_to(state, job)
     width, needed = pool.accelerators_per_server, pool.servers_for(job.spec.accelerators)
+    segment = job.spec.segment
     if len(usable) - len(job.backoff.avoid) >= needed:
         usable = [number for number in usable if number not in job.backoff.avoid]
 
@@ -93,6 +97,7 @@ def sure_room_s(state: State, job: Job, claims: Claims) -> float:
 
     moments_s = {now_s, *(until_s for tasks in claims for until_s, _ in tasks if until_s > now_s)}
     for at_s in sorted(moments_s):
-        if most_together(state, [n for n in usable if has_room(claims[n], at_s)]) >= needed:
+        free = [number for number in usable if has_room(claims[number], at_s)]
+        if most_together(state, free, segment) >= needed:
             return at_s
     return math.inf

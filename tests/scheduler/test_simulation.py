@@ -48,6 +48,7 @@ from tests.scheduler.simulation.world import (
     simulate_limits,
     simulate_pools,
     simulate_rooms,
+    simulate_segments,
 )
 
 
@@ -65,6 +66,11 @@ def test_promises_hold_while_jobs_are_stopped(seed: int) -> None:
 @pytest.mark.parametrize("seed", [*range(4), 81186])
 def test_the_first_job_starts_by_its_latest_start(seed: int) -> None:
     assert simulate_limits(seed).counts["latest starts"] > 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_promises_hold_with_segments_while_pods_change(seed: int) -> None:
+    assert simulate_segments(seed).counts["tasks"] > 0
 
 
 @pytest.mark.parametrize("seed", [*range(4), 39])

@@ -113,7 +113,7 @@ class IdleRoom:
         state = self._site.state
         servers = state.ledger.cluster.pool(job.spec.pool).servers_for(job.accelerators)
         quota = state.ledger.quotas.get(job.spec.tenant, math.inf)
-        is_small_enough = servers <= most_together(state, open_to(state, job))
+        is_small_enough = servers <= most_together(state, open_to(state, job), job.spec.segment)
         return is_small_enough and job.accelerators <= quota and not job.backoff.until_s
 
     def _has_room(self, job: Job) -> bool:

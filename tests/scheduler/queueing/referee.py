@@ -165,7 +165,7 @@ class Referee:
         is_over_quota = state.held_by[spec.tenant] + claimed + spec.accelerators > quota
         return (
             (successor is not None and self._rank(successor) < self._rank(job))
-            or most_together(state, open_to(state, job)) < needed
+            or most_together(state, open_to(state, job), job.spec.segment) < needed
             or (is_over_quota and (claimed > 0 or quota != self._quota))
         )
 

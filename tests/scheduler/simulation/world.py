@@ -9,7 +9,7 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from hocket.model.api import Acknowledgement, StopSettings
+from hocket.model.api import Acknowledgement, PodSettings, StopSettings
 from hocket.model.cluster import Cluster
 from hocket.model.planning import Policy
 from hocket.model.spec import JobSpec
@@ -20,7 +20,7 @@ from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication import compaction
 from hocket.scheduler.timeouts import until
 from hocket.site.power import Power
-from tests.scheduler.pooled_jobs import POOLS, in_any_pool
+from tests.scheduler.pooled_jobs import POOLS, in_any_pool, in_segments
 from tests.scheduler.simulation.checks import Checks
 from tests.scheduler.simulation.hosts import LOOPS, Host
 from tests.scheduler.simulation.loops import Loop, Timeline
@@ -51,6 +51,12 @@ def simulate_limits(seed: int) -> Checks:
 
 def simulate_rooms(seed: int) -> Checks:
     with closing(LoopingWorld(seed)) as world:
+        world.run()
+    return world.checks
+
+
+def simulate_segments(seed: int) -> Checks:
+    with closing(PodWorld(seed)) as world:
         world.run()
     return world.checks
 
@@ -350,3 +356,21 @@ class PooledWorld(World):
 
 class LimitedPools(PooledWorld, LimitedWorld):
     cluster = replace(PooledWorld.cluster, max_delay_s=LimitedWorld.cluster.max_delay_s)
+
+
+class PodWorld(LimitedWorld):
+    """Jobs with segments, while an operator keeps changing which racks form pods."""
+
+    cluster = replace(Cluster.regular(3, 3).with_pods((0, 1, 0), 2, 50.0), max_delay_s=2.0)
+
+    def run(self) -> None:
+        for _ in range(6):
+            self.loop.call_at(self.random.uniform(0, FAULTS_S), self._call, self._set_pods)
+        super().run()
+
+    async def _set_pods(self, replica: Replica) -> None:
+        pod_of = self.random.choice([(0, 0, 0), (0, 1, 0), (0, 1, 1), (2, 1, 0)])
+        await replica.write(commands.SetPods(PodSettings(pod_of, self.random.randint(1, 4), 50.0)))
+
+    def _spec(self) -> JobSpec:
+        return in_segments(super()._spec(), self.cluster, self.random)
