@@ -8,6 +8,7 @@ from hocket.cli.main import run
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.lab.trial import Emulation, Trial
 from hocket.model.job import Profile
+from hocket.site.cluster_file import format_cluster
 from tests.lab.planner import await_planner
 from tests.waiting import eventually
 
@@ -43,7 +44,8 @@ def test_a_site_learns_of_its_pods_under_a_running_job(tmp_path, capsys):
         with lab.client() as client:
             eventually(lambda: len(client.cluster().rack_mismatches) == 1)
         assert "probes find no core between server2 and server3" in hocket("doctor")
-        hocket("pods 0-1 2-3")
+        (tmp_path / "cluster.toml").write_text(format_cluster(CABLES))
+        hocket(f"pods --cluster {tmp_path / 'cluster.toml'}")
         in_use = core_links_in_use()
         eventually(lambda: core_links_shown() == in_use)
         assert "CORE" in hocket(f"flows {trial.ids[JOB]}")

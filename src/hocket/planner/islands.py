@@ -34,7 +34,8 @@ class Islands:
             self.are_all_listed &= len(islands) <= MOST_ISLANDS
             islands = islands[np.argsort(-(islands @ sizes), kind="stable")[:MOST_ISLANDS]]
         self.known = islands  # [island, rack]
-        self._listed, self._search = len(islands), IslandSearch(reaches[:, kind_of], kind_of.tolist())
+        self._listed = len(islands)
+        self._search = IslandSearch(reaches[:, kind_of], kind_of.tolist())
 
     def most_connected(self, by_rack: Ints) -> int:
         return int((self.known @ by_rack).max(initial=by_rack.max()))

@@ -1,5 +1,6 @@
 """Random streams of jobs with segments, on odd sites whose pods, racks and links keep changing."""
 
+from contextlib import suppress
 from random import Random
 
 import pytest
@@ -10,9 +11,11 @@ from hocket.model.cluster import Cluster
 from hocket.model.planning import Decision, Start
 from hocket.model.spec import JobSpec
 from hocket.planner.queueing.promise import Promise
-from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state import commands, pools
+from hocket.scheduler.core.state.commands import Refused
 from tests.scheduler.pooled_jobs import POOLS, in_segments
-from tests.scheduler.queueing.test_every_feature import Everything
+from tests.scheduler.queueing.site import Conduct
+from tests.scheduler.queueing.test_every_feature import USERS, Everything
 from tests.scheduler.sure_room import reach_each_other
 
 MOST_RACKS = 6
@@ -74,11 +77,24 @@ class Segments(Everything):
 
 class Recabled(Segments):
     def _submit(self) -> None:
-        super()._submit()
+        self._submit_if_it_fits()
         if self._random.random() < 0.15:
-            self._random.choice([self._set_pods, self._switch_a_core])()
+            self._random.choice([self._set_pods, self._switch_a_core, self._empty_a_rack])()
             for referee in self.referees.values():
                 referee.excuse()
+
+    def _submit_if_it_fits(self) -> None:
+        spec, conduct = self._spec(), Conduct(self._random.choice([5, 200, 900, 4000]))
+        with suppress(Refused):  # some servers have been removed
+            pools.check_fit(self.site.state, spec)
+            self.site.submit(spec, conduct, self._random.choice(USERS))
+
+    def _empty_a_rack(self) -> None:
+        """Of its idle servers, but for those that are drained now and then."""
+        cluster = self.site.state.ledger.cluster
+        for server in self._random.choice(cluster.servers_by_rack()):
+            if server >= 3 and not self.site.state.servers[server].tasks:
+                self.site.do(commands.RemoveServer(server))
 
     def _set_pods(self) -> None:
         pod_of = self._pods_for(self.site.state.ledger.cluster.racks)
