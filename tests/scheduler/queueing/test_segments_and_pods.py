@@ -1,7 +1,6 @@
 """Random streams of jobs with segments, on odd sites whose pods, racks and links keep changing."""
 
 from contextlib import suppress
-from random import Random
 
 import pytest
 from msgspec.structs import replace
