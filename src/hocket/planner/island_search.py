@@ -28,7 +28,7 @@ class IslandSearch:
         """`reaches` is [kind, rack], and `kind_of` is by rack."""
         by_kind = [_as_set(row) for row in reaches]
         self._reaches = [by_kind[kind] for kind in kind_of]
-        self._searches: dict[Hashable, Iterable, Iterator[int]] = {}  # in the order of their turns
+        self._searches: dict[Hashable, Iterator[int]] = {}  # in the order of their turns
 
     def find(self, wants: Mapping[Hashable, Want]) -> Iterator[_Flags]:
         """One round. New wants go first, and a search that is no longer wanted is dropped."""

@@ -59,18 +59,19 @@ def read_yaml(path: Path, shape: type[T]) -> T:
     """Every value is read as text, so that a name such as `no` or `010` stays what it is."""
     import yaml
 
-    class Loader(yaml.BaseLoader):
-        def construct_mapping(self, node: yaml.MappingNode, deep: bool = False) -> dict[Any, Any]:
-            """The library would keep only the last value of a repeated key."""
-            mapping, seen = super().construct_mapping(node, deep), set()
-            for key, _ in node.value:
-                if key.value in seen:
-                    raise BadFile(f"{path}:{key.start_mark.line + 1}: {key.value} is given twice")
-                seen.add(key.value)
-            return mapping
+    def mapping(loader: Any, node: Any) -> object:
+        """The library would keep only the last value of a repeated key."""
+        content, seen = loader.construct_mapping(node), set()
+        for key, _ in node.value:
+            if key.value in seen:
+                raise BadFile(f"{path}:{key.start_mark.line + 1}: {key.value} is given twice")
+            seen.add(key.value)
+        return content
 
     try:
-        return _as(shape, yaml.load(path.read_bytes(), Loader), path)
+        loader = yaml.BaseLoader(path.read_bytes())
+        loader.yaml_constructors = {loader.DEFAULT_MAPPING_TAG: mapping}
+        return _as(shape, loader.get_single_data(), path)
     except OSError as error:
         raise BadFile(f"{path}: {error.strerror}") from None
     except (yaml.YAMLError, RecursionError) as error:
