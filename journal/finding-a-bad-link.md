@@ -65,5 +65,28 @@ profiles unchanged and no server named. The link was then mended, and was back i
 - With 128 bad cables on 100,000 servers, a scan of all jobs took 254 ms and each start 1.7 ms. With an index by rack they take 72 ms,
   once a minute, and 3 µs. The detours of a job of 16,384 servers take 2 ms, and 50 checks from it 45 ms.
 
-**Still open.** Traffic that is no job's looks like a fault. A link that is slow from a job's start is learned until it is found, and
+## False alarms that an independent check raised
+
+| scene, on sound links | at first | now | by what |
+| --- | --- | --- | --- |
+| One spine stops answering probes | It was marked dead for both racks. | no alarm | A probe that goes unanswered is followed by one that dies a hop further on. |
+| The job pauses for 37 s while a server sends to another rack, as for a save | The link was marked, and the job was stopped. | no alarm | The queue may not last much longer than jobs' bursts. |
+| Every spine answers two probes a second | no alarm in one run, though rounds made by hand raise one | none in those | Some cable must answer nine in ten. |
+| An operator has taken out half of a rack's links | The other half could be marked too. | not marked | Both kinds count. |
+
+The bound by bursts was at first their share of the time plus 0.1, and missed a link at a tenth in one run of two. A job's burst is its
+shortest on any server: the link was blocked for 0.76 to 0.89 of the time, where bursts took 0.58 to 0.75. It is now 1.5 times the
+share. Counting all the time beyond the usual compute was rejected, since a save would count too.
+
+With a firewall that drops UDP to the servers, a slow link was still found and left (1.01), with only the way out steered.
+
+## Where nothing probes
+
+With `flows_seen = false` a job stayed 4.5 times slower. No link can be named there, but new connections are hashed afresh. So a job
+whose bursts take three times its own record for a minute, for the same bytes, starts again in place. In one run it was at 1.00 after
+one try, 75 s from the fault. That was partly luck: with two flows and four spines a try works about half the time, and with many flows
+hardly ever. Hence three tries at most. A known hash and spraying give the same paths again, so nothing is tried there.
+
+**Still open.** Traffic that is no job's looks like a fault if it slows jobs' bursts. Telling them apart needs the counters of every
+server in the rack. A link that is slow from a job's start is learned until it is found, and
 unlearned after the move. Random loss of less than about 30% is not found, nor a link at much more than half its rate.

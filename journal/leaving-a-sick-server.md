@@ -14,14 +14,27 @@ when the evidence is wrong.
 | A job that makes any server fail its check | The time between moves grows fourfold. | See below. |
 | Nowhere to go | A slow job stays unless a server is idle, or a smaller job can be stopped. | |
 
-A straggler is set aside for five minutes for each of the job's servers, which is about what finding it again would cost.
+A straggler is avoided for five minutes for each of the job's servers, which is about what finding it again would cost.
 
 **What failed.**
 
 - A move first counted as having helped if the next attempt lasted an hour. A test job that sickened its server hourly was then moved
   168 times in a week. No fixed time suits both two servers and 16,384, so it is now 2,000 server-hours.
 - Two equally slow servers take turns at being last, so neither was last in 36 of 40 loops. Now two may share those loops.
-- Swapping two servers of a ring of four left it crossing racks four times, 1.37 times slower on a hashed fabric. That is still open.
+- Swapping two servers of a ring of four left it crossing racks four times, 1.37 times slower on a hashed fabric. A mended job's ranks are now
+  ordered anew, and the same scene ends at 1.03.
+
+- **One job's word set a server aside for everyone.** An independent check pointed out that a job can make each of its ranks lag in
+  turn, and so take 2% of the site for up to a day, against the promise that one user never sets a server aside. Now only that user's
+  jobs avoid it, until a second user's job agrees. On the huge site that cost nothing: goodput went from 92.6 to 92.6 on seed 0, and
+  from 93.5 to 93.9 on seed 1, which is within the noise, and other changes came in between. A server that is avoided still counts as idle,
+  so it had to be taken out of the spares, or a job would have stopped with nowhere to go.
+- **A restart that loaded for over ten minutes was ended as hung,** and used a restart each time. Processor time cannot tell the two
+  apart, since a collective may spin. Reading and growing in memory can, at 32 MiB a step.
+
+**Under faults.** `bench/run simulation --moves` failed on 2 of its first 200 seeds. One was the check's: it did not know that a gang is
+given up when a server stays unready. The other was a real fault, and not in the moves. A late report undid a server's readiness
+without changing its record, so its replica went on taking the agent's status for old news, and the gang stayed `starting` for ever.
 
 **The gain by itself.** The huge site, at a stride of 32, with kept servers and advised checkpoints on both sides. Each seed draws its
 own jobs and faults.
