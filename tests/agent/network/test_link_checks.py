@@ -39,8 +39,8 @@ def test_a_brief_queue_single_losses_and_what_hits_all_cables_are_not():
 
 
 def test_switches_that_limit_their_answers_or_give_none_are_not_taken_for_bad_links():
-    limited = ([QUICK] + [LOST] * 4) * 10
-    assert not seen(spine=limited, other=limited[::-1])
+    in_turn = [{(s, False): QUICK if n % 4 == s else LOST for s in range(4)} for n in range(50)]
+    assert not sightings(in_turn, 4)
     assert not seen(spine=[None] * 50)
     assert seen(spine=[LOST] * 50, core=[None] * 50) == {SPINE: (1, 1)}
 

@@ -1,6 +1,7 @@
 """When the log takes a job to be hung, and what it then does."""
 
 import pytest
+from msgspec.structs import replace
 
 from hocket.model.messages import Status, TaskStatus
 from hocket.model.spec import JobSpec
@@ -94,3 +95,19 @@ def test_a_restart_that_never_loops_is_given_longer_each_time(site: Driver) -> N
         site.wait(10)
         site.place(job, 0, 1)
     assert desired(site.state, 0).launches[0].false_starts == 2
+
+
+def test_a_last_restart_that_may_still_be_starting_is_not_ended(site: Driver) -> None:
+    job = site.run(JobSpec(("true",), accelerators=16, restarts=1, restart_if_hung=True), 0, 1)
+    site.wait(10)
+    site.say(0, job, looped=True)
+    for server in 0, 1:
+        site.report(server, job, replace(OK, code=1))
+    site.wait(10)
+    site.place(job, 0, 1)
+    for server in 0, 1:
+        site.say(server, job)
+        site.say(server, job, stalled_s=80)
+    site.wait(3600)
+    watch(site, 12)
+    assert site.state.hung == {job} and site.state_of(job) == "running"

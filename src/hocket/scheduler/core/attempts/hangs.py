@@ -47,19 +47,24 @@ def task_stalled(state: State, task: Task, stalled_s: float) -> None:
         state.put_job(job, "no longer counts as hung" if old.is_hung else None)
 
 
+def _is_starting_again(job: Job) -> bool:
+    return bool(job.latest.expected_startup_s) and not job.latest.looped
+
+
 def may_be_at_work(state: State, job: Job) -> bool:
     """Whether its stalls may only mean that it waits for a save, or loads its checkpoint."""
     if job.latest.resumed_s and state.ledger.uptime_s < job.latest.resumed_s + RESUMING_S:
         return True
     ran_s = state.ledger.uptime_s - job.latest.placed_uptime_s
-    is_starting = job.latest.expected_startup_s and not job.latest.looped
-    may_be_loading = bool(is_starting) and ran_s < _doubled(job, LOADING_S)
+    may_be_loading = _is_starting_again(job) and ran_s < _doubled(job, LOADING_S)
     return may_be_loading and not detours.meets_losses(state, job)
 
 
 def is_due_for_restart(state: State, job: Job) -> bool:
     if may_be_at_work(state, job):
         return False
+    if _is_starting_again(job) and not (job.has_restarts_left or detours.meets_losses(state, job)):
+        return False  # it may only be slow to start, and would fail for good
     servers = (state.servers[number] for number in job.placement.servers)
     return job.is_hung and job.spec.restart_if_hung and all(s.replica is not None for s in servers)
 
