@@ -1,5 +1,7 @@
 """Jobs leave a server that is slow or fails its check, unless something else is at fault."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,6 +9,7 @@ from hocket.model.api import StopSettings
 from hocket.model.cluster import Cluster
 from hocket.model.messages import Exit, Status
 from hocket.model.spec import JobSpec
+from hocket.scheduler.api import cluster_views
 from hocket.scheduler.core.attempts import bad_servers
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands
@@ -119,12 +122,13 @@ def test_a_straggler_is_avoided_by_that_user_for_longer_each_time(site):
     job = site.run(PAIR, 0, 1)
     lag(site, job, 1, slower_by=0.05)
     assert not is_asked(site, job)
+    replica = Mock(state=site.state, fencing=Mock(outlook=lambda *_: ""))
     for pause_s in 600, 2400:
         lag(site, job, 1)
         site.wait(pause_s - 1)
-        assert avoided(site) == {1}
+        assert avoided(site) == {1} and "slow" in cluster_views._reason(replica, 1)
         site.wait(1)
-        assert not avoided(site)
+        assert not avoided(site) and not cluster_views._reason(replica, 1)
         site.say(1, job, answered_stop=1, declined="it is busy")
 
 

@@ -52,7 +52,9 @@ def _reason(replica: Replica, number: int) -> str:
     server = state.servers[number]
     ordered = server.fenced or server.drained
     small = "it has far fewer cores or less memory than most of its pool" * server.undersized
-    return ordered or outlook(state, number) or server.problem or small or server.set_aside
+    is_slow = any(each.until_s > state.ledger.uptime_s for each in server.slow_for)
+    avoided = server.set_aside or "a job found it slow, so that user's jobs avoid it" * is_slow
+    return ordered or outlook(state, number) or server.problem or small or avoided
 
 
 def cluster(replica: Replica, policy: str) -> api.ClusterView:
