@@ -41,7 +41,7 @@ from hocket.model.planning import (
 from hocket.scheduler import timeouts
 from hocket.scheduler.core.attempts.briefing import overdue_switches, standing_facts
 from hocket.scheduler.core.jobs import arrays
-from hocket.scheduler.core.state.commands import Decided
+from hocket.scheduler.core.state.commands import Decided, Result
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import with_new_requests
 from hocket.scheduler.core.state.ledger import Ledger
@@ -64,6 +64,7 @@ from hocket.scheduler.timeouts import (
 
 logger = logging.getLogger(__name__)
 
+CALLS_A_ROUND = 4  # while it starts jobs, so that it works while its decisions go into the log
 FACTS_A_ROUND = 2_000
 FACTS_A_SLICE = 250  # of a briefing; between slices the leader appends to the log, and so stays one
 MOST_PIN_BYTES = 240_000  # so that a decision fits in an entry; further pairs are hashed
@@ -232,9 +233,21 @@ class Planning:
         generation, seen = ledger.generation, ledger.position
         facts = [*self._facts.take(), *self._take_new_requests(), *self._flows.take_news()]
         facts += self._take_measurements()
-        was_loading = self._is_loading
-        outcome = await self._play(Round(None, facts, self._leadership.uptime_s))
-        await self._commit(generation, seen, outcome.decisions, was_loading)
+        results: list[Awaitable[Result]] = []
+        try:
+            for _ in range(CALLS_A_ROUND):
+                was_loading = self._is_loading
+                outcome = await self._play(Round(None, facts, self._leadership.uptime_s))
+                results += self._propose(generation, seen, outcome.decisions, was_loading)
+                has_started = any(isinstance(each, Start) for each in outcome.decisions)
+                if not (outcome.busy and has_started and self._is_current()):
+                    break
+                facts = []
+        except PlannerFailed:
+            await asyncio.gather(*results)
+            raise
+        if results:
+            await results[-1]
         await self._explain_until(timeouts.now_s() + (0.0 if outcome.busy else PLANNER_TICK_S))
 
     async def _explain_until(self, tick_s: float) -> None:
@@ -274,16 +287,14 @@ class Planning:
             if name in jobs and jobs[name].version == measurement.version
         ]
 
-    async def _commit(
+    def _propose(
         self, generation: int, seen: int, decisions: list[Decision], was_loading: bool
-    ) -> None:
-        if decisions and self._is_current():
-            propose = self._proposals.propose
-            results = [
-                propose(Decided(generation, _bounded(decision), seen, was_loading), None)
-                for decision in decisions
-            ]
-            await results[-1]
+    ) -> list[Awaitable[Result]]:
+        propose = self._proposals.propose
+        return [
+            propose(Decided(generation, _bounded(decision), seen, was_loading), None)
+            for decision in (decisions if self._is_current() else ())
+        ]
 
 
 async def _next_round_of(facts: Iterator[Fact | None]) -> list[Fact]:
