@@ -90,6 +90,14 @@ def test_no_planner_is_briefed_for_an_added_rack(site, monkeypatch):
     assert site.state.jobs["1"].state == "running"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every planner is briefed anew")
+def test_nor_for_a_new_maximum_delay(site):
+    planners = [node._planner._planner for node in site.nodes]
+    site.write(commands.SetMaxDelay(60.0))
+    site.wait(2.0)
+    assert [node._planner._planner for node in site.nodes] == planners
+
+
 def take_over_at_once(site, monkeypatch):
     """The next replica must then fill the servers that are free, with no start handed back."""
     forbid_briefings(monkeypatch)
