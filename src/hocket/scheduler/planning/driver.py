@@ -56,6 +56,7 @@ from hocket.scheduler.replication.proposals import Proposals
 from hocket.scheduler.telemetry.flows import MeasuredFlows
 from hocket.scheduler.timeouts import (
     BEST_FIT_S,
+    FACTS_FRESH_S,
     FOLLOWING_S,
     LOADING_BORNE_S,
     PLANNER_TICK_S,
@@ -234,13 +235,15 @@ class Planning:
         facts = [*self._facts.take(), *self._take_new_requests(), *self._flows.take_news()]
         facts += self._take_measurements()
         results: list[Awaitable[Result]] = []
+        stale_s = timeouts.now_s() + FACTS_FRESH_S
         try:
             for _ in range(CALLS_A_ROUND):
                 was_loading = self._is_loading
                 outcome = await self._play(Round(None, facts, self._leadership.uptime_s))
                 results += self._propose(generation, seen, outcome.decisions, was_loading)
                 has_started = any(isinstance(each, Start) for each in outcome.decisions)
-                if not (outcome.busy and has_started and self._is_current()):
+                is_fresh = self._is_current() and timeouts.now_s() < stale_s
+                if not (outcome.busy and has_started and is_fresh):
                     break
                 facts = []
         except PlannerFailed:

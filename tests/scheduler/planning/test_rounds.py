@@ -1,0 +1,58 @@
+"""The planner goes on starting jobs while its last starts go into the log."""
+
+import asyncio
+from contextlib import closing
+
+import pytest
+
+from hocket.model.planning import Start
+from hocket.scheduler.planning.driver import CALLS_A_ROUND
+from hocket.scheduler.planning.planner_host import PlannerHost
+from hocket.scheduler.planning.planner_process import PlannerFailed
+from hocket.scheduler.timeouts import FACTS_FRESH_S
+from tests.scheduler.planning.test_warm_followers import Site
+from tests.scheduler.simulation.world import LimitedWorld
+
+JOBS = 48
+
+
+def burst(monkeypatch, call_s=0.0, dies_at=None):
+    """For each call that started jobs, how many earlier starts the log still lacked."""
+    with closing(LimitedWorld(seed=0)) as world:
+        site, ahead, started = Site(world), [], set()
+        node = site.nodes[site.state.ledger.leader]
+
+        async def play(round_):
+            if call_s:
+                await asyncio.sleep(call_s)
+            if round_.decide_at_s and len(ahead) == dies_at:
+                ahead.append(None)
+                node._planner = PlannerHost("hocket")
+                raise PlannerFailed("it died")
+            reply = node._planner.play(round_)
+            if starts := {each.job for each in reply.decisions if isinstance(each, Start)}:
+                assert started.isdisjoint(starts)
+                ahead.append(len(started & node.replica.state.by_state["queued"].keys()))
+                started.update(starts)
+            return reply
+
+        monkeypatch.setattr(node.replica.planning, "_exchange", play)
+        site.wait(2.0)
+        for number in range(JOBS):
+            site.submit(f"key{number}", 1)
+        site.wait(10.0)
+        assert [job.attempt for job in site.state.placed()] == [1] * JOBS
+        return ahead
+
+
+def test_it_gets_ahead_of_the_log_by_a_few_calls(monkeypatch):
+    assert burst(monkeypatch)[: CALLS_A_ROUND + 1] == [0, 8, 16, 24, 0]
+
+
+def test_a_slow_one_hears_the_news_before_each_call(monkeypatch):
+    assert not any(burst(monkeypatch, call_s=FACTS_FRESH_S + 0.01))
+
+
+@pytest.mark.parametrize("dies_at", [1, 3])
+def test_one_that_dies_meanwhile_starts_no_job_twice(monkeypatch, dies_at):
+    assert None in burst(monkeypatch, dies_at=dies_at)
