@@ -125,6 +125,9 @@ was right too. The benchmark misled it: it said that every job had one server, a
 and each connection that an agent loses, by the agent's own account. An attempt is excused only if no task began, none was told
 to, and one of its own agents lost its connection meanwhile. Any fault will do if some were never told of it, as in the fault run.
 
+At first a lost connection was recorded as a partition. An independent check found that too lax: it also excused an attempt that had
+run, of a job with restarts, whenever a replica died. It is now recorded as a pause, which excuses only a withdrawal.
+
 ## Orders before answers
 
 With 128 servers to a turn, the first servers' answers filled the turns, and the last servers were told late. These are runs at
