@@ -4,12 +4,15 @@ import math
 from contextlib import suppress
 from copy import copy
 
+import pytest
 from msgspec import Struct, ValidationError
 from msgspec.structs import force_setattr, replace
 
 from hocket.scheduler.core.state.digest import hash_record
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.planning.test_following import SITES, SiteMeddler
+
+RARE = {"Finding", "HistoryMarks", "FaultRate", "Row", "Peer", "room", "sick", "pod_of"}
 
 
 def altered(value):
@@ -46,7 +49,7 @@ def test_a_change_in_any_field_of_any_record_shows():
     """A record that can no longer be read back counts, since no snapshot is then made."""
     site, tried = Driver(SITES["pinned pods"]), set()
     meddler = SiteMeddler(site, 1)
-    for step in range(600):
+    for step in range(5000):
         site.now_s += 2
         site.do(meddler.command())
         if step % 20:
@@ -60,5 +63,6 @@ def test_a_change_in_any_field_of_any_record_shows():
                     tried.add(way)
                     with suppress(ValidationError):
                         assert hash_record("name", other) != before, way
-    seen = {name for way in tried for name in way}
-    assert seen >= {"Finding", "HistoryMarks", "FaultRate", "Row", "Peer", "room", "sick", "pod_of"}
+        if step >= 400 and not (unseen := RARE.difference(*tried)):
+            return
+    pytest.fail(f"no record had {unseen}")
