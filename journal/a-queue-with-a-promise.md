@@ -58,7 +58,7 @@ and under 0.6 is noise.
 ## What we learned
 
 - **The optimum is flat.** Idle servers and collisions trade almost one for one, so no rule moved goodput by
-  more than a third of a point. The good side is that [halving or doubling](../docs/planner.md#the-numbers) any
+  more than a third of a point. The good side is that [halving or doubling](the-planners-numbers.md) any
   number hardly matters.
 - **We expected subset sums to win on sites of large jobs, and they lost.** Much of what is idle there is a
   remainder: 150 servers hold nine jobs of 16, whatever the order.

@@ -1,6 +1,6 @@
 # The planner's numbers
 
-How much each number of [the planner](../docs/planner.md#the-numbers) matters. The last two columns are the change in
+How much each number of [the planner](../docs/planner.md#when-a-job-starts) matters. The last two columns are the change in
 goodput, in points, over about 30 two-tier sites with stops. One run each, so under 0.2 is noise. They were measured when
 `SMALL` was 0.4 and the last three rules did not exist. [Mending the planner](mending-the-planner.md) has those.
 
