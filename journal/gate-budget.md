@@ -24,7 +24,7 @@ be told from an honest job.
 | Each gate weighs its holds against its shorter bursts | A fast server waits for a slow one inside its burst, so servers disagree. The one that still holds then spoils the other's measurement of running free. |
 | **Each gate weighs whole loops, against its own free ones** | Chosen. A loop ends at one moment on all servers, so they agree with no message. |
 
-These were weighed on paper, and only the last was built. [docs/timing.md](../docs/timing.md) has the
+These were weighed on paper, and only the last was built. [`rule.py`](../src/hocket/gate/rule.py) has the
 rule. The planner also refuses a timetable that it expects a gate to set aside: one that costs a job
 over 4.5 points and more than running free. It believes that rivals double a burst at most.
 
