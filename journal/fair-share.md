@@ -44,7 +44,18 @@ On unseen sites one run in 24 missed 5 points for a tenant (5.5), and three did 
 that took 6 to 15% of the three days. Only stopping jobs for fair share could prevent that, and we do not.
 
 Those figures are from before [the planner was mended](mending-the-planner.md). At 476f310 the same runs gave a cost of 1.7, a worst
-tenant of 6.5, and five runs over 5 for a user (9.7 at worst). docs/fair-share.md has these.
+tenant of 6.5, and five runs over 5 for a user (9.7 at worst). These are the 24 runs on eight backlogged sites:
+
+| in points | median | worst | runs over 5 |
+| --- | --- | --- | --- |
+| the tenant furthest from its share, with fair share off | 11.5 | 35.0 | 23 |
+| the same with it on | 1.2 | 6.5 | 1 |
+| the user furthest from their share | 2.6 | 9.7 | 5 |
+| goodput lost | 0.2 | 11.0 | 3 |
+
+For the same mix of sizes it cost nothing on average, and 1.0 at worst. On six ordinary sites it cost 2.0, and 8.4 at worst. There the median
+error of an estimated start was 3.2 hours on a wait of 6, and under fair share 6.8 on 12. With 100,000 queued jobs of 500 users, a round of the
+planner takes about 50 ms, against 3 ms without.
 
 ## A bound for the heavy user
 
