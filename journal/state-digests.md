@@ -18,6 +18,9 @@ About 45 ms of the difference came from the benchmark, whose keys were at first 
 in one piece, so 140,000 of them pause a replica for up to 65 ms. Otherwise the longest pause was 32 ms. The cost to the peak rate of
 submissions was not measured; it is about 25 µs for each job that has changed.
 
+After [later changes](slow-acknowledgements.md), a comparison took 0.11 to 0.17 s and about 15 µs for each changed job. All records were hashed
+anew every 6 minutes, in about 2 s, and the longest step took 24 ms.
+
 ## Who is right
 
 A majority, and not the leader, whose state has no better claim. Three cases needed more.
