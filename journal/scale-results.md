@@ -207,3 +207,14 @@ machine of 32 cores. Old and new ran alternately. **Misses** are bold.
 
 The changes were not timed one by one, so the cause is not known. The tail grew more than the median, and reads slowed too.
 That suggests a recurring long turn of the event loop.
+
+## The method
+
+At most a twelfth of the agents share a process. The jobs' stand-ins start at once, loop under the real gate rule with jitter, and meet no network. Users
+also read 50 statuses a second, and an operator looks at the whole cluster every 2 s. A cluster that is 90% full has over 5,000 jobs on 3,000 servers, or
+about 21,000 on 12,000. One job in 24 spans racks, and 18 to 30% of those are timed. With 20,000 queued, the cluster fills up.
+
+The faults begin when the planner has changed no plan for 30 s. In the storm the store runs on, and a fourth replica offers an old epoch to the store and to
+every agent that calls. At the end every acknowledged job is asked for again. No node loses its disk, so a run says nothing about P10.
+
+To see where a replica's time goes, run with `--keep FOLDER` and point `py-spy` at the process named in `FOLDER/PART/replica0/pid`.

@@ -1,6 +1,11 @@
 """The failovers and the storm, with each replica and the load on a machine of its own.
 
-docs/scale.md has the commands.
+Make the site on the machine that will generate the load, and copy it to the replicas' machines.
+Give all the same time for the first fault, about 400 s ahead. Their clocks must agree.
+
+    python -m bench.scale.apart SITE --servers 12000 --make HOST0 HOST1 HOST2
+    python -m bench.scale.apart SITE --replica 0 --first-fault UNIX_TIME      # on each host
+    python -m bench.scale.apart SITE --load --first-fault UNIX_TIME
 """
 
 import argparse
