@@ -129,14 +129,16 @@ def lay_out(options: Options, shared: BinaryIO, has_input: bool) -> list[Task]:
 
 def _slots() -> list[str]:
     """Those that the job sees. Snakemake unsets Slurm's variables before it calls srun."""
-    return os.environ["HOCKET_SLOTS"].split(",")[: _widths()[0]]
+    if (seen := os.environ.get("SLURM_JOB_GPUS")) is not None:
+        return seen.replace(",", " ").split()
+    first_width = in_full(os.environ.get(GPUS_VARIABLE, "0"))[0]
+    return os.environ.get("HOCKET_SLOTS", "").split(",")[:first_width]
 
 
 def _widths() -> list[int]:
     """How many GPUs the job sees on each of its nodes. A shell sees all that it holds."""
     nodes = len(job_servers.listed("HOCKET_SERVERS"))
-    held = os.environ.get("SLURM_JOB_GPUS", "").replace(",", " ").split()
-    return in_full(os.environ.get(GPUS_VARIABLE, "")) or [len(held)] * nodes
+    return in_full(os.environ.get(GPUS_VARIABLE, "")) or [len(_slots())] * nodes
 
 
 def _check(options: Options, asked: Options, shape: Shape, candidates: int) -> None:
