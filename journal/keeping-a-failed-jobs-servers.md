@@ -76,7 +76,8 @@ We did not keep huge jobs off servers that were just repaired. Only 5 of 83 faul
 
 ## What an independent check changed
 
-The figures above are from before these changes.
+The figures above are from before these changes, which alter none of the 16 runs on the 8 sites. With them and other later work, those make
+90.4 with a p90 of 7.5 minutes. The huge site makes 92.6, 93.9, 94.8 and 94.5, and its huge jobs train 94% of the time.
 
 - **The renewal after a fault was a run that nobody had asked for.** A job with a checkpoint and no restarts got a whole second limit
   for one lost server. Now the renewal uses a restart, as the fault itself used to. A fault near the limit leaves 30 minutes, and not a whole limit.

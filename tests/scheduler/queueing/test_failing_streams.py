@@ -14,6 +14,7 @@ from hocket.scheduler.core.state import commands
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct
 from tests.scheduler.queueing.test_every_feature import USERS, Everything
 from tests.scheduler.queueing.test_hostile_streams import Adversary
+from tests.scheduler.queueing.test_segments_and_pods import Segments
 
 
 class Failures:
@@ -28,7 +29,7 @@ class Failures:
             for job in random.choices(placed, k=2) if (placed := list(site.state.placed())) else ():
                 self._fail(job)
                 site.run(random.choice([0.1, 0.1, 2, 60]))
-                random.choice([self._submit, self._submit, site.elect, self._update])()
+                random.choice([self._submit, self._submit, self._elect, self._update])()
             site.run(random.choice([0.1, 2, 100, 700]))
             for server in list(site.silent):
                 site.hear(server)
@@ -45,6 +46,9 @@ class Failures:
             site.silence(server)
             site.now_s += 20
             site.do()
+
+    def _elect(self):
+        self.site.elect()
 
     def _update(self):
         for job in list(self.site.state.by_state["queued"].values()):
@@ -79,10 +83,16 @@ class OnePool(Failures, Adversary):
 
 
 class AllFeatures(Failures, Everything):
+    def _elect(self):
+        self.site.stands_in = self._random.random() < self._dying
+        super()._elect()
+
+
+class InSegments(AllFeatures, Segments):
     pass
 
 
-@pytest.mark.parametrize(("stream", "seeds"), [(OnePool, range(6)), (AllFeatures, range(2))])
+@pytest.mark.parametrize(("stream", "seeds"), [(OnePool, range(6)), (InSegments, range(4))])
 def test_kept_servers_break_no_bound_on_waiting(stream, seeds):
     streams = list(map(stream, seeds))
     for each in streams:
