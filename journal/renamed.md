@@ -29,5 +29,5 @@ Before version 0.2.0 the code was laid out anew and given the field's usual word
 | --- | --- |
 | `scheduler/store/`, `scheduler/store/member/` | `store/`, `store/managed/` |
 | `scheduler/porters/` | `scheduler/transport/` |
-| other files of `scheduler/` and `agent/` | [their](../docs/architecture.md#the-code) new [folders](../docs/agent.md#the-code) |
+| other files of `scheduler/` and `agent/` | [their](../CONTRIBUTING.md#where-things-are) new [folders](../CONTRIBUTING.md#where-things-are) |
 | `site/kinship.py` | `site/prctl.py` |

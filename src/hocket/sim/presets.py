@@ -1,4 +1,4 @@
-"""Kinds of workload, by name. docs/workloads.md says what each is for."""
+"""Kinds of workload, by name. docs/workloads.md describes the main ones."""
 
 from collections.abc import Mapping
 
