@@ -20,6 +20,7 @@ RULES = (
     "scheduler/core/",
     "scheduler/telemetry/links.py",
     "scheduler/telemetry/representative.py",
+    "scheduler/telemetry/slow_bursts.py",
     "scheduler/telemetry/trends.py",
     "scheduler/upgrade/",
     "scheduler/transport/rate_limiter.py",
