@@ -67,10 +67,44 @@ In points, with stops. Under 0.3 is noise.
 The last two were measured on top of the rent of 0.08, so compare them loosely. Holding
 servers only in the pods that a job needs was not measured by itself, nor were turns on the core.
 
+## An independent check
+
+**Three seeds,** as medians at a stride of 100. For most sites, seed 0 is the run above, of a slightly
+earlier build. One site has only two runs without stops.
+
+| | best-fit | without stops | with stops |
+| --- | --- | --- | --- |
+| mean | 91.4 | 97.0 | 97.8 |
+| loss won back, against the independent simulator's best-fit | | 64% | 74% |
+| 12,120 servers | 95.6 | 97.6 | 99.0 |
+| smallest lead over tuned Slurm | | -0.6 | 0.1 |
+| sites that break the guard | | 1 (2.10) | 2 (2.05, 1.47) |
+
+With stops, two more sites use 0.98 and 0.99 of the guard, so the count could as well be four.
+
+**Our best-fit makes 94.2 and 83.1 on two sites where the independent simulator has 96.4 and 86.4.**
+The cause was not found. It is not the stride: at 8, the medians are 94.0 and 82.6, and Hocket moves
+by 0.1. Nor is it chance: with the racks and pods shuffled, the best of four runs made 94.1 and 84.5.
+Two other readings of Slurm's rule changed nothing, and links' loads agree with a plain model of the
+paths. `switches-8h` is 2 points low on the first site too, so the choice of racks is an unlikely
+cause. A faster baseline makes the guard stricter: against best-fit on links without limits, the
+first site uses 1.22 of it in place of 0.98.
+
+**With flows unseen** (one seed, nine sites), two sites are behind tuned Slurm: one by 0.5, and one with
+segments by 3.1, where 6.3% of the time is idle. The others are level or ahead, but two of them lose
+6 and 12 points against the same sites with flows seen. The run on 12,120 servers was ended unfinished.
+
+**Islands cost the square of the racks.** On 16,384 racks of two, one link down took 5.4 s and a
+gigabyte, and a rack that was cut off had no answer after a minute. Racks of one pod that have lost
+the same links are now one kind, and either takes under 0.1 s.
+
+Some 300 random streams, with segments on odd sites, found no split segment and no missed latest
+start. All-to-all jobs of 16,384 servers took at most 1.3 s a call. A job that sorts its own servers can
+still split its segments. Refusing it was rejected: a script that sorts only to pick a master looks the same.
+
 ## What is left
 
-- Three sites break the guard with stops, and a fourth is at its edge. On two, jobs of 9 to 32 servers
-  wait behind jobs of 512. On the third, small jobs wait twice as long as under best-fit, and large ones
-  less than half. Both of those without segments broke it before the planner knew pods.
+- Two sites break the guard with stops, both for jobs of 2 to 8 servers, and two are at its edge. The
+  first two broke it before the planner knew pods.
 - Where flows are not seen, a job's rate is inferred from its racks' links alone.
 - A start still looks at every server for the promise, which is a fifth of its time at 100,000.

@@ -73,5 +73,9 @@ Earlier runs, and what they changed:
   that same split. It now chooses pods first. The three seeds then gave 1.30, 1.30 and 1.34. The
   benchmark has since been made to wait for the real planner, which is the table above.
 
+An independent check found the change to the timed part fair. The first method let free jobs keep
+the offset that timing had found, and a spell now holds over three whole beats. The figure speaks only
+of jobs whose loops differ. A new seed, 7, gave 1.07, and 1.21 on ECMP, at a load of about 55.
+
 In a lab with 8 core switches, flows took exactly their planned cores under `probed` and `pinned`, by the links'
 own counters. With two ways down from each core, steered flows still took their planned spines.
