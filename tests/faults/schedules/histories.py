@@ -1,4 +1,4 @@
-"""Schedules for the history of finished jobs. P1 and P2 judge the answers that they draw."""
+"""Schedules for the history of finished jobs."""
 
 from functools import partial
 from itertools import product
@@ -52,8 +52,12 @@ def _in_the_history(scene: Scene) -> list[Job]:
 
 
 def ask_everywhere(scene: Scene, jobs: list[Job]) -> None:
+    """A lost job fails the run here, since P1 is waived after a restore, and a miss is retried."""
+
     def is_found(job: Job, replica: int) -> bool:
-        return bool(scene.load.look(job, replica))
+        call = scene.rig.clients.status(job.key, job.job, replica)
+        assert call.code != "not_found", f"replica {replica} has lost job {job.job}"
+        return bool(call.seen)
 
     def is_acknowledged(job: Job, replica: int) -> bool:
         return scene.load.submit(BRIEF, job.key, replica).outcome == "done"

@@ -96,8 +96,11 @@ def flush_history(scene: Scene) -> None:
     expect("a flood", lambda: operator.cluster().jobs.get("cancelled", 0) > enough, FILLING_S)
     earlier = api.JobQuery(user=INTRUDER, state="finished", before=str(int(marker) + 1))
     expect("the marker still to be listed", lambda: operator.jobs(earlier).jobs[0].job == marker)
-    flood = api.JobQuery(user=INTRUDER, state="cancelled", limit=1000)
-    expect("the flood to be listed", lambda: len(list(operator.all_jobs(flood))) > BULKY_JOBS)
+    flood = partial(operator.all_jobs, api.JobQuery(user=INTRUDER, state="cancelled", limit=1000))
+    expect(
+        "the flood to be listed",
+        lambda: sum(int(each.job) > int(marker) for each in flood()) > BULKY_JOBS,
+    )
     for replica in scene.rig.lab.site.replicas:
         expect("the flood to leave memory", partial(_holds_little, scene.rig.lab.site, replica))
     ask_everywhere(scene, [bystander])
