@@ -37,3 +37,4 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [warm-planners](warm-planners.md) | A follower's planner is kept as a briefing would leave it, and an added server is a fact. |
 | [simulating-the-replicas](simulating-the-replicas.md) | The production replicas and agents run on simulated time, and each seed replays. |
 | [pods-in-real-bytes](pods-in-real-bytes.md) | How a running site gets pods, and how probes number its cores. |
+| [checking-failures-from-outside](checking-failures-from-outside.md) | An independent check of kept servers, rack fences and the history, with every run. |

@@ -1,0 +1,69 @@
+# Checking kept servers, rack fences and the history from outside
+
+Kept servers, free restarts, rack fences, the history, warm planners, pods and segments were all new. An independent check ran the real
+programs under load and faults, and judged only what clients, jobs and audit files recorded. It builds on [the last one](checking-stops-by-contract.md).
+
+## What changed in the check
+
+Three rules were outdated, each by a promise that has since been read otherwise.
+
+| rule | now | because of |
+| --- | --- | --- |
+| Every entry of `stops` ends an attempt. | A declined one does not, and earns no further run either. | T3 |
+| A trainer always has its time to save. | Not if it is wrapped, another of its servers had a fault, and the status says that it got no signal. | A6 |
+| A job runs once, plus its restarts and stops. | Plus once for each attempt that met a recorded fault, if it has restarts or names a checkpoint. | P2 |
+
+The site now has 28 servers in six pods, a power command and racks' feeds. A new pool has four racks of three. Its jobs loop, crash and have
+segments, and its racks die, lose their controllers or are cut off, with or without a stall. Bulky jobs push finished ones out of memory
+within about a minute, with nothing patched. Old jobs, keys and pages of the list are asked for all the while.
+
+Twelve rules were added: three for free restarts, two for kept servers, three for fences, one for segments and three for the history.
+All 102 falsified records were caught, 21 of them new. No bug was planted in the product for these rules.
+
+## Every run
+
+The load is the load average of the 32 cores.
+
+| commit | check | seed | minutes | faults | load | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| c2a24bb4 | unmodified | 4601 | 3 | 78 | about 45 | 1 of finding 1 |
+| c2a24bb4 | extended | 4602 | 3 | 110 | 42 to 73 | 2 of finding 2 |
+| c2a24bb4 | extended, 5 replicas | 4603 | 4 | 165 | 17 to 118 | 4 of finding 3, 2 of finding 4 |
+| two commits | extended, mostly racks | 4604 | 3.5 | 132 | 122 to 253 | 4: spoilt, see finding 5 |
+
+## Findings
+
+1. **The check:** a log was said to be lost just after its server was removed, which is allowed. This was known.
+2. **The check:** it expected a job to keep servers on which its tasks had finished before the failure. P11 gives those to others.
+3. **The manual.** Two jobs gave up their kept servers, with no higher priority and no latest start in the pool. An older job had waited beyond
+   the maximum delay, which was 4 s, and then no job without a limit may be put in its way (Q3). The page now says so.
+   The job's history still says only that it "keeps its sound servers", and not that it gave them up.
+4. **The check** knew only one wording of a start that is withdrawn for a silent server. Both servers had been cut off for 20 s.
+5. **A spoilt run.** The checkout was updated by mistake while it ran. An agent that was starting read modules of both commits, and crashed.
+   Each replica that was alone with its commit found that it had diverged, and refused to answer. The last one never agreed again, so no job was judged.
+6. **The check's power command** knew only the racks that it struck, so "off" was rightly not believed of a feed. Two dead racks waited 45 s for that reason,
+   during faults of replicas, and were not judged. A site that gives feeds for only some racks will wait likewise.
+
+The records of the first three runs have no violation under the mended rules.
+
+## A second reading of changed tests
+
+| change | verdict |
+| --- | --- |
+| `flush-history` | As strict as before, and more. But its second play was satisfied by the first play's flood, so it now counts only its own. Its 150 MB are as charged: the spec packs to 1,068 bytes, and at 1,000 it would be charged 2 KB and prove nothing. |
+| `history-from-backup` | **Too loose.** P1 is waived on its cluster, and a job that was not found was only a miss, which is retried. One good try in six would have passed. A lost job now fails the run. |
+| The fault run's P2 | Confirmed. Any cut of a server excuses that attempt, which is more than the product may use. |
+| The simulation's P2 | Confirmed. It excuses 65 of 414 attempts in twelve seeds, of which 15 lost power. With moves it excuses 47 of 192, and still catches "every failure is the hardware's" in the first seed. |
+| Moves: a task not yet started on an unready server | Confirmed, but loose: it excuses any later stop of that attempt, and does not ask for the 15 s. |
+| Ordinary simulated worlds keep all jobs in memory | Confirmed. They did before too. |
+| The queue's referee | Confirmed by reading, but loose: any keeper with no limit excuses a missing latest start, even if its servers are not needed. A promise that was given is still enforced. |
+| Two tests of limits after a fault | Confirmed. They are exact, and allow fewer runs than before. |
+| The scale verdict's lost connection | Confirmed. As a pause it excuses only an attempt of which no task began or was told to. |
+
+The two stricter schedules each passed once (seeds 4611 and 4612). Nobody else has read those two changes.
+
+## Where the promises now say less than the list
+
+Beyond the four lines that are read otherwise: a drained server or a whole rack may be fenced (A14), a save that the hardware spoilt bars no
+recipe (P13), and `--requeue` outlives more than three lost servers (E8). The eleventh quick fault in a row, `--no-requeue`, a release after a restore
+and running out of memory each get no free restart (P2). All are deliberate.
