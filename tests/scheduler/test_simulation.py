@@ -91,7 +91,11 @@ def test_jobs_leave_sick_servers_and_bad_links_under_faults() -> None:
 
 
 def test_a_move_of_a_job_that_is_not_stoppable_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(moves, "obstacle", lambda state, job: "it is ending" * job.is_ending)
+    def too_lax(state, job):
+        return honest(state, job) if job.is_stoppable else "it is ending" * job.is_ending
+
+    honest = moves.obstacle
+    monkeypatch.setattr(moves, "obstacle", too_lax)
     with pytest.raises(AssertionError, match="P13"):
         for seed in range(10):
             simulate_moves(seed)

@@ -1,6 +1,7 @@
 """Making a new site folder."""
 
 import json
+import os
 import random
 import secrets
 import shutil
@@ -21,6 +22,9 @@ from hocket.site.stays import note_stays
 
 PORTS_PER_REPLICA = len(structs.fields(ReplicaAddress)) - 1
 LOCAL_PORTS = range(10_000, 32_000)
+CLAIMS_KEPT = 20
+
+_claims: list[int] = []  # descriptors, oldest first
 
 
 def create_site(
@@ -107,12 +111,26 @@ def local_replicas(count: int, host: str = "127.0.0.1") -> list[ReplicaAddress]:
     width = count * PORTS_PER_REPLICA
     # Below the ports of outgoing connections, so that none takes a restarting replica's port.
     outgoing = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
-    firsts = [port for port in LOCAL_PORTS[::width] if port + width <= outgoing]
-    for first in random.SystemRandom().choices(firsts or LOCAL_PORTS[::width], k=100):
+    starts = LOCAL_PORTS[-LOCAL_PORTS.start % PORTS_PER_REPLICA :: width]
+    firsts = [port for port in starts if port + width <= outgoing]
+    for first in random.SystemRandom().choices(firsts or starts, k=100):
         ports = range(first, first + width)
-        if all(map(_is_free, ports)):
+        if all(map(_is_free, ports)) and all(map(_claim, ports[::PORTS_PER_REPLICA])):
             return [ReplicaAddress(host, *ports[replica::count]) for replica in range(count)]
     raise OSError("too few ports are free")
+
+
+def _claim(port: int) -> bool:
+    """Keeps other labs from a replica's ports, which it may take seconds to bind."""
+    with socket.socket(socket.AF_UNIX) as claim:
+        try:
+            claim.bind(f"\0hocket-ports-{port}")
+        except OSError:
+            return False
+        _claims.append(claim.detach())
+    if len(_claims) > CLAIMS_KEPT:
+        os.close(_claims.pop(0))
+    return True
 
 
 def _is_free(port: int) -> bool:
