@@ -104,3 +104,9 @@ With 500 jobs that keep servers at once among 23,000 stoppable ones, a round tak
 
 In the lab, a PyTorch job of 4 servers on a full cluster trained again 7 and 18 s after a crash, 70 s after a hang, and 52 and 58 s after a server
 died and small jobs were stopped. The machine's load was 55 to 140. Of the last, 33 s went to the fence, and 11 s to the grace of ranks that were stuck.
+
+## The benchmark's site again, after the independent checks
+
+`bench/run outages` at 331622c2, four seeds, one run each: Hocket makes 93.6, 94.1, 93.9 and 93.1, and huge jobs
+train 94.2% of the time. `best-fit` makes 88.4, `best-fit-expedite` 87.6, `switches-expedite` 87.2 and
+`switches-1h-expedite` 85.1. Slurm's other settings, and tuned intervals, were not run on this site.
