@@ -208,6 +208,55 @@ machine of 32 cores. Old and new ran alternately. **Misses** are bold.
 The changes were not timed one by one, so the cause is not known. The tail grew more than the median, and reads slowed too.
 That suggests a recurring long turn of the event loop.
 
+## After warm planners and paced digests
+
+All these runs were on fresh machines of 32 cores. "Waited" is how long the processors waited for their host in all. **Misses** are bold.
+
+To fill the site only once, each run at 12,000 servers did the part `starts`, and then on the same site queued 20,000 jobs and took 500 submissions a second.
+So the acknowledgements' figures do not come from `--parts acks`, and the flood of 3,000 a second was not repeated. The seeds were 481201, 481202 and 481203, in that order.
+
+The first two columns ran alternately. **A limit of 300 s, set too short, ended all six of those runs,** and only the third of release 0.2 reached
+the acknowledgements and the check of promises. Filling the site alone takes about 150 s. The last column ran afterwards on another machine, so it is no alternate comparison.
+
+| | target | release 0.2 (9f4f987) | 78e1736f | 1f8e0710, which plans beside commits |
+| --- | --- | --- | --- | --- |
+| waited, s | | 1.1, 0.9, 1.2 | 1.1, 1.1, 1,801 | 677, 1.2, 1.7 |
+| `burst_s` | 1.2 | **1.80**, **1.51**, **1.65** | **2.37**, **1.65**, **8.99** | **1.47**, **1.53**, **1.65** |
+| `start_p50_ms` | | 29.9, 26.0, 31.2 | 37.6, 36.2, 222 | 32.1, 26.2, 33.9 |
+| `start_p99_ms` | 250 | 87, 86, 87 | 142, 89, **3,519** | 112, 104, 82 |
+| `ack_p50_ms` | | 15.1 | | 21.8, 17.3, 15.1 |
+| `ack_p99_ms` | 50 | 32.5 | | **66.7**, 44.7, 31.9 |
+| `ack_max_ms` | | 51 | | 176, 82, 85 |
+| `status_p99_ms` | | 28.6 | | 51.9, 33.4, 25.8 |
+| the busiest replica meanwhile, cores | | 0.55 | | 0.79, 0.77, 0.74 |
+| running jobs that got a new plan meanwhile | | 24 | | 11, 0, 5 |
+| `violations` | 0 | 0 | | 0, 0, 0 |
+
+A burst takes about as long as in release 0.2. On a quiet host the acknowledgements' p99 is under its target again, but two runs do not show that it is
+back at 25 to 35 ms. The slowest acknowledgement and the replica's processor time are still higher than in 0.2.
+
+`bench/run scale --servers 17000 --parts wide` ran at 1f8e0710 before each of that commit's runs, with no baseline.
+
+| waited, s | `wide_start_s` | `wide_start_cpu_s` | `wide_restart_s` | `wide_restart_cpu_s` | `wide_elections` | `replica_mib` | `violations` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 16.5 | **12.4** | 11.24 | **20.48** | 18.07 | 0 | **1,938** | 0 |
+| 17.3 | 5.35 | 4.62 | **11.14** | 9.50 | 0 | 1,299 | 0 |
+| 0.3 | 4.85 | 4.17 | **10.78** | 8.84 | 0 | 1,286 | 0 |
+
+Every restart missed its 10 s, with the replica's thread busy for over four fifths of it. The first run used twice the processor time for the same job,
+and waited no longer than the second, so its cause is not known. In each run the job's history had eight or more lines for the one stop, each naming a lower task's exit.
+
+The first run at 1f8e0710 went on to the part `placing`, with 140,000 queued. It is not known in which part of that run the host was overloaded.
+
+| | target | 1f8e0710 |
+| --- | --- | --- |
+| waited, s | | 677 |
+| the longest time with no start, with no fault, s | | 0.13 |
+| while a rack is added | 0.5 | 0.41 |
+| after each of three killed leaders | 2 | **3.01**, **2.66**, 0.40 |
+| the leader's planner and a follower's, cores | | 0.47, 0.023 |
+| `replica_mib`, and its planner's part | | 1,217, 405 |
+
 ## The method
 
 At most a twelfth of the agents share a process. The jobs' stand-ins start at once, loop under the real gate rule with jitter, and meet no network. Users
