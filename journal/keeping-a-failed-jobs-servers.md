@@ -110,3 +110,37 @@ died and small jobs were stopped. The machine's load was 55 to 140. Of the last,
 `bench/run outages` at 331622c2, four seeds, one run each: Hocket makes 93.6, 94.1, 93.9 and 93.1, and huge jobs
 train 94.2% of the time. `best-fit` makes 88.4, `best-fit-expedite` 87.6, `switches-expedite` 87.2 and
 `switches-1h-expedite` 85.1. Slurm's other settings, and tuned intervals, were not run on this site.
+
+## Measured again, with more seeds
+
+An independent check ran the 8 sites at 331622c2, and before this work at 46c8e0c2, with the same faults and a stride of 32. Two pools of
+processes ran until a set time, and the 15 seeds that were whole by then count: 0 to 7 and 12 to 18. No run failed.
+
+| 120 runs each | goodput, % | outages | median, p90, min | over 15 min | runs, and sites, that break the guard | its mean and worst use |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 90.55 | 663 | 88, 871 | 532 | 16, 0 | 0.81, 2.29 |
+| now | 90.48 | 598 | 5.3, 7.3 | 18 | 12, 0 | 0.78, 1.79 |
+
+The paired difference in goodput is **-0.07 points, with a standard error of 0.07**. So the 90.8 above was luck, and these sites gain no goodput.
+Idle servers cost 0.15 ± 0.04 more, collisions 0.06 and checkpoints 0.05, while lost work costs 0.11 ± 0.02 less, and slow servers 0.04.
+`generated-15` loses most, 0.45. No site's p90 is above 7.6 minutes. A site's guard is judged on its medians, against best-fit, whose goodput did not change.
+
+Every scene with real DDP on four servers was then run at 331622c2, five at a time, on 32 cores. The load is at a run's start and end.
+
+| fault | result | target | load |
+| --- | --- | --- | --- |
+| a crash, on a full cluster | **33 s** | 30 s | 181, 253 |
+| the same, three more times | 10, 13 and 10 s | 30 s | 100 to 120 |
+| a hang, on a full cluster | 71 s | 90 s | 184, 180 |
+| a crash, and a hang, with idle servers | 15 and 69 s | 30 and 90 s | 226, 195; 236, 149 |
+| a dead server, with jobs that can be stopped | 54 s | 60 s | 219, 152 |
+| a dead server, and one comes free at 90 s | 99 s | 120 s | 101, 160 |
+| a dead server, with idle ones | 55 s | 60 s | 253, 160 |
+| a crash, with one replica off and one rebooted, under `trust_disks` | 13 s | 60 s | 180, 132 |
+| [a rack](fencing-a-rack.md) loses its power, and its switch | 56 and 89 s | 120 s | 189, 181; 101, 179 |
+| [a server](leaving-a-sick-server.md) is slow, and unhealthy | 1.02 and 1.01 times the usual step | 1.15 | 101, 157; 189, 219 |
+| [a link](finding-a-bad-link.md) is silent, and at a tenth | 1.01 and 1.02 | 1.15 | 101, 189 |
+| a link is bad and flows are pinned; is reported; flaps | 1.00, 1.01 and 1.01 | 1.15 | 157 to 226 |
+| a link is down | 1.00 | 1.15 | 195, 98 |
+
+In the miss, the job was running on its own servers again after 9 s, against 4 to 5 s in the other three. Its first step took 24 s more, against 5 to 9 s.

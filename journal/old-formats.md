@@ -28,7 +28,7 @@ Not compared: exits, which old snapshots lack, and the words of a remembered ans
 by the stored backups and by `bench/run upgrade_site`.
 
 That upgrades a real lab with finished, running, queued and held jobs, and restores a backup of each release. No job was lost or run twice. Submissions were refused for 8.2 s from format 5 and 8.3 s from format 1, and for 2.9 s from format 5 with one replica
-at a time. Each is one run, so the runbook keeps to the plainer way.
+at a time. Each is one run, so the runbook keeps to the plainer way. At 331622c2, with a load of 98 to 120, one more run had no wrong job, and refused submissions for 11.9 s.
 
 With 140,000 jobs and 100,000 servers, the snapshot of format 5 loads in 4.0 s, against 3.3 s in its own release. Its 300,000 entries replay in 13.4 s, against 14.8 s (one run each).
 

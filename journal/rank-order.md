@@ -79,3 +79,30 @@ That is no fault of the launcher: at a load of about 140, the previous release l
 | the previous release | 681, 681, 681 | No: collisions locked them in step, and turns might have gained 11%. |
 
 The planner never corrects its estimate of running free by what free jobs report. That is still open.
+
+## An independent check, at 331622c2
+
+| seed | load, at start and end | `matrix_right` | `placed_gain` | `timed_gain` | jobs that took turns, of six |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 101, 117, and 250 between | 0.98 | 1.51 | 1.05 | three, every 578 ms, with holds of 12 to 40 ms a loop |
+| 1 | 100, 107, and 190 between | 0.98 | 1.49 | 1.05 | five, and later all, with holds of 14 to 31 ms at the end |
+
+**No job of that benchmark has both an unusual order and turns.** Those that take turns have two servers in ascending order, and those in other orders run alone.
+So three of its DDP scripts, of three servers each, were made to share two racks' links. They were planned on 6 0 7, 9 1 8 and 10 2 11. Their workers'
+`GROUP_RANK` showed just those orders, and each reported its ring.
+
+| seed | load | turns | `timed_gain` |
+| --- | --- | --- | --- |
+| 0 | 177, 107 | Holds averaged 14 to 30 ms in the first spell, by whose end they ran free, with a jitter of 5%. They stayed free, though they lost 8 to 16%. | 0.96 |
+| 1 | 107, 192 | Every 580 ms through the first spell, with holds of 19 to 46 ms, and steps of 595 ms against 610 when free. They ended the last spell free. | 0.99 |
+
+So such jobs do take turns, but at this load that gained nothing.
+
+**In a container.** `hocket submit --image ... -- torchrun` ran under Podman, as an ordinary user, on two servers on loopback with two workers each. Python and PyTorch
+were mounted into an image of BusyBox. The planned addresses ended in .9 and .10, which sort the other way.
+
+| rendezvous | runs | result |
+| --- | --- | --- |
+| static | 2 | One world of four, in the planned order, with every rank inside the image. |
+| c10d | 2 | The same. |
+| c10d, with `PET_LOCAL_ADDR` overwritten by the plain address, as a control | 3 | Two succeeded, and the one whose second log was read had its servers reversed. The first, at a load of 200, started no worker in 51 s, and Hocket failed it. The cause was not found. |
