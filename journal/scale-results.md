@@ -247,15 +247,17 @@ Every restart missed its 10 s, with the replica's thread busy for over four fift
 and waited no longer than the second, so its cause is not known. In each run the job's history had eight or more lines for the one stop, each naming a lower task's exit.
 
 The first run at 1f8e0710 went on to the part `placing`, with 140,000 queued. It is not known in which part of that run the host was overloaded.
+The second is of `bench/run scale --servers 12000 --parts placing --seed 481204`. There was no third. Four of the six killed leaders missed the target.
 
-| | target | 1f8e0710 |
-| --- | --- | --- |
-| waited, s | | 677 |
-| the longest time with no start, with no fault, s | | 0.13 |
-| while a rack is added | 0.5 | 0.41 |
-| after each of three killed leaders | 2 | **3.01**, **2.66**, 0.40 |
-| the leader's planner and a follower's, cores | | 0.47, 0.023 |
-| `replica_mib`, and its planner's part | | 1,217, 405 |
+| | target | 1f8e0710 | 26131d67 |
+| --- | --- | --- | --- |
+| waited, s | | 677 | 25 |
+| the longest time with no start, with no fault, s | | 0.13 | 0.16 |
+| while a rack is added | 0.5 | 0.41 | 0.32 |
+| after each of three killed leaders | 2 | **3.01**, **2.66**, 0.40 | **2.16**, **2.32**, 1.35 |
+| the leader's planner and a follower's, cores | | 0.47, 0.023 | 0.50, 0.020 |
+| `replica_mib`, and its planner's part | | 1,217, 405 | 1,209, 404 |
+| `violations` | 0 | 0 | 0 |
 
 ## The method
 
