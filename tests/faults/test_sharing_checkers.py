@@ -100,6 +100,11 @@ CASES: list[tuple[str, str, Sequence[Record]]] = [
         "nothing held it",
         [submit("1"), HOLD, RELEASE, shown("1", 2, "held", holds=("user",))],
     ),
+    (
+        "P15",
+        "nothing held it",
+        [submit("1"), submit("1_0"), HOLD, RELEASE, shown("1_0", 2, "held", holds=("user",))],
+    ),
     ("P15", "", [SHORT, UPDATE, shown("1", 9, "succeeded", time_limit_s=9.0)]),
     ("P15", "a limit of 4.0", [SHORT, UPDATE, shown("1", 2, "queued", time_limit_s=4.0)]),
     ("P15", "old time limit", [SHORT, UPDATE, shown("1", 9, "failed", reason="its time limit")]),

@@ -90,11 +90,19 @@ def _starts_while_held(history: History, key: str, order: Order) -> Iterator[str
                 yield "started while it was held"
 
 
+def _may_be_held(history: History, key: str, order: Order, look: Call) -> bool:
+    releases = (call for call in _tried(history, key, "release") if call.outcome == "done")
+    released_s = max((r.sent_s for r in releases if r.answered_s < look.sent_s), default=-math.inf)
+    return any(
+        hold.sent_s < look.answered_s
+        and (hold.outcome == "unknown" or hold.answered_s >= released_s)
+        for hold in (*_confirmed_holds(history, key, order), *_tried(history, key, "hold"))
+    )
+
+
 def _shown_holds(history: History, key: str, order: Order) -> Iterator[str]:
     array, _, index = key.partition("_")
     confirmed = _confirmed_holds(history, key, Order() if index else order)
-    tried = [*confirmed, *_tried(history, key, "hold")]
-    releases = [call for call in _tried(history, key, "release") if call.outcome == "done"]
     kin = {array, *history.elements(key)} - {key}  # an element's array, or an array's elements
     with_kin = (index and order.hold) or any(_tried(history, each, "hold") for each in kin)
     for call in history.calls_of[key]:
@@ -105,14 +113,8 @@ def _shown_holds(history: History, key: str, order: Order) -> Iterator[str]:
         is_held = (is_waiting and seen.holds) or seen.state in FINISHED
         if not is_held and any(not _may_be_released(history, h, call.answered_s) for h in in_force):
             yield f"was shown as {seen.state}, with holds {seen.holds}, after a confirmed hold"
-        released_s = max(
-            (r.sent_s for r in releases if r.answered_s < call.sent_s), default=-math.inf
-        )
-        may_be_held = any(
-            hold.sent_s < call.answered_s
-            and (hold.outcome == "unknown" or hold.answered_s >= released_s)
-            for hold in tried
-        )
+        may_be_held = _may_be_held(history, array, order, call)  # an element shows its array's hold
+        may_be_held |= bool(index) and _may_be_held(history, key, Order(), call)
         is_explained = may_be_held or (not seen.holds and (order.after or with_kin))
         is_restored = "restore" in seen.holds and _has_gone_back(history)
         if seen.state == "held" and not (is_explained or is_restored):

@@ -3,6 +3,7 @@
 from functools import partial
 from itertools import product
 
+from hocket.model.api import FINISHED
 from hocket.model.spec import new_key
 from tests.faults.load import Job
 from tests.faults.node import RECENT_S
@@ -46,9 +47,16 @@ def from_a_backup(scene: Scene) -> None:
 def _in_the_history(scene: Scene) -> list[Job]:
     jobs = [scene.submit(BRIEF, key) for key in ("", "", f"undated-{new_key()}")]
     for job in jobs:
-        scene.until_finished(job)
+        expect("a job to finish", partial(_has_finished, scene, job))
     scene.wait(RECENT_S + 4)
     return jobs
+
+
+def _has_finished(scene: Scene, job: Job) -> bool:
+    """After an earlier schedule's restore, a job with an undated key is held."""
+    if (seen := scene.load.look(job)) and seen.state == "held":
+        scene.rig.clients.release(job.key, job.job)
+    return bool(seen and seen.state in FINISHED)
 
 
 def ask_everywhere(scene: Scene, jobs: list[Job]) -> None:

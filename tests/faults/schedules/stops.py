@@ -35,7 +35,7 @@ def off_a_sick_server(scene: Scene) -> None:
     """Nobody asks for this stop. One leader dies before it is due, and the next during it."""
     job, starts = scene.run(STOPPABLE)
     server = max(start.server for start in starts)
-    agent, sign = scene.rig.lab.agents[server], scene.rig.records / "sick"
+    agent, sign = scene.rig.lab.agents[server], scene.rig.records / f"sick-{job.job}"
     command = agent.command
     with _stops_allowed(scene):
         try:
@@ -53,7 +53,8 @@ def off_a_sick_server(scene: Scene) -> None:
         finally:
             agent.command = command
             sign.unlink(missing_ok=True)
-    if any(each.server == server for each in scene.starts(job.key)[len(starts) :]):
+    later = (each for each in scene.starts(job.key) if each.attempt > starts[0].attempt)
+    if any(each.server == server for each in later):
         raise Missed("a move off the sick server")
 
 

@@ -141,8 +141,9 @@ def snapshot_deaths(scene: Scene) -> None:
     rig, faults = scene.rig, scene.faults
 
     def submit_bulk(accelerators: int = 1) -> object:
+        """It is held, since a finished job would leave the snapshots for the history."""
         noise = {name: secrets.token_urlsafe(24_000) for name in "ABC"}
-        return rig.clients.operator.submit(JobSpec(("true",), accelerators, env=noise))
+        return rig.clients.operator.submit(JobSpec(("true",), accelerators, env=noise, hold=True))
 
     def swell_the_log() -> object:
         with suppress(Refused):
