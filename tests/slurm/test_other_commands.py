@@ -1,8 +1,11 @@
 """Commands that scripts run beside srun."""
 
 import os
+import subprocess
+import sys
 from pathlib import Path
 
+from hocket.model.batch import REQUEUE_VARIABLE
 from hocket.slurm.batch import job_fields
 from hocket.slurm.control import scontrol
 from tests.slurm.comparison import POOL
@@ -36,3 +39,14 @@ def test_scontrol_sorts_a_list_and_takes_an_equals_sign(capsys) -> None:
     scontrol(["show", "hostlistsorted", "n[10,8-9],m"])
     scontrol(["show", "hostnames=n[2,1]"])
     assert capsys.readouterr().out.split() == ["m,n[8-10]", "n2", "n1"]
+
+
+def test_scontrol_requeue_outlives_the_stop_that_it_asks_for(tmp_path) -> None:
+    (asked := tmp_path / "requeue").touch()
+    program = (
+        "import os; from hocket.slurm.control import scontrol; "
+        "scontrol(['requeue', '2']); os.kill(os.getpid(), 15)"
+    )
+    variables = os.environ | {"HOCKET_JOB": "2", REQUEUE_VARIABLE: str(asked)}
+    assert subprocess.run([sys.executable, "-c", program], env=variables).returncode == 0
+    assert asked.read_text() == "!"

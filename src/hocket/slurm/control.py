@@ -1,6 +1,7 @@
 """`scontrol` and `scancel`."""
 
 import os
+import signal
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -83,6 +84,8 @@ def scontrol(arguments: Sequence[str]) -> int:
         case ["requeue", job] if job_ids([job]) == [os.environ.get("HOCKET_JOB")]:
             if REQUEUE_VARIABLE not in os.environ:
                 raise HocketError("only a batch job without --no-requeue can requeue itself")
+            # The stop may come before this has exited, and submitit would take that for a failure.
+            signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
             with Path(os.environ[REQUEUE_VARIABLE]).open("r+") as file:
                 file.write("!")
         case ["requeue" | "hold" | "release" as verb, *words]:
