@@ -30,6 +30,12 @@ The load is the load average of the 32 cores.
 | c2a24bb4 | extended | 4602 | 3 | 110 | 42 to 73 | 2 of finding 2 |
 | c2a24bb4 | extended, 5 replicas | 4603 | 4 | 165 | 17 to 118 | 4 of finding 3, 2 of finding 4 |
 | two commits | extended, mostly racks | 4604 | 3.5 | 132 | 122 to 253 | 4: spoilt, see finding 5 |
+| 6b8b87b9 | extended, lost writes | 4605 | 4 | 134 | 94 to 161 | 7 of finding 7 |
+| a62e275e | extended, a maximum delay of an hour, few kinds of fault | 4606 | 2.5 | 176 | 9 to 86 | 1 of finding 8 |
+
+That is 20 minutes and 795 faults, of which only the last run was on the final code. No job was lost, ran once too often or shared a slot, no segment
+was split, and no fence was wrong. The rules for kept servers judged few cases, most of them in the last run. No job's stall led to a power-off,
+so that ground was judged only by the fault run's `dead-leaf`.
 
 ## Findings
 
@@ -43,8 +49,35 @@ The load is the load average of the 32 cores.
    Each replica that was alone with its commit found that it had diverged, and refused to answer. The last one never agreed again, so no job was judged.
 6. **The check's power command** knew only the racks that it struck, so "off" was rightly not believed of a feed. Two dead racks waited 45 s for that reason,
    during faults of replicas, and were not judged. A site that gives feeds for only some racks will wait likewise.
+7. **The check** halts a replica to copy its disk, and did not write that down. With a history the copy took 3.7 s, so seven answers were late.
+8. **The check:** a crashed job did not restart in place, since it was its user's second failure in a row on that server, which is then avoided.
+   The rule does not know that.
 
 The records of the first three runs have no violation under the mended rules.
+
+## The whole fault run
+
+`bench/run faults --seed 460147` at 61bf578d ran seven clusters at once, beside other work and a whole test run, at a load of 90 to 438.
+It was **stopped after 27 minutes**, with 936 faults and 45,823 acknowledged jobs. Fifteen of its 18 clusters had ended, and each was judged from its records.
+`worst-queue` did not fill its queue in 600 s, which may be the load or the doubled room. The cluster of revocations was in its last try. Schedule 16, with 3,000 agents, did not run.
+
+It **had 46 violations.**
+
+| violations | cause |
+| --- | --- |
+| 4 of P11: no new job for 31 to 44 s, in `damaged-database`, `damaged-log`, `read-only-disk` and `14` | Starvation, by the logs: all were cold starts at a load of 250 or more. Making a seed took 9 to 17 s, and the planner was not loaded 4 s after the election. They were not run again on a quiet machine. |
+| 42 of P15: an element was "held, though nothing held it" | The checker was outdated. An element now shows its array's hold, which is true. The checker now allows that while the array may be held. A second reader confirmed it, and the same records then have none. |
+
+Three schedules never brought about their situation on a cluster. Each was the schedule's fault, is mended, and then passed (seeds 4613 to 4615). Nobody else has read those changes.
+
+| schedule | why it missed |
+| --- | --- |
+| `snapshot-deaths` | Its bulky jobs finished and left for the history, so no snapshot was large. They are now held. |
+| `sick-server` | It took the order of files for the order of starts, though the job had moved. Earlier tries' servers also fell sick again. |
+| `history-from-backup` | After an earlier schedule's restore, its job with an undated key was rightly held. It had only ever run alone. |
+
+`flush-history` missed twice, and then passed. A page of 1,000 of its jobs took 1 to 2 s of processor time in a lab, and up to 5.3 s at a load of about 200,
+where a search may take 4 s. That is the likely cause; its refusals are not recorded. Three other schedules missed once, and were not traced.
 
 ## A second reading of changed tests
 
