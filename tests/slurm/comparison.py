@@ -94,10 +94,15 @@ def allocations_that_differ(lines, folder):
     return {line: pair for line, pair in pairs.items() if pair[0] != pair[1]}
 
 
+# srun may exit before Slurm has freed its step's node, and the next step would then take another.
+SETTLE = "while squeue --noheader --steps --format=%i | grep -q '[.][0-9]'; do sleep 0.05; done"
+
+
 def steps_that_differ(jobs, folder):
     """`jobs` has the srun commands for each #SBATCH line."""
     scripts = [
-        f"#SBATCH {line}\n" + "\n".join(f"echo $({step} {TASK} | sort -n)" for step in steps)
+        f"#SBATCH {line}\n"
+        + "\n".join(f"echo $({step} {TASK} | sort -n); {SETTLE}" for step in steps)
         for line, steps in jobs.items()
     ]
     pairs = {
