@@ -100,3 +100,16 @@ The two stricter schedules each passed once (seeds 4611 and 4612). Nobody else h
 Beyond the four lines that are read otherwise: a drained server or a whole rack may be fenced (A14), a save that the hardware spoilt bars no
 recipe (P13), and `--requeue` outlives more than three lost servers (E8). The eleventh quick fault in a row, `--no-requeue`, a release after a restore
 and running out of memory each get no free restart (P2). All are deliberate.
+
+## The whole suite on clean clones
+
+| commit | host | minutes | failed |
+| --- | --- | --- | --- |
+| 78e1736f | crowded | 15 | 9: mocks and lists that new features had outdated, a port that a test did not reserve, and a rule that was then undone |
+| 1f8e0710 | crowded | 15 | 11: nine from two labs that chose the same ports, a planted bug that broke two rules, and a misplaced constant |
+| 4445e79c | load up to 370 | 23 | 2: a deadline of P11, and `scontrol requeue` killed by the stop that it had asked for |
+| 5cf025ef | quiet | 11 | 1: the real Slurm took another node, probably since it had not freed the step before |
+| bf75d1be | quiet | 11 | 1: `test_a_stop_skips_no_validation_or_step_of_a_plateau`, with `val_check_interval=3` |
+
+The last is not explained. The weight after the second step differed from the unstopped run's. That step draws from Python's
+global generator, in a process that other tests share. Twelve runs of the test by itself passed.
