@@ -113,3 +113,6 @@ and running out of memory each get no free restart (P2). All are deliberate.
 
 The last is not explained. The weight after the second step differed from the unstopped run's. That step draws from Python's
 global generator, in a process that other tests share. Twelve runs of the test by itself passed.
+
+The client turned out to draw its pauses from that generator, also in the thread that keeps a step alive. That would disturb any seeded
+program that uses it, so it now has its own. It is the likely cause, but no run has shown that.

@@ -43,7 +43,8 @@ def one_deadline() -> Iterator[None]:
 
 class Caller:
     def __init__(self, replicas: Sequence[Endpoint]) -> None:
-        self._replicas = random.sample(replicas, len(replicas))
+        self._random = random.Random()  # the global generator is the program's, and may be seeded
+        self._replicas = self._random.sample(replicas, len(replicas))
 
     @property
     def preferred(self) -> Endpoint:
@@ -107,7 +108,7 @@ class Caller:
                 return
             yield replica, min(patience_s, left_s)
             if replica is replicas[-1]:
-                time.sleep(random.uniform(pause_s / 2, pause_s))
+                time.sleep(self._random.uniform(pause_s / 2, pause_s))
                 patience_s = min(2 * patience_s, LONGEST_TRY_S)
                 pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
 
