@@ -37,6 +37,21 @@ def servers_in(mesh: Mesh) -> int:
     return math.prod(dimension.size for dimension in mesh)
 
 
+def replicas_at(mesh: Mesh) -> int | None:
+    """The dimension of the replicas: the lightest ring or tree, and of equals the innermost."""
+    reduced = [
+        at for at, each in enumerate(mesh) if each.size > 1 and each.collective in ("ring", "tree")
+    ]
+    return min(reversed(reduced), key=lambda at: mesh[at].share, default=None)
+
+
+def with_fewer_replicas(mesh: Mesh, scale: float) -> Mesh:
+    if (at := replicas_at(mesh)) is None:
+        return mesh
+    fewer = Dimension(round(mesh[at].size * scale), mesh[at].collective, mesh[at].share)
+    return (*mesh[:at], fewer, *mesh[at + 1 :])
+
+
 def edges(mesh: Mesh) -> Iterator[Edge]:
     """The mesh's edges between node ranks. The shares of a pair that comes twice add up."""
     servers = stride = servers_in(mesh)
