@@ -11,7 +11,7 @@ from functools import lru_cache
 from typing import NamedTuple, cast, get_args
 
 from hocket.model import words
-from hocket.model.mesh import Collective, Dimension, Mesh
+from hocket.model.mesh import Collective, Dimension, Mesh, replicas_at
 
 
 class _Kind(NamedTuple):
@@ -70,13 +70,7 @@ def parse(text: str) -> tuple[_Part, ...]:
 @lru_cache(1024)
 def between_servers(text: str, accelerators: int, accelerators_per_server: int) -> Mesh:
     """The mesh between servers. Raises `ValueError` if the sizes do not fit the job."""
-    room = min(accelerators, accelerators_per_server)
-    crossing = []
-    for part in _sized(parse(text), accelerators):
-        inside = math.gcd(part.size, room)
-        room //= inside
-        if part.size > inside:
-            crossing.append(part._replace(size=part.size // inside))
+    crossing = _crossing(text, accelerators, accelerators_per_server)
     left = max(0.0, 1 - sum(part.share or 0 for part in crossing))
     weights = sum(_KINDS[part.name].weight for part in crossing if part.share is None)
     shares = [
@@ -87,6 +81,30 @@ def between_servers(text: str, accelerators: int, accelerators_per_server: int) 
         Dimension(part.size, part.collective, share and share / sum(shares))
         for part, share in zip(crossing[::-1], shares[::-1], strict=True)
     )
+
+
+def check_replicas(text: str, accelerators: int, accelerators_per_server: int) -> None:
+    """Raises `ValueError` unless the planner would shrink the same part as the job would."""
+    names = [part.name for part in _crossing(text, accelerators, accelerators_per_server)][::-1]
+    free = [*(part.name for part in parse(text) if not part.size), "dp", "fsdp"]
+    at = replicas_at(between_servers(text, accelerators, accelerators_per_server))
+    if at is None or names[at] != next((name for name in free if name in names), None):
+        raise ValueError(
+            "mesh: for a range of sizes, dp or fsdp must span servers and be the lightest ring, "
+            "and no other size may be auto"
+        )
+
+
+def _crossing(text: str, accelerators: int, accelerators_per_server: int) -> list[_Part]:
+    """What is left of the parts once the innermost have filled a server."""
+    room = min(accelerators, accelerators_per_server)
+    crossing = []
+    for part in _sized(parse(text), accelerators):
+        inside = math.gcd(part.size, room)
+        room //= inside
+        if part.size > inside:
+            crossing.append(part._replace(size=part.size // inside))
+    return crossing
 
 
 def _name(word: str) -> str:

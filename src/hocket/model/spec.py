@@ -54,9 +54,10 @@ DEFAULT_TENANT = "default"  # for a member of some tenants, it stands for the fi
 MOST_PRIORITY = 1000
 MOST_VARIABLES = 8192
 ABANDONED_AFTER_S = 120.0
+LONGEST_LIMIT_S = 366 * 86_400.0
 
 Priority = Annotated[int, Meta(ge=-MOST_PRIORITY, le=MOST_PRIORITY)]
-TimeLimit = Annotated[float, Meta(ge=0.1, le=366 * 86_400)]
+TimeLimit = Annotated[float, Meta(ge=0.1, le=LONGEST_LIMIT_S)]
 
 _PROFILE_BOUNDS = {
     "iteration_ms": (1.0, 3_600_000.0),
@@ -144,6 +145,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     login_digest: Line = ""  # set by the client; stands for `login_env` when a key is sent again
     sorted_ranks: bool = False  # it numbers its servers by name, so Hocket plans for that order
     segment: Count = 1  # each run of this many servers, in rank order, must lie in one rack
+    min_accelerators: Count | None = None  # any attempt may have so few; see `size_range`
+    size_step: Count | None = None  # accelerators between two sizes; none: a server, or a replica
 
     def __post_init__(self) -> None:
         """Only what is quick, since it runs whenever a spec is decoded or changed."""
@@ -158,6 +161,10 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
             raise ValueError("a batch script runs once, and is not interactive")
         if self.requeue_at_limit and not self.time_limit_s:
             raise ValueError("to be requeued at its time limit, a job must have one")
+        if (self.min_accelerators or 0) > self.accelerators:
+            raise ValueError("a range of sizes goes from the fewest accelerators to the most")
+        if self.size_step and not self.min_accelerators:
+            raise ValueError("only a range of sizes has a step")
         if self.mesh is not None and self.pattern:
             raise ValueError("give a mesh or a pattern, but not both")
         if self.image and _SPLITS_A_MOUNT.search(self.workdir or ""):

@@ -178,7 +178,7 @@ def charge(state: State, job: Job, counts_s: list[float]) -> Job:
         _set_failed_save(state, job, has_failed=False)
     ran_s = min([attempt.lasted_s, *counts_s])
     if outcome == "saved" or (outcome == "unconfirmed" and counts_s):
-        job = replace(job, ran_s=job.ran_s + ran_s)
+        job = with_work_saved(job, ran_s)
     elif job.stop_cause != "checkpoint" or outcome == "finished":
         return job  # at its time limit, what earlier attempts used decides what follows
     elif not counts_s:
@@ -186,9 +186,14 @@ def charge(state: State, job: Job, counts_s: list[float]) -> Job:
     return with_limit_used(job, ran_s)
 
 
+def with_work_saved(job: Job, ran_s: float) -> Job:
+    return replace(job, ran_s=job.ran_s + ran_s * job.scale)
+
+
 def with_limit_used(job: Job, ran_s: float) -> Job:
     """Less the time that the next attempt may need to load."""
-    limit_used_s = job.limit_used_s + ran_s - min(job.spec.save_limit_s, ran_s / 2)
+    load_s = min(job.spec.save_limit_s, ran_s / 2)
+    limit_used_s = job.limit_used_s + ran_s * job.scale - load_s * job.scale
     return replace(job, limit_used_s=limit_used_s)
 
 

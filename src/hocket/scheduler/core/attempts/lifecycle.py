@@ -87,7 +87,7 @@ def _gone(state: State, job: Job) -> JobGone:
 
 def lingering(state: State, job: Job) -> list[TaskLingers]:
     held = (row.server for row in job.latest.rows if not row.exit)
-    killed_s = job.request.killed_s(job.latest.launched_uptime_s)
+    killed_s = job.killed_s(job.latest.launched_uptime_s)
     return [TaskLingers(number, job.spec.tenant, killed_s) for number in held]
 
 
@@ -175,8 +175,8 @@ def _after_a_fault(job: Job) -> Job:
     if not job.spec.lasting_checkpoint:
         return _with_a_new_limit(job)
     ran_s = max(0.0, job.latest.stopped_uptime_s - job.latest.launched_uptime_s)
-    resumed = checkpoints.with_limit_used(replace(job, ran_s=job.ran_s + ran_s), ran_s)
-    least_left_s = max(LITTLE_TIME_S, 2 * job.spec.save_limit_s)
+    resumed = checkpoints.with_limit_used(checkpoints.with_work_saved(job, ran_s), ran_s)
+    least_left_s = max(LITTLE_TIME_S, 2 * job.spec.save_limit_s) * job.scale
     used_s = min(resumed.limit_used_s, (job.spec.time_limit_s or math.inf) - least_left_s)
     if used_s <= 0:
         return _with_a_new_limit(job)

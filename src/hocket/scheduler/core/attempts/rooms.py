@@ -47,7 +47,7 @@ def awaits_tasks_until_s(state: State, job: Job) -> float:
     attempt, is_cut_short = job.latest, job.stop_cause in ("failure", "hang", "checkpoint")
     if not (is_cut_short and could_keep(state, job) and hardware.outlives_faults(state, job)):
         return 0.0
-    return min(attempt.stopped_uptime_s + KEEP_S, job.request.killed_s(attempt.placed_uptime_s))
+    return min(attempt.stopped_uptime_s + KEEP_S, job.killed_s(attempt.placed_uptime_s))
 
 
 def could_keep(state: State, job: Job) -> bool:

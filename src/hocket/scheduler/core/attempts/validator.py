@@ -7,6 +7,7 @@ import math
 
 from msgspec.structs import replace
 
+from hocket.model import size_range
 from hocket.model.messages import Peer
 from hocket.model.plan import Placement
 from hocket.model.planning import (
@@ -84,8 +85,9 @@ def carry_out(state: State, command: Decided) -> None:
 
 def objection(state: State, job: Job, placement: Placement) -> str | None:
     """Why the job cannot be put there."""
-    cluster, spec, accelerators = state.ledger.cluster, job.spec, job.accelerators
-    pool = cluster.pool(spec.pool)
+    cluster, spec = state.ledger.cluster, job.spec
+    pool, sizes = cluster.pool(spec.pool), job.sizes(cluster)
+    accelerators = _size(placement) if _size(placement) in sizes else sizes[0]
     servers, slots = set(placement.servers), set(placement.slots)
     if not len(servers) == len(placement.servers) == pool.servers_for(accelerators):
         return "it has the wrong number of servers"
@@ -106,20 +108,24 @@ def objection(state: State, job: Job, placement: Placement) -> str | None:
     return None
 
 
-def _over_quota(state: State, job: Job) -> str | None:
+def _size(placement: Placement) -> int:
+    return len(placement.servers) * len(placement.slots)
+
+
+def _over_quota(state: State, job: Job, placement: Placement) -> str | None:
     tenant = job.spec.tenant
     if tenant in state.ledger.quotas and state.quotas_in_doubt:
         return f"the tenant {tenant} may hold its quota on {state.unheard_server()}"
     room = state.ledger.quotas.get(tenant, math.inf) - state.held_by[tenant]
     room -= state.held_by_orphans[tenant]
-    return f"the tenant {tenant} would be over its quota" if job.accelerators > room else None
+    return f"the tenant {tenant} would be over its quota" if _size(placement) > room else None
 
 
 def _start(state: State, job: Job, start: Start, command: Decided) -> None:
     ledger, placement = state.ledger, start.placement
     if start.standing not in (None, job.standing):
         job = state.put_job(replace(job, standing=start.standing))
-    if reason := objection(state, job, placement) or _over_quota(state, job):
+    if reason := objection(state, job, placement) or _over_quota(state, job, placement):
         _hand_back(state, job, reason)
         return
     is_too_small = resources.is_too_small(state, job, placement)
@@ -144,6 +150,8 @@ def _start(state: State, job: Job, start: Start, command: Decided) -> None:
         profile=start.profile,
     )
     sentence = f"was placed on {_names(state, placement)}, {describe(start.plan)}"
+    if spec_range := size_range.has_range(job.spec) and size_range.as_text(job.spec):
+        sentence += f"; it has {attempt.accelerators} accelerators, of {spec_range}"
     transitions.move(state, placed, "place", sentence)
     if job.spec.stoppable:  # see `checkpoints.tell_planner`
         state.changes.facts.append(StoppableChanged(job.id, ledger.planner_may_stop(job)))
@@ -175,6 +183,7 @@ def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> 
         attempt,
         placement,
         Rows.of([Row(number) for number in placement.servers]),
+        scale=_size(placement) / job.most_accelerators if size_range.has_range(job.spec) else 1.0,
         peers=tuple(peers),
         gang_port=gang_ports.take(state, job.id, placement.servers[0]) if is_gang else 0,
         withdrawn=job.latest.withdrawn + (job.stop_cause == "withdrawal"),

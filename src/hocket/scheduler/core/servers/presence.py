@@ -90,7 +90,8 @@ def _launch(state: State, task: Task) -> Launch:
     job, cluster = state.jobs[task.job], state.ledger.cluster
     steered = cluster.routing == "probed"
     spec = elements.spec_to_run(state, job)
-    spec = replace(spec, time_limit_s=job.time_left_s) if job.limit_used_s else spec
+    if job.time_left_s != spec.time_limit_s:
+        spec = replace(spec, time_limit_s=job.time_left_s)
     attempt, row, orders = job.latest, state.row_of(task), orders_of(job)
     has_paths = (
         steered or (cluster.routing == "pinned" and attempt.detours) or not cluster.paths_known

@@ -187,6 +187,7 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     number: int
     placement: Placement
     rows: Rows = NO_ROWS  # until it is over
+    scale: float = 1.0  # the share that it has of the most that its job asked for
     ran: bytes = b""  # from then on: for each task, its index in `TASK_PROGRESS`
     peers: tuple[Peer, ...] = ()  # where its tasks listen, by node rank, until it is over
     gang_port: int = 0  # if it has several servers; see `gang_ports`

@@ -3,9 +3,12 @@
 It is frozen and replaced whole, so that a snapshot can be taken at once and written at leisure.
 """
 
+from contextlib import suppress
+
 from msgspec import Struct, field
 from msgspec.structs import asdict, replace
 
+from hocket.model import size_range
 from hocket.model.api import FINISHED, Hold, JobEvent, JobState, JobStop
 from hocket.model.arrays import split_id
 from hocket.model.cluster import Cluster
@@ -15,7 +18,7 @@ from hocket.model.job_control import JobUpdate
 from hocket.model.mesh import Mesh
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Standing
-from hocket.model.spec import JobSpec
+from hocket.model.spec import LONGEST_LIMIT_S, JobSpec
 from hocket.scheduler.core.state.array_progress import Progress
 from hocket.scheduler.core.state.attempt import NO_ATTEMPT, Attempt, StopCause
 from hocket.scheduler.core.state.packed_specs import unpack
@@ -93,6 +96,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     stops: tuple[JobStop, ...] = ()  # the last few times that it was asked to save, once over
     declined_stops: int = 0  # in its whole life
     queued_uptime_s: float = 0.0  # its submission, or when it last went to the back of the queue
+    # The next two are counted in seconds at its full size.
     ran_s: float = 0.0  # in the attempts that ended with a checkpoint
     limit_used_s: float = 0.0  # of its time limit, by stopped attempts since it last failed
     room: tuple[int, ...] = ()  # servers that are kept for it; see `rooms`
@@ -106,7 +110,24 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def accelerators(self) -> int:
         """Those that it reserves, and is charged for. It may use only `spec.accelerators`."""
+        return round(self.most_accelerators * self.scale)
+
+    @property
+    def most_accelerators(self) -> int:
         return self.spec.accelerators + self.spare_slots
+
+    @property
+    def scale(self) -> float:
+        """That of its latest attempt, unless it waits for a new place."""
+        is_waiting = self.state in ("queued", "held") and not self.keeps_until_s
+        return 1.0 if is_waiting else self.latest.scale
+
+    def sizes(self, cluster: Cluster) -> range:
+        """The accelerators that its next attempt may reserve, the most first."""
+        if size_range.has_range(spec := self.spec):
+            with suppress(ValueError):  # servers have changed in size
+                return size_range.sizes_of(spec, cluster.pool(spec.pool).accelerators_per_server)
+        return size_range.only(self.most_accelerators)
 
     @property
     def spec(self) -> JobSpec:
@@ -223,7 +244,12 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def time_left_s(self) -> float | None:
-        """The time limit of its next or present attempt."""
+        """The time limit of its present attempt, or of its next at the size of `accelerators`."""
+        left_s = self._left_at_full_size_s
+        return left_s and min(LONGEST_LIMIT_S, left_s / self.scale)
+
+    @property
+    def _left_at_full_size_s(self) -> float | None:
         limit_s = self.spec.time_limit_s
         return limit_s and max(0.1, limit_s - self.limit_used_s)
 
@@ -252,12 +278,17 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         except ValueError:
             return ()
 
+    def killed_s(self, start_s: float) -> float:
+        """When the agents will have killed its present attempt, if that started then."""
+        return self.request.at_size(self.accelerators).killed_s(start_s)
+
     @property
     def request(self) -> Request:
-        spec, time_left_s = self.spec, self.time_left_s
+        """At its full size. `job_facts` adds what depends on the cluster."""
+        spec, time_left_s = self.spec, self._left_at_full_size_s
         return Request(
             name=self.id,
-            accelerators=self.accelerators,
+            accelerators=self.most_accelerators,
             submit_s=self.queued_uptime_s,
             declared=spec.declared,
             time_limit_s=time_left_s and time_left_s + self.ran_s,

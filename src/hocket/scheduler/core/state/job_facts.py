@@ -27,7 +27,7 @@ def introduce(job: Job, ledger: Ledger) -> list[Fact]:
         if job.standing:
             facts.append(job.standing)
     elif job.is_placed and not job.latest.partly_released:
-        request, launched_s = _request(job, ledger), job.latest.launched_uptime_s
+        request, launched_s = _at_its_size(job, ledger), job.latest.launched_uptime_s
         facts.append(JobAdopted(request, job.placement, launched_s, job.plan, job.profile))
         if job.state == "stopping":
             saving = job.stop_cause == "checkpoint"
@@ -35,7 +35,7 @@ def introduce(job: Job, ledger: Ledger) -> list[Fact]:
         elif proposal := job.latest.proposal:
             facts.append(JobStopping(job.id, proposal.uptime_s))
     if job.keeps_until_s:
-        facts.append(ServersKept(_request(job, ledger), job.room, job.keeps_until_s))
+        facts.append(ServersKept(_at_its_size(job, ledger), job.room, job.keeps_until_s))
     elif facts and job.room:
         facts.append(RoomKept(job.id, job.room))
     return facts
@@ -58,4 +58,11 @@ def with_new_requests(state: State, names: Iterable[str]) -> list[Fact]:
 
 def _request(job: Job, ledger: Ledger) -> Request:
     stoppable = ledger.planner_may_stop(job)
-    return replace(job.request, stoppable=stoppable, mesh=job.mesh(ledger.cluster))
+    request = replace(job.request, stoppable=stoppable, mesh=job.mesh(ledger.cluster))
+    if len(sizes := job.sizes(ledger.cluster)) == 1:
+        return request
+    return replace(request, min_accelerators=sizes[-1], size_step=-sizes.step)
+
+
+def _at_its_size(job: Job, ledger: Ledger) -> Request:
+    return _request(job, ledger).at_size(job.accelerators)

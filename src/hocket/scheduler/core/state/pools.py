@@ -5,7 +5,7 @@ from collections import Counter
 from msgspec import to_builtins
 from msgspec.structs import replace
 
-from hocket.model import hostlist, words
+from hocket.model import hostlist, size_range, words
 from hocket.model.api import Done
 from hocket.model.cluster import Cluster
 from hocket.model.pool import MOST_POOLS, Pool
@@ -37,17 +37,18 @@ def check_fit(state: State, spec: JobSpec) -> None:
     servers = counters.by_state.total() - len(excluded)
     where = f"the pool {pool.name}" if len(cluster.pools) > 1 else "the cluster"
     but = f" without the {words.count(len(excluded), 'server')} that it excludes" * bool(excluded)
-    if spec.accelerators > (most := servers * pool.accelerators_per_server):
-        needs = words.count(spec.accelerators, "accelerator")
-        raise Refused("impossible", f"the job needs {needs} and {where} has {most}{but}")
     try:
+        least = size_range.sizes_of(spec, pool.accelerators_per_server)[-1]
+        if least > (most := servers * pool.accelerators_per_server):
+            needs = words.count(least, "accelerator")
+            raise Refused("impossible", f"the job needs {needs} and {where} has {most}{but}")
         spec.mesh_between_servers(pool.accelerators_per_server)
     except ValueError as error:
         raise Refused("impossible", str(error)) from None
     if spec.segment > 1:
         by_rack = counters.servers_of_rack - Counter(cluster.rack_of[each] for each in excluded)
         held = sum(count // spec.segment for count in by_rack.values())
-        if (wanted := pool.servers_for(spec.accelerators) // spec.segment) > held:
+        if (wanted := pool.servers_for(least) // spec.segment) > held:
             needs = f"{words.count(wanted, 'segment')} of {spec.segment} servers"
             raise Refused(
                 "impossible", f"the job needs {needs} and the racks of {where} hold {held}{but}"
