@@ -21,7 +21,9 @@ def footprint_beside(scattered_jobs: int) -> list[float]:
     for number in range(scattered_jobs):
         request = Request(str(number), 64)
         job, belief = estimator.features(request), estimator.belief(request)
-        paths = network.router.expected(job.gbps, belief, np.arange(number, 32, 4), {})
+        paths = network.router.expected(
+            job.gbps, belief, np.arange(number, 32, 4), network.fabric.flows_per_pair, {}
+        )
         network.add(request.name, job, belief, paths, None)
     footprints.review(network.loads)
     return list(footprints.of(*stranger))

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.job import Outflows, Pattern, Report, Request
 from hocket.model.mesh import edges, mesh_of
+from hocket.model.plan import Placement
 from hocket.model.planning import (
     FlowsMeasured,
     JobAdopted,
@@ -159,7 +160,7 @@ def test_a_job_that_its_links_held_back_is_taken_to_be_faster_at_another_size_to
     estimator, first = new_estimator(one_spine(4, 4)), unknown("first", 8)
     held_back = replace(REPORT, sent_bytes=REPORT.sent_bytes / 4)  # 100 Gbit/s
     estimator.learn_profile(first, held_back, None, np.inf)
-    estimator.learn_speed(first, held_back, tuple(range(8)), limit_gbps=100.0)
+    estimator.learn_speed(first, held_back, Placement(tuple(range(8)), ()), limit_gbps=100.0)
     assert estimator.features(unknown("larger", 16)).gbps > 150
 
 

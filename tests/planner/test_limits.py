@@ -4,6 +4,7 @@ import pytest
 
 from hocket.model.job import Report, Request
 from hocket.model.mesh import Dimension
+from hocket.model.plan import Placement
 from hocket.model.planning import JobQueued
 from hocket.planner.policies import phased
 from hocket.planner.queueing.queue import LONGEST_FRONT, Queue
@@ -43,5 +44,5 @@ def test_a_speed_is_remembered_only_if_its_racks_can_be_told_apart(
     estimator, request = new_estimator(one_spine(racks, 1)), Request("a", 8 * racks, recipe="r")
     report = Report(100, 300.0, 3.0, 200.0, 200.0, 1e9)
     estimator.learn_profile(request, report, None, 1.0)
-    estimator.learn_speed(request, report, tuple(range(racks)), None)
+    estimator.learn_speed(request, report, Placement(tuple(range(racks)), ()), None)
     assert len(estimator.recipes.of(request).speeds) == remembered

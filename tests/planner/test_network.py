@@ -126,7 +126,9 @@ def test_a_job_too_large_to_pin_is_taken_to_load_its_racks_links_evenly(hash_kno
     cluster = Cluster.regular(13, 5, spines=4, routing="pinned", hash_known=hash_known)
     network, request = Network(cluster), sending("all", 65, "all_to_all", loop(500))
     belief = new_estimator(cluster).belief(request)
-    paths = network.router.chosen(LINK_GBPS, belief, np.arange(65), rate_known=True)
+    paths = network.router.chosen(
+        LINK_GBPS, belief, np.arange(65), network.fabric.flows_per_pair, rate_known=True
+    )
     shares = link_shares(replace(cluster, routing="sprayed"), range(65), request.mesh)
     sent = dict(enumerate(paths.route.sent.ravel() * cluster.link_gbps[0] / LINK_GBPS))
     assert not paths.pins and sent == pytest.approx(shares)
@@ -138,9 +140,22 @@ def test_under_an_unknown_hash_a_meeting_costs_its_chance() -> None:
     network, request = Network(cluster), sending("ring", 2, "ring", loop(500))
     estimator = new_estimator(cluster)
     job, belief = estimator.features(request), estimator.belief(request)
-    paths = network.router.expected(job.gbps, belief, np.array([0, 4]), {})
+    paths = network.router.expected(
+        job.gbps, belief, np.array([0, 4]), network.fabric.flows_per_pair, {}
+    )
     network.add("first", job, belief, paths, None)
     job = job._replace(run_s=0.0)
-    cost = cost_of(job, meet_in_rack(network.fabric, network.loads, job, belief.curves[0, 1], 0, 1))
+    cost = cost_of(
+        job,
+        meet_in_rack(
+            network.fabric,
+            network.loads,
+            job,
+            belief.curves[0, 1],
+            0,
+            1,
+            network.fabric.flows_per_pair,
+        ),
+    )
     slower = (1 - 0.75**2) * 0.45**2
     assert cost.suffered == pytest.approx(2 * slower / (1 + slower))

@@ -28,7 +28,9 @@ def sure_of(mesh: Mesh) -> Belief:
 
 
 def chosen(cluster: Cluster, mesh: Mesh, servers: list[int], rate_known: bool = True) -> Paths:
-    return Network(cluster).router.chosen(LINK_GBPS, sure_of(mesh), np.array(servers), rate_known)
+    return Network(cluster).router.chosen(
+        LINK_GBPS, sure_of(mesh), np.array(servers), cluster.flows_per_pair, rate_known
+    )
 
 
 @pytest.mark.parametrize("rate_known", [True, False])

@@ -20,7 +20,13 @@ HELD_GBPS = RACK_GBPS / (8 * 8 / 15)  # all-to-all, in two racks
 
 def inferred(*speeds: tuple[float, bytes, float]) -> tuple[Chances, float]:
     belief = belief_of({RING: 0.5, ALL_TO_ALL: 0.5}, 16, 0.0)
-    return infer(belief, tuple(SeenSpeed(50.0, *each) for each in speeds), RACK_GBPS, SERVER_GBPS)
+    return infer(
+        belief,
+        tuple(SeenSpeed(50.0, *each) for each in speeds),
+        RACK_GBPS,
+        SERVER_GBPS,
+        range(1, 2),
+    )
 
 
 def test_a_job_that_nothing_held_back_has_about_the_rate_that_was_seen() -> None:

@@ -5,9 +5,10 @@ from msgspec import Struct
 MOST_LAPS = 4  # jobs keep step if neither period is more than this many of their common beat
 
 
-class Placement(Struct, frozen=True, gc=False):
+class Placement(Struct, frozen=True, omit_defaults=True, gc=False):
     servers: tuple[int, ...]  # in order of node rank
     slots: tuple[int, ...]  # the accelerators held, the same on each of those servers
+    flows: int = 0  # between two of those servers; 0 for the cluster's `flows_per_pair`
 
 
 class Turns(Struct, frozen=True, gc=False):

@@ -44,7 +44,7 @@ def replay(
             playback.apply_faults()
         job = playback.index(event.job)
         if isinstance(event, Started):
-            playback.start(job, event.servers, event.checkpoint_s)
+            playback.start(job, event.servers, event.checkpoint_s, event.flows or 0)
         elif isinstance(event, Planned):
             playback.replan(job, event.plan)
         elif isinstance(event, Stopped):

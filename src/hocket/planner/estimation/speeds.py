@@ -25,7 +25,11 @@ FASTER = np.linspace(0, 2.4, 81)  # the rates that are considered, above the fas
 
 @lru_cache(maxsize=1024)
 def infer(
-    belief: Belief, speeds: tuple[SeenSpeed, ...], rack_gbps: float, server_gbps: float
+    belief: Belief,
+    speeds: tuple[SeenSpeed, ...],
+    rack_gbps: float,
+    server_gbps: float,
+    flow_counts: range,
 ) -> tuple[Chances, float]:
     """The chances and the median rate. Beforehand, every possible rate is as likely."""
     fastest = max(speed.gbps for speed in speeds)
@@ -34,8 +38,9 @@ def infer(
     joint = np.outer([*belief.chances.values()], np.exp(FASTER) * possible)  # [matrix, rate]
     for speed in speeds:
         seen = math.log(speed.gbps)
+        lumpiness = belief.lumpiness * math.sqrt(flow_counts[-1] / (speed.flows or flow_counts[0]))
         for row, matrix in zip(joint, belief.chances, strict=True):
-            limit, error = _limit(matrix, speed, belief.lumpiness, rack_gbps)
+            limit, error = _limit(matrix, speed, lumpiness, rack_gbps)
             unhindered = 0.5 * math.erfc((seen - limit) / error / math.sqrt(2)) + 1e-3
             held = (rates > seen) * (_normal(seen, limit, error) + STRAY)
             row *= _normal(rates, seen, MEASURED) * unhindered + held

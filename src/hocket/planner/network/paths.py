@@ -46,6 +46,10 @@ class Paths:
     exact: bool  # the route is the true one, not a stand-in for it
     timeable: bool  # it is exact, or even
 
+    @property
+    def flows_per_pair(self) -> int:
+        return self.flows.per_pair
+
     def is_like(self, other: "Paths") -> bool:
         tiers = zip(self.route.by_tier, other.route.by_tier, strict=True)
         same_load = all(np.allclose(one[1], two[1], rtol=0.1, atol=0.02) for one, two in tiers)
@@ -59,11 +63,11 @@ class Router:
     def __init__(self, edge: Tier, core: Tier) -> None:
         self._edge, self._core, self._fabric = edge, core, edge.fabric
 
-    def expected(self, gbps: float, belief: Belief, servers: Ints, pins: Pins) -> Paths:
-        """If the job has its likeliest matrix."""
-        fabric, flows = self._fabric, self._pinned(belief.likeliest, servers, pins)
+    def expected(self, gbps: float, belief: Belief, servers: Ints, each: int, pins: Pins) -> Paths:
+        """If the job has its likeliest matrix, and `each` flows a pair."""
+        fabric, flows = self._fabric, self._pinned(belief.likeliest, servers, each, pins)
         routed = self._has_one_path(servers) or fabric.hash_known or _mostly_set(flows)
-        even = not routed and self._is_even(belief.likeliest, servers)
+        even = not routed and self._is_even(belief.likeliest, servers, each)
         if even:
             flows = flows._replace(spine=np.where(flows.spine == UNSET, SPREAD, flows.spine))
         if not belief.is_sure:
@@ -75,15 +79,18 @@ class Router:
         """On the spines that were seen, if they were."""
         servers, racks = old.servers, self._fabric.rack_of[old.servers]
         flows = seen.at(racks[seen.source] != racks[seen.destination])
+        flows = flows._replace(per_pair=old.flows_per_pair)
         if self._has_one_path(servers) or not _mostly_set(flows):
-            return self.expected(gbps, belief, servers, old.pins)
+            return self.expected(gbps, belief, servers, old.flows_per_pair, old.pins)
         return Paths(servers, flows, self._route(gbps, flows, servers), old.pins, True, True)
 
     def redrawn(self, gbps: float, old: Paths) -> Paths:
         """At another rate, or on links of another size."""
         return replace(old, route=self._route(gbps, old.flows, old.servers))
 
-    def chosen(self, gbps: float, belief: Belief, servers: Ints, rate_known: bool) -> Paths:
+    def chosen(
+        self, gbps: float, belief: Belief, servers: Ints, each: int, rate_known: bool
+    ) -> Paths:
         """With spines named, where the fabric allows, for every matrix that the job may well have.
 
         Each flow goes where it loads the links least, so the result is no worse than a hash's.
@@ -92,14 +99,19 @@ class Router:
         how = PACK if rate_known and belief.is_sure else BALANCE
         is_steered = self._core.fabric.steering == CHOSEN and not self._has_one_path(servers)
         for matrix in _in_order_of_need(belief) if is_steered else ():
-            flows = self._pinned(matrix, servers, pins)
+            flows = self._pinned(matrix, servers, each, pins)
             new = flows.spine == UNSET
-            if pins and len(pins) + new.sum() // self._fabric.flows_per_pair > MOST_PINS:
+            if pins and len(pins) + new.sum() // each > MOST_PINS:
                 continue
             spines = self._route(gbps, flows, servers, how).spines[new]
-            by_pair = map(tuple, spines.reshape(-1, self._fabric.flows_per_pair).tolist())
+            by_pair = map(tuple, spines.reshape(-1, each).tolist())
             pins.update(zip(self._pairs(flows, servers, new), by_pair, strict=True))
-        return self.expected(gbps, belief, servers, pins)
+        return self.expected(gbps, belief, servers, each, pins)
+
+    def foresees(self, servers: Ints) -> bool:
+        """Whether the spines of flows between these servers are known before they run."""
+        is_steered = self._core.fabric.steering == CHOSEN
+        return is_steered or self._fabric.hash_known or self._has_one_path(servers)
 
     def _has_one_path(self, servers: Ints) -> bool:
         core = self._core.fabric
@@ -115,8 +127,8 @@ class Router:
     def _route(self, gbps: float, flows: Flows, servers: Ints, how: int = HASH) -> Route:
         return route(self._edge, self._core, gbps, flows, servers, how)
 
-    def _pinned(self, matrix: Matrix, servers: Ints, pins: Pins) -> Flows:
-        flows, each = flows_of(self._fabric, matrix, servers), self._fabric.flows_per_pair
+    def _pinned(self, matrix: Matrix, servers: Ints, each: int, pins: Pins) -> Flows:
+        flows = flows_of(self._fabric, matrix, servers, each)
         if pins:
             named = flows.spine == UNSET
             lists = (pins.get(pair) or (UNSET,) for pair in self._pairs(flows, servers, named))
@@ -124,15 +136,15 @@ class Router:
         return flows
 
     def _pairs(self, flows: Flows, servers: Ints, among: Flags) -> list[tuple[int, int]]:
-        each = self._fabric.flows_per_pair
+        each = flows.per_pair
         ends = (servers[end[among][::each]].tolist() for end in (flows.source, flows.destination))
         return list(zip(*ends, strict=True))
 
-    def _is_even(self, matrix: Matrix, servers: Ints) -> bool:
+    def _is_even(self, matrix: Matrix, servers: Ints, each: int) -> bool:
         """Judged by the rack that sends most, and by the pod that does."""
         for fabric in self._fabric, self._core.fabric:
             cuts = cuts_of(matrix, np.unique(fabric.rack_of[servers], return_inverse=True)[1])
-            flows, _, _ = flows_in(cuts[cuts[:, 0].argmax()], fabric.flows_per_pair)
+            flows, _, _ = flows_in(cuts[cuts[:, 0].argmax()], each)
             if len(cuts) > 1 and fabric.width > 1 and flows < MANY * fabric.width:
                 return False
         return True

@@ -104,7 +104,7 @@ def drafts_of(job: Features, offer: Offer, count: int) -> Iterator[tuple[Draft, 
             seen.add(pieces.tobytes())
             low, high = tiers[0].pieces(*cells[0]), tiers[-1].pieces(*cells[-1])
             high = high if offer.pods else high._replace(racks=high.racks[:0])
-            lost, fear = loss_of(job, tiers[0].tier, low, tiers[-1].tier, high)
+            lost, fear, _ = loss_of(job, tiers[0].tier, low, tiers[-1].tier, high)
             later = sum(tier.later[at].sum() for tier, at in chosen)
             blame = sum(tier.blame[at].sum() for tier, at in chosen)
             yield Draft(low.racks, low.taken, lost, later, fear), blame

@@ -85,7 +85,7 @@ def _begin_loop(state: State, job: int, now_ms: float) -> None:
     loop = state.loops[job]
     loop.began_ms = now_ms
     if loop.done == loop.loops:
-        unhindered_ms = loop.compute_ms + loop.burst_ms
+        unhindered_ms = loop.compute_ms + loop.burst_ms * loop.stretch
         made = loop.done + loop.lost
         mean_ms = state.totals[job].elapsed_ms / made if made else unhindered_ms
         state.bursts[job].phase = ENDING
@@ -110,7 +110,7 @@ def _begin_loop(state: State, job: int, now_ms: float) -> None:
 def _pass_gate(state: State, job: int, now_ms: float) -> bool:
     loop, pacing = state.loops[job], state.pacings[job]
     last_turn = pacing.last_turn
-    go_ms = _release_ms(pacing, now_ms, loop.compute_ms + loop.burst_ms)
+    go_ms = _release_ms(pacing, now_ms, loop.compute_ms + loop.burst_ms * loop.stretch)
     both_timed = min(last_turn, pacing.last_turn) != rule.NO_TURN
     loop.skipped = pacing.last_turn - last_turn - 1 if both_timed else 0
     if go_ms <= now_ms:
@@ -123,7 +123,7 @@ def _pass_gate(state: State, job: int, now_ms: float) -> bool:
 @inlined
 def _bucket_ms(state: State, job: int) -> float:
     loop = state.loops[job]
-    return float(loop.burst_ms * loop.wire_share / loop.buckets)
+    return float(loop.burst_ms * loop.stretch * loop.wire_share / loop.buckets)
 
 
 @inlined
@@ -135,7 +135,7 @@ def _bucket_sent(state: State, job: int, now_ms: float) -> None:
         _account_loop(state, job, now_ms, pause_ms)
         _begin_loop(state, job, now_ms + pause_ms)
         return
-    step_ms = (loop.burst_ms - _bucket_ms(state, job)) / (loop.buckets - 1)
+    step_ms = (loop.burst_ms * loop.stretch - _bucket_ms(state, job)) / (loop.buckets - 1)
     state.bursts[job].phase = BETWEEN_BUCKETS
     schedule(state, job, max(now_ms, loop.burst_began_ms + loop.buckets_sent * step_ms))
 
@@ -148,12 +148,14 @@ def _account_loop(state: State, job: int, now_ms: float, pause_ms: float) -> Non
     burst_ms = now_ms - loop.burst_began_ms
     bucket_ms = _bucket_ms(state, job)
     slowed_ms = bucket_ms / state.bursts[job].top_speed
-    alone_ms = max(loop.burst_ms - bucket_ms + slowed_ms, loop.buckets * slowed_ms)
+    stretched_ms = loop.burst_ms * loop.stretch
+    alone_ms = max(stretched_ms - bucket_ms + slowed_ms, loop.buckets * slowed_ms)
     loop.done += 1
 
     total.elapsed_ms += now_ms + pause_ms - loop.began_ms
     total.worth_ms += loop.compute_ms + loop.burst_ms
-    total.own_ms += alone_ms - loop.burst_ms
+    total.flows_ms += stretched_ms - loop.burst_ms
+    total.own_ms += alone_ms - stretched_ms
     total.collision_ms += burst_ms - alone_ms
     total.skip_ms += pause_ms + (hold_ms if loop.skipped else 0.0)
     total.padding_ms += 0.0 if loop.skipped else hold_ms

@@ -20,7 +20,7 @@ def _record(floats: str, integers: str = "") -> np.dtype[np.void]:
 # A job's loop, and how far it has got.
 LOOP = _record(
     "compute_ms burst_ms jitter correlation stall_ms later_compute_ms later_burst_ms last_share"
-    " wire_share noise began_ms at_gate_ms burst_began_ms saving_share slowness slow_ms",
+    " wire_share noise began_ms at_gate_ms burst_began_ms saving_share slowness slow_ms stretch",
     "buckets buckets_sent stall_every change_at loops done lost random skipped",
 )
 
@@ -45,7 +45,7 @@ EDGE = _record("load", "job link")
 # Where the time of a job's finished loops went. Worth is what they would have taken unhindered.
 # Lost is the part of that worth which faults undid.
 TOTAL = _record(
-    "elapsed_ms worth_ms own_ms collision_ms padding_ms skip_ms saving_ms slow_ms lost_ms"
+    "elapsed_ms worth_ms flows_ms own_ms collision_ms padding_ms skip_ms saving_ms slow_ms lost_ms"
 )
 
 # What a job's hosts have measured since they last reported.

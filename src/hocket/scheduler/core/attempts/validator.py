@@ -105,6 +105,8 @@ def objection(state: State, job: Job, placement: Placement) -> str | None:
                 return f"job {task.job} holds those slots on server {number}"
     if not cluster.keeps_segments(placement.servers, spec.segment):
         return "it splits a segment"
+    if placement.flows and placement.flows not in cluster.flow_counts:
+        return "it has more or fewer flows than the site allows"
     return None
 
 
