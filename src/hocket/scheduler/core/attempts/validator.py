@@ -221,7 +221,8 @@ def _objection_to_stop(state: State, job: Job) -> str | None:
         return "its user or the site does not allow that"
     if stop_proposals.is_too_late(state, job):
         return "it is ending already"
-    if ledger.uptime_s - job.latest.placed_uptime_s < ledger.cluster.min_run_s - CLOCK_SLACK_S:
+    spared_s = ledger.cluster.spared_s(is_first_attempt=job.attempt == 1)
+    if ledger.uptime_s - job.latest.placed_uptime_s < spared_s - CLOCK_SLACK_S:
         return "it has only just started"
     return None
 

@@ -311,4 +311,5 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             memory_gib=spec.memory_gib or 0.0,
             sorted_ranks=spec.sorted_ranks,
             segment=spec.segment,
+            is_first_attempt=self.attempt == self.is_placed,
         )
