@@ -7,10 +7,18 @@ import json
 from pathlib import Path
 from statistics import median
 
-from bench.runs import losses_text, median_losses, middle_and_range, parser, run_all, workload_for
+from bench.runs import (
+    losses_text,
+    median_losses,
+    middle_and_range,
+    parser,
+    run_all,
+    within,
+    workload_for,
+)
 from hocket.cli.output import print_table
 from hocket.sim import SimulatedPolicy
-from hocket.sim.policies import slurm_settings, tuned_slurm
+from hocket.sim.policies import settings_for, tuned_slurm
 from hocket.sim.score import guard_breaches, guard_use, median_of
 from hocket.sim.simulation import Summary
 
@@ -52,8 +60,8 @@ def row(runs: list[Summary], best_fit: list[Summary]) -> list[str]:
 def main() -> None:
     options = parser(__doc__, WORKLOADS, 5, POLICIES).parse_args()
     stops = not options.no_stops
-    pods = any(workload_for(name, 0).cluster.pod_of for name in options.workloads)
-    settings = slurm_settings(stops, pods=pods)
+    workloads = (workload_for(each, 0) for name in options.workloads for each in within(name))
+    settings = [s for w in workloads for s in settings_for(w if stops else w.without_stops())]
     table = run_all(options, dict.fromkeys([*options.policies, *settings]))
 
     result: dict[str, dict[str, object]] = {}

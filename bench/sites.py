@@ -23,7 +23,7 @@ from hocket.cli.output import note, print_table
 from hocket.sim import SimulatedPolicy
 from hocket.sim.comparison import Standing
 from hocket.sim.limit import goodput_limit, loss_won_back
-from hocket.sim.policies import slurm_settings, tuned_slurm
+from hocket.sim.policies import settings_for, tuned_slurm
 from hocket.sim.simulation import Summary, simulate
 from hocket.sim.sites import HELD_OUT_SEED
 from hocket.sim.workload import Workload
@@ -112,8 +112,7 @@ def run_sites(options: argparse.Namespace, names: list[str], pool: Executor) -> 
     runs: dict[str, dict[Mode, list[Future[Summary]]]] = {name: {} for name in names}
     limits = {name: pool.submit(limit_of, options, name) for name in names}
     for name in names:
-        has_pods = bool(workload_for(name, 0).cluster.pod_of)
-        for mode in *ours, *map(Mode, slurm_settings(stops=True, pods=has_pods)):
+        for mode in *ours, *map(Mode, settings_for(workload_for(name, 0))):
             runs[name][mode] = [
                 pool.submit(run_once, options, name, mode, seed) for seed in seeds_of(options)
             ]

@@ -4,7 +4,7 @@ import textwrap
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar, get_args
+from typing import TYPE_CHECKING, Annotated, TypeVar, cast, get_args
 
 import typer
 from msgspec import Struct, structs
@@ -47,7 +47,9 @@ def simulate(
     out: Annotated[
         Path | None, typer.Option(help="A folder for events.jsonl and summary.json.")
     ] = None,
-    policy: Annotated[SimulatedPolicy, typer.Option(help="Who decides.")] = "hocket",
+    name: Annotated[
+        str, typer.Option("--policy", help="Who decides: hocket, best-fit, tidy+flows+ranges, ...")
+    ] = "hocket",
     seed: Seed = 0,
     stride: Stride = DEFAULT_STRIDE,
     stops: Stops = True,
@@ -58,6 +60,7 @@ def simulate(
     """Simulate a workload under one policy, burst by burst."""
     from hocket.sim import simulation
 
+    policy = _policy(name)
     loaded = _load(folder, stops, checkpoint_s, seed if draw_faults else None)
     if out:
         out.mkdir(parents=True, exist_ok=True)
@@ -100,12 +103,10 @@ def compare(
     from hocket.sim.report import report_html
     from hocket.sim.workload import ASSUMPTIONS_FILE
 
-    known = get_args(SimulatedPolicy)
-    if unknown := set(policies or ()).difference(known):
-        raise typer.BadParameter(f"{min(unknown)} is not a policy; there are {', '.join(known)}")
+    named = sorted(map(_policy, policies or ()), key=_place_of)
     loaded = _load(folder, stops, checkpoint_s, seed if draw_faults else None)
     usual = [policy for policy in COMPARED if loaded.has_stops or policy != "hocket-no-stops"]
-    chosen = [policy for policy in known if policy in policies] if policies else usual
+    chosen = list(dict.fromkeys(named)) or usual
     notes = folder / ASSUMPTIONS_FILE
     assumptions = notes.read_text(encoding="utf-8") if notes.exists() else ""
     logged_wait = load_logged_wait(folder)
@@ -215,6 +216,20 @@ def faults(
     loaded = load_workload(folder, gets_faults=True)
     write_lines(path, drawn := draw_faults(loaded.cluster, loaded.to_s, seed, rate))
     note(f"Wrote {len(drawn):,} faults to {path}.")
+
+
+def _policy(name: str) -> SimulatedPolicy:
+    from hocket.sim.policies import without_levers
+
+    if without_levers(name) not in (known := get_args(SimulatedPolicy)):
+        raise typer.BadParameter(f"{name} is not a policy; there are {', '.join(known)}")
+    return cast(SimulatedPolicy, name)
+
+
+def _place_of(policy: SimulatedPolicy) -> int:
+    from hocket.sim.policies import without_levers
+
+    return get_args(SimulatedPolicy).index(without_levers(policy))
 
 
 def _load(

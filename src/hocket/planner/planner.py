@@ -1,5 +1,6 @@
 """What every policy shares: the facts it has been told, and the way it is driven."""
 
+import math
 from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Container, Hashable, Iterable, Iterator, Mapping
@@ -173,7 +174,7 @@ class Planner(ABC):
             return self._why_running(self.running[name]) if name in self.running else None
         if not self.within_quota(request):
             return Waiting("quota")
-        has_room = self.slots.has_room_for(request)
+        has_room = self.slots.has_room_for(request := request.least)
         why = self._why_waiting(request) if has_room else self._why_no_room(request)
         return replace(why, too_small=len(request.too_small))
 
@@ -191,21 +192,21 @@ class Planner(ABC):
 
     def within_quota(self, request: Request, claimed: int = 0) -> bool:
         """`claimed` is how much of the quota is kept for the tenant's other waiting jobs."""
-        quota = self._quotas.get(request.tenant)
-        return quota is None or self.held[request.tenant] + claimed + request.accelerators <= quota
+        return claimed + request.fewest <= self._quota_left(request.tenant)
+
+    def _quota_left(self, tenant: str) -> float:
+        return self._quotas.get(tenant, math.inf) - self.held[tenant]
 
     def _after_the_promised(self, front: Iterable[Request], now_s: float) -> list[Request]:
         """Those that could fit. Within a priority, one that has been first stays ahead."""
         slots, returning = self.slots, self._promises.returning(now_s)
         most = (slots.largest + len(returning)) * slots.width
         fitting = {
-            each.name: each
+            each.name: each.up_to(slots.most_ever(each, returning) if _is_fussy(each) else most)
+            if each.min_accelerators
+            else each
             for each in (*self._promises.promised(self.queue), *front)
-            if (
-                slots.could_hold(each, returning)
-                if each.is_restricted or each.segment > 1
-                else each.accelerators <= most
-            )
+            if (slots.could_hold(each, returning) if _is_fussy(each) else each.fewest <= most)
         }
         return sorted(fitting.values(), key=lambda each: (-each.priority, slots.is_choosy(each)))
 
@@ -220,26 +221,26 @@ class Planner(ABC):
         return self._could_fit(request) and self.within_quota(request)
 
     def _could_fit(self, request: Request) -> bool:
-        if request.is_restricted or request.segment > 1:
+        if _is_fussy(request):
             return self.slots.could_hold(request)
         return self._is_small_enough(request)
 
     def _quota_could_hold(self, request: Request) -> bool:
-        return request.accelerators <= self.site_quotas.get(request.tenant, request.accelerators)
+        return request.fewest <= self.site_quotas.get(request.tenant, request.fewest)
 
     def _is_small_enough(self, request: Request) -> bool:
         """Its exclusions aside, which are too slow to read for every job in the queue."""
-        return request.accelerators <= self.slots.largest * self.slots.width
+        return request.fewest <= self.slots.largest * self.slots.width
 
     def _wants(self, now_s: float) -> dict[Hashable, Want]:
         """The servers that would keep a promise, start a job now, or let it be first."""
         slots, queue, wants = self.slots, self.queue, dict[Hashable, Want]()
         for job in self._promises.promised(queue):
             in_time = whole_segments(self._promises.free_in_time(job, now_s), job.segment)
-            wants[job.name] = Want(in_time, slots.servers_for(job.accelerators))
+            wants[job.name] = Want(in_time, slots.servers_for(job.fewest))
         for user in queue.users:
             for job in queue.front(SEEKING_DEPTH, LONGEST_FRONT // len(queue.users), user):
-                servers, barred = slots.servers_for(job.accelerators), slots.barred(job)
+                servers, barred = slots.servers_for(job.fewest), slots.barred(job)
                 if servers > 1 and ("idle", kind := (servers, barred, job.segment)) not in wants:
                     idle = whole_segments(slots.idle_counts_but(barred), job.segment)
                     usable = whole_segments(slots.usable_counts_but(barred), job.segment)
@@ -273,10 +274,11 @@ class Planner(ABC):
             tenant = request.tenant
             if tenant not in self._quotas:
                 yield request
-            elif request.accelerators <= self._quotas[tenant]:
-                if self.within_quota(request, claimed[tenant]):
-                    yield request
-                claimed[tenant] += request.accelerators * self.claims_quota(request)
+            elif request.fewest <= self._quotas[tenant]:
+                capped = request.up_to(self._quota_left(tenant) - claimed[tenant])
+                if self.within_quota(capped, claimed[tenant]):
+                    yield capped
+                claimed[tenant] += capped.accelerators * self.claims_quota(capped.least)
 
     def _why_no_room(self, request: Request) -> Waiting:
         return Waiting("slots")
@@ -295,3 +297,8 @@ class Planner(ABC):
         self._promises.take(job.placement, job.request.killed_s(job.started_s))
         self.running[job.request.name] = job
         self.held[job.request.tenant] += job.request.accelerators
+
+
+def _is_fussy(request: Request) -> bool:
+    """Whether it matters to a job which servers there are, and not only how many."""
+    return request.is_restricted or request.segment > 1

@@ -12,7 +12,7 @@ from msgspec import Struct
 from hocket.sim import SimulatedPolicy
 from hocket.sim.limit import goodput_limit, loss_won_back
 from hocket.sim.playback import Playback
-from hocket.sim.policies import slurm_settings, tuned_slurm
+from hocket.sim.policies import settings_for, tuned_slurm
 from hocket.sim.score import Wait, guard_breaches, guard_use, median_of, slowdowns
 from hocket.sim.simulation import Summary, simulate
 from hocket.sim.workload import Workload
@@ -74,10 +74,7 @@ def compare(
 
     On a cluster that is not full, Slurm is tuned for efficiency instead of goodput.
     """
-    settings = slurm_settings(
-        workload.has_stops, workload.faults is not None, bool(workload.cluster.pod_of)
-    )
-    everyone = dict.fromkeys([*policies, *settings])
+    everyone = dict.fromkeys([*policies, *settings_for(workload)])
     processes = min(len(everyone) * len(seeds), len(os.sched_getaffinity(0)))
     with ProcessPoolExecutor(processes, get_context("spawn")) as pool:
         runs = {

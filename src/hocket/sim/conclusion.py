@@ -6,7 +6,7 @@ from statistics import median
 
 from hocket.sim import SimulatedPolicy
 from hocket.sim.comparison import BUSY, Comparison, Standing
-from hocket.sim.policies import BY_RACKS, EXPEDITE, plain_of
+from hocket.sim.policies import BY_RACKS, EXPEDITE, FLOWS, RANGES, plain_of
 from hocket.sim.score import Score, Wait
 
 HOUR_S = 3600
@@ -95,9 +95,13 @@ def terms(comparison: Comparison) -> dict[str, str]:
 
 
 def _meaning(policy: SimulatedPolicy) -> str:
-    racks = ". In one pod it also seeks the fewest racks" * policy.endswith(BY_RACKS)
-    expedite = ". A failed job keeps its sound servers" * policy.endswith(EXPEDITE)
-    return POLICIES[plain_of(policy)] + racks + expedite
+    further = {
+        BY_RACKS: "In one pod it also seeks the fewest racks",
+        EXPEDITE: "A failed job keeps its sound servers",
+        FLOWS: "Every job that leaves a rack has the most flows",
+        RANGES: "A job with a range of sizes takes as many servers as are idle",
+    }
+    return ". ".join([POLICIES[plain_of(policy)], *(further[k] for k in further if k in policy)])
 
 
 def _sentences(comparison: Comparison) -> Iterator[str]:

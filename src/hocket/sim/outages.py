@@ -67,12 +67,13 @@ def held_after_hits(playback: Playback) -> tuple[float, float, float]:
     for job, attempts in zip(workload.jobs, playback.attempts, strict=True):
         for hit in (attempt for attempt in attempts if attempt.is_hit):
             since_s, until_s = max(hit.hit_s, from_s), min(hit.released_s, to_s)
-            stalled_s += job.accelerators * max(0.0, until_s - since_s)
+            stalled_s += job.accelerators * hit.scale * max(0.0, until_s - since_s)
             out_s = playback.hardware.out_s(hit.servers, since_s, until_s)
-            broken_s += job.accelerators / len(hit.servers) * out_s
+            broken_s += job.accelerators * hit.scale / len(hit.servers) * out_s
         for restart in (later for earlier, later in pairwise(attempts) if earlier.is_hit):
             until_s = min(restart.loaded_s, restart.halted_s, to_s)
-            loading_s += job.accelerators * max(0.0, until_s - max(restart.started_s, from_s))
+            held = job.accelerators * restart.scale
+            loading_s += held * max(0.0, until_s - max(restart.started_s, from_s))
     return stalled_s, broken_s, loading_s
 
 

@@ -4,6 +4,8 @@ from collections.abc import Callable, Mapping
 from operator import attrgetter
 from typing import cast
 
+from msgspec.structs import replace
+
 from hocket.model.cluster import Cluster
 from hocket.model.planning import Policy
 from hocket.planner.planner import Planner
@@ -14,6 +16,7 @@ from hocket.planner.policies.switches import Switches, Tidy
 from hocket.sim import SimulatedPolicy
 from hocket.sim.expedite import ExpeditedBestFit, ExpeditedSwitches, ExpeditedTidy
 from hocket.sim.score import Score, guard_use
+from hocket.sim.workload import Workload
 
 _PATIENT: dict[SimulatedPolicy, tuple[type[Switches], float]] = {  # and for how many hours
     "switches-1h": (Switches, 1),
@@ -25,6 +28,7 @@ _PATIENT: dict[SimulatedPolicy, tuple[type[Switches], float]] = {  # and for how
 }
 _NESTED: dict[SimulatedPolicy, type[Nested]] = {"nested": Nested, "block": Block}
 EXPEDITE, BY_RACKS = "-expedite", "-racks"
+FLOWS, RANGES = "+flows", "+ranges"  # the levers that may follow a baseline's name
 _EXPEDITED: dict[type[Switches], type[Switches]] = {
     Switches: ExpeditedSwitches,
     Tidy: ExpeditedTidy,
@@ -33,11 +37,25 @@ _SAME_PLANNER: dict[SimulatedPolicy, Policy] = {"ideal": "best-fit", "hocket-no-
 
 
 def plain_of(policy: SimulatedPolicy) -> SimulatedPolicy:
-    return cast(SimulatedPolicy, policy.removesuffix(EXPEDITE).removesuffix(BY_RACKS))
+    plain = without_levers(policy).removesuffix(EXPEDITE).removesuffix(BY_RACKS)
+    return cast(SimulatedPolicy, plain)
+
+
+def without_levers(policy: str) -> SimulatedPolicy:
+    return cast(SimulatedPolicy, policy.removesuffix(RANGES).removesuffix(FLOWS))
+
+
+def as_run_by(policy: SimulatedPolicy, workload: Workload) -> Workload:
+    """A baseline has only the levers that it names. It sees no traffic, so it never stops early."""
+    if policy.startswith("hocket"):
+        return workload
+    cluster = replace(workload.cluster, early_stop=False)
+    return replace(workload if RANGES in policy else workload.without_ranges(), cluster=cluster)
 
 
 def planner_for(policy: SimulatedPolicy, cluster: Cluster, seed: int) -> Planner:
     planner: Planner
+    policy = without_levers(policy)
     plain, by_racks = plain_of(policy), policy.endswith(BY_RACKS)
     if plain in _PATIENT:
         kind, hours = _PATIENT[plain]
@@ -65,12 +83,22 @@ def slurm_settings(stops: bool, faults: bool = False, pods: bool = False) -> lis
     return cast(list[SimulatedPolicy], names + expedited)
 
 
+def settings_for(workload: Workload) -> list[SimulatedPolicy]:
+    """Each also with every choice of the workload's levers that could make a difference."""
+    cluster, levers = workload.cluster, [""]
+    if any(job.min_accelerators for job in workload.jobs):
+        levers += [each + RANGES for each in levers]
+    names = slurm_settings(workload.has_stops, workload.faults is not None, bool(cluster.pod_of))
+    return [cast(SimulatedPolicy, name + each) for each in levers for name in names]
+
+
 def tuned_slurm(
     scores: Mapping[SimulatedPolicy, Score],
     stops: bool,
     merit: Callable[[Score], float] = attrgetter("goodput"),
 ) -> SimulatedPolicy:
     """The best setting, with hindsight, among those that keep the guard."""
-    settings = filter(scores.__contains__, slurm_settings(stops, faults=True, pods=True))
+    names = slurm_settings(stops, faults=True, pods=True)
+    settings = (each for name in names for each in scores if without_levers(each) == name)
     fair = (s for s in settings if guard_use(scores[s], scores["best-fit"]) <= 1)
     return max(fair, key=lambda setting: merit(scores[setting]))

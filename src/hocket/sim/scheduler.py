@@ -93,6 +93,8 @@ class Scheduler:
         self._requests[job_id] = request
         spec = JobSpec(("simulated",), request.accelerators, tenant=request.tenant, restarts=1)
         spec = replace(spec, segment=request.segment)
+        if fewest := request.min_accelerators:
+            spec = replace(spec, min_accelerators=fewest, size_step=request.size_step)
         if request.stoppable:
             spec = replace(spec, stoppable=True, checkpoint="/simulated")
         state.ledger.accounts.setdefault(user, Account()).spent.setdefault(spec.tenant, Spent())
@@ -266,9 +268,14 @@ class Scheduler:
     def _named(self, fact: Fact) -> Fact:
         if isinstance(fact, JobQueued | JobAdopted | ServersKept):
             now = fact.request
-            asked = self._requests[now.name]
+            asked = self._requests[now.name].at_size(now.accelerators)
             request = replace(
-                asked, stoppable=now.stoppable, ran_s=now.ran_s, stops=now.stops, avoid=now.avoid
+                asked,
+                stoppable=now.stoppable,
+                ran_s=now.ran_s,
+                stops=now.stops,
+                avoid=now.avoid,
+                is_first_attempt=now.is_first_attempt,
             )
             return replace(fact, request=request)
         job = getattr(fact, "job", None)

@@ -30,7 +30,7 @@ def next_start(
 ) -> tuple[Request, list[int]] | None:
     """The foremost of these jobs that has room and cannot put the first off, with its servers."""
     strict = promise and replace(promise, overdue_s=promise.now_s)
-    for job in filter(slots.has_room_for, jobs):
+    for job in filter(slots.has_room_for, map(slots.fitted, jobs)):
         closed, wanted = slots.avoided(job), slots.servers_for(job.accelerators)
         shared = strict.shared_for(job) if strict else slots.shared_with_room(job.accelerators)
         for server in filterfalse(closed.__contains__, shared):

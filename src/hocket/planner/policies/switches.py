@@ -52,7 +52,7 @@ class Switches(Nested):
         return decisions
 
     def _look(self, now_s: float) -> list[Request]:
-        front = self._front(BACKFILL_DEPTH)
+        front = list(map(self._taken, self._front(BACKFILL_DEPTH)))
         self._seen_s = {request.name: self._seen_s.get(request.name, now_s) for request in front}
         return front
 
@@ -90,7 +90,7 @@ class Tidy(Switches):
             return []
         decisions: list[Decision] = []
         owed, self._room_for = self.queue.get(self._room_for or ""), None
-        if owed and self._largest_compact([owed]):
+        if owed and self._largest_compact([owed := self._taken(owed)]):
             decisions += self.start(owed, now_s)
         decisions += super().decide(now_s)
         front = self._look(now_s)

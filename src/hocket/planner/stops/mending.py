@@ -46,7 +46,11 @@ class Mender:
 
     def starts(self) -> Iterator[Choice]:
         """The highest priority first, and then the largest job, whose wait idles most."""
-        entries = filter(None, map(self._window.get, self._rooms.kept))
+        entries = (
+            self._window.up_to(entry, len(self._rooms.servers_of(name)))
+            for name in self._rooms.kept
+            if (entry := self._window.get(name))
+        )
         self._most_effort = self._window.effort + EFFORT
         self._promise = self._selector.review() if self._rooms.kept else None
         for entry in sorted(entries, key=lambda each: (-each.request.priority, -each.servers)):
@@ -58,7 +62,7 @@ class Mender:
         name, servers = entry.request.name, self._rooms.servers_of(entry.request.name)
         vacant = self._rooms.vacancies(name, self._window.avoided(entry))
         sound = [server for rank, server in enumerate(servers) if rank not in vacant]
-        if not self._is_allowed(entry, sound):
+        if entry.servers != len(servers) or not self._is_allowed(entry, sound):
             self._rooms.give_up(name)
         elif vacant:
             return self._fill(entry, sound, vacant)
