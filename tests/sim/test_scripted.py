@@ -74,7 +74,7 @@ def test_a_stop_worked_out_by_hand() -> None:
     assert [fact for fact in planner.facts if isinstance(fact, JobQueued | JobGone)] == [
         JobQueued(JOB.request(CLUSTER)),
         JobGone("a", 1830, finished=False),
-        JobQueued(replace(JOB.request(CLUSTER), ran_s=1800, stops=1)),
+        JobQueued(replace(JOB.request(CLUSTER), ran_s=1800, stops=1, is_first_attempt=False)),
         JobGone("a", 3160),
     ]
     replayed = replay(WORKLOAD, result.playback.events)

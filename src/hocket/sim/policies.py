@@ -50,6 +50,8 @@ def as_run_by(policy: SimulatedPolicy, workload: Workload) -> Workload:
     if policy.startswith("hocket"):
         return workload
     cluster = replace(workload.cluster, early_stop=False)
+    if FLOWS not in policy:
+        cluster = replace(cluster, most_flows_per_pair=0)
     return replace(workload if RANGES in policy else workload.without_ranges(), cluster=cluster)
 
 
@@ -86,6 +88,8 @@ def slurm_settings(stops: bool, faults: bool = False, pods: bool = False) -> lis
 def settings_for(workload: Workload) -> list[SimulatedPolicy]:
     """Each also with every choice of the workload's levers that could make a difference."""
     cluster, levers = workload.cluster, [""]
+    if len(cluster.flow_counts) > 1 and cluster.spines > 1:
+        levers.append(FLOWS)
     if any(job.min_accelerators for job in workload.jobs):
         levers += [each + RANGES for each in levers]
     names = slurm_settings(workload.has_stops, workload.faults is not None, bool(cluster.pod_of))
