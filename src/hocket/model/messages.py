@@ -86,7 +86,7 @@ class Peer(Struct, frozen=True, array_like=True, gc=False):
 
     server: int
     address: str
-    port: int  # its agent's `first_port` plus the job's lowest slot
+    port: int  # its agent's `first_port` plus the job's lowest slot, or its seat
     rack: int = 0
     pod: int = 0
     ipv4: str = ""  # if `address` is a name, and its agent has looked that up
@@ -110,6 +110,7 @@ class Holding(Struct, frozen=True, array_like=True, gc=False):
     node_rank: Natural | None = (
         None  # so that its steps can be reached; none: of an earlier release
     )
+    meeting: Meeting | None = None  # of a CPU job; `Status.meeting` has a training's
 
 
 class SaveAdvice(Struct, frozen=True, array_like=True, gc=False):
@@ -156,6 +157,17 @@ class Launch(Struct, frozen=True, gc=False):
     first_loops_within_s: float = (
         0.0  # with no progress for so long before it loops, it has stalled
     )
+    seat: int = 0  # in place of slots, if it has no accelerators; see `resources.SEATS`
+
+    @property
+    def places(self) -> tuple[int, ...]:
+        """What no other task on its server has at the same time."""
+        return self.slots or (self.seat,)
+
+    @property
+    def is_beside_trainings(self) -> bool:
+        """Whether it is a CPU job on a server that has accelerators."""
+        return bool(self.size.slots) and not self.slots
 
     def open_paths(self, peer: Peer) -> tuple[int, ...]:
         """The paths to a peer that are left by the detours. Empty if they need no care."""
@@ -197,7 +209,8 @@ class Launch(Struct, frozen=True, gc=False):
 
     @property
     def holding(self) -> Holding:
-        return Holding(self.job, self.spec.tenant, self.user, len(self.slots), self.node_rank)
+        whose, meeting = (self.spec.tenant, self.user), None if self.slots else self.meeting
+        return Holding(self.job, *whose, len(self.slots), self.node_rank, meeting)
 
     @property
     def meeting(self) -> Meeting | None:

@@ -240,6 +240,8 @@ class Waiting(Struct, frozen=True, tag=True):
         "fit",  # the free slots would lose `loss` of its time, so it waits for better ones
         "stops",  # other jobs are saving checkpoints, to leave it their servers
         "quota",  # its tenant holds all that it may, counting its jobs that go first
+        "cores",  # it has no accelerators, and other such jobs hold the cores or memory
+        "trainings",  # likewise, but trainings leave too little on the servers that it may use
     ]
     behind: str | None = None
     loss: float | None = None

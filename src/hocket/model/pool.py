@@ -9,7 +9,7 @@ from hocket.model import words
 DEFAULT_POOL = "default"  # the name of the only pool, where a site has given it none
 MOST_POOLS = 32
 
-Width = Annotated[int, Meta(ge=1, le=64)]
+Width = Annotated[int, Meta(ge=0, le=64)]
 ServerGbps = Annotated[float, Meta(gt=0, le=1e9)]
 Cores = Annotated[int, Meta(ge=0, le=100_000)]
 MemoryGib = Annotated[float, Meta(ge=0, le=1e6)]
@@ -29,7 +29,9 @@ class Pool(Struct, frozen=True, gc=False):
     def description(self) -> str:
         """Such as "8 H100 accelerators, 112 cores, 2,048 GiB and 400 Gbit/s"."""
         parts = (
-            words.count(self.accelerators_per_server, f"{self.accelerator} accelerator".lstrip()),
+            words.count(self.accelerators_per_server, f"{self.accelerator} accelerator".lstrip())
+            if self.accelerators_per_server
+            else "no accelerators",
             self.cores_per_server and words.count(self.cores_per_server, "core"),
             self.memory_gib and f"{self.memory_gib:,g} GiB",
             words.rate(self.server_gbps),

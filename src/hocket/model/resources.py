@@ -2,10 +2,16 @@
 
 The planner counts only slots. So a job that asks for more than its accelerators' share reserves as
 many slots as cover what it asks, and no server can be oversubscribed, wherever its jobs are put.
+
+A *CPU job* has no accelerators, and so no slots. It gets cores and memory that no other job holds.
+A training holds what it asks for. If it names no amount, it may use its whole share, but holds only
+seven eighths. The last eighth of a server is its *margin*: a training comes first there, but ends
+no CPU job to have it. A CPU job that cannot run again keeps to the margin, if it is small enough.
 """
 
 import math
-from typing import Annotated, Literal
+from collections.abc import Iterable
+from typing import Annotated, Literal, NamedTuple
 
 from msgspec import Meta, Struct
 
@@ -14,7 +20,26 @@ from hocket.model.spec import JobSpec, Line
 
 Limit = Literal["cores", "memory", "devices"]
 
+# A CPU job's task has one of these numbers in place of a slot's, for its ports and its agent's
+# records. They lie where none of those ports is a slot's or a gang's.
+SEATS = range(664, 792)
+
 _ROUNDING = 1e-9
+_PLENTY = 1 << 40  # of what is not known
+
+
+class Amount(NamedTuple):
+    """In whole numbers, so that the planner and the validator agree on every sum."""
+
+    cores: int
+    memory_mib: int
+
+    @classmethod
+    def total(cls, amounts: Iterable["Amount"]) -> "Amount":
+        return cls(*map(sum, zip((0, 0), *amounts, strict=True)))
+
+    def fits(self, room: "Amount") -> bool:
+        return self.cores <= room.cores and self.memory_mib <= room.memory_mib
 
 
 class ServerSize(Struct, frozen=True, array_like=True, gc=False):
@@ -49,15 +74,42 @@ class ServerSize(Struct, frozen=True, array_like=True, gc=False):
 
     def holds(self, cores: int, memory_gib: float) -> bool:
         """Whether a job that asks for so much fits, given all the slots."""
-        by_memory = self.memory_gib and memory_gib / self.memory_gib * self.slots
-        return cores <= (self.cores or cores) and by_memory - _ROUNDING <= self.slots
+        slots = self.slots or 1
+        by_memory = self.memory_gib and memory_gib / self.memory_gib * slots
+        return cores <= (self.cores or cores) and by_memory - _ROUNDING <= slots
 
     def cores_of(self, spec: JobSpec, slots: int) -> int:
         """What a job that holds so many slots gets on this server."""
+        if not slots:
+            return spec.cores or 1
         return spec.cores or (self.cores and max(1, self.cores * slots // self.slots))
 
     def memory_of(self, spec: JobSpec, slots: int) -> float:
+        if not slots:
+            return spec.memory_gib or self.held(spec.cores or 0, 0.0, 0).memory_mib / 1024
         return spec.memory_gib or self.memory_gib * slots / self.slots
+
+    def held(self, cores: int, memory_gib: float, slots: int) -> Amount:
+        """What no other job is given, if one has so many slots and asks for this, or for 0."""
+        has_mib, memory_mib = int(self.memory_gib * 1024), int(memory_gib * 1024)
+        if not slots:
+            cores = cores or 1
+            return Amount(cores, memory_mib or (self.cores and has_mib * cores // self.cores))
+        part, parts = 7 * slots, 8 * self.slots
+        return Amount(cores or self.cores * part // parts, memory_mib or has_mib * part // parts)
+
+    @property
+    def whole(self) -> Amount:
+        return Amount(self.cores or _PLENTY, int(self.memory_gib * 1024) or _PLENTY)
+
+    @property
+    def margin(self) -> Amount:
+        """All of a server that has no accelerators."""
+        whole, held = self.whole, self.held(0, 0.0, self.slots) if self.slots else Amount(0, 0)
+        return Amount(whole.cores - held.cores, whole.memory_mib - held.memory_mib)
+
+    def keeps_to_margin(self, held: Amount, may_run_again: bool) -> bool:
+        return not may_run_again and held.fits(self.margin)
 
 
 class Machine(Struct, frozen=True, omit_defaults=True, gc=False):

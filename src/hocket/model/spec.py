@@ -89,7 +89,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     """A job. To stop it, Hocket sends `warning_signal`, and SIGKILL `grace_s` later."""
 
     command: Annotated[tuple[Text, ...], Meta(min_length=1, max_length=1024)]
-    accelerators: Count = 1  # up to one server's worth, or a whole number of servers
+    # None at all, up to one server's worth, or a whole number of servers.
+    accelerators: Annotated[int, Meta(ge=0, le=1_000_000)] = 1
     name: Line = ""
     process_per: ProcessPer = "auto"  # a server if the command is a launcher, else an accelerator
     env: Annotated[dict[Variable, Text], Meta(max_length=512)] = {}  # set on purpose, and shown
@@ -134,7 +135,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     dependency: Annotated[str, Meta(max_length=8192)] | None = None  # such as "afterok:12:13_4"
     hold: bool = False  # it is submitted on hold, and waits for its user to release it
     interactive: Interactive | None = None  # none: its output goes to its log
-    cores: Count | None = None  # on each of its servers; none: its accelerators' share
+    cores: Count | None = None  # on each of its servers; none: its accelerators' share, or one
     memory_gib: Annotated[float, Meta(ge=1 / 64, le=1e6)] | None = None  # likewise
     image: Image | None = None  # it runs in a container of this, by the site's runtime
     batch: Batch | None = None  # a Slurm script, which runs in place of the command
@@ -147,12 +148,14 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     segment: Count = 1  # each run of this many servers, in rank order, must lie in one rack
     min_accelerators: Count | None = None  # any attempt may have so few; see `size_range`
     size_step: Count | None = None  # accelerators between two sizes; none: a server, or a replica
+    servers: Count = 1  # of a job with no accelerators; another's follow from those
 
     def __post_init__(self) -> None:
         """Only what is quick, since it runs whenever a spec is decoded or changed."""
         if not (self.command and self.command[0]):
             raise ValueError("the command is empty")
         self._check_interactive()
+        self._check_servers()
         if self.restart_if_hung and not self.restarts:
             raise ValueError("to be restarted if it hangs, a job must allow some restarts")
         if (self.checkpoint or self.requeue_at_limit) and not self.stoppable:
@@ -185,6 +188,13 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
             parse_array(self.array)
         if self.dependency is not None:
             parse_dependencies(self.dependency)
+
+    def _check_servers(self) -> None:
+        if self.accelerators:
+            if self.servers > 1:
+                raise ValueError("only a job with no accelerators names its number of servers")
+        elif self.mesh is not None or self.pattern or self.stages > 1 or self.segment > 1:
+            raise ValueError("a job with no accelerators has no mesh, pattern or segment")
 
     def _check_interactive(self) -> None:
         for field in (
@@ -221,6 +231,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
 
     def mesh_between_servers(self, accelerators_per_server: int) -> Mesh:
         """The declared mesh, or an empty one. Raises `ValueError` if the job does not fit it."""
+        if not self.accelerators:
+            return ()
         servers, spare = divmod(self.accelerators, min(self.accelerators, accelerators_per_server))
         if spare:
             width = accelerators_per_server
@@ -249,12 +261,20 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     def one_process_for_each(self) -> Literal["accelerator", "server", "job"]:
         if self.runs_once:
             return "job"
+        if not self.accelerators:
+            return "server"
         if self.process_per == "auto":
             return "server" if find_launchers(self.command) else "accelerator"
         return self.process_per
 
     def processes_on_a_server(self, slots: int) -> int:
         return slots if self.one_process_for_each() == "accelerator" else 1
+
+    def servers_of(self, accelerators_per_server: int) -> int:
+        """How many it takes at its full size."""
+        if not self.accelerators:
+            return self.servers
+        return -(-self.accelerators // max(1, accelerators_per_server))
 
 
 def to_spec(fields: dict[str, Any]) -> JobSpec:

@@ -13,6 +13,18 @@ COUNT_S = 5.0  # how often usage is brought up to date
 FORGOTTEN_S = 0.01  # of one accelerator: less usage than this is dropped
 
 
+_CORES = "/cores"
+
+
+def cores_of(pool: str) -> str:
+    """The cores of a pool's CPU jobs are counted like the accelerators of a pool of this name."""
+    return pool + _CORES
+
+
+def is_of_cores(pool: str) -> bool:
+    return pool.endswith(_CORES)
+
+
 class Use(Struct, array_like=True, gc=False):
     decayed_s: float = 0.0  # accelerator-seconds, as of the last count
     held: int = 0  # accelerators, now

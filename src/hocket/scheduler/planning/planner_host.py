@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.frames import frame
 from hocket.model.planning import WHOLE_QUEUE, ClusterGrew, JobAdopted, JobQueued, Policy
+from hocket.planner.cpu.planner import WithCpuJobs
 from hocket.planner.warm import warm_up, warm_up_the_stand_in
 from hocket.scheduler.core.state.interning import interned_request
 from hocket.scheduler.memory import tune_memory
@@ -29,11 +30,14 @@ from hocket.scheduler.timeouts import LOAD_AGAIN_S
 class PlannerHost:
     def __init__(self, policy: Policy) -> None:
         self._policy: Policy = policy
-        self._planner = planner_for(policy, Cluster.regular(1, 1), stands_in=True)
+        self._planner = self._new_planner(Cluster.regular(1, 1), stands_in=True)
+
+    def _new_planner(self, cluster: Cluster, stands_in: bool) -> WithCpuJobs:
+        return WithCpuJobs(planner_for(self._policy, cluster, stands_in), cluster)
 
     def play(self, round_: Round) -> PlannerReply:
         if round_.cluster:
-            self._planner = planner_for(self._policy, _as_steered(round_.cluster), round_.plainly)
+            self._planner = self._new_planner(_as_steered(round_.cluster), round_.plainly)
         planner = self._planner
         for fact in round_.facts:
             if isinstance(fact, JobQueued | JobAdopted):

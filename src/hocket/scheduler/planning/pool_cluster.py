@@ -123,8 +123,9 @@ class PoolCluster:
 def _gbps_by_rack_and_pod(cluster: Cluster, servers: Iterable[int]) -> list[dict[int, float]]:
     gbps: list[dict[int, float]] = [defaultdict(float), defaultdict(float)]
     for server in servers:
+        pool = cluster.pool_of(server)
         for totals, place in zip(gbps, cluster.place_of(server), strict=True):
-            totals[place] += cluster.pool_of(server).server_gbps
+            totals[place] += pool.server_gbps if pool.accelerators_per_server else 0.0
     return gbps
 
 

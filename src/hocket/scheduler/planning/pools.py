@@ -50,7 +50,8 @@ def planner_for(policy: Policy, cluster: Cluster, stands_in: bool = False) -> "P
     make: _Make = partial(make_planner, policy)
     if stands_in:
         make = StandIn if policy.startswith("hocket") else BestFit
-    return Pools(make, cluster) if len(cluster.pools) > 1 else make(cluster)
+    is_plain = len(cluster.pools) == 1 and cluster.accelerators_per_server
+    return make(cluster) if is_plain else Pools(make, cluster)
 
 
 class _Pool:
@@ -72,7 +73,8 @@ _Claims = dict[_Pool, dict[str, list[Request]]]  # and then by tenant
 class Pools:
     def __init__(self, make: _Make, cluster: Cluster) -> None:
         self._cluster = cluster
-        names = dict.fromkeys(cluster.pool_of(server).name for server in range(cluster.servers))
+        pools = map(cluster.pool_of, range(cluster.servers))
+        names = dict.fromkeys(pool.name for pool in pools if pool.accelerators_per_server)
         self._pools = {name: _Pool(make, cluster, name) for name in names}
         self._pool_of: dict[str, _Pool] = {}  # by job
         self._quotas: dict[str, int] = {}

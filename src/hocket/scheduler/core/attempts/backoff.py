@@ -68,7 +68,7 @@ def steer_away(state: State, job: Job, placement: Placement) -> bool:
     False if the planner knew of them all, so that the same placement is never refused twice.
     """
     now_s = state.ledger.uptime_s
-    ends_s = {n: bad_servers.avoided_until_s(state, job.user, n) for n in placement.servers}
+    ends_s = {n: bad_servers.avoided_by_until_s(state, job, n) for n in placement.servers}
     new = [
         number
         for number, end_s in ends_s.items()

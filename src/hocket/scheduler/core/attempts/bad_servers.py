@@ -15,6 +15,8 @@ Failures alone cost a minute, which is the time for that to show.
 The last two never happen to a server on which a job has long been running. Nor do they count the
 failures of a user whose jobs fail elsewhere too. Only failures in a row count: any attempt that
 succeeds there, or lasts, clears those from before it.
+
+On a server with accelerators, CPU jobs are evidence only for their own user's other CPU jobs.
 """
 
 from collections.abc import Iterable
@@ -46,6 +48,9 @@ def blame(state: State, job: Job, number: int) -> None:
         job.latest.lasted_s >= LASTING_S or job.spec.interactive
     ):  # a shell exits as its last command did
         return
+    if _is_beside_trainings(state, job):
+        _blame_for_cpu_jobs(state, job, number)
+        return
     now_s, server = state.ledger.uptime_s, state.servers[number]
     since_s = max([now_s - REMEMBERED_S, *lasting_since_s(state, server)])
     recent = {each.user: each for each in server.failures if each.last_s > since_s}
@@ -57,12 +62,31 @@ def blame(state: State, job: Job, number: int) -> None:
     account.failing_on = (*(other for other in account.failing_on if other != number), number)[-2:]
     if own.count >= FAILURES_TO_AVOID and own.avoided_until_s <= now_s:
         own = _confirmed_by_running(state, number, own) if is_repeat else own
-        times = own.times_avoided if own.confirmed or own.count > FAILURES_BY_CHANCE else 0
-        until_s = now_s + growing_pause_s(FIRST_AVOIDANCE_S, times)
-        own = replace(own, times_avoided=times + 1, avoided_until_s=until_s)
+        own = _avoiding(own, now_s)
     state.put_server(number, replace(server, failures=(*recent.values(), own)[-USERS_KEPT:]))
     _consider_avoiding(state, number)
     _consider_setting_aside(state, number)
+
+
+def _avoiding(own: Failures, now_s: float) -> Failures:
+    times = own.times_avoided if own.confirmed or own.count > FAILURES_BY_CHANCE else 0
+    until_s = now_s + growing_pause_s(FIRST_AVOIDANCE_S, times)
+    return replace(own, times_avoided=times + 1, avoided_until_s=until_s)
+
+
+def _is_beside_trainings(state: State, job: Job) -> bool:
+    pool = state.ledger.cluster.pool(job.spec.pool)
+    return bool(pool.accelerators_per_server) and not job.spec.accelerators
+
+
+def _blame_for_cpu_jobs(state: State, job: Job, number: int) -> None:
+    now_s, server = state.ledger.uptime_s, state.servers[number]
+    recent = {it.user: it for it in server.cpu_failures if it.last_s > now_s - REMEMBERED_S}
+    own = recent.pop(job.user, Failures(job.user))
+    own = replace(own, count=own.count + 1, last_s=now_s)
+    if own.count >= FAILURES_TO_AVOID and own.avoided_until_s <= now_s:
+        own = _avoiding(own, now_s)
+    state.put_server(number, replace(server, cpu_failures=(*recent.values(), own)[-USERS_KEPT:]))
 
 
 def _consider_avoiding(state: State, number: int) -> None:
@@ -114,7 +138,8 @@ def _against_server(state: State, number: int, failures: Iterable[Failures]) -> 
 def lasting_since_s(state: State, server: Server) -> list[float]:
     """The start time of each job that has been running on the server for a long while."""
     jobs = (state.jobs[task.job] for task in server.tasks if not state.row_of(task).stalled)
-    began_s = (job.latest.placed_uptime_s for job in jobs if job.state == "running")
+    own = (job for job in jobs if job.state == "running" and not _is_beside_trainings(state, job))
+    began_s = (job.latest.placed_uptime_s for job in own)
     return [at_s for at_s in began_s if state.ledger.uptime_s - at_s >= LASTING_S]
 
 
@@ -141,6 +166,10 @@ def acquit(state: State, job: Job) -> None:
     """An attempt that worked clears its servers, and confirms its recipe's failures on another."""
     if job.stop_cause and job.latest.lasted_s < LASTING_S:
         return
+    if _is_beside_trainings(state, job):
+        for number in (n for n in job.placement.servers if state.servers[n].cpu_failures):
+            state.put_server(number, replace(state.servers[number], cpu_failures=()))
+        return
     for number in job.placement.servers:
         server = state.servers[number]
         if (server.failures or server.times_set_aside) and not server.set_aside:
@@ -165,7 +194,7 @@ def _confirm(state: State, number: int, job: Job) -> None:
 
 
 def cleared(server: Server) -> Server:
-    server = replace(server, failures=(), avoided_until_s=0.0, avoided_for="")
+    server = replace(server, failures=(), cpu_failures=(), avoided_until_s=0.0, avoided_for="")
     return replace(server, set_aside="", set_aside_for="", set_aside_until_s=0.0, times_set_aside=0)
 
 
@@ -173,6 +202,12 @@ def avoided_until_s(state: State, user: str, number: int) -> float:
     server = state.servers[number]
     own_s = (each.avoided_until_s for each in server.failures if each.user == user)
     return max([server.avoided_until_s, slow_until_s(server, user), *own_s])
+
+
+def avoided_by_until_s(state: State, job: Job, number: int) -> float:
+    failures = state.servers[number].cpu_failures
+    own_s = (it.avoided_until_s for it in failures if it.user == job.user and job.cores)
+    return max([avoided_until_s(state, job.user, number), *own_s])
 
 
 def slow_until_s(server: Server, user: str) -> float:

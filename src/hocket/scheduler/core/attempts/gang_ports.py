@@ -31,7 +31,7 @@ def of_others(state: State, job: Job, number: int) -> tuple[int, ...]:
 
 
 def _taken(state: State, number: int) -> set[int]:
-    told = state.orphans_ports.get(number, {}).values()
+    told = chain.from_iterable(state.orphans_ports.get(number, {}).values())
     of_orphans = (port for port in told if port - state.servers[number].first_port in OFFSETS)
     return {*of_orphans, *(each.latest.gang_port for each in meeting_at(state, number))}
 

@@ -240,4 +240,5 @@ def stop_billing(state: State, job: Job, tasks: int) -> Job:
 def _charge(state: State, job: Job) -> None:
     spent = state.ledger.accounts[job.user].spent
     accelerator_s = job.latest.accelerator_s(state.ledger.uptime_s)
-    spent[job.spec.tenant] = spent[job.spec.tenant].charged(accelerator_s, job.latest.loss)
+    core_s = job.cores * (state.ledger.uptime_s - job.latest.placed_uptime_s)
+    spent[job.spec.tenant] = spent[job.spec.tenant].charged(accelerator_s, job.latest.loss, core_s)

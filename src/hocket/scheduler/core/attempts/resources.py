@@ -35,7 +35,8 @@ def spare_slots(state: State, spec: JobSpec) -> int:
             "no job can ask for cores or memory, since it is not known how much a server has; "
             "an operator can say so with `hocket pool`",
         )
-    if (slots := size.slots_for(spec)) > size.slots:
+    slots = size.slots_for(spec) if spec.accelerators else 0
+    if slots > size.slots or not size.holds(spec.cores or 0, spec.memory_gib or 0.0):
         wanted = words.resources(spec.cores, spec.memory_gib)
         has = words.resources(spec.cores and size.cores, spec.memory_gib and size.memory_gib)
         where = f" of the pool {pool.name}" if len(state.ledger.cluster.pools) > 1 else ""
@@ -64,7 +65,7 @@ def count_again(state: State, job: Job, placement: Placement) -> bool:
     never refused twice.
     """
     spec, cluster = job.spec, state.ledger.cluster
-    if not (spec.cores or spec.memory_gib):
+    if not (spec.accelerators and (spec.cores or spec.memory_gib)):
         return False
     size = ServerSize.of(cluster.pool(spec.pool))
 

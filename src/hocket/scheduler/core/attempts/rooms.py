@@ -52,7 +52,7 @@ def awaits_tasks_until_s(state: State, job: Job) -> float:
 
 def could_keep(state: State, job: Job) -> bool:
     attempt, pool = job.latest, state.ledger.cluster.pool(job.spec.pool)
-    has_whole_servers = len(job.placement.slots) == pool.accelerators_per_server
+    has_whole_servers = len(job.placement.slots) == pool.accelerators_per_server > 0
     is_trusted = (attempt.looped or attempt.in_kept_room) and not job.restored
     tenant = job.spec.tenant
     has_quota = state.held_by[tenant] <= state.ledger.quotas.get(tenant, math.inf)
@@ -103,10 +103,10 @@ def view(state: State, job: Job) -> KeptServers | None:
         server = state.servers[number]
         if not server.usable or number in job.backoff.avoid:
             missing.append(state.server_name(number))
-        elif not server.tasks:
+        elif not server.busy_slots:
             ready += 1
         elif not job.is_placed:
-            is_left = all(state.jobs[task.job].is_ending for task in server.tasks)
+            is_left = all(state.jobs[task.job].is_ending for task in server.tasks if task.slots)
             (emptying if is_left else missing).append(state.server_name(number))
     is_shown = ready or not job.is_placed
     return KeptServers(ready, tuple(missing), tuple(emptying), left_s) if is_shown else None

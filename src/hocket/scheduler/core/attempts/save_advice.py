@@ -49,5 +49,6 @@ def count_time(state: State, until_s: float) -> None:
 def count_fault(state: State, job: Job) -> None:
     """Counts an attempt that is over, if the hardware ended it. A job's own crash says nothing."""
     was_hit = job.stop_cause in ("failure", "hang") or job.latest.lost_peers
-    if was_hit and job.latest.rows.started and hardware.fault(state, job) is not None:
+    is_counted = job.latest.rows.started and job.placement.slots  # many CPU jobs share one fault
+    if was_hit and is_counted and hardware.fault(state, job) is not None:
         state.ledger.fault_rate.count_fault(state.counters.tasks + job.latest.width)

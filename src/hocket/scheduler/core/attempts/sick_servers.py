@@ -131,6 +131,8 @@ def is_news(state: State, command: LeaveSlowServer) -> bool:
     job = state.by_state["running"].get(command.job)
     if not job or job.attempt != command.attempt or job.is_ending or command.slower_by < LEAST_LAG:
         return False
+    if not job.placement.slots:  # its neighbours may be what slows it
+        return False
     number, known = job.placement.servers[command.node_rank], _lag_of(state, job)
     if known and _follows_the_job(known, job, command):
         return not known.is_own
@@ -156,9 +158,10 @@ def _are_many_set_aside(state: State) -> bool:
 def _has_a_spare(state: State, job: Job) -> bool:
     cluster = state.ledger.cluster
     pool = cluster.pool(job.spec.pool)
-    avoided = sum(not server.tasks for server in _avoided(state, job))
+    avoided = sum(not server.busy_slots for server in _avoided(state, job))
     return state.counters.of_pool[pool.name].idle > avoided or any(
         other.latest.width < job.latest.width
+        and other.placement.slots
         and other.spec.priority <= job.spec.priority
         and cluster.pool(other.spec.pool) == pool
         and state.ledger.planner_may_stop(other)

@@ -23,6 +23,7 @@ from hocket.model.planning import (
 from hocket.scheduler.core.attempts import (
     backoff,
     checkpoints,
+    cpu_jobs,
     detours,
     earlier_servers,
     gang_ports,
@@ -89,7 +90,8 @@ def objection(state: State, job: Job, placement: Placement) -> str | None:
     pool, sizes = cluster.pool(spec.pool), job.sizes(cluster)
     accelerators = _size(placement) if _size(placement) in sizes else sizes[0]
     servers, slots = set(placement.servers), set(placement.slots)
-    if not len(servers) == len(placement.servers) == pool.servers_for(accelerators):
+    wanted = pool.servers_for(accelerators) if accelerators else spec.servers
+    if not len(servers) == len(placement.servers) == wanted:
         return "it has the wrong number of servers"
     if not len(slots) == len(placement.slots) == accelerators // len(servers):
         return "it has the wrong number of slots"
@@ -100,14 +102,20 @@ def objection(state: State, job: Job, placement: Placement) -> str | None:
             return f"server {number} is not usable"
         if not pools.may_use(cluster, spec, number):
             return f"server {number} is of another pool, or the job excludes it"
-        for task in state.servers[number].tasks:
-            if not slots.isdisjoint(task.slots):
-                return f"job {task.job} holds those slots on server {number}"
+        if reason := _lack_of_room(state, job, number, slots):
+            return reason
     if not cluster.keeps_segments(placement.servers, spec.segment):
         return "it splits a segment"
     if placement.flows and placement.flows not in cluster.flow_counts:
         return "it has more or fewer flows than the site allows"
     return None
+
+
+def _lack_of_room(state: State, job: Job, number: int, slots: set[int]) -> str | None:
+    for task in state.servers[number].tasks:
+        if not slots.isdisjoint(task.slots):
+            return f"job {task.job} holds those slots on server {number}"
+    return None if slots else cpu_jobs.objection(state, job, number)
 
 
 def _size(placement: Placement) -> int:
@@ -151,10 +159,13 @@ def _start(state: State, job: Job, start: Start, command: Decided) -> None:
         plan=start.plan,
         profile=start.profile,
     )
-    sentence = f"was placed on {_names(state, placement)}, {describe(start.plan)}"
+    sentence = f"was placed on {_names(state, placement)}"
+    sentence += f", {describe(start.plan)}" if placement.slots else ""
     if spec_range := size_range.has_range(job.spec) and size_range.as_text(job.spec):
         sentence += f"; it has {attempt.accelerators} accelerators, of {spec_range}"
     transitions.move(state, placed, "place", sentence)
+    if placement.slots:
+        cpu_jobs.make_way(state, job, placement)
     if job.spec.stoppable:  # see `checkpoints.tell_planner`
         state.changes.facts.append(StoppableChanged(job.id, ledger.planner_may_stop(job)))
 
@@ -176,10 +187,11 @@ def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> 
     peers = []
     for node_rank, number in enumerate(placement.servers):
         server = state.servers[number]
-        port = server.first_port + min(placement.slots)
+        seat = 0 if placement.slots else cpu_jobs.free_seat(state, server)
+        port = server.first_port + (seat or min(placement.slots))
         rack, pod = ledger.cluster.place_of(number)
         peers.append(Peer(number, server.address, port, rack, pod, server.machine.ipv4))
-        task = Task(job.id, attempt, node_rank, placement.slots)
+        task = Task(job.id, attempt, node_rank, placement.slots, seat)
         state.put_server(number, replace(server, tasks=(*server.tasks, task)))
     return Attempt(
         attempt,
@@ -192,7 +204,7 @@ def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> 
         untimed=untimed,
         expected_startup_s=job.latest.startup_s or job.latest.expected_startup_s,
         false_starts=hangs.false_starts(job),
-        detours=detours.of(state, peers) if is_gang else (),
+        detours=detours.of(state, peers) if is_gang and placement.slots else (),
         advice=save_advice.advise(state, job, len(placement.servers)),
         save_stall_s=job.latest.save_stall_s,
         outages=job.latest.outages,

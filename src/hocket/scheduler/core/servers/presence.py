@@ -57,7 +57,7 @@ def _may_finish(state: State, server: Server, job_id: str) -> bool:
     was_released = job and job.attempt >= 1000 * state.ledger.restored_s
     if not server.restored or was_released or (job and job.cancelled):
         return False
-    meeting = server.orphans_meeting
+    meeting = server.meeting_of(job_id)
     if not (meeting and meeting.follows and meeting.server < len(state.servers)):
         return True
     return (first := state.servers[meeting.server]).unheard or job_id in first.orphans
@@ -105,6 +105,7 @@ def _launch(state: State, task: Task) -> Launch:
         user=job.user,
         spec=spec,
         slots=task.slots,
+        seat=task.seat,
         peers=attempt.peers,
         gang_port=attempt.gang_port,
         taken_ports=gang_ports.of_others(state, job, row.server),

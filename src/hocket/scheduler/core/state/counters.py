@@ -45,7 +45,7 @@ class ServerCounters:
         own, width = self.of_pool[pool.name], pool.accelerators_per_server
         self.by_state[state] += sign
         self.undersized += sign * server.undersized
-        self.tasks += sign * len(server.tasks)
+        self.tasks += sign * sum(not task.seat for task in server.tasks)
         self.servers_of_rack[rack] += sign
         self.up_of_rack[rack] += sign * (state == "up")
         self.heard_of_rack[rack] += sign * (server.replica is not None)

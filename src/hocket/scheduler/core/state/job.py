@@ -16,6 +16,7 @@ from hocket.model.dependencies import Dependency
 from hocket.model.job import Profile, Request
 from hocket.model.job_control import JobUpdate
 from hocket.model.mesh import Mesh
+from hocket.model.messages import RELEASED_ATTEMPTS
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Standing
 from hocket.model.spec import LONGEST_LIMIT_S, JobSpec
@@ -270,6 +271,23 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     def held_accelerators(self) -> int:
         return self.latest.held_accelerators if self.is_placed else 0
 
+    @property
+    def cores(self) -> int:
+        """Those that it is charged for, on all its servers. 0 if it has accelerators."""
+        spec = self.spec
+        return 0 if spec.accelerators else spec.servers * (spec.cores or 1)
+
+    @property
+    def held_cores(self) -> int:
+        return self.cores if self.is_placed and not self.placement.slots else 0
+
+    @property
+    def may_run_again(self) -> bool:
+        """Whether it can go back to the queue if a training needs its place. See `cpu_jobs`."""
+        spec = self.spec
+        is_allowed = spec.batch.requeue if spec.batch else spec.restarts or spec.stoppable
+        return bool(is_allowed) and self.attempt < RELEASED_ATTEMPTS
+
     def mesh(self, cluster: Cluster) -> Mesh:
         """Its declared mesh. Empty if that no longer fits, because servers have changed in size."""
         width = cluster.pool(self.spec.pool).accelerators_per_server
@@ -312,4 +330,6 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             sorted_ranks=spec.sorted_ranks,
             segment=spec.segment,
             is_first_attempt=self.attempt == self.is_placed,
+            servers=spec.servers,
+            may_run_again=not spec.accelerators and self.may_run_again,
         )

@@ -37,6 +37,14 @@ def check_fit(state: State, spec: JobSpec) -> None:
     servers = counters.by_state.total() - len(excluded)
     where = f"the pool {pool.name}" if len(cluster.pools) > 1 else "the cluster"
     but = f" without the {words.count(len(excluded), 'server')} that it excludes" * bool(excluded)
+    if not spec.accelerators:
+        if spec.servers > servers:
+            needs = words.count(spec.servers, "server")
+            raise Refused("impossible", f"the job needs {needs} and {where} has {servers}{but}")
+        return
+    if not pool.accelerators_per_server:
+        advice = "a job that needs none says so with --accelerators 0"
+        raise Refused("impossible", f"{where} has no accelerators; {advice}")
     try:
         least = size_range.sizes_of(spec, pool.accelerators_per_server)[-1]
         if least > (most := servers * pool.accelerators_per_server):

@@ -14,6 +14,7 @@ class Task(Struct, frozen=True, array_like=True, gc=False):
     attempt: int
     node_rank: int
     slots: tuple[int, ...]
+    seat: int = 0  # in place of those, for a CPU job; see `resources.SEATS`
 
 
 FORGOTTEN_REPLICA = 1_000_000  # of a power order that stands for any that a restore forgot
@@ -90,6 +91,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     power_orders: tuple[PowerOrder, ...] = ()  # while there is one, nothing is placed here
     power_failure: str = ""  # why it was not switched off, in its latest silence
     failures: tuple[Failures, ...] = ()
+    cpu_failures: tuple[Failures, ...] = ()  # of CPU jobs, where they must not bar trainings
     slow_for: tuple[Slowness, ...] = ()
     avoided_until_s: float = 0.0  # by everybody's jobs
     avoided_for: str = ""  # the user whose failure last caused that, and who cannot renew it
@@ -149,6 +151,16 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def busy_slots(self) -> int:
         return sum(len(task.slots) for task in self.tasks)
+
+    @property
+    def meetings(self) -> list[Meeting]:
+        """Those of its orphans."""
+        known = self.orphans_meeting, *(each.meeting for each in self.holdings)
+        return list(filter(None, known)) if self.orphans else []
+
+    def meeting_of(self, orphan: str) -> Meeting | None:
+        own = (it.meeting for it in self.holdings if it.job == orphan and not it.accelerators)
+        return next(own, self.orphans_meeting)
 
     def task_of(self, job: str) -> Task | None:
         return next((task for task in self.tasks if task.job == job), None)

@@ -10,12 +10,12 @@ class Spent(Struct, frozen=True, array_like=True):
     stops: int = 0
     stop_accelerator_s: float = 0.0
     declined_stops: int = 0
+    core_s: float = 0.0  # by CPU jobs
 
-    def charged(self, accelerator_s: float, loss: float) -> "Spent":
+    def charged(self, accelerator_s: float, loss: float, core_s: float = 0.0) -> "Spent":
         lost_s = self.lost_accelerator_s + accelerator_s * loss
-        return replace(
-            self, accelerator_s=self.accelerator_s + accelerator_s, lost_accelerator_s=lost_s
-        )
+        held_s, core_s = self.accelerator_s + accelerator_s, self.core_s + core_s
+        return replace(self, accelerator_s=held_s, lost_accelerator_s=lost_s, core_s=core_s)
 
     def stopped(self, accelerator_s: float) -> "Spent":
         saving_s = self.stop_accelerator_s + accelerator_s

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from hocket.model.api import JobEvent, JobState
 from hocket.model.arrays import split_id
 from hocket.model.planning import Fact, QuotaSet, RecipeLearned, ServerChanged, ServersSized
+from hocket.model.usage import cores_of
 from hocket.scheduler.core.state.array_index import ArrayIndex
 from hocket.scheduler.core.state.attempt import Row
 from hocket.scheduler.core.state.commands import Refused, Result
@@ -88,7 +89,7 @@ class State:
         self.fenced: set[int] = set()  # servers
         self.with_power_orders: set[int] = set()  # servers
         self.orphans: dict[int, tuple[str, ...]] = {}  # by server, where there are any
-        self.orphans_ports: dict[int, dict[int, int]] = {}  # by their server, then by who tells
+        self.orphans_ports: dict[int, dict[int, set[int]]] = {}  # by their server, then who tells
         self.orphaned_elements: dict[str, Counter[str]] = {}  # by array: on how many servers
         self.counters = ServerCounters()
         self.held_by: Counter[str] = Counter()  # accelerators, by tenant
@@ -185,7 +186,7 @@ class State:
             self.finished[job.id] = self.finished_of[job.user][job.id] = None
             self._count_finished(job, +1)
             self._count_script(job, -1, +1)
-        if job.is_placed and job.latest.rows.gone and not job.latest.partly_released:
+        if job.latest.rows.gone and job.held_accelerators and not job.latest.partly_released:
             self.partly_gone.add(job.id)
         else:
             self.partly_gone.discard(job.id)
@@ -198,6 +199,8 @@ class State:
             if old:  # or else it comes from a snapshot, whose ledger has counted it
                 holder = self.ledger.cluster.pool(job.spec.pool).name, job.spec.tenant, job.user
                 self.ledger.fair_share.hold(holder, more, self.ledger.uptime_s)
+        if old:
+            self._count_cores(old, job)
         return job
 
     def forget(self, job: Job) -> None:
@@ -291,6 +294,12 @@ class State:
         size_bytes = job.size_bytes - job.event_bytes + event_bytes
         return replace(job, history=history, size_bytes=size_bytes, event_bytes=event_bytes)
 
+    def _count_cores(self, old: Job, job: Job) -> None:
+        if more := job.held_cores - old.held_cores:
+            pool = cores_of(self.ledger.cluster.pool(job.spec.pool).name)
+            holder = pool, job.spec.tenant, job.user
+            self.ledger.fair_share.hold(holder, more, self.ledger.uptime_s)
+
     def _admit(self, job: Job) -> Job:
         self._count_active(job, +1)
         self._count_login(job, +1)
@@ -346,12 +355,13 @@ class State:
         self.changes.facts += map(self.quota_fact, sorted(tenants & self.ledger.quotas.keys()))
 
     def _index_orphans_port(self, number: int, old: Server, server: Server) -> None:
-        if old.orphans and (meeting := old.orphans_meeting):
-            del self.orphans_ports[meeting.server][number]
-            if not self.orphans_ports[meeting.server]:
-                del self.orphans_ports[meeting.server]
-        if server.orphans and (meeting := server.orphans_meeting):
-            self.orphans_ports.setdefault(meeting.server, {})[number] = meeting.port
+        for first in {meeting.server for meeting in old.meetings} if old.orphans else ():
+            del self.orphans_ports[first][number]
+            if not self.orphans_ports[first]:
+                del self.orphans_ports[first]
+        for meeting in server.meetings if server.orphans else ():
+            told = self.orphans_ports.setdefault(meeting.server, {})
+            told.setdefault(number, set()).add(meeting.port)
 
     def _count_orphans(self, server: Server, sign: int) -> None:
         for job in server.orphans:

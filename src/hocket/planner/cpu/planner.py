@@ -1,0 +1,163 @@
+"""Adds CPU jobs to any planner of trainings, which never hears of them.
+
+It follows that planner's facts and starts, to know what trainings hold. So no training is placed
+later or elsewhere because of a CPU job. One that is in the way is ended by the validator.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Mapping
+from typing import Protocol
+
+from hocket.model.cluster import Cluster
+from hocket.model.job import Request
+from hocket.model.planning import (
+    ClusterGrew,
+    Decision,
+    Explanation,
+    Fact,
+    Forecast,
+    JobAdopted,
+    JobGone,
+    JobQueued,
+    ServerChanged,
+    ServersSized,
+    Start,
+    TaskLeft,
+    TaskLingers,
+    UsageCounted,
+)
+from hocket.planner.cpu.pool import CpuPool
+
+REST_S = 1.0  # news of CPU jobs alone makes the trainings' planner decide no more often
+
+
+class Trainings(Protocol):
+    busy: bool
+
+    def tell(self, fact: Fact) -> None: ...
+    def decide(self, now_s: float) -> list[Decision]: ...
+    def stand_by(self) -> None: ...
+    def explain(self, name: str) -> Explanation | None: ...
+    def forecast(self, backlogs: Mapping[str, int]) -> Forecast: ...
+
+
+class CpuPlanner:
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._pools = {pool.name: CpuPool(pool) for pool in cluster.pools}
+        self._requests: dict[str, Request] = {}  # of queued and running jobs of both kinds
+        self._unusable: set[int] = set()
+        self._lingering: set[int] = set()  # servers, which count as full
+        self._add_servers(range(cluster.servers), usable=True)
+
+    @property
+    def busy(self) -> bool:
+        return any(pool.is_due and len(pool.queue) for pool in self._pools.values())
+
+    def has(self, name: str) -> bool:
+        return name in self._requests and not self._requests[name].accelerators
+
+    def takes(self, fact: Fact) -> bool:
+        """Notes any fact, and says whether it is of a CPU job."""
+        is_own = self.has(getattr(fact, "job", None) or "")
+        match fact:
+            case JobQueued(request) | JobAdopted(request):
+                self._requests[request.name], is_own = request, not request.accelerators
+                if isinstance(fact, JobAdopted):
+                    self._pool_for(request).run(request, fact.placement, fact.started_s)
+                elif is_own:
+                    self._pool_for(request).add(request)
+            case JobGone(name) if name in self._requests:
+                self._pool_for(self._requests.pop(name)).forget(name)
+            case _:
+                self._change_site(fact)
+        return is_own
+
+    def follow(self, decisions: list[Decision], now_s: float) -> None:
+        """Those of the trainings' planner."""
+        for each in decisions:
+            if isinstance(each, Start):
+                request = self._requests[each.job]
+                self._pool_for(request).run(request, each.placement, now_s)
+
+    def decide(self, now_s: float) -> list[Start]:
+        return [start for pool in self._pools.values() for start in pool.decide(now_s)]
+
+    def explain(self, name: str) -> Explanation | None:
+        pool = self._pool_for(self._requests[name])
+        return pool.explain(request) if (request := pool.queue.get(name)) else None
+
+    def _change_site(self, fact: Fact) -> None:
+        match fact:
+            case ServerChanged(server, usable):
+                self._mark(server, self._unusable, not usable)
+            case TaskLingers(server) | TaskLeft(server):
+                self._mark(server, self._lingering, isinstance(fact, TaskLingers))
+            case ServersSized(servers, cores, memory_gib):
+                for server in servers:
+                    self._pool_of(server).resize(server, cores, memory_gib)
+            case ClusterGrew(cluster):
+                added, self._cluster = range(self._cluster.servers, cluster.servers), cluster
+                self._unusable.update(added)
+                self._add_servers(added, usable=False)
+            case UsageCounted():
+                for pool in self._pools.values():
+                    pool.note_usage(fact)
+
+    def _mark(self, server: int, marked: set[int], is_marked: bool) -> None:
+        (marked.add if is_marked else marked.discard)(server)
+        is_out = server in self._unusable or server in self._lingering
+        self._pool_of(server).set_usable(server, not is_out)
+
+    def _add_servers(self, servers: range, usable: bool) -> None:
+        by_pool = defaultdict[CpuPool, list[int]](list)
+        for server in servers:
+            by_pool[self._pool_of(server)].append(server)
+        for pool, own in by_pool.items():
+            pool.add_servers(self._cluster, own, usable)
+
+    def _pool_of(self, server: int) -> CpuPool:
+        return self._pools[self._cluster.pool_of(server).name]
+
+    def _pool_for(self, request: Request) -> CpuPool:
+        return self._pools[self._cluster.pool(request.pool).name]
+
+
+class WithCpuJobs:
+    """Both planners, behind the interface of one."""
+
+    def __init__(self, trainings: Trainings, cluster: Cluster) -> None:
+        self.trainings, self._cpu = trainings, CpuPlanner(cluster)
+        self._has_news = self._has_cpu_news = False  # since the last decision
+        self._rests_until_s = -math.inf
+
+    @property
+    def busy(self) -> bool:
+        return self.trainings.busy or self._cpu.busy
+
+    def tell(self, fact: Fact) -> None:
+        if self._cpu.takes(fact):
+            self._has_cpu_news = True
+        else:
+            self._has_news = True
+            self.trainings.tell(fact)
+
+    def decide(self, now_s: float) -> list[Decision]:
+        decisions: list[Decision] = []
+        is_for_cpu_jobs = self._has_cpu_news or self._cpu.busy
+        may_rest = is_for_cpu_jobs and now_s < self._rests_until_s
+        if self._has_news or self.trainings.busy or not may_rest:
+            decisions, self._rests_until_s = self.trainings.decide(now_s), now_s + REST_S
+            self._cpu.follow(decisions, now_s)
+        self._has_news = self._has_cpu_news = False
+        return [*decisions, *self._cpu.decide(now_s)]
+
+    def stand_by(self) -> None:
+        self.trainings.stand_by()
+
+    def explain(self, name: str) -> Explanation | None:
+        return (self._cpu if self._cpu.has(name) else self.trainings).explain(name)
+
+    def forecast(self, backlogs: Mapping[str, int]) -> Forecast:
+        return self.trainings.forecast(backlogs)

@@ -1,0 +1,88 @@
+"""CPU jobs, which have no accelerators: where one may be put, and how it gives way to a training.
+
+The rule is that a server's jobs never hold more cores or memory than it has, not counting CPU jobs
+that are stopping. A training is placed as if there were no CPU jobs, and those for which it leaves
+no room are stopped in the same entry. `model.resources` says what each job holds.
+"""
+
+from hocket.model.plan import Placement
+from hocket.model.resources import SEATS, Amount, ServerSize
+from hocket.scheduler.core.attempts import tasks, transitions
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.server import Server
+from hocket.scheduler.core.state.state import State
+
+
+def size_of(state: State, number: int) -> ServerSize:
+    machine, pool = state.servers[number].machine, state.ledger.cluster.pool_of(number)
+    return ServerSize.of(pool).capped(machine.cores, machine.memory_gib)
+
+
+def holders(state: State, number: int) -> list[tuple[Job, Amount]]:
+    """The server's jobs of both kinds, with what each holds there."""
+    size = size_of(state, number)
+    jobs = (state.jobs[task.job] for task in state.servers[number].tasks)
+    return [(job, _held(size, job, len(job.placement.slots))) for job in jobs]
+
+
+def objection(state: State, job: Job, number: int) -> str | None:
+    """Why this CPU job has no room on that server."""
+    size, others = size_of(state, number), holders(state, number)
+    wanted = _held(size, job, 0)
+    if not Amount.total([wanted, *(amount for _, amount in others)]).fits(size.whole):
+        return f"other jobs hold the cores or memory of server {number}"
+    seated = [(other, amount) for other, amount in others if not other.placement.slots]
+    in_margin = (held for it, held in seated if size.keeps_to_margin(held, it.may_run_again))
+    is_over = not Amount.total([wanted, *in_margin]).fits(size.margin)
+    if is_over and size.keeps_to_margin(wanted, job.may_run_again):
+        return f"other jobs hold the margin of server {number}"
+    return f"server {number} has no seat left" if len(seated) >= len(SEATS) else None
+
+
+def free_seat(state: State, server: Server) -> int:
+    """The first to be tried varies, so that a port is seldom used again soon after its last job."""
+    taken, turn = {task.seat for task in server.tasks}, state.ledger.position % len(SEATS)
+    return next(seat for seat in (*SEATS[turn:], *SEATS[:turn]) if seat not in taken)
+
+
+def make_way(state: State, training: Job, placement: Placement) -> None:
+    """Stops the CPU jobs for which a training that has just been placed leaves no room."""
+    for number in placement.servers:
+        if len(own := state.servers[number].tasks) > 1 and any(task.seat for task in own):
+            where = f"its cores or memory on {state.server_name(number)}"
+            for job in _in_the_way(state, number):
+                _end(state, job, f"job {training.id}, which has accelerators, needs {where}")
+
+
+def _in_the_way(state: State, number: int) -> list[Job]:
+    """Those that would lose most stay: first those in the margin, and any that cannot run again."""
+    size, jobs = size_of(state, number), holders(state, number)
+
+    def claim(holder: tuple[Job, Amount]) -> tuple[bool, bool, int]:
+        job, amount = holder
+        is_outside = not size.keeps_to_margin(amount, job.may_run_again)
+        return is_outside, job.may_run_again, -job.spec.priority
+
+    held = Amount.total(amount for job, amount in jobs if job.placement.slots)
+    seated = (it for it in jobs if not it[0].placement.slots and it[0].state != "stopping")
+    leaving = []
+    for job, amount in sorted(seated, key=claim):
+        if (with_it := Amount.total([held, amount])).fits(size.whole):
+            held = with_it
+        else:
+            leaving.append(job)
+    return leaving
+
+
+def _end(state: State, job: Job, reason: str) -> None:
+    if job.latest.standby:
+        tasks.withdraw(state, job, reason)
+    elif job.may_run_again:
+        transitions.stop(state, job, "requeue", reason)
+    else:
+        transitions.stop(state, job, "failure", f"{reason}, and it may not run twice")
+
+
+def _held(size: ServerSize, job: Job, slots: int) -> Amount:
+    spec = job.spec
+    return size.held(spec.cores or 0, spec.memory_gib or 0.0, slots)
