@@ -76,8 +76,10 @@ def usage(
     if as_json:
         print_json(used)
         return
+    has_cpu_jobs = any(row.core_hours for row in used.rows)
     print_table(
-        ["tenant", "user", "accelerator-hours", "lost-to-network", "stops", "saving", "in-use"],
+        ["tenant", "user", "accelerator-hours", "lost-to-network", "stops", "saving", "in-use"]
+        + ["core-hours"] * has_cpu_jobs,
         [
             [
                 row.tenant,
@@ -88,6 +90,7 @@ def usage(
                 row.stops,
                 f"{row.stop_accelerator_hours:,.2f}",
                 row.held_accelerators,
+                *[f"{row.core_hours:,.2f}"] * has_cpu_jobs,
             ]
             for row in used.rows
         ],

@@ -278,7 +278,13 @@ def _pools(site: Site, pools: list[PoolView], servers: list[ServerView]) -> Iter
         else:
             advice = f"see `hocket servers --pool {pool.name}`"
             yield Finding("warning", f"no server of {pool.name} takes jobs; {advice}", "pools")
-    kinds = Counter(rack for rack, _ in {(server.rack, server.pool) for server in servers})
+    for pool in (pool for pool in pools if not pool.accelerators_per_server):
+        unmeasured = (it for it in servers if it.pool == pool.name and not it.machine.cores)
+        if not (pool.cores_per_server and pool.memory_gib) and any(it.address for it in unmeasured):
+            what = f"the cores or memory of {pool.name} are not known, so they are not counted"
+            yield Finding("warning", f"{what}; declare them with `hocket pool`", "pools")
+    trains = {pool.name for pool in pools if pool.accelerators_per_server}
+    kinds = Counter(rack for rack, _ in {(it.rack, it.pool) for it in servers if it.pool in trains})
     if mixed := [f"rack{rack}" for rack, count in sorted(kinds.items()) if count > 1]:
         what = f"pools share the links of {words.listing(mixed)}, and take no turns with each other"
         yield Finding("ok", what, "pools")

@@ -5,6 +5,7 @@ from hocket.cli.output import AsJson, note, print_json, print_table
 from hocket.client import Client
 from hocket.model import words
 from hocket.model.sharing import ShareRow
+from hocket.model.usage import is_of_cores
 
 
 def shares(site: SiteFolder = None, as_json: AsJson = False) -> None:
@@ -19,6 +20,10 @@ def shares(site: SiteFolder = None, as_json: AsJson = False) -> None:
         return
     header = ["pool", "tenant", "user", "shares", "share", "accelerator-hours", "usage"]
     print_table([*header, "usage/share", "in-use"], map(_row, found.rows))
+    if any(is_of_cores(row.pool) for row in found.rows):
+        note(
+            "Rows of a pool's cores are for its jobs without accelerators, in cores and core-hours."
+        )
     state = "on" if found.on else "off, so none of this orders the queue"
     note(f"Fair share is {state}. Usage halves every {words.duration(found.half_life_s)}.")
 

@@ -24,7 +24,7 @@ from hocket.model.spec import in_words
 # The options of `submit` that `shell` takes too.
 SHARED_OPTIONS = {
     *("accelerators", "cores", "memory_gib", "image", "pool", "exclude", "name", "env", "workdir"),
-    *("priority", "tenant", "time_limit_s", "site"),
+    *("servers", "priority", "tenant", "time_limit_s", "site"),
 }
 
 Command = Annotated[

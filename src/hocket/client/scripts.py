@@ -97,7 +97,7 @@ def _check_servers(
         fixed = 1, "in a container"
     if not (fixed and launcher.is_direct) or spec.whole_env.get(SEPARATE_VARIABLE) == "1":
         return
-    if (servers := -(-spec.accelerators // accelerators_per_server())) != fixed[0]:
+    if (servers := spec.servers_of(accelerators_per_server())) != fixed[0]:
         cure = "leave it out" if launcher.kind == "torchrun" else "use torchrun in its place"
         raise Refused(
             "impossible",

@@ -81,8 +81,9 @@ def _with_sizes(cluster: Cluster) -> Cluster:
     pools = [
         replace(
             pool,
-            cores_per_server=pool.cores_per_server or SLOT_CORES * pool.accelerators_per_server,
-            memory_gib=pool.memory_gib or SLOT_GIB * pool.accelerators_per_server,
+            cores_per_server=pool.cores_per_server
+            or SLOT_CORES * (pool.accelerators_per_server or 8),
+            memory_gib=pool.memory_gib or SLOT_GIB * (pool.accelerators_per_server or 8),
         )
         for pool in cluster.pools
     ]

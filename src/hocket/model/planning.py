@@ -241,6 +241,7 @@ class Waiting(Struct, frozen=True, tag=True):
         "stops",  # other jobs are saving checkpoints, to leave it their servers
         "quota",  # its tenant holds all that it may, counting its jobs that go first
         "cores",  # it has no accelerators, and other such jobs hold the cores or memory
+        "margin",  # likewise, but it would start if it could run again; see `resources`
         "trainings",  # likewise, but trainings leave too little on the servers that it may use
     ]
     behind: str | None = None

@@ -25,7 +25,7 @@ class TenantShares(Input, frozen=True):
 class ShareRow(Struct, frozen=True):
     """A tenant or one of its users, in one pool. A user's parts are of their tenant's."""
 
-    pool: str
+    pool: str  # as in "gpu/cores", it is of CPU jobs, and counts cores in place of accelerators
     tenant: str
     user: str | None  # none: the whole tenant
     shares: int

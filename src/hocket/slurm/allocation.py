@@ -49,6 +49,8 @@ class Allocation(NamedTuple):
 
 def allocate(options: Options, pool: Pool) -> Allocation:
     width, is_exclusive = pool.accelerators_per_server, "exclusive" in options
+    if not width and any(gpu_counts(options)):
+        raise HocketError(f"it asks for GPUs, and the pool {pool.name} has none")
     tasks, gpus = _tasks_and_gpus(options, pool)
     nodes = len(tasks)
     cpus = [_cpus(options, *each) for each in zip(tasks, gpus, strict=True)]
@@ -56,18 +58,22 @@ def allocate(options: Options, pool: Pool) -> Allocation:
         has = pool.cores_per_server
         raise HocketError(f"it asks for {cpus[0]} cores on a node, and there are {has}")
     if is_exclusive:
-        gpus, cpus = [width] * nodes, [pool.cores_per_server] * nodes
+        gpus = [0 if wants_no_gpus(options) else width] * nodes
+        cpus = [pool.cores_per_server] * nodes
     memory = None
     for name, times in zip(_MEMORY, (1, cpus[0], gpus[0] or 1), strict=True):
         if (each := memory_mib(options, name)) is not None:
             memory = each * times  # 0 means all of it
-    held = width if nodes > 1 or is_exclusive or memory == 0 else gpus[0] or 1
-    if not (gpus[0] or wants_no_gpus(options)):
-        gpus = [held] * nodes
+    memory_gib = max(memory, LEAST_MEMORY_MIB) / 1024 if memory else None
+    if not gpus[0]:
+        if not (own := pool.cores_per_server if memory == 0 else cpus[0]):  # memory follows cores
+            advice = "an operator can say so with `hocket pool`"
+            raise HocketError(f"it asks for all of a node, whose size is not known; {advice}")
+        return Allocation(tasks, gpus, cpus, 0, own, memory_gib)
+    held = width if nodes > 1 or is_exclusive or memory == 0 else gpus[0]
     exceeds_share = 0 < pool.cores_per_server * held < cpus[0] * width
     has_cores = exceeds_share or options.keys() & {"cpus-per-task", "cpus-per-gpu"}
     cores = cpus[0] if has_cores and not is_exclusive else None
-    memory_gib = max(memory, LEAST_MEMORY_MIB) / 1024 if memory else None
     return Allocation(tasks, gpus, cpus, nodes * held, cores, memory_gib)
 
 

@@ -95,6 +95,7 @@ def allocation_fields(
     fields = {
         **{field: options[name] for name, field in _AS_THEY_ARE.items() if options.get(name)},
         "accelerators": allocation.accelerators,
+        "servers": 1 if allocation.accelerators else len(allocation.tasks),
         "cores": allocation.cores,
         "memory_gib": allocation.memory_gib,
         "command": list(command),

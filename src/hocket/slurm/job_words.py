@@ -75,6 +75,8 @@ def array_id(job: JobSummary) -> str:
 
 
 def resources(job: JobSummary) -> str:
+    if not job.accelerators:
+        return f"cpu={job.cpu_cores},node={job.servers}"
     return f"node={job.servers},gres/gpu={job.accelerators}"
 
 

@@ -259,7 +259,7 @@ def _for_torchrun(defaults: dict[str, str]) -> dict[str, str]:
 
 def _port(node: int, place: int) -> str:
     """A job has a port for each of its slots, and a step meets at that of its first GPU."""
-    slots = [int(each) for each in os.environ["HOCKET_SLOTS"].split(",")]
+    slots = [int(each) for each in (os.environ["HOCKET_SLOTS"] or "0").split(",")]
     port = str(int(job_servers.listed("HOCKET_PORTS")[node]) + slots[place] - min(slots))
     if node == place == 0:  # there the job has a port that no later one gets while it lives
         return os.environ.get("MASTER_PORT", port)

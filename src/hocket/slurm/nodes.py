@@ -29,10 +29,13 @@ class Node(NamedTuple):
 
     @property
     def state(self) -> str:
-        busy = self.server.busy_slots
+        busy = self.server.busy_slots or self.server.jobs
+        is_full = self.server.busy_slots == self.gpus and (
+            self.gpus or self.busy_cores >= self.cores
+        )
         match self.server.state:
             case "up":
-                return "allocated" if busy == self.gpus else "mixed" if busy else "idle"
+                return "idle" if not busy else "allocated" if is_full else "mixed"
             case "drained" | "unready":
                 return "draining" if busy else "drained"
             case "unregistered":
@@ -54,7 +57,7 @@ class Node(NamedTuple):
 
     @property
     def busy_cores(self) -> int:
-        return self.cores * self.server.busy_slots // self.gpus
+        return self.server.busy_cores
 
     @property
     def memory_mib(self) -> int:
@@ -66,6 +69,8 @@ class Node(NamedTuple):
         return self.pool.accelerator.lower() or "(null)"
 
     def gres(self, count: int) -> str:
+        if not self.gpus:
+            return "(null)"
         return ":".join(filter(None, ["gpu", self.pool.accelerator.lower(), str(count)]))
 
 

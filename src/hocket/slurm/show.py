@@ -106,8 +106,7 @@ def _node(node: Node) -> Record:
         {"AvailableFeatures": node.features},
         {"Gres": node.gres(node.gpus)},
         {"NodeAddr": node.name, "NodeHostName": node.name},
-        {"RealMemory": node.memory_mib}
-        | {"AllocMem": node.memory_mib * server.busy_slots // node.gpus},
+        {"RealMemory": node.memory_mib} | {"AllocMem": int(1024 * server.busy_memory_gib)},
         {"State": state + "+NOT_RESPONDING" * bool(node.mark)},
         {"Partitions": node.pool.name},
         {"CfgTRES": f"cpu={node.cores},mem={node.memory_mib}M,gres/gpu={node.gpus}"},

@@ -132,4 +132,4 @@ def _index(job: JobSummary) -> str:
 
 
 def _gpus_per_node(job: JobSummary) -> str:
-    return f"gres/gpu:{job.accelerators // job.servers}"
+    return f"gres/gpu:{job.accelerators // job.servers}" if job.accelerators else "N/A"

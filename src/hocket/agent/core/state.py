@@ -71,7 +71,7 @@ from hocket.model.messages import (
     Status,
     TaskStatus,
 )
-from hocket.model.resources import UNMEASURED, Machine
+from hocket.model.resources import SEATS, UNMEASURED, Machine
 from hocket.model.spec import as_line
 
 HANDED_BACK = Exit("unstarted", detail="the last few jobs there failed at once")
@@ -101,6 +101,10 @@ class _Task:
     answer: TaskAnswered | None = None  # to that stop
     save_stall_s: float = 0.0
     objection: str | None = None
+
+    @property
+    def is_cpu_job(self) -> bool:
+        return self.slots[0] in SEATS
 
     def status(self, name: TaskId) -> TaskStatus:
         """While it runs."""
@@ -139,7 +143,7 @@ class AgentState:
         self._machine = machine
         self._unready = self._unaccounted = ""
         self._health = Health(checks_health)
-        self._ramp_up = RampUp(ramps_up)
+        self._ramp_ups = RampUp(ramps_up), RampUp(ramps_up)  # for trainings, and for CPU jobs
         self._desired: Desired | None = None  # the last accepted by this incarnation
         self._replaces: str | None = None  # none until this connection has brought a `Desired`
         self._sent: Status | None = None  # on this connection
@@ -193,8 +197,10 @@ class AgentState:
 
     def handle(self, event: Event) -> list[Instruction]:
         instructions: list[Instruction] = []
-        self._health.hear(event)
-        self._ramp_up.hear(event)
+        if not (isinstance(event, TaskGone) and self._is_beside_trainings(event.task)):
+            self._health.hear(event)
+        for ramp_up in self._ramp_ups:
+            ramp_up.hear(event)
         match event:
             case Pong() | NewEpoch():
                 return self._hear_epoch(event.epoch)
@@ -218,6 +224,10 @@ class AgentState:
         held = [slot for task in self._tasks.values() if not task.exit for slot in task.slots]
         assert len(held) == len(set(held)), "a slot holds two tasks"
         assert all(task.listed or self.registered for task in self._tasks.values())
+
+    def _is_beside_trainings(self, name: TaskId) -> bool:
+        """If so no health check follows it, since one may slow them."""
+        return self._tasks[name].is_cpu_job and bool(self._desired and self._desired.accelerators)
 
     def _hear_of_task(self, event: TaskEvent) -> None:
         match event:
@@ -303,7 +313,7 @@ class AgentState:
                 is_kept = task.meeting and (has_finished or has_saved)
                 if is_kept:
                     self.note_finished([TaskStatus(name.job, name.attempt, task.exit)])
-                self._ramp_up.forget(name, task.stopping or task.called_off)
+                self._ramp_ups[task.is_cpu_job].forget(name, task.stopping or task.called_off)
                 yield ForgetTask(name, task.exit if is_kept else None)
             elif not task.exit and not task.starting:
                 yield from self._steer(name, task, launches.get(name), name.job in desired.spared)
@@ -313,16 +323,17 @@ class AgentState:
         for name, launch in launches.items():
             if name in self._tasks:
                 continue
+            ramp_up = self._ramp_ups[not launch.slots]
             if launch.stop:
-                self._tasks[name] = _Task(launch.slots, launch.version, Exit("unstarted"))
-            elif self._ramp_up.hands_back and len(launch.peers) == 1:
-                self._tasks[name] = _Task(launch.slots, launch.version, HANDED_BACK)
+                self._tasks[name] = _Task(launch.places, launch.version, Exit("unstarted"))
+            elif ramp_up.hands_back and len(launch.peers) == 1:
+                self._tasks[name] = _Task(launch.places, launch.version, HANDED_BACK)
                 yield self._audit(desired, [launch], HANDED_BACK.detail)
             elif not launch.standby and self._may_start(launch):
-                if len(launch.peers) == 1 and not self._ramp_up.admit(name):
+                if len(launch.peers) == 1 and not ramp_up.admit(name):
                     continue
                 self._tasks[name] = _Task(
-                    launch.slots,
+                    launch.places,
                     launch.version,
                     meeting=launch.meeting,
                     counts_as=launch.holding,
@@ -378,7 +389,7 @@ class AgentState:
 
     def _may_start(self, launch: Launch) -> bool:
         return not self._health.problem and all(
-            task.exit or (name.job != launch.job and set(task.slots).isdisjoint(launch.slots))
+            task.exit or (name.job != launch.job and set(task.slots).isdisjoint(launch.places))
             for name, task in self._tasks.items()
         )
 
@@ -393,7 +404,8 @@ class AgentState:
             if task.listed
         )
         standby = () if self._unready else (one for one in self.launches if one.standby)
-        meetings = (task.meeting for task in self._tasks.values() if task.meeting and not task.exit)
+        trainings = (task for task in self._tasks.values() if not (task.exit or task.is_cpu_job))
+        meetings = (task.meeting for task in trainings if task.meeting)
         holdings = (it.counts_as for it in self._tasks.values() if it.counts_as and not it.exit)
         status = Status(
             self.incarnation,

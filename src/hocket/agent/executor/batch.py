@@ -105,7 +105,7 @@ def batch_variables(
 
     Scripts set torchrun's variables themselves, and submitit refuses to if they are set already.
     """
-    devices = usual["CUDA_VISIBLE_DEVICES"].split(",")[: batch.gpus]
+    devices = usual["CUDA_VISIBLE_DEVICES"].replace(",", " ").split()[: batch.gpus]
     spec, hosts = launch.spec, hostlist.compress(peer.address for peer in launch.peers)
     array, index = split_id(launch.job)
     number = launch.job

@@ -106,6 +106,10 @@ class NvidiaGpus(ListedDevices):
             self._gpus = [Gpu(*fields) for fields in json.loads(record.read_bytes())]
 
     async def check(self, slots: int, timeout_s: float, is_idle: Callable[[], bool]) -> str:
+        if not slots:  # it may well have the driver, and needs none
+            self._files = dict(enumerate([file] for file in DEV.glob("nvidia[0-9]*")))
+            self._gpus = []
+            return ""
         try:
             faults = await nvidia.survey(timeout_s)  # which also makes the GPUs' device files
             if len(usable := self._usable(faults, slots)) < slots:
@@ -179,6 +183,11 @@ def find_devices(patterns: Sequence[str] | None, record: Path, hides: bool) -> D
     if any(pattern.startswith(f"{DEV}/nvidia") for pattern in patterns):
         return NvidiaGpus(record, hides, files)
     return ListedDevices(files, hides) if files else Devices()
+
+
+def rdma_devices() -> list[int]:
+    """What a port sends is taken for a training's, so CPU jobs beside one are kept from these."""
+    return sorted(filter(None, map(_device_number, DEV.glob("infiniband/uverbs*"))))
 
 
 def _check_lists(files: dict[int, list[Path]]) -> None:

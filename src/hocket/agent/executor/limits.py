@@ -1,7 +1,9 @@
 """A task's limits: the cores and memory of its slots, which its cgroup enforces.
 
-They follow from the task's slots alone. So no two tasks' limits overlap, and a new agent needs to
-know nothing of what an earlier one gave out.
+They follow from the task's slots alone. So no two trainings' limits overlap, and a new agent needs
+to know nothing of what an earlier one gave out. A CPU job has no slots, and gets `spare_cores`. On
+a server with accelerators it *gives way*: it runs only on a core that no training wants just then,
+and is the first that the kernel kills if the whole machine lacks memory.
 
 A task's shim works for its job, so it runs on the job's cores, though outside its cgroup. With the
 cpu controller the whole job counts there as one rival, so no number of threads can starve the shim.
@@ -14,16 +16,18 @@ import logging
 import math
 import os
 import resource
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from threading import Lock
 
 from hocket.agent.executor.device_filter import deny
 from hocket.agent.executor.ports import deny_ports
+from hocket.agent.executor.spare_cores import shared_out
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.orders import TaskLimits
-from hocket.model import words
+from hocket.model import hostlist, words
 from hocket.model.errors import HocketError
 from hocket.model.messages import Launch
 from hocket.model.resources import Limit
@@ -32,6 +36,8 @@ JOBS_SHARE_OF_MEMORY = 0.95  # the rest is for the system, the agent and the shi
 GIB = 1 << 30
 
 log = logging.getLogger(__name__)
+
+_arranging = Lock()
 
 
 @dataclass(frozen=True)
@@ -45,17 +51,49 @@ class Limits:
 
     def of(self, launch: Launch) -> TaskLimits:
         spec, size = launch.spec, launch.size.capped(len(self.cores), self.memory_gib)
-        if size.slots_for(spec) > len(launch.slots):
+        if launch.slots and size.slots_for(spec) > len(launch.slots):
             has = words.resources(size.cores, size.memory_gib)
             raise HocketError(f"it reserved too few slots, since this server now has only {has}")
-        limits = TaskLimits()
-        if "cores" not in self.unenforced:
+        limits = TaskLimits(gives_way=True) if launch.is_beside_trainings else TaskLimits()
+        if launch.is_beside_trainings and self.holds_shims:
+            limits["idle_weight"] = True
+        if "cores" not in self.unenforced and not launch.slots:
+            limits["spare_cores"] = min(size.cores_of(spec, 0), len(self.cores))
+        elif "cores" not in self.unenforced:
             cores = _cores_of(self.cores, launch.slots, size.slots)
             limits["cores"] = sorted(cores[: size.cores_of(spec, len(launch.slots))])
             limits["holds_shim"] = self.holds_shims
         if "memory" not in self.unenforced:
             limits["memory_gib"] = size.memory_of(spec, len(launch.slots))
         return limits
+
+    def arrange_cores(
+        self, new: Cgroup, limits: TaskLimits, others: Mapping[str, bool], slots: int
+    ) -> None:
+        """Gives a new task its cores, and moves CPU jobs off a training's.
+
+        `others` has the other tasks' cgroups, and whether each is a CPU job's.
+        """
+        if "cores" in self.unenforced:
+            return
+        with _arranging:
+            new.create()
+            if "cores" in limits:
+                _limit_cores(new, limits["cores"])
+            of_trainings, jobs = set(limits.get("cores", ())), dict[Cgroup, list[int]]()
+            for folder, is_cpu_job in others.items():
+                if (cores := _cores_in(cgroup := Cgroup(folder))) and is_cpu_job:
+                    jobs[cgroup] = cores
+                else:
+                    of_trainings.update(cores)
+            jobs[new] = [-1] * limits.get("spare_cores", 0)
+            *moved, own = shared_out(self.cores, slots, of_trainings, list(jobs.values()))
+            for cgroup, cores in zip(jobs, moved, strict=False):
+                if cores != jobs[cgroup]:
+                    with suppress(OSError):  # it has just ended
+                        _limit_cores(cgroup, cores)
+            if own:
+                _limit_cores(new, own)
 
 
 def find_limits(trial: Cgroup, jobs_are_root: bool) -> Limits:
@@ -86,6 +124,8 @@ def enforce(cgroup: Cgroup, limits: TaskLimits) -> None:
         _limit_cores(cgroup, limits["cores"])
     if limits.get("holds_shim"):
         _holder_of("cpu", cgroup)
+    if limits.get("idle_weight"):
+        _make_idle(_holder_of("cpu", cgroup))
     if "memory_gib" in limits:
         _limit_memory(cgroup, limits["memory_gib"])
     if "hidden" in limits:
@@ -157,6 +197,21 @@ def _limit_cores(cgroup: Cgroup, cores: Sequence[int]) -> None:
     if holder is not cgroup:  # in version 1 it is born with no memory nodes
         holder.write("cpuset.mems", holder.parent.read("cpuset.mems"))
     holder.write("cpuset.cpus", ",".join(map(str, cores)))
+
+
+def _cores_in(cgroup: Cgroup) -> list[int]:
+    """None if it has no such limit yet, or no longer."""
+    with suppress(OSError):
+        if text := cgroup.twins().get("cpuset", cgroup).read("cpuset.cpus").strip():
+            return list(map(int, hostlist.expand(f"[{text}]")))
+    return []
+
+
+def _make_idle(holder: Cgroup) -> None:
+    """By the best means that the kernel has."""
+    least = {"cpu.idle": "1", "cpu.weight": "1", "cpu.shares": "2"}
+    for name in itertools.islice((it for it in least if (holder.folder / it).exists()), 1):
+        holder.write(name, least[name])
 
 
 def _limit_memory(cgroup: Cgroup, memory_gib: float) -> None:

@@ -1,9 +1,9 @@
 """How jobs that share a server are kept from taking each other's `MASTER_PORT`.
 
-A BPF program on each task's cgroup refuses to let it bind the ports of the other slots, and
-those of jobs that began on this server and live on elsewhere. Many scripts name 29500, PyTorch's
-default, or a port just above it. So the guarded ports lie further up.
-Only a job of one server has neighbours, and nothing outside that server needs to reach its port.
+A BPF program on each task's cgroup refuses to let it bind the ports of the other slots and seats,
+and those of jobs that began on this server and live on elsewhere. Many scripts name 29500,
+PyTorch's default, or a port just above it. So the guarded ports lie further up.
+They are for jobs of one server, so nothing outside that server needs to reach them.
 """
 
 import errno
@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from hocket.agent.executor.bpf import QUESTION, READ, SKIP_UNLESS_EQUAL, answer, attach, instruction
 from hocket.agent.timeouts import CLEAR_PORT_S
 from hocket.model.messages import Launch
+from hocket.model.resources import SEATS
 
 GUARDED_OFFSET = 200  # above the port that the scheduler names
 
@@ -46,9 +47,9 @@ def _with_port(launch: Launch, port: int) -> Launch:
 
 
 def ports_of_others(launch: Launch) -> list[int]:
-    first = launch.peers[launch.node_rank].port - min(launch.slots) + GUARDED_OFFSET
-    of_slots = (first + slot for slot in range(launch.size.slots) if slot not in launch.slots)
-    return [*of_slots, *launch.taken_ports]
+    first = launch.peers[launch.node_rank].port - min(launch.places) + GUARDED_OFFSET
+    places = (each for each in (*range(launch.size.slots), *SEATS) if each not in launch.places)
+    return [*(first + place for place in places), *launch.taken_ports]
 
 
 def deny_ports(cgroup: Path, ports: Iterable[int]) -> None:

@@ -30,6 +30,8 @@ class Routes:
         self._changed = asyncio.Event()
 
     def follow(self, launch: Launch) -> None:
+        if not launch.slots:  # it must not undo the pins of a training on the same servers
+            return
         here = launch.peers[launch.node_rank].server
         spines = {} if launch.steered else launch.planned_paths()
         if launch.detours and not launch.steered:  # acknowledgements must keep off them too

@@ -67,6 +67,7 @@ from hocket.model.messages import (
     Measurement,
     ReadLog,
 )
+from hocket.model.resources import SEATS
 
 LOG_READERS = 4  # threads, apart from those that starts need
 
@@ -191,6 +192,15 @@ class ProcessRunner:
             return Cgroup(task.entry.cgroup).pids()
         return task.shim.descendants() if task and task.shim else set()
 
+    def cpu_cgroups(self) -> set[int]:
+        """The kernel's ids of the cgroups of CPU jobs."""
+        ids = set()
+        for entry in (task.entry for task in self._tasks.values()):
+            if entry.cgroup and entry.slots[0] in SEATS:
+                with suppress(OSError):
+                    ids.add(Cgroup(entry.cgroup).folder.stat().st_ino)
+        return ids
+
     def gate_file(self, name: TaskId) -> bytes | None:
         task = self._tasks.get(name)
         return task.channel.contents() if task and task.channel else None
@@ -264,7 +274,7 @@ class ProcessRunner:
     def _task_of(self, launch: Launch) -> _Task:
         if (name := TaskId(launch.job, launch.attempt)) not in self._tasks:
             tag = self._unused_tag()
-            entry = LaunchEntry(*name, list(launch.slots), tag, self._host.cgroup_of(name, tag))
+            entry = LaunchEntry(*name, list(launch.places), tag, self._host.cgroup_of(name, tag))
             self._tasks[name] = _Task(name, entry)
         return self._tasks[name]
 
@@ -342,6 +352,10 @@ class ProcessRunner:
         tag, table = task.entry.tag, self._host.table
         errors_file = self._host.disk.log_folder(task.name) / "shim.errors"
         table.reserve(task.entry)
+        if (limits := self._host.limits) and (own := task.entry.cgroup):
+            live = (it.entry for it in [*self._tasks.values()] if not (it.ended or it is task))
+            others = {it.cgroup: it.slots[0] in SEATS for it in live if it.cgroup}
+            limits.arrange_cores(Cgroup(own), orders["limits"], others, launch.size.slots)
         if "closed_ports" in orders["limits"] and not launch.node_rank:
             clear_port(with_guarded_port(launch).master_port)
         return spawn_shim(

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import socket
 import struct
-from collections.abc import Container, Mapping
+from collections.abc import Callable, Collection, Container, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
@@ -18,7 +18,7 @@ SOCKETS_A_TURN = 200  # of the event loop
 
 _GET_TCP_SOCKETS = 18  # the older request, which lists IPv4 and IPv6 sockets in one pass
 _ESTABLISHED = 1 << 1
-_TCP_INFO = 2
+_TCP_INFO, _CGROUP_ID = 2, 21
 _REQUEST = struct.Struct("=BxxB48sI4x")  # family, attributes wanted, identity, states
 _IDENTITY = slice(4, 52)
 _INODE_AT, _ATTRIBUTES_AT = 68, 72
@@ -53,8 +53,14 @@ class TcpCounters:
     """Bytes sent by TCP connection. They count once acknowledged, so they show what got through."""
 
     def __init__(
-        self, sock_diag: socket.socket, for_surveys: socket.socket, destinations: Container[bytes]
+        self,
+        sock_diag: socket.socket,
+        for_surveys: socket.socket,
+        destinations: Container[bytes],
+        strangers: Callable[[], Collection[int]] = frozenset,
     ) -> None:
+        """`strangers` gives the ids of the cgroups whose connections do not count."""
+        self._strangers = strangers
         self._channel, self._for_surveys, self._destinations = sock_diag, for_surveys, destinations
 
     async def survey(self) -> dict[TcpConnection, int]:
@@ -65,10 +71,14 @@ class TcpCounters:
         everything = _request(socket.AF_INET, bytes(48))
         answers = netlink.answers(self._for_surveys, _GET_TCP_SOCKETS, everything, netlink.DUMP)
         sent: dict[TcpConnection, int] = {}
+        strangers = self._strangers()
         for count, answer in enumerate(answers, 1):
             family, identity = answer[0], answer[_IDENTITY]
             ends = _ends(family, identity)
-            if ends and ends.destination in self._destinations and len(sent) < MOST_CONNECTIONS:
+            counts = len(sent) < MOST_CONNECTIONS and not (
+                strangers and _cgroup(answer) in strangers
+            )
+            if ends and ends.destination in self._destinations and counts:
                 sent[TcpConnection(ends, _request(family, identity))] = _bytes_acked(answer)
             if count % SOCKETS_A_TURN == 0:
                 await asyncio.sleep(0)
@@ -99,6 +109,12 @@ def _ends(family: int, identity: bytes) -> Ends | None:
     if destination.startswith(_MAPPED_IPV4):
         return Ends(source[12:], source_port, destination[12:], destination_port)
     return None
+
+
+def _cgroup(answer: bytes) -> int:
+    """0 before Linux 5.8."""
+    found = netlink.attributes(answer, _ATTRIBUTES_AT).get(_CGROUP_ID, bytes(8))
+    return int(struct.unpack("=Q", found)[0])
 
 
 def _bytes_acked(answer: bytes) -> int:

@@ -1,8 +1,8 @@
 """Measures one job that spans servers: how much it sends, when, and if possible to whom.
 
-Such a job has its servers to itself, so whatever this server sends to the others is taken to be the
-job's. Nothing needs to be known about its processes. Its flows come from its sockets if those carry
-its bytes, and otherwise from its own report, if it makes one.
+Such a job shares its servers only with CPU jobs, so whatever else this server sends to the others
+is taken to be the job's. Nothing needs to be known about its processes. Its flows come from its
+sockets if those carry its bytes, and otherwise from its own report, if it makes one.
 """
 
 import asyncio

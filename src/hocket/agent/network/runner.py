@@ -209,7 +209,7 @@ class NetworkRunner:
         name = TaskId(launch.job, launch.attempt)
         if (watched := self._watched.get(name)) and _layout(watched.launch) == _layout(launch):
             watched.launch = launch
-        elif len(launch.peers) > 1:
+        elif len(launch.peers) > 1 and launch.slots:
             if watched:  # the site's pods have changed, and with them the numbers of paths
                 watched.task.cancel()
             task = self._group.create_task(self._measure(launch, adopted))
@@ -255,7 +255,7 @@ class NetworkRunner:
             return [InterfaceCounter(routes, min(peers)), PortCounters()]
         sock_diag = sockets.enter_context(await self._namespace.open(*_SOCK_DIAG))
         for_surveys = sockets.enter_context(await self._namespace.open(*_SOCK_DIAG))
-        return [TcpCounters(sock_diag, for_surveys, peers), PortCounters()]
+        return [TcpCounters(sock_diag, for_surveys, peers, self._inner.cpu_cgroups), PortCounters()]
 
     async def _open_switches(self) -> Switches:
         async with self._opening:

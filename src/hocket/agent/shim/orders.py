@@ -23,6 +23,9 @@ class TaskLimits(TypedDict, total=False):
 
     cores: list[int]
     holds_shim: bool  # its shim runs on those cores too, and the job cannot starve it there
+    spare_cores: int  # in place of `cores`: how many a CPU job gets
+    gives_way: bool  # to trainings, for time on a core and for memory
+    idle_weight: bool  # and its cgroup is weighed against theirs
     memory_gib: float
     hidden: list[int]  # the numbers of devices that it may not open
     closed_ports: list[int]  # that it may not bind
@@ -33,7 +36,7 @@ class Orders(TypedDict):
     attempt: int
     user: str
     key: str  # of the job's submission
-    slots: list[int]
+    slots: list[int]  # or else its seat
     command: list[str]
     wrapper: list[str]  # the part of `command` that sets the scene for whatever follows it
     workdir: str

@@ -40,6 +40,9 @@ def become_job(
         os.close(CHANNEL)
         if cgroup := orders["cgroup"]:
             Cgroup(cgroup).join()
+        if orders["limits"].get("gives_way"):
+            Path("/proc/self/oom_score_adj").write_text("1000")
+            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
         # In the shim's session, the job could join the shim's group. But any earlier, with a
         # file open as CHANNEL, a new agent would take this process for a shim.
         os.setsid()

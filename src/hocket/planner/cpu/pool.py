@@ -13,6 +13,7 @@ from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
 from hocket.model import hostlist
 from hocket.model.cluster import Cluster
@@ -142,7 +143,8 @@ class CpuPool:
         if self._room.nearest(request, barred, ()) is None:
             return Waiting("trainings")
         if self._room.find(request, barred) is None:
-            return Waiting("cores")
+            could_borrow = self._room.find(replace(request, may_run_again=True), barred)
+            return Waiting("margin" if could_borrow else "cores")
         is_behind = keeper and keeper.name != request.name
         return Waiting("behind", behind=keeper.name) if keeper and is_behind else Waiting("new")
 

@@ -102,9 +102,11 @@ class Room:
         self, request: Request, barred: Sequence[Collection[int]], kept: Collection[int]
     ) -> list[int] | None:
         """Servers that would hold it once the fewest CPU jobs have gone. `kept` come first."""
-        needs, _ = self._needs(request, 0, slice(None))
+        needs, keeps_to_margin = self._needs(request, 0, slice(None))
         (able,) = np.nonzero(self._usable & (self._beside_trainings >= needs).all(axis=0))
-        lack = (needs + self._taken - self._beside_trainings) / np.maximum(needs, 1)
+        free = self._beside_trainings - self._taken
+        free = np.where(keeps_to_margin, np.minimum(free, self._margin), free)
+        lack = (needs - free) / np.maximum(needs, 1)
         lack[:, list(kept)] = -np.inf
         found: list[int] = []
         in_order = able[np.argsort(lack.max(axis=0)[able], kind="stable")]

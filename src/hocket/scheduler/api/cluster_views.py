@@ -11,6 +11,7 @@ from hocket.model.pool import Pool, PoolView
 from hocket.model.topology import UP
 from hocket.scheduler.agents.sessions import CLOCKS_NAMED
 from hocket.scheduler.api.shares import in_slices
+from hocket.scheduler.core.attempts import cpu_jobs
 from hocket.scheduler.core.state.spent import Spent
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history.usage import in_period
@@ -31,6 +32,8 @@ async def servers(replica: Replica) -> api.ServerList:
             state=server.state,
             reason=_reason(replica, number),
             busy_slots=server.busy_slots,
+            busy_cores=busy[0],
+            busy_memory_gib=busy[1],
             jobs=[task.job for task in server.tasks],
             orphans=len(server.orphans),
             replica=None if server.replica is None else names(server.replica),
@@ -42,9 +45,20 @@ async def servers(replica: Replica) -> api.ServerList:
         )
         async for some in in_slices(enumerate(state.servers))
         for number, server in some
-        if not server.removed
+        if not server.removed and (busy := _given_out(state, number))
     ]
     return api.ServerList(views)
+
+
+def _given_out(state: State, number: int) -> tuple[int, float]:
+    """The cores and memory that a server's jobs may use."""
+    if not (tasks := state.servers[number].tasks):
+        return 0, 0.0
+    size, cores, memory_gib = cpu_jobs.size_of(state, number), 0, 0.0
+    for task in tasks:
+        cores += size.cores_of(spec := state.jobs[task.job].spec, len(task.slots))
+        memory_gib += size.memory_of(spec, len(task.slots))
+    return min(cores, size.cores or cores), min(memory_gib, size.memory_gib)
 
 
 def _reason(replica: Replica, number: int) -> str:
@@ -107,7 +121,8 @@ async def usage(
         for job in jobs:
             if (key := (job.spec.tenant, job.user)) in totals:
                 loss = replica.telemetry.loss(job.id) or 0.0
-                totals[key] = totals[key].charged(job.latest.accelerator_s(uptime_s), loss)
+                core_s = job.cores * (uptime_s - job.latest.placed_uptime_s)
+                totals[key] = totals[key].charged(job.latest.accelerator_s(uptime_s), loss, core_s)
                 held[key] += job.held_accelerators
     for number in replica.state.orphans:
         for each in replica.state.servers[number].holdings:
@@ -125,6 +140,7 @@ async def usage(
             stops=spent.stops,
             declined_stops=spent.declined_stops,
             stop_accelerator_hours=spent.stop_accelerator_s / 3600,
+            core_hours=spent.core_s / 3600,
         )
         for key, spent in sorted(totals.items())
     ]

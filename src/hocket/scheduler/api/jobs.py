@@ -209,7 +209,7 @@ async def log(call: Call[api.LogQuery]) -> api.LogPage:
     job, query, state = await call.single_job(), call.input, call.replica.state
     attempt = job.attempt if query.attempt is None else query.attempt
     pool = state.ledger.cluster.pool(job.spec.pool)
-    node_rank, rank = _log_of(job, query, pool.servers_for(job.spec.accelerators))
+    node_rank, rank = _log_of(job, query, job.spec.servers_of(pool.accelerators_per_server))
     if (servers := servers_of(job, attempt)) is None:
         if query.attempt:
             raise Refused("not_found", f"no log is known of attempt {attempt} of job {job.id}")

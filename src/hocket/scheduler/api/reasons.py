@@ -8,7 +8,7 @@ from hocket.model import words
 from hocket.model.api import FINISHED, JobDetail, ServerState, Why
 from hocket.model.arrays import id_order
 from hocket.model.planning import Policy, Running, Source, Waiting
-from hocket.scheduler.api import waits
+from hocket.scheduler.api import cpu_reasons, waits
 
 TOO_SMALL_TO_TELL = 0.0005
 LINKS_NAMED = 4
@@ -59,7 +59,7 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
         if job.hung_since_s is not None:
             yield _hung(job, cluster.now_s - job.hung_since_s)
         yield _place(why)
-        if len(why.racks) > 1:
+        if len(why.racks) > 1 and job.accelerators:
             yield from _network(why, cluster)
         yield from _slowdowns(why)
         if job.state == "starting" or any(task.silent for task in job.tasks):
@@ -202,6 +202,8 @@ def _stops(job: JobDetail) -> Iterator[str]:
 def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Circumstances) -> str:
     age = words.duration(cluster.now_s - job.submitted_s)
     opening = f"Job {job.job} was submitted {age} ago, and waits"
+    if not job.accelerators and isinstance(explanation, Waiting) and explanation.reason != "new":
+        return f"{opening} {cpu_reasons.waiting(job, explanation)}"
     needs = words.count(job.accelerators, "accelerator")
     match explanation:
         case Waiting("slots"):
@@ -266,6 +268,8 @@ def _place(why: Why) -> str:
     job = why.job
     servers = words.listing([task.server_name for task in job.tasks])
     opening = f"Job {job.job} is {job.state} on {servers}"
+    if not job.accelerators:
+        return f"{opening}, with {cpu_reasons.amount(job)} and no accelerators."
     if len(job.tasks) == 1:
         return f"{opening}. It fits in one server, so it needs no spine link."
     if len(why.racks) == 1:

@@ -34,7 +34,7 @@ async def shares(call: Call[api.Input]) -> ShareList:
         for pool in ledger.cluster.pools
     }
     for (pool, tenant, user), use in kept.uses.items():
-        pools[pool][tenant][user] = use
+        pools.setdefault(pool, defaultdict(dict))[tenant][user] = use
     rows = [
         row
         for pool, tenants in pools.items()

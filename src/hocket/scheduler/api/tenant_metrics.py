@@ -69,15 +69,17 @@ class TenantMetrics:
 
     async def _usage(self) -> list[Metric]:
         usage = await cluster_views.usage(self._replica, only_user=None)
-        used_s, held, stops, declined = (self._zeros() for _ in range(4))
+        used_s, core_s, held, stops, declined = (self._zeros() for _ in range(5))
         for row in usage.rows:
             used_s[self._label(row.tenant)] += row.accelerator_hours * 3600
+            core_s[self._label(row.tenant)] += row.core_hours * 3600
             held[self._label(row.tenant)] += row.held_accelerators
             stops[self._label(row.tenant)] += row.stops
             declined[self._label(row.tenant)] += row.declined_stops
         quotas = {name: most for name, most in usage.quotas.items() if name in self._labelled}
         return [
             _family(CounterMetricFamily, "accelerator_seconds", "Accelerator time used", used_s),
+            _family(CounterMetricFamily, "core_seconds", "Core time of CPU jobs", core_s),
             _family(GaugeMetricFamily, "busy_accelerators", "Accelerators that jobs hold", held),
             _family(GaugeMetricFamily, "quota_accelerators", "The most that it may hold", quotas),
             _family(CounterMetricFamily, "stops", "Stops that ended an attempt", stops),

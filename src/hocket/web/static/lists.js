@@ -28,6 +28,7 @@ export async function serversPage({ rack, pod, show = "all", from = 0 }) {
       Rack: (server) => h("a", { href: `#/servers?rack=${server.rack}` }, `rack${server.rack}`),
       State: (server) => badge(server.state),
       "Busy slots#": (server) => server.busy_slots,
+      "Busy cores#": (server) => server.busy_cores,
       Jobs: (server) => server.jobs.map((job) => [jobLink(job), " "]),
       Replica: (server) => server.replica,
       Note: (server) => server.reason || (server.orphans ? ORPHANS : null),
@@ -61,6 +62,7 @@ function usageCard({ rows, quotas, priority_limits: limits }) {
     "Accelerator-hours#": (row) => format.number(row.accelerator_hours, 2),
     "Measured loss to the network#": (row) =>
       `${format.number(row.lost_accelerator_hours, 2)} (${format.percent(lostShare(row))})`,
+    "Core-hours of CPU jobs#": (row) => format.number(row.core_hours, 2),
     "Stops#": (row) => format.number(row.stops),
     "Spent saving#": (row) => format.number(row.stop_accelerator_hours, 2),
     "Accelerators held#": (row) => format.number(row.held_accelerators),

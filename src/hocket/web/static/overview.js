@@ -66,7 +66,9 @@ function clusterCard(cluster) {
 function poolsCard({ pools }) {
   return card("Pools", null, table({
     Pool: (pool) => pool.name,
-    "Each server": (pool) => `${pool.accelerators_per_server} × ${pool.accelerator || "accelerator"}`,
+    "Each server": (pool) => (pool.accelerators_per_server
+      ? `${pool.accelerators_per_server} × ${pool.accelerator || "accelerator"}`
+      : "no accelerators"),
     "Servers up#": (pool) => `${format.number(pool.servers_up)} of ${format.number(pool.servers)}`,
     "Accelerators held#": (pool) => format.number(pool.busy_accelerators),
     "Free#": (pool) => format.number(pool.free_accelerators),

@@ -1,8 +1,9 @@
 """CPU jobs, which have no accelerators: where one may be put, and how it gives way to a training.
 
-The rule is that a server's jobs never hold more cores or memory than it has, not counting CPU jobs
-that are stopping. A training is placed as if there were no CPU jobs, and those for which it leaves
-no room are stopped in the same entry. `model.resources` says what each job holds.
+A CPU job is never given a core or memory that another job holds. A training is placed as if there
+were no CPU jobs, and those for which it leaves no room are stopped in the same entry. But one that
+keeps to the margin is not ended for cores alone, since it runs only when a training leaves them
+idle. `model.resources` says what each job holds.
 """
 
 from hocket.model.plan import Placement
@@ -67,7 +68,9 @@ def _in_the_way(state: State, number: int) -> list[Job]:
     seated = (it for it in jobs if not it[0].placement.slots and it[0].state != "stopping")
     leaving = []
     for job, amount in sorted(seated, key=claim):
-        if (with_it := Amount.total([held, amount])).fits(size.whole):
+        with_it = Amount.total([held, amount])
+        is_in_margin = size.keeps_to_margin(amount, job.may_run_again)
+        if (with_it._replace(cores=0) if is_in_margin else with_it).fits(size.whole):
             held = with_it
         else:
             leaving.append(job)

@@ -9,7 +9,6 @@ server fails once in some hundred days, so many faults in a row that each came w
 are put down to the job.
 """
 
-from hocket.model.messages import RELEASED_ATTEMPTS
 from hocket.scheduler.core.attempts import detours
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import replaceable
@@ -29,13 +28,7 @@ def fault(state: State, job: Job) -> int | None:
 
 @replaceable
 def outlives_faults(state: State, job: Job) -> bool:
-    """Whether its user has said that it can safely run again.
-
-    A release after a restore allows one run, and `--no-requeue` no more than its restarts.
-    """
-    spec = job.spec
-    is_barred = job.attempt >= RELEASED_ATTEMPTS or (spec.batch and not spec.batch.requeue)
-    return bool(spec.checkpoint or spec.restarts) and not is_barred
+    return job.may_run_again
 
 
 def excuses(state: State, job: Job) -> bool:

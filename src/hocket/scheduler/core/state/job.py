@@ -283,10 +283,13 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def may_run_again(self) -> bool:
-        """Whether it can go back to the queue if a training needs its place. See `cpu_jobs`."""
+        """Whether its user has said that it can safely run again.
+
+        A release after a restore allows one run, and `--no-requeue` no more than its restarts.
+        """
         spec = self.spec
-        is_allowed = spec.batch.requeue if spec.batch else spec.restarts or spec.stoppable
-        return bool(is_allowed) and self.attempt < RELEASED_ATTEMPTS
+        is_barred = self.attempt >= RELEASED_ATTEMPTS or (spec.batch and not spec.batch.requeue)
+        return bool(spec.checkpoint or spec.restarts) and not is_barred
 
     def mesh(self, cluster: Cluster) -> Mesh:
         """Its declared mesh. Empty if that no longer fits, because servers have changed in size."""
