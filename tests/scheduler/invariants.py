@@ -18,7 +18,7 @@ def validate(state: State) -> None:
     tasks_of: Counter[str] = Counter()
     held: Counter[str] = Counter()
     for number, server in enumerate(state.servers):
-        slots = [slot for task in server.tasks for slot in task.slots]
+        slots = [slot for task in server.tasks for slot in task.slots or [task.seat]]
         assert len(slots) == len(set(slots)), "P3: a slot is given to two jobs"
         for task in server.tasks:
             job = state.jobs[task.job]
@@ -48,8 +48,12 @@ def validate(state: State) -> None:
         assert tuple(row.server for row in rows) == job.placement.servers
         held[job.spec.tenant] += 0 if job.latest.partly_released else job.accelerators
     assert state.held_by == held
-    for (_, tenant, _), use in state.ledger.fair_share.uses.items():
-        held[tenant] -= use.held
+    cores = Counter[str]()
+    for job in state.placed():
+        cores[job.spec.tenant] += job.cores
+    for (pool, tenant, _), use in state.ledger.fair_share.uses.items():
+        (cores if pool.endswith("/cores") else held)[tenant] -= use.held
+    assert not any(cores.values()), "usage is charged for other cores than are held"
     assert not any(held.values()), "usage is charged for other accelerators than are held"
 
     jobs = list(state.jobs.values())

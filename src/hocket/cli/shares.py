@@ -21,9 +21,7 @@ def shares(site: SiteFolder = None, as_json: AsJson = False) -> None:
     header = ["pool", "tenant", "user", "shares", "share", "accelerator-hours", "usage"]
     print_table([*header, "usage/share", "in-use"], map(_row, found.rows))
     if any(is_of_cores(row.pool) for row in found.rows):
-        note(
-            "Rows of a pool's cores are for its jobs without accelerators, in cores and core-hours."
-        )
+        note("Rows of POOL/cores are for jobs without accelerators, in cores and core-hours.")
     state = "on" if found.on else "off, so none of this orders the queue"
     note(f"Fair share is {state}. Usage halves every {words.duration(found.half_life_s)}.")
 

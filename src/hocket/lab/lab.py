@@ -81,11 +81,11 @@ def _with_sizes(cluster: Cluster) -> Cluster:
     pools = [
         replace(
             pool,
-            cores_per_server=pool.cores_per_server
-            or SLOT_CORES * (pool.accelerators_per_server or 8),
-            memory_gib=pool.memory_gib or SLOT_GIB * (pool.accelerators_per_server or 8),
+            cores_per_server=pool.cores_per_server or SLOT_CORES * slots,
+            memory_gib=pool.memory_gib or SLOT_GIB * slots,
         )
         for pool in cluster.pools
+        for slots in [pool.accelerators_per_server or 8]
     ]
     return cluster.with_pools(pools, cluster.pool_numbers)
 

@@ -30,12 +30,10 @@ class Node(NamedTuple):
     @property
     def state(self) -> str:
         busy = self.server.busy_slots or self.server.jobs
-        is_full = self.server.busy_slots == self.gpus and (
-            self.gpus or self.busy_cores >= self.cores
-        )
+        has_room = self.gpus - self.server.busy_slots if self.gpus else self.cores - self.busy_cores
         match self.server.state:
             case "up":
-                return "idle" if not busy else "allocated" if is_full else "mixed"
+                return "idle" if not busy else "mixed" if has_room else "allocated"
             case "drained" | "unready":
                 return "draining" if busy else "drained"
             case "unregistered":

@@ -139,10 +139,13 @@ class Site:
         facts = self._facts + with_new_requests(state, self._new_requests)
         if self._generation != state.ledger.generation:
             self._generation, facts = state.ledger.generation, list(briefing(state))
-            self.planner = planner_for(self.policy, state.ledger.cluster, self.stands_in)
+            self.planner = self._new_planner()
         self._facts, self._new_requests = [], []
         for fact in facts:
             self.planner.tell(fact)
+
+    def _new_planner(self):
+        return planner_for(self.policy, self.state.ledger.cluster, self.stands_in)
 
     def _report(self, server: int) -> None:
         if server in self.silent:

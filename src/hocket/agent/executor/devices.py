@@ -107,8 +107,7 @@ class NvidiaGpus(ListedDevices):
 
     async def check(self, slots: int, timeout_s: float, is_idle: Callable[[], bool]) -> str:
         if not slots:  # it may well have the driver, and needs none
-            self._files = dict(enumerate([file] for file in DEV.glob("nvidia[0-9]*")))
-            self._gpus = []
+            self._files, self._gpus = dict(enumerate([file] for file in _nvidia_files())), []
             return ""
         try:
             faults = await nvidia.survey(timeout_s)  # which also makes the GPUs' device files
@@ -207,7 +206,11 @@ def _has_nvidia() -> bool:
         and (device / "class").read_text().startswith(_DISPLAY_CLASS)
         for device in PCI_DEVICES.glob("*")
     )
-    return any([shutil.which(nvidia.PROGRAM), DRIVER.exists(), *DEV.glob("nvidia[0-9]*"), *on_bus])
+    return any([shutil.which(nvidia.PROGRAM), DRIVER.exists(), *_nvidia_files(), *on_bus])
+
+
+def _nvidia_files() -> list[Path]:
+    return list(DEV.glob("nvidia[0-9]*"))
 
 
 def _buses_of_the_driver() -> set[str]:

@@ -38,11 +38,7 @@ def become_job(
         for number, descriptor in enumerate(stdio):
             os.dup2(os.open(os.devnull, os.O_RDONLY) if descriptor is None else descriptor, number)
         os.close(CHANNEL)
-        if cgroup := orders["cgroup"]:
-            Cgroup(cgroup).join()
-        if orders["limits"].get("gives_way"):
-            Path("/proc/self/oom_score_adj").write_text("1000")
-            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        _enter_limits(orders)
         # In the shim's session, the job could join the shim's group. But any earlier, with a
         # file open as CHANNEL, a new agent would take this process for a shim.
         os.setsid()
@@ -81,6 +77,14 @@ def become_job(
         os.write(2, b"hocket: " + complaint)
     finally:
         os._exit(CANNOT_RUN)
+
+
+def _enter_limits(orders: Orders) -> None:
+    if cgroup := orders["cgroup"]:
+        Cgroup(cgroup).join()
+    if orders["limits"].get("gives_way"):
+        Path("/proc/self/oom_score_adj").write_bytes(b"1000")
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
 
 
 def fork_step(job: Orders, spec: Json, variables: dict[str, str], stdio: Stdio) -> int:

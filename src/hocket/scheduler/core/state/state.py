@@ -196,11 +196,8 @@ class State:
             heapq.heappush(self.alarms, (job.alarm_s, job.id))
         if more := job.held_accelerators - (old.held_accelerators if old else 0):
             self.held_by[job.spec.tenant] += more
-            if old:  # or else it comes from a snapshot, whose ledger has counted it
-                holder = self.ledger.cluster.pool(job.spec.pool).name, job.spec.tenant, job.user
-                self.ledger.fair_share.hold(holder, more, self.ledger.uptime_s)
-        if old:
-            self._count_cores(old, job)
+        if old:  # or else it comes from a snapshot, whose ledger has counted it
+            self._count_share(job, more or job.held_cores - old.held_cores)
         return job
 
     def forget(self, job: Job) -> None:
@@ -294,10 +291,11 @@ class State:
         size_bytes = job.size_bytes - job.event_bytes + event_bytes
         return replace(job, history=history, size_bytes=size_bytes, event_bytes=event_bytes)
 
-    def _count_cores(self, old: Job, job: Job) -> None:
-        if more := job.held_cores - old.held_cores:
-            pool = cores_of(self.ledger.cluster.pool(job.spec.pool).name)
-            holder = pool, job.spec.tenant, job.user
+    def _count_share(self, job: Job, more: int) -> None:
+        """Of accelerators, or else of cores."""
+        if more:
+            pool = self.ledger.cluster.pool((spec := job.spec).pool).name
+            holder = pool if spec.accelerators else cores_of(pool), spec.tenant, job.user
             self.ledger.fair_share.hold(holder, more, self.ledger.uptime_s)
 
     def _admit(self, job: Job) -> Job:
