@@ -149,6 +149,9 @@ class Clients:
             pool=order.pool,
             exclude=",".join(map(self.layout.server_name, order.exclude)) or None,
         )
+        if order.cores:
+            shape = {"servers": order.servers, "cores": order.cores, "pattern": None}
+            spec = msgspec.structs.replace(spec, accelerators=0, declared=None, **shape)
         if order.training:
             return _as_training(spec, order.training, order.srun, arguments)
         return _through_srun(spec) if order.srun else spec

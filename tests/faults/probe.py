@@ -156,7 +156,7 @@ def _number(variable: str) -> int:
 
 
 def _numbers(variable: str) -> list[int]:
-    return [int(part) for part in os.environ[variable].split(",")]
+    return [int(part) for part in os.environ[variable].split(",") if part]
 
 
 if __name__ == "__main__":

@@ -32,6 +32,7 @@ from hocket.model.spec import DEFAULT_TENANT
 SAVE_LIMIT_S = 8.0  # of every stoppable job
 TRAINING_GRACE_S = 2.0
 SLOTS = 4  # of a server in the default pool
+CORES = 32  # of a shared site's server
 
 DependencyKind = Literal["afterok", "afternotok", "afterany"]
 Wrapper = Literal["&&", ";", "python"]  # what joins a script's commands, or a program that does
@@ -90,6 +91,7 @@ class Order(Struct, frozen=True, omit_defaults=True):
     exclude: tuple[int, ...] = ()
     srun: bool = False  # it is a batch script, whose steps are its processes
     training: Training | None = None  # in place of `life_s`
+    cores: int = 0  # on each server, in place of accelerators
 
 
 class Seen(Struct, frozen=True, omit_defaults=True):

@@ -16,7 +16,16 @@ from tests.faults.clients import Clients
 from tests.faults.execs import run_step
 from tests.faults.history import element_of, grouped
 from tests.faults.load import GANG_SERVERS, MOST_UNFINISHED, Habit, Job, Load
-from tests.faults.records import Call, Charged, DependencyKind, Order, RecordFile, Seen, Window
+from tests.faults.records import (
+    CORES,
+    Call,
+    Charged,
+    DependencyKind,
+    Order,
+    RecordFile,
+    Seen,
+    Window,
+)
 from tests.faults.rig import expect
 
 NARROW, NARROW_SLOTS, NARROW_SERVERS = "narrow", 2, 5  # so one rack has both pools
@@ -29,6 +38,7 @@ MOST_OF_A_KIND = 6  # unfinished at once
 
 def with_two_pools(cluster: Cluster) -> Cluster:
     pools = [*cluster.pools, Pool(NARROW, NARROW_SLOTS, cluster.server_gbps)]
+    pools = [replace(pool, cores_per_server=CORES) for pool in pools]
     numbers = [0] * (cluster.servers - NARROW_SERVERS) + [1] * NARROW_SERVERS
     return cluster.with_pools(pools, numbers)
 
@@ -74,6 +84,7 @@ class SharedLoad(Load):
             *[(self._submit_array, 2.0), (self._submit_dependent, 0.7), (self._hold, 0.7)],
             *[(self._update, 1.5), (self._submit_choosy, 0.7), (self._submit_srun, 2.0)],
             *[(self._exec, 0.5), (self._exec, 0.5), (self._read_usage, 0.5)],
+            (self._submit_cpu_job, 0.7),
         ]
 
     def _track(self, call: Call, order: Order, steady: bool) -> None:
@@ -153,6 +164,14 @@ class SharedLoad(Load):
             servers = self._draws.choice([1, GANG_SERVERS])
             self._offer("srun", replace(self._small(), life_s=2.0, servers=servers, srun=True))
 
+    def _submit_cpu_job(self) -> None:
+        """It keeps to the margin, so no training may end it. They crowd the narrow pool's."""
+        draws = self._draws
+        order = self._array() if draws.random() < 0.2 else self._small()
+        shape = {"cores": draws.choice([1, 2, 4]), "servers": draws.choice([1, 1, GANG_SERVERS])}
+        srun = not order.elements and draws.random() < 0.15
+        self._offer("cores", replace(order, life_s=2.0, restarts=0, srun=srun, **shape))
+
     def _exec(self) -> None:
         """Runs one step after another in a job, and one more once it has been told to end."""
         draws, clients = self._draws, self.clients
@@ -171,7 +190,8 @@ class SharedLoad(Load):
         sent_s = time.monotonic()
         with suppress(Refused, OutcomeUnknown):
             shown, answered_s = self.clients.operator.shares(), time.monotonic()
-            rows = grouped((row for row in shown.rows if row.user is None), lambda row: row.tenant)
+            own = (row for row in shown.rows if row.user is None and "/" not in row.pool)
+            rows = grouped(own, lambda row: row.tenant)
             for tenant in SHARES:
                 used_s = 3600 * sum(row.accelerator_hours for row in rows[tenant])
                 held = sum(row.held_accelerators for row in rows[tenant])

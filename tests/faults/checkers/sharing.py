@@ -7,7 +7,7 @@ from itertools import pairwise
 from hocket.model.api import FINISHED
 from hocket.model.usage import COUNT_S
 from tests.faults.history import History, Process, grouped
-from tests.faults.records import SLOTS
+from tests.faults.records import CORES, SLOTS
 
 DECAY = 1e-4  # what a half-life of a year takes in an hour
 ROUNDING_S = 0.1
@@ -22,6 +22,21 @@ def jobs_keep_to_their_servers(history: History) -> Iterator[str]:
                 yield f"{process} ran outside its pool"
             if process.started.server in order.exclude:
                 yield f"{process} ran on a server that it excludes"
+
+
+def cpu_jobs_keep_to_the_margin(history: History) -> Iterator[str]:
+    """P3. They hold no slot, and together no more than an eighth of a server's cores."""
+
+    def cores(process: Process) -> int:
+        return order.cores if (order := history.orders.get(process.started.key)) else 0
+
+    for own in grouped(filter(cores, history.processes), lambda it: it.started.server).values():
+        for process in own:
+            alive = (it for it in own if it.started.at_s <= process.started.at_s <= it.last_sign_s)
+            if (held := sum(map(cores, alive))) > CORES // 8:
+                yield f"{process} took its server's CPU jobs to {held} cores"
+            if process.started.slots:
+                yield f"{process} was given a slot"
 
 
 def usage_is_charged_once(history: History) -> Iterator[str]:
@@ -56,7 +71,7 @@ def _bounds_s(history: History, tenant: str, end_s: float) -> tuple[float, float
 
     least_s = most_s = 0.0
     for key, order in history.orders.items():
-        if order.tenant == tenant and not order.elements:
+        if order.tenant == tenant and not (order.elements or order.cores):
             calls, processes = history.calls_of[key], history.processes_of[key]
             for process in filter(is_counted, processes):
                 least_s += len(process.started.slots) * (process.last_sign_s - process.started.at_s)

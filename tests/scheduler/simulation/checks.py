@@ -172,7 +172,7 @@ class Checks:
             for other in launches.values():
                 is_same = _run_key(other.key, other.job) == key
                 assert not is_same or other.attempt == attempt, "P2: attempts overlap"
-                shared = where == server and set(other.slots) & set(launch.slots)
+                shared = where == server and set(other.places) & set(launch.places)
                 assert not shared, "P3: a slot holds two jobs"
         self._alive[server][launch.job, attempt] = launch
         self._waits.started(launch, (it for each in self._alive.values() for it in each.values()))
@@ -184,7 +184,7 @@ class Checks:
     def _check_pool(self, server: int, launch: Launch) -> None:
         spec, width = launch.spec, self.truth.ledger.cluster.pool_of(server).accelerators_per_server
         assert may_use(self.truth, spec, server), "P16: a job is on a server that it may not use"
-        assert max(launch.slots) < width, "P16: a job has a slot that its server lacks"
+        assert max(launch.slots, default=-1) < width, "P16: a job has a slot that its server lacks"
         assert len(launch.slots) * len(launch.peers) == spec.accelerators, "P16: its size is wrong"
         racks = [peer.rack for peer in launch.peers]
         assert racks == [rack for rack in racks[:: spec.segment] for _ in range(spec.segment)], (
@@ -249,6 +249,7 @@ class Checks:
             job = elements.shown(self.truth, job_id)
             key = _run_key(job.key, job_id)
             tasks = self.truth.ledger.cluster.pool(job.spec.pool).servers_for(job.spec.accelerators)
+            tasks = tasks or job.spec.servers
             ran = all((key, job.attempt, node_rank) in self._started for node_rank in range(tasks))
             assert ran or job.cancelled or job.state == "failed", "P1: a job vanished"
             done = all(

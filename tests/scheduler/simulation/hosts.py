@@ -122,7 +122,7 @@ class Host:
             for name, record in (self._table | self.disk).items()
         }
         for name, process in self.processes.items():
-            found[name] = Survivor(name, process.launch.slots, process.version)
+            found[name] = Survivor(name, process.launch.places, process.version)
         self.agent.adopt(found.values())
 
     def crash_agent(self) -> None:
@@ -232,7 +232,7 @@ class Host:
             return
         name = TaskId(launch.job, launch.attempt)
         self._checks.started(self.number, launch)
-        self.disk[name] = self._table[name] = Survivor(name, launch.slots, launch.version)
+        self.disk[name] = self._table[name] = Survivor(name, launch.places, launch.version)
         self.processes[name] = Process(launch, launch.version)
         self._apply(launch)
         code = int(self.network.timeline.chance(0.1))
@@ -294,5 +294,5 @@ class Host:
                 exit_ = replace(exit_, save=SAVES[code], checkpoint_changed=not code)
             elif code == 0:
                 self._checks.completed(process.launch)
-            self.disk[name] = Survivor(name, process.launch.slots, process.version, exit_)
+            self.disk[name] = Survivor(name, process.launch.places, process.version, exit_)
             self._handle(events.TaskGone(name, exit_))

@@ -1,0 +1,131 @@
+"""Jobs without accelerators: what the validator lets them have, and how they give way."""
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.cluster import Cluster
+from hocket.model.messages import Exit, Holding, Meeting, Status, TaskStatus
+from hocket.model.pool import Pool
+from hocket.model.resources import SEATS
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.attempts import bad_servers
+from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.core.state import commands
+from tests.scheduler.core.driver import OK, Driver
+
+POOLS = Pool("gpu", 8, 400.0, "", 128, 1024.0), Pool("cpu", 0, 100.0, "", 256, 512.0)
+CLUSTER = Cluster.regular(2, 2).with_pools(POOLS, [0, 0, 0, 1])
+
+
+def cpu(cores=None, **fields):
+    return JobSpec(("prepare",), 0, cores=cores, **fields)
+
+
+def training(**fields):
+    return JobSpec(("train",), 8, **fields)
+
+
+@pytest.fixture
+def site():
+    return Driver(CLUSTER)
+
+
+def start(site, spec, *servers, user="alice"):
+    site.place(job := site.submit(spec, user=user), *servers, slots=())
+    for server in servers if site.state_of(job) == "starting" else ():
+        site.report(server, job)
+    return job
+
+
+@pytest.mark.parametrize(
+    "spec", [cpu(129), cpu(memory_gib=513.0, pool="cpu"), cpu(servers=4), training(pool="cpu")]
+)
+def test_what_its_pool_could_never_hold_is_refused(site, spec):
+    assert site.refusal(commands.Submit("alice", "key", spec)) == "impossible"
+
+
+@pytest.mark.parametrize(
+    ("beside", "fits", "too_much"),
+    [
+        (training(), cpu(16), cpu(1)),
+        (training(cores=64, memory_gib=400.0), cpu(64, memory_gib=1.0), cpu(1)),
+        (training(cores=8, memory_gib=400.0), cpu(memory_gib=624.0), cpu(memory_gib=0.5)),
+    ],
+)
+def test_no_core_or_memory_is_given_twice(site, beside, fits, too_much):
+    site.run(beside, 0)
+    assert site.state_of(start(site, fits, 0)) == "running"
+    assert site.state_of(start(site, too_much, 0)) == "queued"
+
+
+def test_only_a_job_that_can_run_again_leaves_the_margin(site):
+    start(site, cpu(16), 0)
+    assert site.state_of(start(site, cpu(1), 0)) == "queued"
+    assert site.state_of(start(site, cpu(1, restarts=1), 0)) == "running"
+
+
+def test_a_training_is_placed_at_once_and_ends_only_those_in_its_way(site):
+    specs = cpu(32, restarts=1), cpu(64), cpu(8, restarts=1), cpu(8), cpu(8, restarts=1)
+    jobs = [start(site, spec, 0) for spec in specs]
+    assert site.state_of(site.run(training(), 0)) == "running"
+    for job in (each for each in jobs if site.state_of(each) == "stopping"):
+        site.report(0, job, Exit("exited", 143, cut_short="told"))
+    assert [*map(site.state_of, jobs)] == ["queued", "failed", "running", "running", "queued"]
+    assert site.state.jobs[jobs[0]].restarts_used == 0
+    assert "needs its cores or memory" in site.state.jobs[jobs[1]].reason
+
+
+@pytest.mark.parametrize(
+    ("spec", "state"), [(training(cores=128), "running"), (training(memory_gib=1024.0), "stopping")]
+)
+def test_a_job_in_the_margin_is_ended_for_memory_but_not_for_cores(site, spec, state):
+    job = start(site, cpu(8), 0)
+    site.run(spec, 0)
+    assert site.state_of(job) == state
+
+
+def test_a_gang_that_has_not_begun_goes_back_to_the_queue(site):
+    site.place(job := site.submit(cpu(96, servers=2)), 0, 1, slots=())
+    site.run(training(), 1)
+    assert site.state_of(job) == "queued"
+    assert not site.state.servers[0].tasks
+
+
+def test_it_is_charged_in_cores_and_against_no_quota(site):
+    site.do(commands.SetQuota("default", 0))
+    job = start(site, cpu(4, servers=2), 0, 1)
+    assert (site.busy_slots, site.state.counters.of_pool["gpu"].idle) == ([0] * 4, 3)
+    site.wait(100)
+    site.report(0, job, OK)
+    site.report(1, job, OK)
+    spent = site.state.ledger.accounts["alice"].spent["default"]
+    assert (spent.accelerator_s, spent.core_s) == (0, 800)
+
+
+def test_each_has_a_port_of_its_own_until_the_seats_run_out(site):
+    for _ in range(len(SEATS) + 1):
+        site.place(last := site.submit(cpu(pool="cpu")), 3, slots=())
+    assert len({each.master_port for each in desired(site.state, 3).launches}) == len(SEATS)
+    assert site.state_of(last) == "queued"
+
+
+def test_their_failures_keep_no_training_from_a_server(site):
+    for user in "abcdef" * 2:
+        site.report(0, start(site, cpu(), 0, user=user), Exit("exited", 1))
+    assert site.state_of(start(site, cpu(), 0, user="a")) == "queued"
+    assert not bad_servers.avoided_until_s(site.state, "a", 0)
+    assert site.state_of(site.run(training(), 0, user="a")) == "running"
+
+
+def test_after_a_restore_each_forgotten_gang_ends_with_its_own_command(site):
+    site.do(commands.Restored(5))
+    live, over = Meeting(1, 9300, follows=True), Meeting(2, 9301, follows=True)
+    own = Holding("91", "default", "bob", 0, 1, live), Holding("92", "default", "bob", 0, 1, over)
+    holdings = {0: (*own, Holding("93", "default", "bob", 0, 0)), 2: ()}
+    holdings[1] = (replace(own[0], node_rank=0, meeting=replace(live, follows=False)),)
+    for server, held in holdings.items():
+        tasks = tuple(TaskStatus(each.job, 1) for each in held)
+        known = site.state.servers[server]
+        status = Status("new", known.incarnation, known.address, 9000, tasks, holdings=held)
+        site.do(commands.Reported(server, 0, status))
+    assert desired(site.state, 0).spared == ("91", "93")

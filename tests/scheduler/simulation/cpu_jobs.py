@@ -1,0 +1,82 @@
+"""A run with arrays, dependencies and holds, in which half the jobs have no accelerators."""
+
+from contextlib import closing
+
+from msgspec.structs import replace
+
+from hocket.model.planning import Start
+from hocket.model.pool import Pool
+from hocket.scheduler.core.state.commands import Decided
+from tests.scheduler.simulation.checks import Checks
+from tests.scheduler.simulation.sweeps import SweepWorld
+from tests.scheduler.simulation.world import World
+
+POOL = Pool("default", 8, 400.0, "", 64, 512.0)
+
+
+def simulate_cpu_jobs(seed):
+    """Seeds take turns: best-fit with stops, and Hocket's own planner with sweeps."""
+    with closing(CpuSweeps(seed) if seed % 2 else CpuWorld(seed, stops=True)) as world:
+        world.run()
+    return world.checks
+
+
+def check_amounts(state):
+    """P3 for cores and memory, worked out afresh from the documented rule."""
+    for number, server in enumerate(state.servers):
+        pool, cores, memory = state.ledger.cluster.pool_of(number), 0.0, 0.0  # as parts of all
+        for task in server.tasks:
+            spec = (job := state.jobs[task.job]).spec
+            usual = len(task.slots) and 7 / 8 * len(task.slots) / pool.accelerators_per_server
+            own_cores = (spec.cores or not task.slots) / pool.cores_per_server or usual
+            own_memory = (spec.memory_gib or 0) / pool.memory_gib or usual or own_cores
+            is_small = pool.accelerators_per_server and max(own_cores, own_memory) <= 1 / 8
+            is_in_margin = is_small and not (task.slots or spec.restarts or spec.checkpoint)
+            is_overtaken = any(it.slots for it in server.tasks[server.tasks.index(task) :])
+            if task.slots or job.state != "stopping" or not is_overtaken:
+                cores += 0 if is_in_margin and is_overtaken else own_cores
+                memory += own_memory
+        assert max(cores, memory) <= 1 + 1e-9, "P3: cores or memory are given twice"
+
+
+class CpuChecks(Checks):
+    def __init__(self, timeline):
+        super().__init__(timeline)
+        self._sent_back = set()  # attempts, for a training
+
+    def _apply(self, entry):
+        command = entry.proposals[0].command if entry.proposals else None
+        overtaken = set()
+        if isinstance(command, Decided) and isinstance(start := command.decision, Start):
+            for server in start.placement.servers if start.placement.slots else ():
+                tasks = self.truth.servers[server].tasks
+                overtaken |= {(task.job, task.attempt) for task in tasks if task.seat}
+        self._harmed |= overtaken
+        self._unheard |= overtaken
+        super()._apply(entry)
+        for name, attempt in overtaken:
+            if (job := self.truth.jobs[name]).stop_cause == "requeue":
+                assert job.spec.restarts or job.spec.checkpoint, "P2: it may not run twice"
+                self._sent_back.add((name, attempt))
+        check_amounts(self.truth)
+        notes = self.truth.changes.notes
+        self.counts["CPU jobs ended"] += sum("needs its cores" in note for note in notes)
+
+    def _is_free(self, job_id, attempt):
+        return (job_id, attempt) in self._sent_back or super()._is_free(job_id, attempt)
+
+
+class CpuWorld(World):
+    cluster = World.cluster.with_pools([POOL], ())
+    checks_type = CpuChecks
+
+    def _spec(self):
+        spec, choice = super()._spec(), self.random.choice
+        if self.timeline.chance(0.5):
+            return spec
+        needs = {"cores": choice([None, 4, 8, 40]), "memory_gib": choice([None, 8.0, 300.0])}
+        return replace(spec, accelerators=0, servers=choice([1, 1, 2]), **needs)
+
+
+class CpuSweeps(CpuWorld, SweepWorld):
+    cluster = SweepWorld.cluster.with_pools([POOL], ())
