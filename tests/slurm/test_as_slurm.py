@@ -54,7 +54,7 @@ def run_farm(client: Client, lines: str, options: str, shards: int) -> int:
 
 def test_srun_keeps_the_job_s_tasks_whatever_nodes_it_names(client: Client) -> None:
     job = submit("""
-        #SBATCH --nodes=2 --ntasks=6
+        #SBATCH --nodes=2 --ntasks=6 --gres=gpu:8
         for nodes in -N2 -w$SLURM_JOB_NODELIST -N1 -r1 '-N1 -n1'; do srun $nodes echo | wc -l; done
         SLURM_NTASKS_PER_NODE=3 srun -N1 echo | wc -l
         srun -N1 --gpus-per-task=2 echo || true

@@ -28,7 +28,7 @@ def job(lines: str, body: str = "srun train") -> JobSpec:
 @pytest.mark.parametrize(
     ("line", "accelerators", "tasks"),
     [
-        ("-J x", 1, "1"),
+        ("-J x", 0, "1"),
         ("--gres=gpu", 1, "1"),
         ("--gres gpu:3 -n 6", 3, "6"),
         ("-N2 --gres=gpu:8 --ntasks-per-node=8", 16, "8(x2)"),
@@ -37,9 +37,9 @@ def job(lines: str, body: str = "srun train") -> JobSpec:
         ("--ntasks=16 --gpus-per-task=1", 16, "8(x2)"),
         ("--ntasks=12 --tasks-per-node=4 --gpus-per-task=2", 24, "4(x3)"),
         ("-G 4 --gpus-per-task=2", 4, "2"),
-        ("-N 3 -n 7", 24, "3,2(x2)"),
+        ("-N 3 -n 7", 0, "3,2(x2)"),
         ("--exclusive --gres=gpu:1", 8, "1"),
-        ("--mem=0", 8, "1"),
+        ("--mem=0 -G 1", 8, "1"),
         ("--gres=gpu:a100:4 -N 2", 8, "1(x2)"),
         ("--gres=gpu:a100 --exclusive", 4, "1"),
     ],

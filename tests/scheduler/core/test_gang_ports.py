@@ -8,6 +8,7 @@ from hocket.agent.executor.environment import job_variables
 from hocket.agent.executor.ports import GUARDED_OFFSET, ports_of_others
 from hocket.model.cluster import Cluster
 from hocket.model.messages import Meeting, Status, TaskStatus
+from hocket.model.resources import SEATS
 from hocket.model.spec import JobSpec
 from hocket.model.steps import PORT_OFFSET
 from hocket.scheduler.core.attempts import gang_ports
@@ -58,7 +59,7 @@ def test_the_next_job_on_that_server_may_not_bind_the_gang_s_port() -> None:
     leave_a_late_rank(site, 1)
     site.run(WHOLE_SERVER, 0)
     [launch] = presence.desired(site.state, 0).launches
-    assert ports_of_others(launch) == [meeting_place(site, 1)[1]]
+    assert ports_of_others(launch)[len(SEATS) :] == [meeting_place(site, 1)[1]]
 
 
 def test_more_gangs_than_the_usual_ports_still_get_one_each() -> None:

@@ -181,7 +181,8 @@ def assert_follows(cluster, seed, steps):
             play(follower, Round(facts=list(filter(None, untold.take(state))), follows=True))
             kept = [server for job in state.jobs.values() for server in job.room]
             overlap = len(set(kept)) < len(kept)
-            found, due = (knowledge(each._planner, overlap) for each in (follower, briefed(state)))
+            hosts = follower, briefed(state)
+            found, due = (knowledge(each._planner.trainings, overlap) for each in hosts)
             for what in due:
                 assert found[what] == due[what], what
 

@@ -132,7 +132,7 @@ def test_a_follower_that_had_diverged_plans_from_the_state_that_it_reloaded(site
     site.wait(5.0)
     replica = site.nodes[(site.state.ledger.leader + 1) % 3].replica
     replica.state.put_job(replace(replica.state.jobs["1"], reason="planted"))
-    replica.planning._exchange.__self__._planner._planner.slots.set_usable(5, False)
+    replica.planning._exchange.__self__._planner._planner.trainings.slots.set_usable(5, False)
     site.wait(40.0)
     assert replica.comparison.divergences == 1
     take_over_at_once(site, monkeypatch)
