@@ -6,6 +6,8 @@ keeps to the margin is not ended for cores alone, since it runs only when a trai
 idle. `model.resources` says what each job holds.
 """
 
+from itertools import chain
+
 from hocket.model.plan import Placement
 from hocket.model.resources import SEATS, Amount, ServerSize
 from hocket.scheduler.core.attempts import tasks, transitions
@@ -43,7 +45,7 @@ def objection(state: State, job: Job, number: int) -> str | None:
 def free_seat(state: State, server: Server) -> int:
     """The first to be tried varies, so that a port is seldom used again soon after its last job."""
     taken, turn = {task.seat for task in server.tasks}, state.ledger.position % len(SEATS)
-    return next(seat for seat in [*SEATS[turn:], *SEATS[:turn]] if seat not in taken)
+    return next(seat for seat in chain(SEATS[turn:], SEATS[:turn]) if seat not in taken)
 
 
 def make_way(state: State, training: Job, placement: Placement) -> None:
