@@ -89,3 +89,11 @@ Applying a plain submission went from 32 to 37 µs, and a cancellation from 20 t
   and that is the price of a backup with no log.
 - Each backup holds the whole history, and a restore sends it at 5 MB a second, which is the proxy's limit.
 - Submissions of over 4 KB go two at a time through each replica, so the 150,000 took 15 minutes on the busy machine.
+
+## A damaged script
+
+At first a script that failed its checksum made its job's record count as damaged. That reused the fetching of records, but if every copy
+was bad, all the script's jobs were lost, and with them every answer about older jobs until an operator gave them up. Merely answering without
+the text would have ended the repair from other replicas. So a script is now lacking by itself: its row is emptied, a partial index lists such
+rows, and a replica asks the others for one each round. A lookup and a backup ask at once. The stand-in that is shown fails if it is
+submitted again, where the script's name, which begins with `#`, would have succeeded as an empty script.

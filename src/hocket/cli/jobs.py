@@ -202,6 +202,7 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "Output": spec.output,
         "Errors": spec.error,
         "Lost output": words.printable(job.lost_output),
+        "Lost script": job.lost_script and "no replica that answers has a sound copy of it",
         "Recipe": job.recipe,
         "Pool": job.pool != DEFAULT_POOL and job.pool,
         "Excludes": spec.exclude,

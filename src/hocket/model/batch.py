@@ -7,6 +7,8 @@ from msgspec import Meta, Struct
 
 MOST_SCRIPT_LETTERS = 65_536
 CLUSTER_NAME = "hocket"
+# Shown in place of a finished job's script, if no replica has a sound copy. If it is run, it fails.
+LOST_SCRIPT = "#!/bin/sh\necho 'The history has lost this script.' >&2\nexit 1\n"
 
 REQUEUE_VARIABLE = "HOCKET_REQUEUE_FILE"  # the job writes to it, to go back to the queue
 STEPS_VARIABLE = "HOCKET_SRUN_FILE"  # in which the job's sruns count their steps and lock GPUs

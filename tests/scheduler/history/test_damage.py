@@ -10,15 +10,16 @@ from msgspec import json
 from msgspec.structs import replace
 
 from hocket.model import api, routes
+from hocket.model.batch import LOST_SCRIPT, Batch
 from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler.core.state.commands import Cancel
 from hocket.scheduler.core.state.history_marks import Link
-from hocket.scheduler.history import disk, keeper, records
+from hocket.scheduler.history import backup_file, copying, disk, keeper, records
 from hocket.scheduler.history.database import Database, sealed_scripts
 from hocket.scheduler.history.queries import Queries
-from hocket.scheduler.history.records import DamagedRecord, Span
+from hocket.scheduler.history.records import Span
 from tests.scheduler.core.driver import Driver
-from tests.scheduler.history.test_answers import HELD, site, store_all, troubles
+from tests.scheduler.history.test_answers import HELD, SCRIPT, site, store_all, troubles
 from tests.scheduler.served import request
 from tests.waiting import eventually
 
@@ -93,12 +94,25 @@ def test_reading_back_finds_a_row_that_has_changed(tmp_path, name):
         assert len(Queries(database, span).jobs(api.JobQuery(user="alice"), [], [])) == 3
 
 
-@pytest.mark.xfail(strict=True, raises=DamagedRecord, reason="its jobs count as damaged too")
 def test_a_damaged_script_costs_only_its_text(tmp_path):
     file, span, _ = written(tmp_path, 2, "#script")
     with closing(Database.open(file, "rwc")) as database:
         database.sql.execute("UPDATE scripts SET sealed = substr(sealed, 2)")
         assert Queries(database, span).job("1").state == "cancelled"
+
+
+def test_nor_does_a_bad_page_of_scripts_cost_their_jobs(tmp_path):
+    file, span, _ = written(tmp_path, 2, "#script")
+    overwrite(file, *pages_of(file, "scripts"), b"?" * PAGE_BYTES)
+
+    async def mend(folder):
+        await folder.set_aside()
+        while await folder.salvage(span):
+            pass
+        return await folder.write(lambda it: (it.lacking(span), it.lacking_script()))
+
+    with closing(disk.Disk(tmp_path)) as folder:
+        assert asyncio.run(mend(folder)) == (None, "#script")
 
 
 def test_giving_up_adopts_no_records_that_are_known_to_be_anothers(tmp_path):
@@ -182,3 +196,50 @@ def test_a_flood_that_cannot_be_stored_keeps_out_only_its_user(site, monkeypatch
         site.client("alice").cancel(json.decode(answer)["job"])
     assert b"hocket doctor" in answer
     assert request(site.http(site.site.person("bob")), "POST", "/v1/jobs", body)[0] == 200
+
+
+def test_a_script_is_lost_only_with_its_last_copy_and_the_answer_says_so(
+    site, monkeypatch, tmp_path
+):
+    def on_disk(replica, query):
+        with closing(sqlite3.connect(files(site)[replica], timeout=60)) as sql, sql:
+            return sql.execute(query).fetchall()
+
+    def sizes():
+        return [on_disk(n, "SELECT length(sealed) FROM scripts") for n in range(3)]
+
+    def damage(*replicas):
+        site.__exit__()
+        for replica in replicas:
+            on_disk(replica, "UPDATE scripts SET sealed = substr(sealed, 2)")
+        site.again().__enter__()
+
+    def shown(replica):
+        detail = site.client("alice", replica).status(job)
+        return detail.state, detail.spec.batch.script, detail.lost_script
+
+    def save(name):
+        (backup := tmp_path / name).write_bytes(bytes(4096 + 32))
+        asyncio.run(copying.save(site.site, 0, Span.of(site.store.truth.ledger.history), backup))
+        return backup
+
+    submission = api.Submission(new_key(), JobSpec(("x",), batch=Batch(SCRIPT), **HELD))
+    site.client("alice").cancel(job := site.client("alice").call(routes.SUBMIT, submission).job)
+    store_all(site, monkeypatch)
+    eventually(lambda: all(sizes()))
+    sound = sizes()
+    with monkeypatch.context() as patch:
+        patch.setattr(Database, "check", lambda self, after: 0)
+        damage(0, 1)
+        assert shown(0) == ("cancelled", SCRIPT, False)
+        backup = save("backup")
+    eventually(lambda: sizes() == sound)
+
+    damage(0, 1, 2)
+    eventually(lambda: sizes() == [[(0,)]] * 3 and not any(troubles(site)))
+    assert shown(1) == ("cancelled", LOST_SCRIPT, True)
+    assert site.client("alice").call(routes.SUBMIT, submission).job == job
+    backup_file.check(save("later"))
+    asyncio.run(copying.restore(site.site, 0, backup, backup_file.extent(backup)))
+    eventually(lambda: sizes() == sound)
+    assert shown(2) == ("cancelled", SCRIPT, False)

@@ -7,6 +7,7 @@ from msgspec.structs import asdict, replace
 
 from hocket.model import api, routes
 from hocket.model.arrays import split_id
+from hocket.model.batch import LOST_SCRIPT
 from hocket.model.flows import describe_outflows
 from hocket.model.job_control import Cancellation, JobUpdate
 from hocket.model.messages import LogChunk, ReadLog
@@ -296,6 +297,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         room=() if job.keeps_until_s else tuple(map(replica.state.server_name, job.room)),
         keeps=rooms.view(replica.state, job),
         lost_output=job.lost_output,
+        lost_script=bool(job.spec.batch and job.spec.batch.script == LOST_SCRIPT),
         failed_rank=job.latest.outcome.failed_rank,
     )
 

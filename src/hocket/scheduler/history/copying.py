@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 import aiohttp
@@ -14,7 +14,7 @@ from hocket.model.errors import HocketError
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.history import backup_file, records
 from hocket.scheduler.history.records import Span
-from hocket.scheduler.replication.peers import Page
+from hocket.scheduler.replication.peers import Page, Wanted
 from hocket.scheduler.timeouts import HISTORY_COPY_S, HISTORY_ROUND_S, SENDING_S, now_s
 from hocket.site.authenticator import Authenticator
 from hocket.site.authority import issued_ms
@@ -25,7 +25,7 @@ from hocket.site.tls import token_context
 READ_PATH, WRITE_PATH = "/history/read", "/history/write"
 
 _TOKEN_S = 86_400
-_LACKING = msgpack.Decoder[Link | None](Link | None)
+_LACKING = msgpack.Decoder[Wanted | None](Wanted | None)
 
 
 async def save(site: Site, me: int, span: Span, backup: Path) -> None:
@@ -41,7 +41,7 @@ async def save(site: Site, me: int, span: Span, backup: Path) -> None:
 
 
 async def restore(site: Site, me: int, backup: Path, history: range) -> Link | None:
-    """Gives it to most replicas, which take what they lack. Returns what they still lack."""
+    """Gives it to most replicas, which take what they lack. Returns a record still lacking."""
 
     async def give(replica: int) -> Link | None:
         lacking = None
@@ -49,7 +49,7 @@ async def restore(site: Site, me: int, backup: Path, history: range) -> Link | N
             answer = await replicas.insist(replica, WRITE_PATH, page)
             if (lacking := _LACKING.decode(answer)) is None:
                 break
-        return lacking
+        return lacking if isinstance(lacking, Link) else None
 
     async with _replicas(site, me) as replicas:
         tasks = [asyncio.create_task(give(replica)) for replica in range(len(site.replicas))]
@@ -96,13 +96,25 @@ class _Replicas:
             for _ in self._site.replicas:
                 try:
                     data = await self._call(self._source, READ_PATH, msgpack.encode(link))
-                    return data, _before(msgpack.decode(data, type=Page), link, self._source)
+                    before = _before(page := msgpack.decode(data, type=Page), link, self._source)
+                    for name, sealed in page.scripts.items():
+                        page.scripts[name] = sealed or await self._script(name)
+                    return msgpack.encode(page), before
                 except HocketError as error:
                     failures.append(str(error))
                     self._source = (self._source + 1) % len(self._site.replicas)
             if now_s() > deadline_s:
                 raise HocketError("; ".join(failures))
             await asyncio.sleep(HISTORY_ROUND_S)
+
+    async def _script(self, name: str) -> bytes:
+        """Sealed. Empty if no replica that answers has a sound copy."""
+        for replica in range(len(self._site.replicas)):
+            with suppress(HocketError):
+                data = await self._call(replica, READ_PATH, msgpack.encode(name))
+                if sealed := msgpack.decode(data, type=Page).scripts[name]:
+                    return sealed
+        return b""
 
     async def insist(self, replica: int, path: str, body: bytes) -> bytes:
         deadline_s = now_s() + HISTORY_COPY_S

@@ -8,12 +8,15 @@ to find the latest that is lacking, going back from the link that the state name
 
 SQLite has no checksums, and a damaged index would say that a job or a key does not exist. So those
 two indexes have twins, which must agree with them.
+
+A script is no part of the chain. One that is damaged is empty until a sound copy comes, and its
+jobs count all the same.
 """
 
 import sqlite3
 import zlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Literal
@@ -23,8 +26,8 @@ from hocket.model.arrays import split_id
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.history import records
-from hocket.scheduler.history.records import DamagedFile, Envelope, Record, Span
-from hocket.scheduler.replication.peers import Page
+from hocket.scheduler.history.records import DamagedFile, DamagedRecord, Record, Span
+from hocket.scheduler.replication.peers import Page, Wanted
 
 SEARCHED_CHARACTERS = 4096  # of a job's name and command
 BLOCK_JOBS = 1024
@@ -42,6 +45,7 @@ _SCHEMA = """
     CREATE TABLE IF NOT EXISTS breaks (serial INTEGER PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS scripts (name PRIMARY KEY, serial, sealed);
     CREATE INDEX IF NOT EXISTS scripts_by_serial ON scripts (serial);
+    CREATE INDEX IF NOT EXISTS lacking_scripts ON scripts (name) WHERE sealed = x'';
     CREATE TABLE IF NOT EXISTS readings (serial INTEGER PRIMARY KEY, at_s);
     CREATE INDEX IF NOT EXISTS readings_by_date ON readings (at_s);
     CREATE TABLE IF NOT EXISTS blocks (block INTEGER PRIMARY KEY, submitted_s, finished_s);
@@ -65,7 +69,7 @@ _NOTE_BLOCK = """
 """
 _NOTE_SCRIPT = """
     INSERT INTO scripts VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET
-    serial = max(serial, excluded.serial), sealed = excluded.sealed
+    serial = max(serial, excluded.serial), sealed = coalesce(nullif(excluded.sealed, x''), sealed)
 """
 _NOTE_BREAKS = """
     INSERT INTO breaks SELECT own.serial FROM records AS own
@@ -163,16 +167,18 @@ class Database:
             raise DamagedFile
         return Link(*found)
 
-    def page(self, link: Link) -> Page:
-        """This record, if it is here, and some of those that lead up to it."""
-        page, size_bytes = Page([], {}), 0
+    def page(self, wanted: Wanted) -> Page:
+        """What is here of it. A record comes with some of those that lead up to it."""
+        if isinstance(wanted, str):
+            return Page([], {wanted: self.script(wanted)})
+        page, link, size_bytes = Page([], {}), wanted, 0
         query = "SELECT serial, chain, sealed FROM records WHERE serial <= ? ORDER BY serial DESC"
         for serial, chain, sealed in self.sql.execute(query, [link.serial]):
             if Link(serial, chain) != link or size_bytes > PAGE_BYTES:
                 break
             envelope = records.envelope_of(sealed, serial)
             if envelope.script and envelope.script not in page.scripts:
-                page.scripts[envelope.script] = script = self.script_of(envelope)
+                page.scripts[envelope.script] = script = self.script(envelope.script)
                 size_bytes += len(script)
             page.records.append(sealed)
             link, size_bytes = envelope.previous, size_bytes + len(sealed)
@@ -183,12 +189,19 @@ class Database:
         found = self.sql.execute("SELECT sealed FROM records WHERE serial = ?", [serial]).fetchone()
         return found[0] if found else b""
 
-    def script_of(self, envelope: Envelope) -> bytes:
-        """Sealed, and checked."""
-        found = self.sql.execute("SELECT sealed FROM scripts WHERE name = ?", [envelope.script])
+    def script(self, name: str) -> bytes:
+        """Sealed, and checked. Empty if it is damaged or not here."""
+        found = self.sql.execute("SELECT sealed FROM scripts WHERE name = ?", [name])
         sealed: bytes = (found.fetchone() or [b""])[0]
-        records.unsealed(sealed, envelope.link.serial)
-        return sealed
+        with suppress(DamagedRecord):
+            records.unsealed(sealed)
+            return sealed
+        return b""
+
+    def lacking_script(self, after: str = "") -> str:
+        """The next name of one that is known to be damaged. Empty if there is none."""
+        query = "SELECT coalesce(min(name), '') FROM scripts WHERE sealed = x'' AND name > ?"
+        return str(self.sql.execute(query, [after]).fetchone()[0])
 
     def take(self, page: Page, span: Span) -> None:
         """Of a page from elsewhere. A record replaces another only if the span calls for it."""
@@ -202,6 +215,12 @@ class Database:
             if link == lacking:
                 lacking = envelope.previous
         self.put(new[::-1], page.scripts)
+        for name, sealed in page.scripts.items():
+            if sealed and not self.script(name):
+                self._replace_script(name, sealed)
+
+    def _replace_script(self, name: str, sealed: bytes) -> None:
+        self.sql.execute("UPDATE scripts SET sealed = ? WHERE name = ?", [sealed, name])
 
     def put(self, some: Sequence[Record], scripts: Mapping[str, bytes]) -> None:
         """They are in order, and replace any that have their serials."""
@@ -228,7 +247,8 @@ class Database:
         many(f"REPLACE INTO jobs VALUES (?{', ?' * 11})", jobs)
         many("REPLACE INTO readings VALUES (?, ?)", readings)
         many(_NOTE_BLOCK, [(block, *dates) for block, dates in blocks.items()])
-        many(_NOTE_SCRIPT, [(name, at, scripts[name]) for name, at in last_uses.items() if name])
+        last_uses.pop("", None)
+        many(_NOTE_SCRIPT, [(name, at, scripts.get(name, b"")) for name, at in last_uses.items()])
         self._note_breaks(rows[0][0], rows[-1][0] + 1)
 
     def set_aside(self, serial: int) -> None:
@@ -260,12 +280,14 @@ class Database:
             if sealed != self.sealed(serial):  # its row is out of order, so it cannot be deleted
                 raise DamagedFile
             envelope = records.envelope_of(sealed, serial)
-            scripts = {envelope.script: self.script_of(envelope)} if envelope.script else {}
+            if envelope.script and not self.script(envelope.script):
+                self.sql.execute(_NOTE_SCRIPT, [envelope.script, serial, b""])
+                self._replace_script(envelope.script, b"")
             is_whole = (envelope.previous.chain, envelope.link.chain) == (previous, chain)
             if envelope.is_job and isinstance(job := envelope.content(), Job):
                 is_whole &= listing(serial, job) == tuple(listed)
             if not is_whole:
-                self.put([Record(envelope, sealed, envelope.content())], scripts)
+                self.put([Record(envelope, sealed, envelope.content())], {})
         self._note_breaks(after + 1, serial)
         query = f"SELECT 1 FROM jobs AS own WHERE serial BETWEEN ? AND ? AND ({_NOT_INDEXED})"
         if self.sql.execute(query, [after + 1, serial]).fetchone():

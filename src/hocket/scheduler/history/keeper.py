@@ -11,6 +11,7 @@ import logging
 import math
 import sqlite3
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from functools import partial
 from itertools import islice
 from typing import TypeVar
@@ -39,6 +40,7 @@ from hocket.scheduler.replication.peers import (
     PeerMessage,
     Peers,
     Questions,
+    Wanted,
 )
 from hocket.scheduler.replication.proposals import Proposals
 from hocket.scheduler.timeouts import (
@@ -121,6 +123,7 @@ class Keeper:
             tasks.create_task(self._send_pages())
             tasks.create_task(self._agree())
             await self._log_follower.barrier()
+            tasks.create_task(self._mend_scripts())
             while True:
                 self._has_work.clear()
                 if not await self._work():
@@ -164,10 +167,16 @@ class Keeper:
             await asyncio.sleep(RETRY_S)
         return answers[0]
 
-    async def page(self, link: Link) -> Page:
-        return await self._read("lookups", lambda database: database.page(link))
+    async def page(self, wanted: Wanted) -> Page:
+        return await self._read("lookups", lambda database: database.page(wanted))
 
-    async def take(self, page: Page) -> Link | None:
+    async def sound_script(self, name: str) -> bytes:
+        """Sealed, from another replica. Empty if none that answers has it."""
+        reached = filter(self._peers.reaches, self._peers.others)
+        pages = await asyncio.gather(*(self._page_of(peer, name) for peer in reached))
+        return next((page.scripts[name] for page in pages if page and page.scripts.get(name)), b"")
+
+    async def take(self, page: Page) -> Wanted | None:
         """Stores what it lacks of a backup's page. Returns the latest that it then still lacks.
 
         The state must have just been read.
@@ -252,7 +261,7 @@ class Keeper:
         self._hold(HistoryHeld(self._last_written, lacking, rest))
         reached = filter(self._peers.reaches, self._peers.others)
         for peer in sorted(reached, key=lambda peer: bool(self.trouble(peer))):
-            page = await self._pages.ask(partial(self._ask_for, peer, lacking), HISTORY_PAGE_S)
+            page = await self._page_of(peer, lacking)
             if page and page.records:
                 return await self._disk.write(partial(self._take, page, span)) != lacking
         return False
@@ -265,19 +274,31 @@ class Keeper:
     def _last_written(self) -> Link:
         return self._written[-1][1] if self._written else self._head
 
-    def _ask_for(self, peer: int, link: Link, question: int) -> None:
-        self._peers.send(peer, AskHistory(question, link))
+    async def _page_of(self, peer: int, wanted: Wanted) -> Page | None:
+        return await self._pages.ask(
+            lambda question: self._peers.send(peer, AskHistory(question, wanted)), HISTORY_PAGE_S
+        )
 
-    def _take(self, page: Page, span: Span, database: Database) -> Link | None:
+    async def _mend_scripts(self) -> None:
+        """Asks for each damaged one in turn, and for ever, since a sound disk may come back."""
+        name = ""
+        while True:
+            await asyncio.sleep(HISTORY_ROUND_S)
+            with suppress(Refused, *_FAULTS):  # `_work` meets those too, and reports them
+                name = await self._disk.write(partial(Database.lacking_script, after=name))
+                if name and (sealed := await self.sound_script(name)):
+                    await self.take(Page([], {name: sealed}))
+
+    def _take(self, page: Page, span: Span, database: Database) -> Wanted | None:
         self._disk.check_room()
         database.take(page, span)
-        return database.lacking(span)
+        return database.lacking(span) or database.lacking_script() or None
 
     async def _send_pages(self) -> None:
         while True:
             peer, asked = await self._asked.get()
             try:
-                page = await self.page(asked.link)
+                page = await self.page(asked.wanted)
             except Refused:
                 page = Page([], {})
             self._peers.send(peer, HistoryPage(asked.question, page))

@@ -44,7 +44,7 @@ class Queries:
         )
 
     def job(self, job_id: str) -> Job | None:
-        """With its whole script. An element that was never made has only its array's record."""
+        """With its script, unless that is damaged. An unmade element has its array's record."""
         if (place := place_of(job_id)) is None:
             return None
         if job := self._only("by_number", "number = ? AND element = ?", place):
@@ -136,9 +136,8 @@ class Queries:
 
     def _job(self, serial: int) -> Job:
         job = _job_in(envelope := self._envelope(serial))
-        if envelope.script:
-            text = records.unsealed(self._database.script_of(envelope))
-            return replace(job, stored_spec=scripts.joined(job.spec, text))
+        if envelope.script and (sealed := self._database.script(envelope.script)):
+            return replace(job, stored_spec=scripts.joined(job.spec, records.unsealed(sealed)))
         return job
 
 

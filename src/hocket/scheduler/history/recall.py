@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import replace
 
 from hocket.model.api import Acknowledgement
+from hocket.model.batch import LOST_SCRIPT
 from hocket.scheduler.core.jobs import admission, dependencies
 from hocket.scheduler.core.machine import HANDLERS
 from hocket.scheduler.core.state import elements, scripts
@@ -21,6 +22,7 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history.keeper import Keeper
 from hocket.scheduler.history.queries import place_of
+from hocket.scheduler.history.records import unsealed
 
 TRIES = 5
 
@@ -33,6 +35,10 @@ async def find(history: Keeper, job_id: str) -> Job:
         return replace(job, stored_spec=history.state.scripts.whole(job.spec))
     if _may_be_stored(history.state, job_id):
         job = await history.ask("lookups", lambda queries: queries.job(job_id), bool)
+    if job and scripts.is_named(job.spec):
+        sealed = await history.sound_script(scripts.name_in(job.spec))
+        text = unsealed(sealed) if sealed else LOST_SCRIPT.encode()
+        return replace(job, stored_spec=scripts.joined(job.spec, text))
     return job or history.state.job(job_id)
 
 

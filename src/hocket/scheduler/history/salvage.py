@@ -41,6 +41,6 @@ def readable(file: Path, serials: range) -> Page | None:
 def _add(database: Database, serial: int, page: Page) -> None:
     with suppress(DamagedRecord):
         envelope = records.envelope_of(sealed := database.sealed(serial), serial)
+        page.records.append(sealed)  # first, since its script may be on a bad page
         if envelope.script and envelope.script not in page.scripts:
-            page.scripts[envelope.script] = database.script_of(envelope)
-        page.records.append(sealed)
+            page.scripts[envelope.script] = database.script(envelope.script)

@@ -103,9 +103,12 @@ class HistoryHeld(Struct, frozen=True, tag=True):
     fault: str = ""
 
 
+Wanted = Link | str  # of the history: a record and those before it, or a script by its name
+
+
 class AskHistory(Struct, frozen=True, tag=True):
     question: int
-    link: Link
+    wanted: Wanted
 
 
 class Page(Struct, frozen=True, array_like=True):

@@ -109,9 +109,9 @@ def submit(state: State, command: Submit) -> Acknowledgement:
 
 
 def duplicate(job: Job, command: Submit) -> Acknowledgement:
-    """The answer to a key that has made this job, whose spec has its whole script."""
+    """The answer to a key that has made this job, whose spec has its script or the name of it."""
     first, spec = job.submitted_spec.without_secrets(), command.spec.without_secrets()
-    if command.shared:
+    if command.shared and scripts.name_in(first) != scripts.name_in(spec):
         first, _ = scripts.split(job.user, first)
     if spec not in (first, replace(first, tenant=DEFAULT_TENANT)):
         raise Refused("conflict", f"the key {job.key} already made job {job.id}, which differs")

@@ -5,6 +5,7 @@ formats have the text itself, which names nothing.
 """
 
 import hashlib
+import re
 from collections import Counter
 
 from msgspec import msgpack
@@ -17,6 +18,11 @@ SCRIPT_BYTES = 300  # that one costs beside its text
 
 def name_in(spec: JobSpec) -> str:
     return spec.batch.script if spec.batch else ""
+
+
+def is_named(spec: JobSpec) -> bool:
+    """Whether it has a script's name in place of the text."""
+    return bool(re.fullmatch("#[0-9a-f]{32}", name_in(spec)))
 
 
 def split(user: str, spec: JobSpec) -> tuple[JobSpec, bytes]:
