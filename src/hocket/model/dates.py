@@ -2,11 +2,11 @@
 
 import re
 import time
-from datetime import datetime, timedelta
+from datetime import UTC, datetime, timedelta
 
 from hocket.model.errors import HocketError
 
-_AGO = re.compile(r"now(?:-([0-9]{1,9})(s|seconds?|m|minutes?|h|hours?|d|days?|w|weeks?)?)?")
+_NOW = re.compile(r"now(?:([-+][0-9]{1,9})(s|seconds?|m|minutes?|h|hours?|d|days?|w|weeks?)?)?")
 _UNITS_S = {"s": 1, "m": 60, "h": 3600, "d": 86_400, "w": 7 * 86_400}
 _DAYS_AHEAD = {"yesterday": -1, "today": 0, "midnight": 0, "tomorrow": 1}
 _TIME_OF_DAY = re.compile(r"[0-9]{2}:[0-9:]+")
@@ -15,8 +15,8 @@ _TIME_OF_DAY = re.compile(r"[0-9]{2}:[0-9:]+")
 def parse_date(text: str) -> float:
     """Unix seconds. A date with no zone is local, and a day stands for its beginning."""
     word, today = text.strip().lower(), datetime.now().astimezone().date()
-    if ago := _AGO.fullmatch(word):
-        return time.time() - int(ago[1] or 0) * _UNITS_S[(ago[2] or "s")[0]]
+    if step := _NOW.fullmatch(word):
+        return time.time() + int(step[1] or 0) * _UNITS_S[(step[2] or "s")[0]]
     if word in _DAYS_AHEAD:
         word = str(today + timedelta(_DAYS_AHEAD[word]))
     elif _TIME_OF_DAY.fullmatch(word):
@@ -26,6 +26,11 @@ def parse_date(text: str) -> float:
     except (ValueError, OverflowError):
         examples = "2026-03-31, 2026-03-31T14:00, 14:00, today or now-7days"
         raise HocketError(f"{text!r} is not a date such as {examples}") from None
+
+
+def in_utc(at_s: float) -> str:
+    """For the scheduler's sentences, which are the same on every replica."""
+    return f"{datetime.fromtimestamp(at_s, UTC):%Y-%m-%d %H:%M} UTC"
 
 
 def parse_period(since: str | None, until: str | None) -> tuple[float | None, float | None]:

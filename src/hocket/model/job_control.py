@@ -14,6 +14,6 @@ class JobUpdate(Input, frozen=True):
     """A change to a job that is queued or held. What is left out stays as it is."""
 
     priority: Priority | None = None
-    time_limit_s: TimeLimit | None = None
+    time_limit_s: TimeLimit | None = None  # of a running job too, which only an operator extends
     name: Line | None = None
-    trainer: Program | None = None  # given alone, this changes a running job too
+    trainer: Program | None = None  # of a running job too

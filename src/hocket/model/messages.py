@@ -158,6 +158,7 @@ class Launch(Struct, frozen=True, gc=False):
         0.0  # with no progress for so long before it loops, it has stalled
     )
     seat: int = 0  # in place of slots, if it has no accelerators; see `resources.SEATS`
+    limit_version: int = 1  # of the time limit; a restore may bring back a lower one, which is void
 
     @property
     def places(self) -> tuple[int, ...]:

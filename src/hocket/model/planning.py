@@ -5,6 +5,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from hocket.model.calendar import Reservation
 from hocket.model.cluster import Cluster
 from hocket.model.job import Outflows, Profile, RecipeStats, Report, Request
 from hocket.model.plan import Placement, Plan
@@ -157,6 +158,19 @@ class QuotaSet(Struct, frozen=True, tag=True):
     accelerators: int | None  # the most that it may hold at once; none lifts the quota
 
 
+class CalendarSet(Struct, frozen=True, tag=True):
+    """It replaces the last."""
+
+    reservations: tuple[Reservation, ...]
+
+
+class LimitChanged(Struct, frozen=True, tag=True):
+    """A new `Request.time_limit_s` for a running job. An unknown name is ignored."""
+
+    job: str
+    time_limit_s: float | None
+
+
 Holder = tuple[str, str, str]  # of accelerators: a pool, a tenant and a user
 
 
@@ -191,6 +205,8 @@ Fact = (
     | TimingSwitched
     | StoppableChanged
     | QuotaSet
+    | CalendarSet
+    | LimitChanged
     | UsageCounted
 )
 
@@ -251,6 +267,7 @@ class Waiting(Struct, frozen=True, tag=True):
     latest_start_s: float | None = None  # if it is first, and time limits bound its wait
     choosy: bool = False  # it excludes most of its pool, so it goes last and is promised nothing
     too_small: int = 0  # servers that have come to lack the cores or memory that it asks for
+    closed: int = 0  # servers that the calendar keeps from it for now
 
 
 Source = Literal["measured", "remembered", "declared", "guess"]

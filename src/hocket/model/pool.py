@@ -13,6 +13,7 @@ Width = Annotated[int, Meta(ge=0, le=64)]
 ServerGbps = Annotated[float, Meta(gt=0, le=1e9)]
 Cores = Annotated[int, Meta(ge=0, le=100_000)]
 MemoryGib = Annotated[float, Meta(ge=0, le=1e6)]
+Limit = Annotated[float, Meta(ge=0, le=366 * 86_400)]
 
 
 class Pool(Struct, frozen=True, gc=False):
@@ -24,6 +25,17 @@ class Pool(Struct, frozen=True, gc=False):
     accelerator: str = ""  # its type, such as "H100", for people and for Slurm's --gres
     cores_per_server: int = 0  # 0: not declared
     memory_gib: float = 0.0  # likewise
+    usual_limit_s: float = 0.0  # the time limit of a job that gives none; 0: the longest
+    longest_limit_s: float = 0.0  # that a job may ask for; 0: any, or none
+
+    @property
+    def flaw(self) -> str:
+        is_flawed = 0 < self.longest_limit_s < self.usual_limit_s
+        return f"the usual limit of the pool {self.name} is more than its longest" * is_flawed
+
+    @property
+    def limit_if_none_s(self) -> float | None:
+        return self.usual_limit_s or self.longest_limit_s or None
 
     @property
     def description(self) -> str:

@@ -149,6 +149,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     min_accelerators: Count | None = None  # any attempt may have so few; see `size_range`
     size_step: Count | None = None  # accelerators between two sizes; none: a server, or a replica
     servers: Count = 1  # of a job with no accelerators; another's follow from those
+    reservation: Name | None = None  # it runs only on that one's servers, while that lasts
 
     def __post_init__(self) -> None:
         """Only what is quick, since it runs whenever a spec is decoded or changed."""

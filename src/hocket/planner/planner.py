@@ -12,6 +12,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import Profile, Request
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import (
+    CalendarSet,
     ClusterGrew,
     Decision,
     Explanation,
@@ -20,6 +21,7 @@ from hocket.model.planning import (
     JobAdopted,
     JobGone,
     JobQueued,
+    LimitChanged,
     LinkChanged,
     QuotaSet,
     Running,
@@ -34,6 +36,8 @@ from hocket.model.planning import (
     Waiting,
 )
 from hocket.planner.island_search import Want
+from hocket.planner.queueing.calendar import Calendar
+from hocket.planner.queueing.contenders import contenders
 from hocket.planner.queueing.promise import Promises
 from hocket.planner.queueing.queue import LONGEST_FRONT, Queue
 from hocket.planner.sizes import Sizes
@@ -65,7 +69,8 @@ class Planner(ABC):
         self.cluster = cluster
         self.slots = Slots(cluster)
         self.queue = Queue()
-        self._promises = Promises(self.slots, cluster.max_delay_s)
+        self.calendar = Calendar(cluster.servers, cluster.min_run_s)
+        self._promises = Promises(self.slots, cluster.max_delay_s, self.calendar)
         self.running: dict[str, Job] = {}
         self.timing_on = True
         self.busy = False  # the last `decide` used up its budget and left work to do
@@ -93,11 +98,23 @@ class Planner(ABC):
         for name in self._with_needs if self._is_resized else ():
             request = self.queue.get(name) or self.running[name].request
             if (too_small := self._sizes.too_small_for(request)) != request.too_small:
-                self._bar(name, too_small)
+                self._bar(name, too_small=too_small)
         self._is_resized = False
+        self._follow_calendar(now_s)
         islands = self.slots.islands
         if islands and not islands.are_all_listed and islands.seek(self._wants(now_s)):
             self._found_an_island()
+
+    def _follow_calendar(self, now_s: float) -> None:
+        calendar, self.calendar.now_s = self.calendar, now_s
+        names = calendar.due()
+        if calendar.is_stale:
+            calendar.is_stale, names = False, [*self.running, *(job.name for job in self.queue)]
+        for name in names:
+            job = self.running.get(name)
+            request = job.request if job else self.queue.get(name)
+            if request and (marked := calendar.marked(request)) is not request:
+                self._bar(name, closed=marked.closed, reserved=marked.reserved)
 
     def tell(self, fact: Fact) -> None:
         match fact:
@@ -115,6 +132,7 @@ class Planner(ABC):
                 self.queue.discard(name)
                 self._promises.forget(name)
                 self._with_needs.pop(name, None)
+                self.calendar.forget(name)
                 if job := self.running.pop(name, None):
                     self.slots.release(job.placement)
                     self._promises.release(job.placement)
@@ -147,6 +165,9 @@ class Planner(ABC):
             case ServersSized():
                 self._sizes.note(fact)
                 self._is_resized = True
+            case CalendarSet(reservations):
+                self.calendar.note(reservations, self.cluster.servers)
+                self._promises.reopen()
             case LinkChanged(link, gbps):
                 self.slots.set_link(link, gbps)
             case QuotaSet(tenant, None):
@@ -158,16 +179,29 @@ class Planner(ABC):
                 self._quotas[tenant] = accelerators
             case TimingSwitched(None, on):
                 self.timing_on = on
+            case _:
+                self._change_job(fact)
+
+    def _change_job(self, fact: Fact) -> None:
+        match fact:
             case TimingSwitched(str(name), on):
                 self._amend(name, timing=on)
             case StoppableChanged(name, stoppable):
                 self._amend(name, stoppable=stoppable)
+            case LimitChanged(name, time_limit_s) if name in self.running:
+                self._set_limit(self.running[name], time_limit_s)
+
+    def _set_limit(self, job: Job, time_limit_s: float | None) -> None:
+        job.request = replace(job.request, time_limit_s=time_limit_s)
+        self._promises.take(job.placement, job.request.killed_s(job.started_s))
+        self._promises.reopen()
 
     def _grow(self, cluster: Cluster) -> None:
         self.cluster = cluster
         self.slots.grow(cluster)
         self._promises.grow(cluster.servers)
         self._sizes.grow(cluster.servers)
+        self.calendar.note(self.calendar.entries, cluster.servers)
 
     def explain(self, name: str) -> Explanation | None:
         if (request := self.queue.get(name)) is None:
@@ -176,7 +210,7 @@ class Planner(ABC):
             return Waiting("quota")
         has_room = self.slots.has_room_for(request := request.least)
         why = self._why_waiting(request) if has_room else self._why_no_room(request)
-        return replace(why, too_small=len(request.too_small))
+        return replace(why, too_small=len(request.too_small), closed=len(request.closed))
 
     def forecast(self, backlogs: Mapping[str, int]) -> Forecast:
         """`backlogs` says how many jobs like a waiting one will be queued right behind it."""
@@ -188,7 +222,8 @@ class Planner(ABC):
 
     def claims_quota(self, request: Request) -> bool:
         """A job that excludes most servers could wait for ever, so it claims only with room."""
-        return not self.slots.is_choosy(request) or self.slots.has_room_for(request)
+        may_wait = self.slots.is_choosy(request) or self.slots.is_shut_out(request)
+        return not may_wait or self.slots.has_room_for(request)
 
     def within_quota(self, request: Request, claimed: int = 0) -> bool:
         """`claimed` is how much of the quota is kept for the tenant's other waiting jobs."""
@@ -207,8 +242,13 @@ class Planner(ABC):
             else each
             for each in (*self._promises.promised(self.queue), *front)
             if (slots.could_hold(each, returning) if _is_fussy(each) else each.fewest <= most)
+            or slots.is_shut_out(each)
         }
-        return sorted(fitting.values(), key=lambda each: (-each.priority, slots.is_choosy(each)))
+        jobs = sorted(fitting.values(), key=lambda each: (-each.priority, slots.is_choosy(each)))
+        if not self.calendar.entries:
+            return jobs
+        jobs.sort(key=lambda each: not each.reserved)
+        return list(contenders(jobs, slots, self._promises, now_s))
 
     def _withdraw_promises(self, eligible: Container[str]) -> None:
         """A job that its quota holds back loses its promise, so that it cannot break the next."""
@@ -253,13 +293,15 @@ class Planner(ABC):
         return
 
     def _sized(self, request: Request) -> Request:
+        request = self.calendar.marked(request)
         if not (request.cores or request.memory_gib):
             return request
         self._with_needs[request.name] = None
         return replace(request, too_small=self._sizes.too_small_for(request))
 
-    def _bar(self, name: str, too_small: frozenset[int]) -> None:
-        self._amend(name, too_small=too_small)
+    def _bar(self, name: str, **fields: object) -> None:
+        """Amends what bears on the servers that a job may have."""
+        self._amend(name, **fields)
 
     def _amend(self, name: str, **fields: object) -> None:
         if job := self.running.get(name):
@@ -296,6 +338,8 @@ class Planner(ABC):
         self.slots.take(job.placement)
         self._promises.take(job.placement, job.request.killed_s(job.started_s))
         self.running[job.request.name] = job
+        if job.request.reserved:  # it may outlast its reservation
+            self._promises.reopen()
         self.held[job.request.tenant] += job.request.accelerators
 
 

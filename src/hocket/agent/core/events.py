@@ -154,6 +154,12 @@ class ApplyPlan(Struct, frozen=True):
     launch: Launch
 
 
+class SetTimeLimit(Struct, frozen=True):
+    task: TaskId
+    version: int
+    time_limit_s: float | None
+
+
 class NameTrainer(Struct, frozen=True):
     """The job's `--trainer` has changed, or may have while no agent ran."""
 
@@ -231,6 +237,7 @@ TaskInstruction = (
     | PassOverPeers
     | ApplyPlan
     | NameTrainer
+    | SetTimeLimit
     | PrepareStop
     | CallOffStop
     | StopTask

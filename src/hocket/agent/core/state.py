@@ -37,6 +37,7 @@ from hocket.agent.core.events import (
     NameTrainer,
     PassOverPeers,
     PrepareStop,
+    SetTimeLimit,
     StartTask,
     StopTask,
     Survivor,
@@ -97,6 +98,7 @@ class _Task:
     held: bool = False
     adopted: bool = False  # until this boot has told its shim of the trainer and the proposed stop
     trainer: str | None = None  # of which its shim has been told
+    limit_version: int = 1  # likewise
     proposed_stop: int = 0  # likewise
     answer: TaskAnswered | None = None  # to that stop
     save_stall_s: float = 0.0
@@ -340,6 +342,7 @@ class AgentState:
                     starting=True,
                     listed=False,
                     trainer=launch.spec.trainer,
+                    limit_version=launch.limit_version,
                 )
                 self.note_begun([name])
                 self._forget_finished(name)
@@ -362,6 +365,9 @@ class AgentState:
         if launch and launch.version >= least_version:
             task.version, task.planned = launch.version, True
             yield ApplyPlan(launch)
+        if launch and launch.limit_version > task.limit_version:
+            task.limit_version = launch.limit_version
+            yield SetTimeLimit(name, launch.limit_version, launch.spec.time_limit_s)
         unwanted = launch.must_end if launch else not spared
         if not (unwanted or task.stopping):
             yield from self._propose(name, task, launch)

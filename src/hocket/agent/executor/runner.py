@@ -28,6 +28,7 @@ from hocket.agent.core.events import (
     NameTrainer,
     PassOverPeers,
     PrepareStop,
+    SetTimeLimit,
     StartTask,
     StopTask,
     Survivor,
@@ -162,6 +163,8 @@ class ProcessRunner:
                 log.info("Gave %s version %d of its plan.", task.name, launch.version)
             case NameTrainer(name, trainer):
                 self._tasks[name].stops.exchange(trainer=trainer or "")
+            case SetTimeLimit(name, version, time_limit_s):
+                self._tasks[name].stops.exchange(limit=[version, time_limit_s])
             case PrepareStop(name) | CallOffStop(name):
                 self._tasks[name].stops.exchange(stop=getattr(instruction, "stop", 0))
             case StopTask(name, why, save):

@@ -64,6 +64,7 @@ class Orders(TypedDict):
     log_folder: str
     record_file: str  # the record's copy on disk, for after a reboot
     time_limit_s: float | None
+    limit_version: int
     warning_signal: int
     grace_s: float
     output_wait_s: float  # for its output files, once it has ended well

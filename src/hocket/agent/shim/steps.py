@@ -31,6 +31,7 @@ from hocket.agent.shim.spawn import fork_step
 from hocket.agent.shim.step import MARK_VARIABLE, Step, in_thread
 from hocket.agent.shim.step_news import StepNews
 from hocket.agent.shim.stop_orders import StopOrders
+from hocket.agent.shim.time_limit import TimeLimit
 from hocket.agent.shim.worlds import Worlds
 from hocket.agent.timeouts import (
     ABANDONED_AFTER_S,
@@ -66,7 +67,9 @@ class Steps:
         self.news = StepNews((orders.get("interactive") or {}).get("terminal") is not None)
         self.peers, self.clock = Peers(orders), JobClock(orders)
         self.worlds = Worlds(orders, self.peers.is_gone)
-        self.stop_orders = StopOrders(orders["trainer"])
+        self.stop_orders = StopOrders(
+            orders["trainer"], TimeLimit(orders["limit_version"], orders["time_limit_s"])
+        )
         # Then their wrappers' codes are hidden, or `srun -K` would kill those that still save.
         self.have_saved = False
         self._orders = orders

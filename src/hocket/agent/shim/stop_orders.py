@@ -1,4 +1,4 @@
-"""What a shim and its agent tell each other about stops.
+"""What a shim and its agent tell each other about stops, and the time limit.
 
 The agent sends all that it wants, and the answer is all that the shim has to report. It asks when
 its orders change, when the shim rings its bell, and when it adopts the task. So neither a lost
@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 from hocket.agent.shim.orders import BELL, Json
 from hocket.agent.shim.signals import wake_main_thread
+from hocket.agent.shim.time_limit import TimeLimit
 
 NEWS = b"n"  # what the bell gets when the report has changed
 _MOST_LETTERS = 512
@@ -33,7 +34,8 @@ class Report(NamedTuple):
 
 
 class StopOrders:
-    def __init__(self, trainer: str) -> None:
+    def __init__(self, trainer: str, limit: TimeLimit) -> None:
+        self.limit = limit
         self.wanted, self.report = Wanted(trainer), Report()
         self._lock = threading.Lock()
 
@@ -44,6 +46,7 @@ class StopOrders:
     def exchange(self, body: Json) -> Json:
         """On the request's own thread."""
         with self._lock:
+            self.limit.change(*body.pop("limit", (0, None)))
             if body["serial"] > self.wanted.serial:
                 self.wanted = self.wanted._replace(**body)
                 wake_main_thread()

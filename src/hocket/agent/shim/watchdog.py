@@ -17,11 +17,12 @@ from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.orders import Orders
 from hocket.agent.shim.process_tree import children_of
 from hocket.agent.shim.signals import SAVE, orders_so_far, waiting_orders
+from hocket.agent.shim.time_limit import TimeLimit
 from hocket.agent.timeouts import OUTPUT_FLUSH_S, WATCHDOG_S
 
 
 @contextmanager
-def watchdog(orders: Orders, limit_at_s: float, deadline_s: Callable[[], float]) -> Iterator[None]:
+def watchdog(orders: Orders, limit: TimeLimit, deadline_s: Callable[[], float]) -> Iterator[None]:
     """Kills once the main thread has left something undone for longer than the job is allowed.
 
     That counts from when it is first seen here, since the whole shim may have been paused.
@@ -36,7 +37,7 @@ def watchdog(orders: Orders, limit_at_s: float, deadline_s: Callable[[], float])
         since_s: dict[str, float] = {}
         while not is_over.wait(WATCHDOG_S):
             now_s = time.monotonic()
-            must_end = orders_so_far() or now_s >= limit_at_s
+            must_end = orders_so_far() or limit.is_reached()
             undone = {
                 "stop": waiting_orders() - {SAVE},
                 "begin to end": deadline_s() == math.inf and must_end,

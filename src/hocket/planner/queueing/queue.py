@@ -117,7 +117,10 @@ class Queue:
         tenant = request.tenant if request.tenant in self._apart else ""
         if request.segment > 1:
             tenant += f" {request.segment}"
-        if request.is_restricted:  # it may wait beside room, so it must hide only its user's like
+        if request.closed or request.reserved:
+            tenant += f" {hash(request.closed)} {request.reserved}"
+        if request.exclude or request.too_small:
+            # It may wait beside room, so it must hide only its user's like.
             whose = f"{tenant} {request.owner} {len(request.too_small)}"
             size = -request.accelerators.bit_length() if request.exclude else request.accelerators
             return 0, size, whose

@@ -10,7 +10,7 @@ from hocket.model import api, hostlist, routes
 from hocket.model.arrays import element_id, id_order, parse_array, split_id
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.shares import Item, in_slices
-from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state import calendar, elements
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import PLACED, Job
 from hocket.scheduler.core.state.state import State
@@ -236,5 +236,7 @@ def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
         first_s=first_s and state.ledger.date_of(first_s),
         holds=job.holds or whole.holds,
         awaited=len(whole.awaits),
+        reservation=job.spec.reservation,
+        awaits_reservation=entry.name if (entry := calendar.awaited(state, job)) else None,
         nodes=hostlist.compress(names) if names else "",
     )

@@ -13,7 +13,7 @@ from hocket.model.job_control import Cancellation, JobUpdate
 from hocket.model.messages import LogChunk, ReadLog
 from hocket.model.planning import Running, Waiting
 from hocket.model.spec import JobSpec
-from hocket.scheduler.api import bad_hardware
+from hocket.scheduler.api import bad_hardware, calendar
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.job_lists import summary
 from hocket.scheduler.api.reasons import Circumstances, explain
@@ -168,7 +168,7 @@ async def why(call: Call[api.Input]) -> api.Why:
         has_pools=len(cluster.pools) > 1,
         unheard_server=replica.state.unheard_server() if replica.state.quotas_in_doubt else None,
     )
-    return replace(answer, words=tuple(explain(answer, now)))
+    return replace(answer, words=(*explain(answer, now), *calendar.explain(replica.state, job)))
 
 
 async def _overloaded(call: Call[api.Input], job: Job) -> dict[int, tuple[str, ...]]:

@@ -205,10 +205,17 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
     if not job.accelerators and isinstance(explanation, Waiting) and explanation.reason != "new":
         return f"{opening} {cpu_reasons.waiting(job, explanation)}"
     needs = words.count(job.accelerators, "accelerator")
+    if name := job.awaits_reservation:
+        verb = "begin" if name == job.reservation else "end"
+        return f"{opening} for {name}, in the calendar, to {verb}."
     match explanation:
         case Waiting("slots"):
             free = cluster.free_accelerators
-            how = "on servers" if job.spec.exclude or explanation.too_small else "in pieces"
+            how = (
+                "on servers"
+                if job.spec.exclude or explanation.too_small or explanation.closed
+                else "in pieces"
+            )
             spread = f", but {how} that it cannot use" if free >= job.accelerators else ""
             where = "its pool" if cluster.has_pools else "the cluster"
             return f"{opening} for room. It needs {needs}, and {where} has {free:,} free{spread}."

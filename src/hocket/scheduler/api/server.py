@@ -20,7 +20,16 @@ from hocket.model.api import MAX_BODY_BYTES, Problem, ProblemCode
 from hocket.model.formats import API, FormatMismatch
 from hocket.model.routes import HTTP_STATUS, Route, Takes
 from hocket.model.spec import Name, in_words
-from hocket.scheduler.api import history_pages, job_lists, jobs, openapi, sharing, site, steps
+from hocket.scheduler.api import (
+    calendar,
+    history_pages,
+    job_lists,
+    jobs,
+    openapi,
+    sharing,
+    site,
+    steps,
+)
 from hocket.scheduler.api.calls import Call, Services
 from hocket.scheduler.api.metrics import Metrics
 from hocket.scheduler.api.shares import Kind, Shares
@@ -33,6 +42,7 @@ from hocket.site.identity import Credential
 STRANGERS = "a caller without valid credentials"  # they all share one limit
 PROBERS, PROBES = "a probe without valid credentials", ("/healthz", "/readyz")  # and these another
 HANDLERS = jobs.handlers | job_lists.handlers | sharing.handlers | site.handlers | steps.handlers
+HANDLERS |= calendar.handlers
 TIMED = {f"{route.method} {route.path}" for route in HANDLERS}
 SURVEYS = {
     f"GET {it.path}"

@@ -20,6 +20,8 @@ from hocket.scheduler.core.attempts import (
     stop_proposals,
     validator,
 )
+from hocket.scheduler.core.calendar import changes as calendar_changes
+from hocket.scheduler.core.calendar import upkeep
 from hocket.scheduler.core.jobs import (
     admission,
     agenda,
@@ -120,6 +122,11 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.SetMaxDelay: operations.set_max_delay,
     commands.SetFairShare: operations.set_fair_share,
     commands.SetShares: operations.set_shares,
+    commands.Reserve: calendar_changes.reserve,
+    commands.ChangeReservation: calendar_changes.change,
+    commands.Unreserve: calendar_changes.unreserve,
+    commands.MendReservation: upkeep.mend,
+    commands.MakeWay: upkeep.make_way,
     commands.Revoke: revocations.revoke,
     commands.HandOver: operations.hand_over,
     commands.Once: _once,
@@ -143,8 +150,9 @@ def apply(state: State, entry: Entry) -> Changes:
         changes.resized.update(pool.name for pool in ledger.cluster.pools if state.servers)
     save_advice.count_time(state, entry.uptime_s)
     ledger.position, ledger.at_s, ledger.uptime_s = entry.position, entry.at_s, entry.uptime_s
-    if abs(ledger.date_of(entry.uptime_s) - entry.at_s) > DATE_SLACK_S:
+    if has_clock_moved := abs(ledger.date_of(entry.uptime_s) - entry.at_s) > DATE_SLACK_S:
         ledger.origin_s = entry.at_s - entry.uptime_s
+    upkeep.advance(state, has_clock_moved)
     changes.facts += ledger.fair_share.count(ledger.uptime_s)
     history.read_usage(state)
     _ring_alarms(state)

@@ -39,6 +39,7 @@ def standing_facts(state: State) -> Iterator[planning.Fact]:
         *([ledger.fair_share.fact()] if ledger.fair_share.on else []),
         *(planning.LinkChanged(*link) for link in ledger.changed_gbps().items()),
         *map(state.quota_fact, ledger.quotas),
+        *([ledger.calendar_fact()] if ledger.calendar else []),
         *_sizes(state),
         *(
             fact

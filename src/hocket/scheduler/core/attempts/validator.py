@@ -7,7 +7,7 @@ import math
 
 from msgspec.structs import replace
 
-from hocket.model import size_range
+from hocket.model import dates, size_range
 from hocket.model.messages import Peer
 from hocket.model.plan import Placement
 from hocket.model.planning import (
@@ -35,7 +35,7 @@ from hocket.scheduler.core.attempts import (
     stop_proposals,
     transitions,
 )
-from hocket.scheduler.core.state import pools, recipes
+from hocket.scheduler.core.state import calendar, pools, recipes
 from hocket.scheduler.core.state.attempt import Attempt, Row, Rows
 from hocket.scheduler.core.state.commands import Decided
 from hocket.scheduler.core.state.credentials import is_revoked
@@ -81,7 +81,18 @@ def carry_out(state: State, command: Decided) -> None:
         case RoomKept() as room, Job() as job if job.state in _WANTS_ROOM or job.latest.proposal:
             rooms.note_decision(state, job, room)
         case Standing() as standing, Job(state="queued") as job:
-            state.put_job(replace(job, standing=standing))
+            state.put_job(replace(job, standing=standing), _putting_off(state, job, standing))
+
+
+def _putting_off(state: State, job: Job, standing: Standing) -> str | None:
+    old = job.standing
+    if not old or old.latest_start_s is None or standing.first_s != old.first_s:
+        return None
+    if standing.latest_start_s is None:
+        return "lost its latest start, for a reservation or a longer time limit"
+    date = dates.in_utc(state.ledger.date_of(standing.latest_start_s))
+    told = f"had its latest start put off to {date}, for a reservation or a longer time limit"
+    return told if standing.latest_start_s > old.latest_start_s else None
 
 
 def objection(state: State, job: Job, placement: Placement) -> str | None:
@@ -138,6 +149,9 @@ def _start(state: State, job: Job, start: Start, command: Decided) -> None:
     if reason := objection(state, job, placement) or _over_quota(state, job, placement):
         _hand_back(state, job, reason)
         return
+    if ledger.calendar and (reason := calendar.objection(state, job.request, placement.servers)):
+        _hand_back(state, job, reason)
+        return
     is_too_small = resources.is_too_small(state, job, placement)
     if is_too_small or resources.count_again(state, job, placement):
         _hand_back(state, state.jobs[job.id], "a server has less than when it was submitted")
@@ -163,6 +177,9 @@ def _start(state: State, job: Job, start: Start, command: Decided) -> None:
     sentence += f", {describe(start.plan)}" if placement.slots else ""
     if spec_range := size_range.has_range(job.spec) and size_range.as_text(job.spec):
         sentence += f"; it has {attempt.accelerators} accelerators, of {spec_range}"
+    if ledger.calendar and (hit := calendar.ahead_of(state, placed)):
+        placed = placed.with_attempt(leaves_by_s=hit.start_s)
+        sentence += f", until {calendar.title(hit)} begins at {dates.in_utc(hit.start_s)}"
     transitions.move(state, placed, "place", sentence)
     if placement.slots:
         cpu_jobs.make_way(state, job, placement)
@@ -211,6 +228,7 @@ def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> 
         placed_s=ledger.at_s,
         placed_uptime_s=ledger.uptime_s,
         standby=is_gang,
+        limit_version=1,
         in_kept_room=bool(job.keeps_until_s),
     )
 

@@ -16,10 +16,11 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.api import Acknowledgement, Problem
 from hocket.model.arrays import parse_array
+from hocket.model.job_control import JobUpdate
 from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s
 from hocket.scheduler.core.attempts import holds, resources
 from hocket.scheduler.core.jobs import dependencies, forgotten_keys, pacing
-from hocket.scheduler.core.state import logins, pools, scripts
+from hocket.scheduler.core.state import calendar, logins, pools, scripts
 from hocket.scheduler.core.state.array_progress import Progress
 from hocket.scheduler.core.state.commands import Refused, Shared, Submit
 from hocket.scheduler.core.state.credentials import is_revoked
@@ -66,6 +67,8 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     _check_key(state, account, key, command.recalled.serial)
     _check_shared(state, command, script)
     pools.check_fit(state, spec)
+    calendar.check_fit(state, spec, user)
+    check_time_limit(state, spec, spec.time_limit_s)
     resources.check_image(state, spec)
     spare_slots = resources.spare_slots(state, spec)
     _check_time_to_leave(state, spec)
@@ -94,6 +97,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     recipe = command.recipe or recipe_of(scripts.joined(spec, text))
     job = replace(job, recipe=recipe, spare_slots=spare_slots, queued_uptime_s=ledger.uptime_s)
     job = replace(job, may_repeat=forgotten_keys.may_repeat(ledger, key), login=shared.login)
+    job = _with_a_time_limit(state, job)
     state.logins.pieces.update(shared.pieces)
     if text:
         state.scripts.texts.setdefault(script, text)
@@ -105,7 +109,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
         dependencies.begin(state, state.jobs[job.id], command.recalled)
     else:
         state.changes.facts += introduce(state.put_job(job), ledger)
-    return Acknowledgement(job_id, False, spare_slots, job.may_repeat)
+    return Acknowledgement(job_id, False, spare_slots, job.may_repeat, calendar.notice(state, job))
 
 
 def duplicate(job: Job, command: Submit) -> Acknowledgement:
@@ -116,6 +120,24 @@ def duplicate(job: Job, command: Submit) -> Acknowledgement:
     if spec not in (first, replace(first, tenant=DEFAULT_TENANT)):
         raise Refused("conflict", f"the key {job.key} already made job {job.id}, which differs")
     return Acknowledgement(job.id, duplicate=True, spare_slots=job.spare_slots)
+
+
+def check_time_limit(state: State, spec: JobSpec, limit_s: float | None) -> None:
+    pool = state.ledger.cluster.pool(spec.pool)
+    if limit_s and 0 < pool.longest_limit_s < limit_s:
+        most, wanted = words.duration(pool.longest_limit_s), words.duration(limit_s)
+        allows = f"allows a time limit of {most}, and not {wanted}"
+        raise Refused("forbidden", f"the pool {pool.name} {allows}")
+
+
+def _with_a_time_limit(state: State, job: Job) -> Job:
+    spec = job.spec
+    if spec.time_limit_s or not (limit_s := state.ledger.cluster.pool(spec.pool).limit_if_none_s):
+        return job
+    first = JobUpdate(spec.priority, None, spec.name, spec.trainer)
+    return replace(
+        job, stored_spec=replace(spec, time_limit_s=max(1.0, limit_s)), as_submitted=first
+    )
 
 
 def _begin_held(state: State, job: Job, shared_bytes: int) -> None:

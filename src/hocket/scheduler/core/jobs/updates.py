@@ -1,4 +1,4 @@
-"""Changes to the priority, time limit and name of a job that waits, and to any job's trainer.
+"""Changes to the priority and name of a job that waits, and to any job's time limit and trainer.
 
 A job that asks for more, a higher priority or a longer limit, is treated as if it had just been
 submitted: it goes to the back of the queue. Otherwise a user could park jobs to gather age, or keep
@@ -7,6 +7,8 @@ the first place for ever. One that asks for less keeps its age.
 The planner may have just decided to start the job as it was. A longer limit or a lower priority
 could then break the promise to the first job, so the job is marked as `revised`, and the validator
 drops that decision.
+
+Only an operator may extend a running job, since backfill and latest starts rest on its limit.
 """
 
 import math
@@ -16,9 +18,11 @@ from msgspec.structs import asdict, replace
 from hocket.model import words
 from hocket.model.api import PENDING, STATES_NAMED, Done
 from hocket.model.job_control import JobUpdate
+from hocket.model.planning import LimitChanged
+from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts import stop_proposals
 from hocket.scheduler.core.jobs import admission, job_control, pacing
-from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state import calendar, elements
 from hocket.scheduler.core.state.commands import Refused, Update
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import reintroduce
@@ -34,6 +38,10 @@ def update(state: State, command: Update) -> Done:
     job, others = _reached(state, command)
     if change.priority is not None and command.limited:
         admission.check_priority(state, job.spec.tenant, change.priority)
+    if command.limited:
+        admission.check_time_limit(state, job.spec, change.time_limit_s)
+    if job.is_placed and change.time_limit_s is not None:
+        _check_running(state, job, change.time_limit_s, command.limited)
     for each in job, *others:
         if change.time_limit_s is not None and change.time_limit_s <= each.limit_used_s:
             used = words.duration(each.limit_used_s)
@@ -49,11 +57,37 @@ def update(state: State, command: Update) -> Done:
     for element in others:
         _change(state, element, change, None)
     sequel = " It asked for more, so it goes to the back of the queue." * lost_place
+    servers = job.placement.servers if job.is_placed and change.time_limit_s else ()
+    if silent := sorted(state.silent.intersection(servers)):
+        names = words.listing(list(map(state.server_name, silent)))
+        sequel = f" But the old limit holds on {names}, until the agent there is heard again."
     return Done(f"Job {job.id} has {_in_words(change)}.{sequel}")
+
+
+def _check_running(state: State, job: Job, limit_s: float, by_user: bool) -> None:
+    if job.state == "stopping":
+        raise Refused("conflict", f"job {job.id} is stopping, so its time limit cannot change")
+    if not job.latest.limit_version:
+        raise Refused("conflict", f"job {job.id} began before the upgrade, so its limit is fixed")
+    changed = replace(job, stored_spec=replace(job.spec, time_limit_s=limit_s))
+    ran_s = state.ledger.uptime_s - job.latest.placed_uptime_s
+    if (changed.time_left_s or math.inf) <= ran_s:
+        used = words.duration(job.limit_used_s + ran_s)
+        raise Refused("conflict", f"job {job.id} has already run for {used}; cancel it to end it")
+    if limit_s <= (job.spec.time_limit_s or math.inf):
+        return
+    if by_user:
+        raise Refused("forbidden", f"job {job.id} is running, so only an operator can extend it")
+    if not state.ledger.planner_may_stop(job) and (hit := calendar.ahead_of(state, changed)):
+        into = f"{calendar.title(hit)}, {calendar.period(hit)}"
+        raise Refused("conflict", f"job {job.id} would run into {into}")
 
 
 def _reached(state: State, command: Update) -> tuple[Job, list[Job]]:
     """The job, and if it is an array, those of its elements that change with it."""
+    job = state.jobs.get(command.job)
+    if job and job.is_placed and command.change.priority is None and command.change.name is None:
+        return job, []
     if replace(command.change, trainer=None) != JobUpdate():
         job = job_control.pending(state, command.job, command.by, "updated")
         return job, job_control.reached(state, job, PENDING) if job.array else []
@@ -74,6 +108,9 @@ def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> boo
     first = job.as_submitted or JobUpdate(old.priority, old.time_limit_s, old.name, old.trainer)
     size_bytes = job.size_bytes + growth_bytes(state, job, new.name)
     job = replace(job, stored_spec=new, as_submitted=first, size_bytes=size_bytes)
+    if job.is_placed:
+        _change_running(state, job, old, event)
+        return False
     is_longer = (new.time_limit_s or math.inf) > (old.time_limit_s or math.inf)
     if asks_more := is_longer or new.priority > old.priority:
         job = replace(job, queued_uptime_s=ledger.uptime_s)
@@ -81,9 +118,6 @@ def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> boo
         room = job.room if job.keeps_until_s and not is_longer else ()
         job = replace(job, standing=None, room=room, revised=ledger.position)
     job = state.put_job(job, event)
-    if job.is_placed:  # it has a new trainer, which may be the cure for a declined stop
-        job = stop_proposals.end_pause(state, job.with_attempt(declines=0))
-        state.changes.servers.update(job.placement.servers)
     if job.is_element:  # its priority bears on which element is queued next
         state.follow_up(elements.array_of(state, job))
     if job.state == "queued" and not job.array:
@@ -92,6 +126,17 @@ def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> boo
         elif new.time_limit_s != old.time_limit_s:
             state.changes.new_requests.append(job.id)
     return asks_more
+
+
+def _change_running(state: State, job: Job, old: JobSpec, event: str | None) -> None:
+    if job.spec.time_limit_s != old.time_limit_s:
+        version = max(job.latest.limit_version + 1, state.ledger.first_version)
+        job = job.with_attempt(limit_version=version)
+        state.changes.facts.append(LimitChanged(job.id, job.request.time_limit_s))
+    job = state.put_job(job, event)
+    if job.spec.trainer != old.trainer:  # which may be the cure for a declined stop
+        stop_proposals.end_pause(state, job.with_attempt(declines=0))
+    state.changes.servers.update(job.placement.servers)
 
 
 @replaceable

@@ -128,6 +128,7 @@ def _launch(state: State, task: Task) -> Launch:
         all_held=orders.all_held,
         awaits_peers=standby.processes_must_wait(job, task.node_rank),
         advice=attempt.advice,
+        limit_version=attempt.limit_version,
         size=ServerSize.of(cluster.pool(spec.pool)),
     )
 

@@ -11,6 +11,7 @@ from hocket.scheduler.core.attempts.rooms import awaits_tasks_until_s
 from hocket.scheduler.core.attempts.sick_servers import sick_to_leave
 from hocket.scheduler.core.attempts.standby import launch_obstacle
 from hocket.scheduler.core.attempts.stop_proposals import why_overdue
+from hocket.scheduler.core.calendar import upkeep
 from hocket.scheduler.core.state.commands import (
     AbortGang,
     CallOffStop,
@@ -38,7 +39,7 @@ PATIENCE_S: dict[type[Command], float] = {
 class Watchdog:
     def __init__(self) -> None:
         self._since_s: dict[Command, float] = {}
-        self._looked_s = 0.0
+        self._looked_s = self._kept_up_s = 0.0
 
     def overdue(self, state: State, lost_replicas: Collection[int], now_s: float) -> list[Command]:
         if now_s - self._looked_s >= 2 * SWEEP_S:
@@ -53,6 +54,9 @@ class Watchdog:
             if now_s - since_s >= PATIENCE_S[type(remedy)]
         ]
         self._since_s.update(dict.fromkeys(due, now_s))
+        if now_s - self._kept_up_s >= upkeep.LOOK_S:
+            self._kept_up_s = now_s
+            due += upkeep.due(state)
         return due
 
 

@@ -202,6 +202,8 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     placed_s: float = 0.0
     placed_uptime_s: float = 0.0
     late_launch_s: float = 0.0  # by so much at most, a lost connection put off a task's start
+    leaves_by_s: float = 0.0  # the date of the first reservation in its way, as it was placed
+    limit_version: int = 0  # rises with each new time limit; 0 if its shims cannot take one
     standby: bool = False  # no task may start yet; see `standby`
     in_kept_room: bool = False  # its job had kept servers until it was placed; see `rooms`
     looped: bool = False  # some task has looped often enough to be expected to go on

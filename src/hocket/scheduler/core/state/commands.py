@@ -22,6 +22,7 @@ from hocket.model.api import (
     StateFilter,
     StopSettings,
 )
+from hocket.model.calendar_api import NewReservation, ReservationChange
 from hocket.model.cluster import Cluster
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Status
@@ -395,6 +396,32 @@ class SetMembers(_Command, frozen=True):
     users: tuple[str, ...]
 
 
+class Reserve(_Command, frozen=True):
+    reservation: NewReservation
+
+
+class ChangeReservation(_Command, frozen=True):
+    name: str
+    change: ReservationChange
+
+
+class Unreserve(_Command, frozen=True):
+    name: str
+
+
+class MendReservation(_Command, frozen=True):
+    """Replaces the broken servers of a reservation that asked only for so many."""
+
+    name: str
+
+
+class MakeWay(_Command, frozen=True):
+    """Has a job leave servers that a reservation is about to need."""
+
+    job: str
+    attempt: int
+
+
 class Revoke(_Command, frozen=True):
     """What a replica found in its `revoked.toml`, or remembers, and the log lacks."""
 
@@ -468,6 +495,11 @@ Command = (
     | SetMembers
     | SetFairShare
     | SetShares
+    | Reserve
+    | ChangeReservation
+    | Unreserve
+    | MendReservation
+    | MakeWay
     | Revoke
     | HandOver
     | Once

@@ -335,4 +335,6 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             is_first_attempt=self.attempt == self.is_placed,
             servers=spec.servers,
             may_run_again=not spec.accelerators and self.may_run_again,
+            reservation=spec.reservation,
+            has_restarts=spec.restarts > 0,
         )

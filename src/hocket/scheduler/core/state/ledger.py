@@ -1,10 +1,13 @@
 """What is known of the site: the log's position, its settings, and its users' accounts."""
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
+from hocket.model.calendar import Reservation
 from hocket.model.cluster import Cluster
 from hocket.model.detours import links_of
 from hocket.model.job import RecipeStats
+from hocket.model.planning import CalendarSet
 from hocket.model.usage import FairShare
 from hocket.scheduler.core.state.fault_rate import FaultRate
 from hocket.scheduler.core.state.history_marks import HistoryMarks
@@ -74,6 +77,7 @@ class Ledger(Struct):
     agenda: dict[str, dict[str, None]] = {}  # by user, the jobs that need a follow-up
     # By role and person, and then by request, recent answers for retries, oldest first.
     answers: dict[str, dict[bytes, str]] = {}
+    calendar: tuple[Reservation, ...] = ()  # by their starts, until they have ended
 
     @property
     def tenants(self) -> set[str]:
@@ -90,6 +94,19 @@ class Ledger(Struct):
 
     def date_of(self, uptime_s: float) -> float:
         return self.origin_s + uptime_s
+
+    @property
+    def date_s(self) -> float:
+        """The present, as the calendar and the planner count it."""
+        return self.date_of(self.uptime_s)
+
+    def calendar_fact(self) -> CalendarSet:
+        shift_s = self.origin_s
+        moved = (
+            replace(each, start_s=each.start_s - shift_s, end_s=each.end_s - shift_s)
+            for each in self.calendar
+        )
+        return CalendarSet(tuple(moved))
 
     def failed_save(self, job: Job) -> str | None:
         """The job of this one's recipe that failed to save, unless any has saved since."""

@@ -3,7 +3,6 @@
 from collections import Counter
 
 from msgspec import to_builtins
-from msgspec.structs import replace
 
 from hocket.model import hostlist, size_range, words
 from hocket.model.api import Done
@@ -91,8 +90,14 @@ def set_pool(state: State, command: SetPool) -> Done:
     elif width not in (None, pools[name].accelerators_per_server):
         raise Refused("conflict", "a pool's accelerators per server cannot change; add a new pool")
     pool = pools[name] = replace(pools[name], **to_builtins(command.settings))
+    if pool.flaw:
+        raise Refused("conflict", pool.flaw)
     state.ledger.cluster = cluster.with_pools(list(pools.values()), cluster.pool_numbers)
     state.changes.resized.add(name)
     state.changes.has_grown = True
     state.ledger.generation += state.ledger.cluster != cluster
-    return Done(f"Each server of the pool {name} has {pool.description}.")
+    told = f"Each server of the pool {name} has {pool.description}."
+    if usual_s := pool.limit_if_none_s:
+        most = words.duration(pool.longest_limit_s) if pool.longest_limit_s else "any"
+        told += f" Jobs get a time limit of {words.duration(usual_s)}, and may ask for {most}."
+    return Done(told)

@@ -1,0 +1,56 @@
+"""The calendar: servers that are set aside for a time, for maintenance or for some tenants.
+
+One rule follows from it, which the planner and the validator share. A job that runs in a
+reservation may start only on its servers, and while it lasts. On the servers of any other, a job
+may start only if it can be gone before that begins: see `Request.stay_s`.
+"""
+
+from collections.abc import Iterable, Iterator
+from functools import lru_cache
+
+from msgspec import Struct
+
+from hocket.model.job import Request
+
+MOST_RESERVATIONS = 64
+
+
+class Reservation(Struct, frozen=True, omit_defaults=True, gc=False):
+    """Its times are dates. A planner gets them as uptimes."""
+
+    name: str
+    start_s: float
+    end_s: float
+    servers: str | None = None  # their numbers, as "0-3,7"; none: all, and any that are added
+    pool: str | None = None  # all of this pool, if `servers` is none
+    maintenance: bool = False
+    tenants: tuple[str, ...] = ()  # whose jobs may run in it, as may those of `users`
+    users: tuple[str, ...] = ()
+    by_count: bool = False  # the scheduler chose its servers, and replaces those that break
+    sizes: dict[str, int] = {}  # by pool, how many `servers` has
+    reason: str = ""
+
+    def admits(self, tenant: str, user: str) -> bool:
+        return tenant in self.tenants or user in self.users
+
+    def overlaps(self, start_s: float, end_s: float) -> bool:
+        return self.start_s < end_s and start_s < self.end_s
+
+
+@lru_cache(2 * MOST_RESERVATIONS)
+def numbers_in(servers: str) -> frozenset[int]:
+    """Reads what `words.ranges` writes."""
+    spans = (span.partition("-") for span in servers.split(",") if span)
+    return frozenset[int]().union(*(range(int(a), int(b or a) + 1) for a, _, b in spans))
+
+
+def own_of(request: Request, calendar: Iterable[Reservation], now_s: float) -> Reservation | None:
+    """That in which a job runs. Once it is over, or is no longer for the job, there is none."""
+    named = (each for each in calendar if each.name == request.reservation and now_s < each.end_s)
+    return next((each for each in named if each.admits(request.tenant, request.user)), None)
+
+
+def binding(own: Reservation | None, calendar: Iterable[Reservation]) -> Iterator[Reservation]:
+    """Those that a job must keep out of. Where they overlap, maintenance comes first."""
+    is_above = own is not None and own.maintenance
+    return (each for each in calendar if each is not own and (each.maintenance or not is_above))

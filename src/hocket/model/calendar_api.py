@@ -1,0 +1,60 @@
+"""What the HTTP API takes and gives about the calendar."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from hocket.model.api import Index, Input
+from hocket.model.spec import Count, Line, Name
+
+Moment = Annotated[float, Meta(ge=0, le=1e11)]
+Names = Annotated[tuple[Name, ...], Meta(max_length=64)]
+
+
+class NewReservation(Input, frozen=True):
+    """It takes the servers that are in all of `servers`, `pool` and `pod`, or `count` of them."""
+
+    name: Name
+    start_s: Moment | None = None  # none, or a date that has passed: now
+    end_s: Moment | None = None  # give this or the next
+    duration_s: Annotated[float, Meta(ge=1, le=1e9)] | None = None
+    servers: Annotated[str, Meta(min_length=1, max_length=65_536)] | None = None  # a hostlist
+    pool: Name | None = None
+    pod: Index | None = None
+    count: Count | None = None  # the scheduler chooses so many of one pool
+    maintenance: bool = False
+    tenants: Names = ()  # whose jobs may run in it, as may those of `users`
+    users: Names = ()
+    reason: Line = ""
+
+
+class ReservationChange(Input, frozen=True):
+    """What is left out stays as it is. A new start alone moves the end as far."""
+
+    start_s: Moment | None = None
+    end_s: Moment | None = None
+    duration_s: Annotated[float, Meta(ge=1, le=1e9)] | None = None
+    servers: Annotated[str, Meta(min_length=1, max_length=65_536)] | None = None
+    count: Count | None = None
+    tenants: Names | None = None
+    users: Names | None = None
+    reason: Line | None = None
+
+
+class ReservationView(Struct, frozen=True):
+    name: str
+    start_s: float
+    end_s: float
+    active: bool
+    maintenance: bool
+    tenants: tuple[str, ...]
+    users: tuple[str, ...]
+    servers: str  # a hostlist; empty if it has all those of `sizes`' pools
+    sizes: dict[str, int]  # by pool, how many servers it has
+    reason: str
+    in_the_way: tuple[str, ...]  # the first jobs that may run into it, and will not be stopped
+    jobs_in_the_way: int
+
+
+class Calendar(Struct, frozen=True):
+    reservations: list[ReservationView]  # by their starts

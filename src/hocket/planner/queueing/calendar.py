@@ -1,0 +1,107 @@
+"""The calendar, as a planner goes by it.
+
+At any moment it *closes* some servers to a job, which then count as if the job excluded them. That
+changes only when a reservation begins or ends, or comes too near for the job to be gone in time.
+The stretches in between are the job's *phases*. Each job is looked at again when its phase ends.
+"""
+
+import heapq
+import math
+from collections.abc import Iterator
+from itertools import pairwise
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from hocket.model.calendar import Reservation, binding, numbers_in, own_of
+from hocket.model.job import Request
+
+DECIDING_S = 5.0  # for a start to reach the log, where it is judged again
+SETS_KEPT = 256
+
+
+class Phase(NamedTuple):
+    since_s: float
+    until_s: float
+    closed: frozenset[int]
+    closes_s: float  # when further servers are closed to the job
+
+
+class Calendar:
+    def __init__(self, servers: int, min_run_s: float) -> None:
+        self._servers, self._min_run_s = servers, min_run_s
+        self.entries: tuple[Reservation, ...] = ()
+        self._sets: dict[tuple[str | None, ...], frozenset[int]] = {}
+        self._looks: list[tuple[float, str]] = []  # a heap of `_look_s`, some outdated
+        self._look_s: dict[str, float] = {}  # by job, when its phase ends
+        self.is_stale = False  # every job must be looked at again
+        self.now_s = -math.inf
+
+    def note(self, entries: tuple[Reservation, ...], servers: int) -> None:
+        self.is_stale |= bool(entries or self.entries)
+        self.entries, self._servers = entries, servers
+        self._sets, self._looks, self._look_s = {}, [], {}
+
+    def forget(self, name: str) -> None:
+        self._look_s.pop(name, None)
+        if len(self._looks) > 2 * len(self._look_s) + SETS_KEPT:
+            self._looks = sorted((at_s, job) for job, at_s in self._look_s.items())
+
+    def due(self) -> list[str]:
+        """The jobs whose phase has ended."""
+        names = []
+        while self._looks and self._looks[0][0] <= self.now_s:
+            at_s, name = heapq.heappop(self._looks)
+            if self._look_s.get(name) == at_s:
+                del self._look_s[name]
+                names.append(name)
+        return names
+
+    def marked(self, request: Request) -> Request:
+        """The request as it stands now. `due` names the job once that is out of date."""
+        if not (self.entries or request.closed or request.reserved):
+            return request
+        name, now_s = request.name, self.now_s
+        next_s = min((at_s for at_s in self._turns_s(request) if at_s > now_s), default=None)
+        if next_s is not None and self._look_s.get(name) != next_s:
+            self._look_s[name] = next_s
+            heapq.heappush(self._looks, (next_s, name))
+        closed = self.closed_to(request, now_s)
+        reserved = own_of(request, self.entries, now_s) is not None
+        is_same = closed is request.closed or not (closed or request.closed)
+        if is_same and reserved == request.reserved:
+            return request
+        return replace(request, closed=closed, reserved=reserved)
+
+    def phases(self, request: Request, now_s: float) -> Iterator[Phase]:
+        """From the present one on."""
+        closings_s = [self._closing_s(request, each) for each in self.entries]
+        turns_s = sorted({at_s for at_s in self._turns_s(request) if at_s > now_s})
+        for since_s, until_s in pairwise([now_s, *turns_s, math.inf]):
+            closes_s = min((at_s for at_s in closings_s if at_s > since_s), default=math.inf)
+            yield Phase(since_s, until_s, self.closed_to(request, since_s), closes_s)
+
+    def _closing_s(self, request: Request, entry: Reservation) -> float:
+        return entry.start_s - request.stay_s(self._min_run_s) - DECIDING_S
+
+    def _turns_s(self, request: Request) -> Iterator[float]:
+        for each in self.entries:
+            yield from (self._closing_s(request, each), each.end_s)
+            if each.name == request.reservation:
+                yield each.start_s
+
+    def closed_to(self, request: Request, at_s: float) -> frozenset[int]:
+        """Jobs that get the same answer share it, since it may be long."""
+        own = own_of(request, self.entries, at_s)
+        others = binding(own, self.entries)
+        key = tuple(it.servers for it in others if self._closing_s(request, it) <= at_s < it.end_s)
+        inside = own.servers if own else None
+        if None in key or (own and at_s < own.start_s):
+            inside, key = "", ()
+        if (known := self._sets.get((inside, *key))) is None:
+            if len(self._sets) >= SETS_KEPT:
+                self._sets.clear()
+            known = frozenset() if inside is None else frozenset(range(self._servers))
+            known = (known - numbers_in(inside or "")).union(*(numbers_in(it or "") for it in key))
+            self._sets[inside, *key] = known
+        return known

@@ -1,0 +1,1 @@
+"""Changes to the calendar, and what keeps it as time passes."""

@@ -1,0 +1,156 @@
+"""An operator's changes to the calendar. None of them kills a job, or takes one off the queue."""
+
+from collections import Counter
+from collections.abc import Collection, Iterable
+
+from msgspec.structs import replace
+
+from hocket.model import dates, hostlist, words
+from hocket.model.api import Done
+from hocket.model.arrays import id_order
+from hocket.model.calendar import MOST_RESERVATIONS, Reservation, binding
+from hocket.model.calendar_api import NewReservation, ReservationChange
+from hocket.model.spec import DEFAULT_TENANT
+from hocket.scheduler.core.calendar import choosing
+from hocket.scheduler.core.state import calendar, pools
+from hocket.scheduler.core.state.commands import ChangeReservation, Refused, Reserve, Unreserve
+from hocket.scheduler.core.state.state import State
+
+
+def reserve(state: State, command: Reserve) -> Done:
+    new = command.reservation
+    if any(each.name == new.name for each in state.ledger.calendar):
+        raise Refused("conflict", f"{new.name} is in the calendar already; change or remove it")
+    if len(state.ledger.calendar) >= MOST_RESERVATIONS:
+        raise Refused("conflict", f"the calendar already has {MOST_RESERVATIONS} entries")
+    if new.end_s is None and new.duration_s is None:
+        raise Refused("malformed", "give an end or a duration")
+    entry = Reservation(new.name, 0.0, 0.0, maintenance=new.maintenance)
+    return _enter(state, _with_servers(state, _with_terms(state, entry, new), new))
+
+
+def change(state: State, command: ChangeReservation) -> Done:
+    old, asked = calendar.named(state, command.name), command.change
+    if asked == ReservationChange():
+        raise Refused("malformed", "say what is to change")
+    entry = _with_terms(state, old, asked)
+    if asked.servers or asked.count:
+        pool = None if asked.servers else old.pool or next(iter(old.sizes), None)
+        new = NewReservation(old.name, servers=asked.servers, pool=pool, count=asked.count)
+        had = frozenset[int]() if asked.servers else choosing.servers_of(state, old)
+        entry = _with_servers(state, entry, new, had)
+    return _enter(state, entry)
+
+
+def unreserve(state: State, command: Unreserve) -> Done:
+    old = calendar.named(state, command.name)
+    put(state, (each for each in state.ledger.calendar if each is not old))
+    rest = " Any jobs that wait for it join the common queue." * bool(old.tenants or old.users)
+    return Done(f"The calendar no longer has {calendar.title(old)}.{rest}")
+
+
+def put(state: State, entries: Iterable[Reservation]) -> None:
+    """Of those that share a name, the last counts."""
+    by_name = {each.name: each for each in entries}
+    state.ledger.calendar = tuple(sorted(by_name.values(), key=lambda it: (it.start_s, it.name)))
+    state.changes.facts.append(state.ledger.calendar_fact())
+
+
+def on_servers(state: State, entry: Reservation, numbers: Collection[int]) -> Reservation:
+    cluster = state.ledger.cluster
+    counts = Counter(cluster.pool_numbers[n] if cluster.pool_numbers else 0 for n in numbers)
+    sizes = {cluster.pools[pool].name: counts[pool] for pool in sorted(counts)}
+    return replace(entry, servers=words.ranges(numbers), pool=None, sizes=sizes)
+
+
+def in_the_way(state: State, entry: Reservation) -> list[str]:
+    """The jobs that may still be on its servers once it has begun, and that nothing will stop."""
+    start_s = max(entry.start_s, state.ledger.date_s)
+    there = (job for job in state.placed() if calendar.has_any(state, entry, job.placement.servers))
+    staying = (job for job in there if calendar.free_s(state, job) > start_s)
+    strangers = (
+        job
+        for job in staying
+        if not job.spec.reservation or any(binding(calendar.own(state, job.request), [entry]))
+    )
+    return sorted((job.id for job in strangers), key=id_order)
+
+
+def _with_terms(
+    state: State, old: Reservation, asked: NewReservation | ReservationChange
+) -> Reservation:
+    now_s = state.ledger.date_s
+    if asked.end_s is not None and asked.duration_s is not None:
+        raise Refused("malformed", "give an end or a duration, but not both")
+    start_s = (old.start_s or now_s) if asked.start_s is None else asked.start_s
+    lasts_s = asked.duration_s or old.end_s - old.start_s
+    if (end_s := start_s + lasts_s if asked.end_s is None else asked.end_s) <= max(start_s, now_s):
+        when = "has passed" if end_s <= now_s else "is not after its start"
+        raise Refused("malformed", f"its end, {dates.in_utc(end_s)}, {when}")
+    given = {"tenants": asked.tenants, "users": asked.users, "reason": asked.reason}
+    entry = replace(old, **{field: it for field, it in given.items() if it is not None})
+    if not (entry.maintenance or entry.tenants or entry.users):
+        raise Refused(
+            "malformed", "say for which tenants or users it is, or that it is maintenance"
+        )
+    if known := state.ledger.tenants:
+        for tenant in sorted(set(asked.tenants or ()) - known - {DEFAULT_TENANT}):
+            raise Refused("not_found", f"there is no tenant {tenant}")
+    return replace(entry, start_s=start_s, end_s=end_s)
+
+
+def _with_servers(
+    state: State, entry: Reservation, new: NewReservation, had: frozenset[int] = frozenset()
+) -> Reservation:
+    cluster, entry = state.ledger.cluster, replace(entry, by_count=bool(new.count))
+    pool = pools.named(cluster, new.pool).name if new.pool or new.count else None
+    if not (new.servers or new.count or new.pod is not None):
+        return replace(entry, servers=None, pool=pool, sizes={})
+    numbers = choosing.of_pool(state, pool)
+    if new.servers:
+        numbers = sorted(_listed(state, new.servers).intersection(numbers))
+    if new.pod is not None:
+        numbers = [n for n in numbers if cluster.pod_of and cluster.place_of(n)[1] == new.pod]
+    if new.count:
+        kept = frozenset(choosing.choose(state, entry, had & {*numbers}, new.count, frozenset()))
+        numbers = [*kept, *choosing.choose(state, entry, numbers, new.count - len(kept), kept)]
+    if len(numbers) < (new.count or 1):
+        found = f"only {words.count(len(numbers), 'server')}" if numbers else "no server"
+        raise Refused("impossible", f"{found} of those that it asks for can be had then")
+    return on_servers(state, entry, numbers)
+
+
+def _listed(state: State, servers: str) -> set[int]:
+    try:
+        names = hostlist.expand(servers, max(hostlist.MOST_NAMES, len(state.servers)))
+    except ValueError as error:
+        raise Refused("malformed", f"servers: {error}") from None
+    for name in names:
+        if name not in state.server_numbers or state.servers[state.server_numbers[name]].removed:
+            raise Refused("not_found", f"there is no server {name}")
+    return {state.server_numbers[name] for name in names}
+
+
+def _enter(state: State, entry: Reservation) -> Done:
+    rivals = choosing.rivals(state, entry)
+    servers = choosing.servers_of(state, entry) if rivals else frozenset[int]()
+    for rival in rivals:
+        if shared := servers & choosing.servers_of(state, rival):
+            has = f"has {state.server_name(min(shared))} {calendar.period(rival)}"
+            raise Refused("conflict", f"{calendar.title(rival)} {has}")
+    put(state, (*state.ledger.calendar, entry))
+    size = sum(calendar.size_in(state, entry, pool.name) for pool in state.ledger.cluster.pools)
+    told = f"The calendar has {calendar.title(entry)}: {words.count(size, 'server')}"
+    told += f", {calendar.period(entry)}."
+    if jobs := in_the_way(state, entry):
+        told += f" {words.count(len(jobs), 'job')} may run into it, and will not be stopped: "
+        told += f"{words.listing(jobs)}."
+    if entry.start_s > state.ledger.date_s and any(
+        calendar.size_in(state, entry, pool.name) and not pool.limit_if_none_s
+        for pool in state.ledger.cluster.pools
+    ):
+        told += (
+            " Until then, a job with no time limit starts there only if it can save or restart;"
+            " `hocket pool --usual-limit` gives such jobs one."
+        )
+    return Done(told)

@@ -1,0 +1,96 @@
+"""What keeps the calendar as time passes: jobs make way, and broken servers are replaced."""
+
+from collections.abc import Iterator
+
+from hocket.model import words
+from hocket.model.calendar import Reservation, numbers_in
+from hocket.model.job import LEAVING_SLACK_S
+from hocket.model.messages import NOT_CHECKED_YET
+from hocket.scheduler.core.attempts import stop_proposals, transitions
+from hocket.scheduler.core.calendar import changes, choosing
+from hocket.scheduler.core.state import calendar
+from hocket.scheduler.core.state.commands import Command, MakeWay, MendReservation
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.state import State
+
+LOOK_S = 5.0
+SILENCE_S = 30.0  # a server that is silent for less may only be reconnecting
+
+
+def advance(state: State, has_clock_moved: bool) -> None:
+    """A planner counts in uptime, so it must hear when the dates have moved against that."""
+    entries, now_s = state.ledger.calendar, state.ledger.date_s
+    if entries and (has_clock_moved or any(each.end_s <= now_s for each in entries)):
+        changes.put(state, (each for each in entries if now_s < each.end_s))
+
+
+def due(state: State) -> Iterator[Command]:
+    """What the leader proposes, every `LOOK_S`."""
+    ledger = state.ledger
+    for entry in ledger.calendar:
+        if _swaps(state, entry):
+            yield MendReservation(entry.name)
+    for job in state.placed() if ledger.calendar else ():
+        if (job.spec.stoppable or job.latest.leaves_by_s) and _to_leave_for(state, job):
+            yield MakeWay(job.id, job.attempt)
+
+
+def make_way(state: State, command: MakeWay) -> None:
+    job = state.jobs.get(command.job)
+    if job and job.attempt == command.attempt and (entry := _to_leave_for(state, job)):
+        reason = f"{calendar.title(entry)} needs its servers"
+        if state.ledger.planner_may_stop(job):
+            stop_proposals.propose(state, job, reason, by_planner=True)
+        else:
+            transitions.stop(state, job, "requeue", reason)
+
+
+def mend(state: State, command: MendReservation) -> None:
+    for entry in state.ledger.calendar:
+        if entry.name == command.name and (swaps := _swaps(state, entry)):
+            numbers = numbers_in(entry.servers or "").difference(swaps).union(swaps.values())
+            changes.put(state, (*state.ledger.calendar, changes.on_servers(state, entry, numbers)))
+            name = state.server_name
+            told = words.listing([f"{name(new)} for {name(old)}" for old, new in swaps.items()])
+            state.changes.notes.append(f"The reservation {entry.name} gets {told}.")
+
+
+def _to_leave_for(state: State, job: Job) -> Reservation | None:
+    ledger, spec = state.ledger, job.spec
+    gone_s = ledger.date_s + max(spec.grace_s, spec.save_limit_s * spec.stoppable) + LEAVING_SLACK_S
+    soon = (each for each in ledger.calendar if each.start_s < gone_s)
+    servers = job.placement.servers
+    if not (job.is_placed and any(calendar.has_any(state, each, servers) for each in soon)):
+        return None
+    may_end = calendar.is_on_loan(job) and job.latest.leaves_by_s < gone_s
+    if job.is_ending or not (may_end or ledger.planner_may_stop(job)):
+        return None
+    return calendar.first_hit(
+        state, job.request, servers, min(gone_s, calendar.killed_s(state, job))
+    )
+
+
+def _swaps(state: State, entry: Reservation) -> dict[int, int]:
+    """By broken server, the one that takes its place."""
+    if not entry.by_count or entry.maintenance:
+        return {}
+    numbers = numbers_in(entry.servers or "")
+    if not (broken := sorted(number for number in numbers if _is_broken(state, number))):
+        return {}
+    usable = (
+        n for n in choosing.of_pool(state, next(iter(entry.sizes))) if state.servers[n].usable
+    )
+    found = choosing.choose(state, entry, usable, len(broken), numbers)
+    in_time = (number for number in found if _is_free_by(state, number, entry.end_s))
+    return dict(zip(broken, in_time, strict=False))
+
+
+def _is_free_by(state: State, number: int, date_s: float) -> bool:
+    jobs = (state.jobs[task.job] for task in state.servers[number].tasks)
+    return all(calendar.free_s(state, job) < date_s for job in jobs)
+
+
+def _is_broken(state: State, number: int) -> bool:
+    server = state.servers[number]
+    is_away = number in state.silent and state.ledger.uptime_s < server.silent_since_s + SILENCE_S
+    return not (server.usable or is_away or server.problem == NOT_CHECKED_YET)

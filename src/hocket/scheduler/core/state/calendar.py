@@ -1,0 +1,137 @@
+"""What the calendar means for one job. `model.calendar` has the rule."""
+
+import math
+from collections.abc import Sequence
+
+from hocket.model import dates, words
+from hocket.model.calendar import Reservation, binding, numbers_in, own_of
+from hocket.model.job import Request
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.state.commands import Refused
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.state import State
+
+
+def title(reservation: Reservation) -> str:
+    return f"the {'maintenance' if reservation.maintenance else 'reservation'} {reservation.name}"
+
+
+def period(reservation: Reservation) -> str:
+    return f"from {dates.in_utc(reservation.start_s)} to {dates.in_utc(reservation.end_s)}"
+
+
+def has_any(state: State, reservation: Reservation, servers: Sequence[int]) -> bool:
+    """Of these servers, which are of one pool."""
+    if reservation.servers is None:
+        return reservation.pool in (None, state.ledger.cluster.pool_of(servers[0]).name)
+    return not numbers_in(reservation.servers).isdisjoint(servers)
+
+
+def size_in(state: State, reservation: Reservation, pool: str) -> int:
+    if reservation.servers is not None:
+        return reservation.sizes.get(pool, 0)
+    return state.counters.of_pool[pool].by_state.total() * (reservation.pool in (None, pool))
+
+
+def own(state: State, request: Request) -> Reservation | None:
+    return own_of(request, state.ledger.calendar, state.ledger.date_s)
+
+
+def objection(state: State, request: Request, servers: Sequence[int]) -> str | None:
+    """Why a job may not start there now."""
+    ledger, mine = state.ledger, own(state, request)
+    if mine and ledger.date_s < mine.start_s:
+        return f"{title(mine)} has not begun"
+    if mine and not all(has_any(state, mine, [server]) for server in servers):
+        return f"it is to run in {title(mine)}"
+    gone_s = ledger.date_s + request.stay_s(ledger.cluster.min_run_s)
+    hit = first_hit(state, request, servers, gone_s)
+    return f"it would run into {title(hit)}" if hit else None
+
+
+def first_hit(
+    state: State, request: Request, servers: Sequence[int], gone_s: float
+) -> Reservation | None:
+    """The first that a job would run into, if it stayed on these servers until that date."""
+    for each in binding(own(state, request), state.ledger.calendar):
+        if each.overlaps(state.ledger.date_s, gone_s) and has_any(state, each, servers):
+            return each
+    return None
+
+
+def killed_s(state: State, job: Job) -> float:
+    """The date by which its time limit ends a placed job."""
+    return state.ledger.date_of(job.request.killed_s(job.latest.launched_uptime_s))
+
+
+def ahead_of(state: State, job: Job) -> Reservation | None:
+    """The first that a placed job's time limit lets it run into."""
+    return first_hit(state, job.request, job.placement.servers, killed_s(state, job))
+
+
+def free_s(state: State, job: Job) -> float:
+    """The earliest date for which a placed job's servers can be had."""
+    if job.state == "stopping" or state.ledger.planner_may_stop(job):
+        return -math.inf
+    return job.latest.leaves_by_s if is_on_loan(job) else killed_s(state, job)
+
+
+def is_on_loan(job: Job) -> bool:
+    """Whether it started only because it can begin again, once its servers are needed."""
+    return bool(job.latest.leaves_by_s) and job.request.can_begin_again and not job.restored
+
+
+def check_fit(state: State, spec: JobSpec, user: str) -> None:
+    """Refuses a job that could never run in the reservation that it names."""
+    if spec.reservation is None:
+        return
+    entry, pool = named(state, spec.reservation), state.ledger.cluster.pool(spec.pool)
+    if not entry.admits(spec.tenant, user):
+        raise Refused("forbidden", f"{title(entry)} is not for {user}, or the tenant {spec.tenant}")
+    if (has := size_in(state, entry, pool.name)) < (wanted := pool.servers_for(spec.accelerators)):
+        needs = f"{words.count(wanted, 'server')} of the pool {pool.name}"
+        raise Refused("impossible", f"the job needs {needs}, and {title(entry)} has {has}")
+
+
+def named(state: State, name: str) -> Reservation:
+    for each in state.ledger.calendar:
+        if each.name == name:
+            return each
+    raise Refused("not_found", f"there is no reservation {name}; `hocket calendar` lists them")
+
+
+def why_closed(state: State, job: Job, entry: Reservation) -> str:
+    size = size_in(state, entry, state.ledger.cluster.pool(job.spec.pool).name)
+    where = f"the {words.count(size, 'server')} of {title(entry)}, {period(entry)}"
+    if (left_s := entry.start_s - state.ledger.date_s) <= 0:
+        return f"Job {job.id} may not start on {where}."
+    cure = "a shorter time limit" if job.spec.time_limit_s else "a time limit"
+    return (
+        f"Job {job.id} may not start on {where}, since it could still be running in "
+        f"{words.duration(left_s)}. With {cure} it may: `hocket update {job.id} --time-limit`."
+    )
+
+
+def notice(state: State, job: Job) -> str:
+    """For a user who has just submitted a job that must wait for another's reservation to end."""
+    entry = awaited(state, job)
+    return why_closed(state, job, entry) if entry and entry.name != job.spec.reservation else ""
+
+
+def awaited(state: State, job: Job) -> Reservation | None:
+    """What a queued job must wait for: its own to begin, or another to end."""
+    ledger = state.ledger
+    if not ledger.calendar or job.state != "queued":
+        return None
+    mine, pool = own(state, request := job.request), ledger.cluster.pool(job.spec.pool)
+    if mine and ledger.date_s < mine.start_s:
+        return mine
+    left = state.counters.of_pool[pool.name].by_state.total()
+    left -= pool.servers_for(request.sizes[-1])
+    gone_s = ledger.date_s + request.stay_s(ledger.cluster.min_run_s)
+    for each in binding(mine, ledger.calendar):
+        if each.overlaps(ledger.date_s, gone_s):
+            left -= size_in(state, each, pool.name)
+            if left < 0:
+                return each
+    return None
