@@ -111,7 +111,7 @@ def update(
     """Change the priority, time limit or name of jobs that are queued or held.
 
     A higher priority or a longer limit sends a job to the back of the queue for its priority.
-    `--trainer` alone also changes a running job.
+    A running job can get a new trainer or time limit, but a longer one only from an operator.
     """
     change = partial(
         Client.update,

@@ -205,6 +205,7 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "Lost script": job.lost_script and "no replica that answers has a sound copy of it",
         "Recipe": job.recipe,
         "Pool": job.pool != DEFAULT_POOL and job.pool,
+        "Reservation": spec.reservation,
         "Excludes": spec.exclude,
         "Segment": spec.segment > 1 and f"{spec.segment} servers in one rack",
         "Accelerators": f"{spec.accelerators}, {processes}",

@@ -28,6 +28,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
         "cluster": ["cluster", "servers", "usage", "dashboard", "token"],
         "pools": ["pools"],
         "pods": ["pods"],
+        "calendar": ["calendar"],
         "links": ["links"],
         "shares": ["shares"],
     },
@@ -52,6 +53,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
             "handover",
         ],
         "pools": ["pool"],
+        "calendar": ["reservation"],
     },
     "Set up a site": {
         "import_topology": ["import-topology"],

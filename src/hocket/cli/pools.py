@@ -1,19 +1,21 @@
 """The commands that show and change pools."""
 
 from collections.abc import Sequence
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 from typer import Argument, Option
 
-from hocket.cli.options import SiteFolder
+from hocket.cli.options import SiteFolder, duration_s
 from hocket.cli.output import AsJson, print_json, print_table, tell_of
 from hocket.client import Client
-from hocket.model import routes
+from hocket.model import routes, words
 from hocket.model.api import PoolSettings
 from hocket.model.errors import HocketError
 from hocket.model.pool import PoolView
 from hocket.model.spec import in_words
+
+_LIMITS = "usual-limit", "longest-limit"
 
 
 def pools(site: SiteFolder = None, as_json: AsJson = False) -> None:
@@ -28,7 +30,17 @@ def pools(site: SiteFolder = None, as_json: AsJson = False) -> None:
 
 def print_pools(found: Sequence[PoolView]) -> None:
     print_table(
-        ["pool", "servers", "up", "accelerators", "busy", "free", "queued-jobs", "each-server"],
+        [
+            "pool",
+            "servers",
+            "up",
+            "accelerators",
+            "busy",
+            "free",
+            "queued-jobs",
+            *_LIMITS,
+            "each-server",
+        ],
         [
             [
                 each.name + "*" * (each is found[0]),
@@ -38,11 +50,23 @@ def print_pools(found: Sequence[PoolView]) -> None:
                 each.busy_accelerators,
                 each.free_accelerators,
                 each.queued_jobs,
+                *(
+                    words.duration(s) if s else "none"
+                    for s in (each.limit_if_none_s, each.longest_limit_s)
+                ),
                 each.description,
             ]
             for each in found
         ],
+        dict.fromkeys(_LIMITS, "none"),
     )
+
+
+def _limit(name: str, text: str) -> Any:
+    def parse(given: str) -> float:
+        return 0.0 if given in ("none", "0") else duration_s(given)
+
+    return Option(name, parser=parse, metavar="DURATION", help=f"{text}, or none.")
 
 
 def pool(
@@ -55,6 +79,12 @@ def pool(
     memory_gib: Annotated[float | None, Option(help="That jobs may use, on each server.")] = None,
     server_gbps: Annotated[
         float | None, Option(help="What a server can send. By default as in the default pool.")
+    ] = None,
+    usual_limit_s: Annotated[
+        float | None, _limit("--usual-limit", "The time limit of a new job that gives none")
+    ] = None,
+    longest_limit_s: Annotated[
+        float | None, _limit("--longest-limit", "The most that a new job may ask for")
     ] = None,
     site: SiteFolder = None,
     as_json: AsJson = False,

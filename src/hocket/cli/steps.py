@@ -24,7 +24,7 @@ from hocket.model.spec import in_words
 # The options of `submit` that `shell` takes too.
 SHARED_OPTIONS = {
     *("accelerators", "cores", "memory_gib", "image", "pool", "exclude", "name", "env", "workdir"),
-    *("servers", "priority", "tenant", "time_limit_s", "site"),
+    *("servers", "priority", "tenant", "time_limit_s", "reservation", "site"),
 }
 
 Command = Annotated[
@@ -60,6 +60,8 @@ def shell(command: Command = None, terminal: Terminal = None, **options: Any) ->
         with naming_the_key():
             job = (answer := client.submit(spec)).job
         with submitted(job):
+            if answer.notice:
+                note(answer.notice)
             if answer.spare_slots:
                 note(words.spare_slots(job, spec.accelerators, answer.spare_slots))
             _exit(client, job, attach(_await_shell(client, job), bool(window)), QUIET_WAIT_S)

@@ -1,11 +1,14 @@
 """What the HTTP API takes and gives about the calendar."""
 
-from typing import Annotated
+from typing import Annotated, Any, TypeVar
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, ValidationError, convert
 
 from hocket.model.api import Index, Input
-from hocket.model.spec import Count, Line, Name
+from hocket.model.errors import HocketError
+from hocket.model.spec import Count, Line, Name, in_words
+
+_Input = TypeVar("_Input", bound=Input)
 
 Moment = Annotated[float, Meta(ge=0, le=1e11)]
 Names = Annotated[tuple[Name, ...], Meta(max_length=64)]
@@ -15,7 +18,7 @@ class NewReservation(Input, frozen=True):
     """It takes the servers that are in all of `servers`, `pool` and `pod`, or `count` of them."""
 
     name: Name
-    start_s: Moment | None = None  # none, or a date that has passed: now
+    start_s: Moment | None = None  # none: now
     end_s: Moment | None = None  # give this or the next
     duration_s: Annotated[float, Meta(ge=1, le=1e9)] | None = None
     servers: Annotated[str, Meta(min_length=1, max_length=65_536)] | None = None  # a hostlist
@@ -58,3 +61,10 @@ class ReservationView(Struct, frozen=True):
 
 class Calendar(Struct, frozen=True):
     reservations: list[ReservationView]  # by their starts
+
+
+def checked(kind: type[_Input], fields: dict[str, Any]) -> _Input:
+    try:
+        return convert(fields, kind)
+    except ValidationError as error:
+        raise HocketError(in_words(error)) from None

@@ -28,6 +28,15 @@ def parse_date(text: str) -> float:
         raise HocketError(f"{text!r} is not a date such as {examples}") from None
 
 
+def parse_next_date(text: str) -> float:
+    """As `parse_date`, but a time of day that has passed is tomorrow's."""
+    word = text.strip().lower()
+    word = {"midnight": "00:00", "noon": "12:00"}.get(word, word)
+    if (at_s := parse_date(word)) > time.time() or not _TIME_OF_DAY.fullmatch(word):
+        return at_s
+    return parse_date(f"{datetime.now().astimezone().date() + timedelta(1)}T{word}")
+
+
 def in_utc(at_s: float) -> str:
     """For the scheduler's sentences, which are the same on every replica."""
     return f"{datetime.fromtimestamp(at_s, UTC):%Y-%m-%d %H:%M} UTC"

@@ -30,6 +30,7 @@ _AS_THEY_ARE = {
     "container-image": "image",
     "error": "error",
     "exclude": "exclude",
+    "reservation": "reservation",
 }
 
 Tell = Callable[[str], object]  # is given what the submitter should know
@@ -151,6 +152,8 @@ def _notice(text: str) -> dict[str, Any]:
 
 def _variables(options: Options, pool: Pool) -> dict[str, str]:
     variables = {"SLURM_SUBMIT_DIR": str(Path.cwd()), "SLURM_JOB_PARTITION": pool.name}
+    if reservation := options.get("reservation"):
+        variables["SLURM_JOB_RESERVATION"] = reservation
     if mode := options.get("open-mode"):
         variables["SLURM_OPEN_MODE"] = mode[0].lower()
     return variables | umask_variable()

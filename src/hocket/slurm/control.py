@@ -14,6 +14,7 @@ from hocket.model.arrays import split_id
 from hocket.model.batch import REQUEUE_VARIABLE
 from hocket.model.errors import HocketError
 from hocket.slurm.binding import hosts_in
+from hocket.slurm.changes import change
 from hocket.slurm.job_words import array_id
 from hocket.slurm.options import Options, Syntax
 from hocket.slurm.selection import (
@@ -91,13 +92,16 @@ def scontrol(arguments: Sequence[str]) -> int:
         case ["requeue" | "hold" | "release" as verb, *words]:
             with Client.for_site() as client:
                 list(for_each(job_ids(words), getattr(client, verb)))
+        case ["create" | "update" | "delete" as verb, *_]:
+            change(verb, arguments[1:])
         case _:
-            can = "show config, job, node, partition and hostnames; requeue, hold and release"
+            can = "show config, job, node, partition, reservation and hostnames; "
+            can += "requeue, hold, release, create, update and delete"
             raise HocketError(f"Hocket cannot honour `{' '.join(arguments[:2])}`; it has {can}")
     return 0
 
 
 def _kind(word: str) -> str | None:
     """Slurm takes `jobs`, `JobId` and `part` too."""
-    word = word.lower().removesuffix("s").removesuffix("id").removesuffix("name")
+    word = word.lower().removesuffix("s" * (len(word) > 3)).removesuffix("id").removesuffix("name")
     return next((kind for kind in RECORDS if len(word) > 2 and kind.startswith(word)), None)

@@ -42,6 +42,8 @@ def state(job: JobSummary) -> str:
 
 def reason(job: JobSummary) -> str:
     """As in Slurm, the first job waits for Resources and those behind it for Priority."""
+    if job.awaits_reservation:
+        return "Reservation" if job.awaits_reservation == job.reservation else "ReqNodeNotAvail"
     if job.state == "queued":
         return "Priority" if job.first_s is None else "Resources"
     if job.state != "held":

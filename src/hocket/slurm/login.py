@@ -113,8 +113,10 @@ def _allocate(
     fields["interactive"] = msgspec.to_builtins({"terminal": window})
     fields["warning_signal"] = "SIGHUP" if window else "SIGTERM"
     with naming_the_key():
-        job = client.submit(to_spec(fields)).job
-    with submitted(job):
+        answer = client.submit(to_spec(fields))
+    with submitted(job := answer.job):
+        if answer.notice:
+            tell(answer.notice)
         return job, await_start(client, job, lambda: tell(f"job {job} is waiting for resources"))
 
 

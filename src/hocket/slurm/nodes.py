@@ -3,7 +3,9 @@
 from typing import NamedTuple
 
 from hocket.client import Client
+from hocket.model import hostlist
 from hocket.model.api import ServerView
+from hocket.model.calendar_api import ReservationView
 from hocket.model.pool import PoolView
 
 SHORT_STATES = {
@@ -12,6 +14,8 @@ SHORT_STATES = {
     "allocated": "alloc",
     "draining": "drng",
     "drained": "drain",
+    "maint": "maint",
+    "reserved": "resv",
     "down": "down",
     "unknown": "unk",
 }
@@ -21,6 +25,7 @@ class Node(NamedTuple):
     server: ServerView
     pool: PoolView
     is_default: bool  # its pool
+    set_aside_as: str = ""  # "maint" or "reserved", while the calendar has it
 
     @property
     def name(self) -> str:
@@ -32,6 +37,8 @@ class Node(NamedTuple):
         busy = self.server.busy_slots or self.server.jobs
         has_room = self.gpus - self.server.busy_slots if self.gpus else self.cores - self.busy_cores
         match self.server.state:
+            case "up" if self.set_aside_as and not self.server.jobs:
+                return self.set_aside_as
             case "up":
                 return "idle" if not busy else "mixed" if has_room else "allocated"
             case "drained" | "unready":
@@ -75,9 +82,26 @@ class Node(NamedTuple):
 def nodes_of(client: Client) -> list[Node]:
     """Pool by pool, the default first."""
     servers, pools = client.servers(), client.pools()
-    return [
+    nodes = [
         Node(server, pool, pool is pools[0])
         for pool in pools
         for server in servers
         if server.pool == pool.name
     ]
+    active = sorted((it for it in client.calendar() if it.active), key=lambda it: it.maintenance)
+    states = {
+        node.server.server: "maint" if each.maintenance else "reserved"
+        for each in active
+        for node in nodes_in(each, nodes)
+    }
+    return [
+        it._replace(set_aside_as=word) if (word := states.get(it.server.server)) else it
+        for it in nodes
+    ]
+
+
+def nodes_in(reservation: ReservationView, nodes: list[Node]) -> list[Node]:
+    if not reservation.servers:
+        return [node for node in nodes if node.pool.name in reservation.sizes]
+    names = set(hostlist.expand(reservation.servers, sum(reservation.sizes.values())))
+    return [node for node in nodes if node.server.name in names]

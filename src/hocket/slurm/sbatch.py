@@ -36,8 +36,10 @@ def sbatch(arguments: Sequence[str]) -> int:
     with Client.for_site() as client:
         with one_deadline(), naming_the_key():
             spec = to_spec(job_fields(script, command, options, client.cluster().pools, tell))
-            job = client.submit(spec).job
-        with submitted(job):
+            answer = client.submit(spec)
+        with submitted(job := answer.job):
+            if answer.notice:
+                tell(answer.notice)
             print(job if "parsable" in options else f"Submitted batch job {job}", flush=True)
             if "wait" in options and (ended := client.wait(job)).state != "succeeded":
                 return ended.exit_code or 1

@@ -19,7 +19,7 @@ from hocket.slurm.options import Options, cannot_honour
 
 JOBS_A_PAGE = 1000
 RECENT_S = 300  # for so long squeue shows a finished job to those who ask for its state
-FILTERS = "jobs", "user", "name", "partition", "account", "states"  # each takes a list
+FILTERS = "jobs", "user", "name", "partition", "account", "states", "reservation"  # take lists
 
 
 _ID = re.compile(r"([0-9]+)_\[([^\]]*)\]|[^,]+")
@@ -109,7 +109,7 @@ def _users(client: Client, names: list[str], is_me: bool) -> list[str]:
 
 def _attributes(job: JobSummary) -> dict[str, str]:
     names = {"user": job.user, "name": job.name, "partition": job.pool, "account": job.tenant}
-    return names | {"states": job_words.state(job)}
+    return names | {"states": job_words.state(job), "reservation": job.reservation or ""}
 
 
 def _listed(

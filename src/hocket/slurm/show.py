@@ -1,4 +1,4 @@
-"""`scontrol show job`, `node` and `partition`. Each record is lines of NAME=VALUE pairs."""
+"""`scontrol show job`, `node`, `partition` and `reservation`, as lines of NAME=VALUE pairs."""
 
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -13,7 +13,7 @@ from hocket.model.errors import HocketError
 from hocket.model.words import printable
 from hocket.slurm import job_words as words
 from hocket.slurm.binding import hosts_in
-from hocket.slurm.nodes import Node, nodes_of
+from hocket.slurm.nodes import Node, nodes_in, nodes_of
 from hocket.slurm.selection import RECENT_S, job_ids, selected, with_waiting_elements_joined
 
 REQUESTS_AT_ONCE = 8
@@ -31,6 +31,8 @@ def show(kind: str, name: str | None, on_one_line: bool) -> None:
         records = list(RECORDS[kind](client, name))
     if name and not records:
         raise HocketError(f"there is no {kind} {name}")
+    if kind == "reservation" and not records:
+        print("No reservations in the system")
     for record in records:
         lines = (" ".join(f"{key}={it}" for key, it in line.items()) for line in record if line)
         text = (" " if on_one_line else "\n   ").join(map(printable, lines))
@@ -75,6 +77,7 @@ def _job(job: JobDetail, row: str) -> Record:
         {"SubmitTime": words.date(job.submitted_s)},
         {"StartTime": words.date(words.started_s(job)), "EndTime": words.date(words.end_s(job))},
         {"Partition": job.pool, "ExcNodeList": spec.exclude or "(null)"},
+        {"Reservation": spec.reservation} if spec.reservation else {},
         {"NodeList": job.nodes or "(null)"},
         {"BatchHost": host} if host else {},
         {"NumNodes": job.servers, "NumCPUs": job.cores * job.servers},
@@ -100,6 +103,7 @@ def _nodes(client: Client, names: str | None) -> Iterator[Record]:
 def _node(node: Node) -> Record:
     server = node.server
     state = {"drained": "IDLE+DRAIN", "draining": "MIXED+DRAIN"}.get(node.state, node.state.upper())
+    state = "IDLE+" * (node.state == node.set_aside_as) + state
     return [
         {"NodeName": node.name},
         {"CPUAlloc": node.busy_cores, "CPUEfctv": node.cores, "CPUTot": node.cores},
@@ -123,11 +127,31 @@ def _partitions(client: Client, name: str | None) -> Iterator[Record]:
         yield [
             {"PartitionName": pool.name},
             {"Default": "YES" if pool is pools[0] else "NO"},
-            {"DefaultTime": "NONE", "MaxTime": "UNLIMITED"},
+            {"DefaultTime": words.clock(pool.usual_limit_s) if pool.usual_limit_s else "NONE"}
+            | {"MaxTime": words.clock(pool.longest_limit_s or None)},
             {"Nodes": hostlist.compress(hostlist.in_order(node.name for node in own)) or "(null)"},
             {"State": "UP", "TotalCPUs": cores, "TotalNodes": len(own)},
             {"TRES": f"cpu={cores},node={len(own)},gres/gpu={pool.accelerators}"},
         ]
 
 
-RECORDS = {"job": _jobs, "node": _nodes, "partition": _partitions}
+def _reservations(client: Client, name: str | None) -> Iterator[Record]:
+    found = [each for each in client.calendar() if name in (None, each.name)]
+    nodes = nodes_of(client) if found else []
+    for each in found:
+        own = [node.name for node in nodes_in(each, nodes)]
+        flags = ["MAINT"] * each.maintenance + ["IGNORE_JOBS"] + ["ALL_NODES"] * (not each.servers)
+        yield [
+            {"ReservationName": each.name, "StartTime": words.date(each.start_s)}
+            | {"EndTime": words.date(each.end_s)}
+            | {"Duration": words.clock(round(each.end_s - each.start_s))},
+            {"Nodes": hostlist.compress(hostlist.in_order(own)), "NodeCnt": len(own)}
+            | {"PartitionName": ",".join(each.sizes), "Flags": ",".join(flags)},
+            {"Users": ",".join(each.users) or "(null)"}
+            | {"Accounts": ",".join(each.tenants) or "(null)"}
+            | {"State": "ACTIVE" if each.active else "INACTIVE"},
+            {"Comment": each.reason} if each.reason else {},
+        ]
+
+
+RECORDS = {"job": _jobs, "node": _nodes, "partition": _partitions, "reservation": _reservations}

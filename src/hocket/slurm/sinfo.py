@@ -8,6 +8,7 @@ from hocket.model import hostlist
 from hocket.model.errors import HocketError
 from hocket.slurm.binding import hosts_in
 from hocket.slurm.columns import Field, Layout
+from hocket.slurm.job_words import clock
 from hocket.slurm.nodes import SHORT_STATES, Node, nodes_of
 from hocket.slurm.options import Options, Syntax
 
@@ -38,12 +39,18 @@ def _of_each(letter: str, name: str, title: str, read: Callable[[Node], object])
     return Field(letter, name, title, lambda nodes: read(nodes[0]))
 
 
+def _limit(limit_s: float) -> str:
+    return clock(limit_s, is_padded=False) if limit_s else ""
+
+
 def _count(nodes: Nodes, states: set[str]) -> int:
     return sum(node.state in states for node in nodes)
 
 
 def _nodes_by_use(nodes: Nodes) -> str:
-    counts = (_count(nodes, states) for states in (_IN_USE, {"idle"}, _OUT_OF_USE))
+    counts = (
+        _count(nodes, states) for states in (_IN_USE, {"idle", "reserved", "maint"}, _OUT_OF_USE)
+    )
     return "/".join(map(str, [*counts, len(nodes)]))
 
 
@@ -68,8 +75,10 @@ _FIELDS = [
     _of_each("P", "Partition", "PARTITION", lambda node: node.pool.name + "*" * node.is_default),
     _of_each("R", "PartitionName", "PARTITION", lambda node: node.pool.name),
     _of_each("a", "Available", "AVAIL", lambda node: "up"),
-    _of_each("l", "Time", "TIMELIMIT", lambda node: "infinite"),
-    _of_each("L", "DefaultTime", "DEFAULTTIME", lambda node: "n/a"),
+    _of_each(
+        "l", "Time", "TIMELIMIT", lambda node: _limit(node.pool.longest_limit_s) or "infinite"
+    ),
+    _of_each("L", "DefaultTime", "DEFAULTTIME", lambda it: _limit(it.pool.usual_limit_s) or "n/a"),
     _of_each("t", "StateCompact", "STATE", lambda node: SHORT_STATES[node.state] + node.mark),
     _of_each("T", "StateLong", "STATE", lambda node: node.state + node.mark),
     _of_each("E", "Reason", "REASON", lambda node: node.server.reason or "none"),

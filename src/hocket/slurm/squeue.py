@@ -26,7 +26,7 @@ ACTIVE = "PENDING,RUNNING,COMPLETING"
 
 _SQUEUE = Syntax(
     "j,jobs[=] u,user= me n,name= p,partition= A,account= t,states= w,nodelist= o,format= "
-    "O,Format= S,sort= h,noheader l,long r,array start a,all local noconvert",
+    "O,Format= S,sort= h,noheader l,long r,array R,reservation= start a,all local noconvert",
     FILTERS,
     {"users": "user", "partitions": "partition", "accounts": "account", "nodes": "nodelist"},
 )
@@ -100,6 +100,7 @@ def _fields(estimates: Mapping[str, float]) -> list[Field[JobSummary]]:
         Field("u", "UserName", "USER", lambda job: job.user),
         Field("a", "Account", "ACCOUNT", lambda job: job.tenant),
         Field("P", "Partition", "PARTITION", lambda job: job.pool),
+        Field("v", "Reservation", "RESERVATION", lambda job: job.reservation or "(null)"),
         Field("q", "QOS", "QOS", lambda job: "normal"),
         Field("t", "StateCompact", "ST", lambda job: words.SHORT_STATES[words.state(job)]),
         Field("T", "State", "STATE", words.state),

@@ -164,7 +164,7 @@ TABLE = (
     # The queue
     Row("A,account=", HONOURED, OF_THE_JOB, "SBATCH_ACCOUNT SLURM_ACCOUNT"),
     Row("q,qos=", _noted("Hocket has no QOS"), OF_THE_JOB, "SBATCH_QOS SLURM_QOS"),
-    Row("reservation=", REFUSED, OF_THE_JOB, "SBATCH_RESERVATION SLURM_RESERVATION"),
+    Row("reservation=", HONOURED, OF_THE_JOB, "SBATCH_RESERVATION SLURM_RESERVATION"),
     Row("priority=", HONOURED, OF_THE_JOB),
     Row("nice[=]", HONOURED, OF_THE_JOB),
     Row("H,hold", HONOURED, OF_THE_JOB),

@@ -149,10 +149,8 @@ class ProcessRunner:
                 self._group.create_task(self._start(self._task_of(launch), launch))
             case CallOffStart(name):
                 self._call_off(name).set_result(None)
-            case LetBegin(name) if shim := self._tasks[name].shim:
-                shim.send(BEGIN)
-            case GiveUpOnPeers(name) if shim := self._tasks[name].shim:
-                shim.send(GIVE_UP)
+            case LetBegin(name) | GiveUpOnPeers(name) if shim := self._tasks[name].shim:
+                shim.send(BEGIN if isinstance(instruction, LetBegin) else GIVE_UP)
             case PassOverPeers(launch):
                 self._group.create_task(tell_of_lost_peers(self._task_of(launch).shim, launch))
             case ApplyPlan(launch):

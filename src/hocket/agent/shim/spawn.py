@@ -16,6 +16,7 @@ from hocket.agent.shim.launcher import STEP_PREFIX, apply_umask, through_launche
 from hocket.agent.shim.node_lists import with_names
 from hocket.agent.shim.orders import CHANNEL, Json, Orders, owner_of
 from hocket.agent.shim.output_files import copy_output_to
+from hocket.agent.shim.time_limit import END_VARIABLE
 from hocket.agent.shim.traps import PRELUDE_VARIABLE, prelude_variables
 from hocket.agent.shim.ulimits import apply_limits
 from hocket.agent.shim.workdir import enter_work_folder
@@ -94,6 +95,8 @@ def fork_step(job: Orders, spec: Json, variables: dict[str, str], stdio: Stdio) 
     if "BASH_ENV" in variables:
         variables |= prelude_variables(variables, job["environment"][PRELUDE_VARIABLE])
     variables |= task_devices(variables, job["environment"])
+    if END_VARIABLE in variables and END_VARIABLE in job["environment"]:
+        variables[END_VARIABLE] = job["environment"][END_VARIABLE]
     if job["batch"] and "PATH" in variables:  # which may name another server's commands
         variables["PATH"] = with_commands(variables["PATH"], Path(job["batch"]["folder"]))
     workdir = str(Path("/", job["workdir"], spec.get("workdir") or ""))

@@ -67,9 +67,7 @@ class Steps:
         self.news = StepNews((orders.get("interactive") or {}).get("terminal") is not None)
         self.peers, self.clock = Peers(orders), JobClock(orders)
         self.worlds = Worlds(orders, self.peers.is_gone)
-        self.stop_orders = StopOrders(
-            orders["trainer"], TimeLimit(orders["limit_version"], orders["time_limit_s"])
-        )
+        self.stop_orders = StopOrders(orders["trainer"], TimeLimit(orders))
         # Then their wrappers' codes are hidden, or `srun -K` would kill those that still save.
         self.have_saved = False
         self._orders = orders

@@ -2,23 +2,35 @@
 
 import time
 
+from hocket.agent.shim.orders import Orders
 from hocket.agent.timeouts import EARLIEST_NOTICE_S
 
+END_VARIABLE = "SLURM_JOB_END_TIME"  # as of when a process starts
+
 _FOREVER_S = 1e9
+_YEAR_S = 365 * 86_400  # which Slurm gives for no limit
 
 
 class TimeLimit:
-    def __init__(self, version: int = 1, limit_s: float | None = None) -> None:
-        self._version, self.limit_s = version, limit_s
+    def __init__(self, orders: Orders) -> None:
+        self._version, self.limit_s = orders["limit_version"], orders["time_limit_s"]
+        self._variables = orders["environment"] if orders["batch"] else {}
         self._began_s = time.monotonic()
         self._has_given_notice = False
 
     def begin(self) -> None:
         self._began_s = time.monotonic()
+        self._export()
 
     def change(self, version: int, limit_s: float | None) -> None:
         if version > self._version:
             self._version, self.limit_s = version, limit_s
+            self._export()
+
+    def _export(self) -> None:
+        began_s = time.time() - self.ran_s
+        self._variables["SLURM_JOB_START_TIME"] = str(int(began_s))
+        self._variables[END_VARIABLE] = str(int(began_s + (self.limit_s or _YEAR_S)))
 
     @property
     def ran_s(self) -> float:

@@ -65,6 +65,7 @@ function jobFacts(job, explanation) {
     "Latest start": explanation?.first && (explanation.latest_start_s === null
       ? "none, because it needs servers whose jobs have no time limit"
       : format.date(explanation.latest_start_s)),
+    Reservation: spec.reservation,
     "Time limit": spec.time_limit_s && format.duration(spec.time_limit_s),
     Stoppable: spec.stoppable && (job.objection ? `not now: ${job.objection}` : "yes"),
     Trainer: spec.trainer && h("code", spec.trainer),

@@ -22,14 +22,16 @@ const SHARES = {
 };
 
 export async function overviewPage() {
-  const [cluster, { links }, queue, trends] = await Promise.all([
+  const [cluster, { links }, queue, { reservations }, trends] = await Promise.all([
     get("cluster"),
     get("links"),
     get("queue", { limit: QUEUED_JOBS }),
+    get("calendar"),
     trendCards(Object.keys(SHARES)),
   ]);
   return [
     h("div.columns.wide-first", goodputCard(cluster.goodput), clusterCard(cluster)),
+    reservations.length > 0 && calendarCard(reservations),
     await turnsCard(links, cluster),
     trends,
     cluster.pools.length > 1 && poolsCard(cluster),
@@ -61,6 +63,20 @@ function clusterCard(cluster) {
     })),
     cluster.hung_jobs > 0 && h("p.warning", h("a", { href: "#/jobs?state=running" },
       `Hung: ${format.count(cluster.hung_jobs, "running job")}`)));
+}
+
+function calendarCard(reservations) {
+  const whose = ({ maintenance, tenants, users }) =>
+    [...(maintenance ? ["maintenance"] : []), ...tenants, ...users].join(", ");
+  return card("Calendar", null, table({
+    Name: ({ name, active }) => (active ? `${name} (now)` : name),
+    For: whose,
+    From: (entry) => format.date(entry.start_s),
+    Until: (entry) => format.date(entry.end_s),
+    "Servers#": ({ sizes }) => format.number(Object.values(sizes).reduce((a, b) => a + b, 0)),
+    "Jobs in the way#": (entry) => format.number(entry.jobs_in_the_way),
+    Reason: (entry) => entry.reason,
+  }, reservations));
 }
 
 function poolsCard({ pools }) {

@@ -149,7 +149,7 @@ def _start(state: State, job: Job, start: Start, command: Decided) -> None:
     if reason := objection(state, job, placement) or _over_quota(state, job, placement):
         _hand_back(state, job, reason)
         return
-    if ledger.calendar and (reason := calendar.objection(state, job.request, placement.servers)):
+    if ledger.calendar and (reason := calendar.objection(state, job, placement)):
         _hand_back(state, job, reason)
         return
     is_too_small = resources.is_too_small(state, job, placement)

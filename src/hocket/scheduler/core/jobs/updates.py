@@ -132,7 +132,8 @@ def _change_running(state: State, job: Job, old: JobSpec, event: str | None) -> 
     if job.spec.time_limit_s != old.time_limit_s:
         version = max(job.latest.limit_version + 1, state.ledger.first_version)
         job = job.with_attempt(limit_version=version)
-        state.changes.facts.append(LimitChanged(job.id, job.request.time_limit_s))
+        limit_s = job.request.at_size(job.accelerators).time_limit_s
+        state.changes.facts.append(LimitChanged(job.id, limit_s))
     job = state.put_job(job, event)
     if job.spec.trainer != old.trainer:  # which may be the cure for a declined stop
         stop_proposals.end_pause(state, job.with_attempt(declines=0))

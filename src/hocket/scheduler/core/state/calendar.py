@@ -6,6 +6,8 @@ from collections.abc import Sequence
 from hocket.model import dates, words
 from hocket.model.calendar import Reservation, binding, numbers_in, own_of
 from hocket.model.job import Request
+from hocket.model.plan import Placement
+from hocket.model.pool import Pool
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
@@ -37,8 +39,10 @@ def own(state: State, request: Request) -> Reservation | None:
     return own_of(request, state.ledger.calendar, state.ledger.date_s)
 
 
-def objection(state: State, request: Request, servers: Sequence[int]) -> str | None:
+def objection(state: State, job: Job, placement: Placement) -> str | None:
     """Why a job may not start there now."""
+    servers = placement.servers
+    request = job.request.at_size(len(servers) * len(placement.slots))
     ledger, mine = state.ledger, own(state, request)
     if mine and ledger.date_s < mine.start_s:
         return f"{title(mine)} has not begun"
@@ -61,7 +65,9 @@ def first_hit(
 
 def killed_s(state: State, job: Job) -> float:
     """The date by which its time limit ends a placed job."""
-    return state.ledger.date_of(job.request.killed_s(job.latest.launched_uptime_s))
+    return state.ledger.date_of(
+        job.request.at_size(job.accelerators).killed_s(job.latest.launched_uptime_s)
+    )
 
 
 def ahead_of(state: State, job: Job) -> Reservation | None:
@@ -88,9 +94,13 @@ def check_fit(state: State, spec: JobSpec, user: str) -> None:
     entry, pool = named(state, spec.reservation), state.ledger.cluster.pool(spec.pool)
     if not entry.admits(spec.tenant, user):
         raise Refused("forbidden", f"{title(entry)} is not for {user}, or the tenant {spec.tenant}")
-    if (has := size_in(state, entry, pool.name)) < (wanted := pool.servers_for(spec.accelerators)):
+    if (has := size_in(state, entry, pool.name)) < (wanted := _fewest_servers(pool, spec)):
         needs = f"{words.count(wanted, 'server')} of the pool {pool.name}"
         raise Refused("impossible", f"the job needs {needs}, and {title(entry)} has {has}")
+
+
+def _fewest_servers(pool: Pool, spec: JobSpec) -> int:
+    return pool.servers_for(spec.min_accelerators or spec.accelerators)
 
 
 def named(state: State, name: str) -> Reservation:
@@ -127,7 +137,7 @@ def awaited(state: State, job: Job) -> Reservation | None:
     if mine and ledger.date_s < mine.start_s:
         return mine
     left = state.counters.of_pool[pool.name].by_state.total()
-    left -= pool.servers_for(request.sizes[-1])
+    left -= _fewest_servers(pool, job.spec)
     gone_s = ledger.date_s + request.stay_s(ledger.cluster.min_run_s)
     for each in binding(mine, ledger.calendar):
         if each.overlaps(ledger.date_s, gone_s):

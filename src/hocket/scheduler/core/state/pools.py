@@ -3,6 +3,7 @@
 from collections import Counter
 
 from msgspec import to_builtins
+from msgspec.structs import replace
 
 from hocket.model import hostlist, size_range, words
 from hocket.model.api import Done
