@@ -33,6 +33,7 @@ _MAINTENANCE = {"MAINT", "MAINTENANCE"}
 _ALWAYS_SO = {"IGNORE_JOBS", "REPLACE_DOWN", "NO_HOLD_JOBS_AFTER", "SPEC_NODES", "PART_NODES"}
 
 Pairs = dict[str, str]
+_Readers = Mapping[str, tuple[str, Callable[[str], Any]]]  # by key: a field, and how it is read
 
 
 def change(verb: str, arguments: Sequence[str]) -> None:
@@ -69,7 +70,7 @@ def _pairs(arguments: Sequence[str]) -> Pairs:
     return pairs
 
 
-def _read(pairs: Pairs, readers: Mapping[str, tuple[str, Callable[[str], Any]]]) -> dict[str, Any]:
+def _read(pairs: Pairs, readers: _Readers) -> dict[str, Any]:
     for key in sorted(pairs.keys() - readers.keys()):
         raise cannot_honour(f"{key}={pairs[key]}", f"it takes {', '.join(readers) or 'a name'}")
     return {readers[key][0]: readers[key][1](value) for key, value in pairs.items()}
@@ -80,7 +81,7 @@ def _update_jobs(client: Client, jobs: list[str], pairs: Pairs) -> list[Done]:
         def limit_s(text: str) -> float:
             return _span_s(text, client.status(job).spec.time_limit_s if _sign(text) else None)
 
-        readers = {
+        readers: _Readers = {
             "timelimit": ("time_limit_s", limit_s),
             "priority": ("priority", _whole),
             "jobname": ("name", str),
@@ -95,24 +96,26 @@ def _create(client: Client, name: str, pairs: Pairs) -> Done:
     is_maintenance = bool(flags & _MAINTENANCE)
     for flag in sorted(flags - _MAINTENANCE - _ALWAYS_SO - {"OVERLAP" * is_maintenance}):
         raise cannot_honour(f"Flags={flag}", "it has MAINT and IGNORE_JOBS")
-    fields = {"pool": pairs.pop("partitionname", None)} | _fields(client, pairs, None)
+    pool = pairs.pop("partitionname", None)
+    fields = _fields(client, pairs, None)
     if not pairs.keys() & {"nodes", "nodecnt"}:
         raise HocketError("give Nodes or NodeCnt")
     if not name:
         taken = {each.name for each in client.calendar()}
         stem = [*fields.get("tenants", ()), *fields.get("users", ()), "maint"][0]
         name = next(it for number in count(1) if (it := f"{stem}_{number}") not in taken)
-    fields |= {"name": name, "maintenance": is_maintenance}
+    fields |= {"name": name, "pool": pool, "maintenance": is_maintenance}
     done = client.reserve(checked(NewReservation, fields))
     print(f"Reservation created: {name}")
     return done
 
 
 def _fields(client: Client, pairs: Pairs, old: ReservationView | None) -> dict[str, Any]:
-    readers: dict[str, tuple[str, Callable[[str], Any]]] = {
+    old_s = old.end_s - old.start_s if old else None
+    readers: _Readers = {
         "starttime": ("start_s", parse_next_date),
         "endtime": ("end_s", parse_next_date),
-        "duration": ("duration_s", lambda it: _span_s(it, old and old.end_s - old.start_s)),
+        "duration": ("duration_s", lambda it: _span_s(it, old_s)),
         "nodes": ("servers", lambda it: _servers(client, it, must_list=bool(old))),
         "nodecnt": ("count", _whole),
         "accounts": ("tenants", lambda it: _names(it, old.tenants if old else ())),

@@ -59,7 +59,7 @@ def test_what_a_change_costs_and_that_a_start_decided_before_it_is_dropped(
 
 def test_a_job_that_has_started_is_neither_updated_nor_held(site: Driver) -> None:
     site.place(job := site.submit(HOUR), 0)
-    assert site.refusal(Update(job, "alice", JobUpdate(time_limit_s=1))) == "conflict"
+    assert site.refusal(Update(job, "alice", JobUpdate(priority=-1))) == "conflict"
     assert site.refusal(PutOnHold(job, "alice")) == "conflict"
 
 

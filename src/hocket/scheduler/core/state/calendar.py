@@ -65,9 +65,7 @@ def first_hit(
 
 def killed_s(state: State, job: Job) -> float:
     """The date by which its time limit ends a placed job."""
-    return state.ledger.date_of(
-        job.request.at_size(job.accelerators).killed_s(job.latest.launched_uptime_s)
-    )
+    return state.ledger.date_of(job.killed_s(job.latest.launched_uptime_s))
 
 
 def ahead_of(state: State, job: Job) -> Reservation | None:
