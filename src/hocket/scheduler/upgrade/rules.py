@@ -64,6 +64,7 @@ def _ignore_pending_decisions(state: State) -> None:
 
 
 FORMAT_5: Rules = {
+    validator.new_attempt: _with_a_fixed_limit,
     operations.tell_of_growth: _ignore_pending_decisions,
     tasks.not_found: _not_found,
     tasks.unwithdrawn: lambda state, job: job,
@@ -108,9 +109,13 @@ def _with_event(state: State, job: Job, event: str) -> Job:
     return replace(job, history=history)
 
 
-def _new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> Attempt:
+def _with_a_fixed_limit(state: State, job: Job, placement: Placement, untimed: bool) -> Attempt:
     attempt = unreplaced(validator.new_attempt)(state, job, placement, untimed)
-    return replace(attempt, standby=False, withdrawn=0)
+    return replace(attempt, limit_version=0)
+
+
+def _new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> Attempt:
+    return replace(_with_a_fixed_limit(state, job, placement, untimed), standby=False, withdrawn=0)
 
 
 def _abort_gang(state: State, command: commands.AbortGang) -> None:

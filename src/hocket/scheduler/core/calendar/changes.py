@@ -53,6 +53,8 @@ def put(state: State, entries: Iterable[Reservation]) -> None:
     """Of those that share a name, the last counts."""
     by_name = {each.name: each for each in entries}
     state.ledger.calendar = tuple(sorted(by_name.values(), key=lambda it: (it.start_s, it.name)))
+    past = state.ledger.past_calendar
+    state.ledger.past_calendar = tuple(each for each in past if each.name not in by_name)
     state.changes.facts.append(state.ledger.calendar_fact())
 
 

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from hocket.model import words
-from hocket.model.calendar import Reservation, numbers_in
+from hocket.model.calendar import MOST_RESERVATIONS, Reservation, numbers_in
 from hocket.model.job import LEAVING_SLACK_S
 from hocket.model.messages import NOT_CHECKED_YET
 from hocket.scheduler.core.attempts import stop_proposals, transitions
@@ -19,8 +19,10 @@ SILENCE_S = 30.0  # a server that is silent for less may only be reconnecting
 
 def advance(state: State, has_clock_moved: bool) -> None:
     """A planner counts in uptime, so it must hear when the dates have moved against that."""
-    entries, now_s = state.ledger.calendar, state.ledger.date_s
-    if entries and (has_clock_moved or any(each.end_s <= now_s for each in entries)):
+    ledger, now_s = state.ledger, state.ledger.date_s
+    entries = ledger.past_calendar + ledger.calendar
+    if entries and (has_clock_moved or any(each.end_s <= now_s for each in ledger.calendar)):
+        ledger.past_calendar = tuple(it for it in entries if it.end_s <= now_s)[-MOST_RESERVATIONS:]
         changes.put(state, (each for each in entries if now_s < each.end_s))
 
 

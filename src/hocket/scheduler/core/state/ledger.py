@@ -78,6 +78,7 @@ class Ledger(Struct):
     # By role and person, and then by request, recent answers for retries, oldest first.
     answers: dict[str, dict[bytes, str]] = {}
     calendar: tuple[Reservation, ...] = ()  # by their starts, until they have ended
+    past_calendar: tuple[Reservation, ...] = ()  # the last to end, in case the clock was wrong
 
     @property
     def tenants(self) -> set[str]:
