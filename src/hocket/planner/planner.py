@@ -236,6 +236,8 @@ class Planner(ABC):
         """Those that could fit. Within a priority, one that has been first stays ahead."""
         slots, returning = self.slots, self._promises.returning(now_s)
         most = (slots.largest + len(returning)) * slots.width
+        if self.calendar.entries:
+            front = map(self._in_time, front)
         fitting = {
             each.name: each.up_to(slots.most_ever(each, returning) if _is_fussy(each) else most)
             if each.min_accelerators
@@ -249,6 +251,13 @@ class Planner(ABC):
             return jobs
         jobs.sort(key=lambda each: not each.reserved)
         return list(contenders(jobs, slots, self._promises, now_s))
+
+    def _in_time(self, request: Request) -> Request:
+        """Smaller sizes take longer, so the calendar may leave room only for the larger."""
+        if request.min_accelerators and request.closed:
+            narrowed = self.calendar.narrowed(request)
+            return narrowed if self.slots.has_room_for(narrowed.least) else request
+        return request
 
     def _withdraw_promises(self, eligible: Container[str]) -> None:
         """A job that its quota holds back loses its promise, so that it cannot break the next."""

@@ -7,6 +7,7 @@ The stretches in between are the job's *phases*. Each job is looked at again whe
 
 import heapq
 import math
+from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import pairwise
 from typing import NamedTuple
@@ -73,6 +74,17 @@ class Calendar:
             return request
         return replace(request, closed=closed, reserved=reserved)
 
+    def narrowed(self, request: Request) -> Request:
+        """With only those sizes of its range that end as timely as the largest."""
+        fixed = replace(request, min_accelerators=0)
+        closed = self.closed_to(fixed, self.now_s)
+
+        def is_worse(size: int) -> bool:
+            return len(self.closed_to(fixed.at_size(size), self.now_s)) > len(closed)
+
+        fewest = request.sizes[bisect_left(request.sizes, True, key=is_worse) - 1]
+        return replace(request, min_accelerators=fewest, closed=closed)
+
     def phases(self, request: Request, now_s: float) -> Iterator[Phase]:
         """From the present one on."""
         closings_s = [self._closing_s(request, each) for each in self.entries]
@@ -82,7 +94,7 @@ class Calendar:
             yield Phase(since_s, until_s, self.closed_to(request, since_s), closes_s)
 
     def _closing_s(self, request: Request, entry: Reservation) -> float:
-        return entry.start_s - request.stay_s(self._min_run_s) - DECIDING_S
+        return entry.start_s - request.least.stay_s(self._min_run_s) - DECIDING_S
 
     def _turns_s(self, request: Request) -> Iterator[float]:
         for each in self.entries:

@@ -63,6 +63,11 @@ def _ignore_pending_decisions(state: State) -> None:
     state.ledger.generation += 1
 
 
+def _with_a_fixed_limit(state: State, job: Job, placement: Placement, untimed: bool) -> Attempt:
+    attempt = unreplaced(validator.new_attempt)(state, job, placement, untimed)
+    return replace(attempt, limit_version=0)
+
+
 FORMAT_5: Rules = {
     validator.new_attempt: _with_a_fixed_limit,
     operations.tell_of_growth: _ignore_pending_decisions,
@@ -107,11 +112,6 @@ def _size_of(state: State, spec: JobSpec) -> int:
 def _with_event(state: State, job: Job, event: str) -> Job:
     history = (*job.history[-HISTORY_EVENTS:], JobEvent(state.ledger.at_s, event))
     return replace(job, history=history)
-
-
-def _with_a_fixed_limit(state: State, job: Job, placement: Placement, untimed: bool) -> Attempt:
-    attempt = unreplaced(validator.new_attempt)(state, job, placement, untimed)
-    return replace(attempt, limit_version=0)
 
 
 def _new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> Attempt:
