@@ -5,11 +5,13 @@ reservation may start only on its servers, and while it lasts. On the servers of
 may start only if it can be gone before that begins: see `Request.stay_s`.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from functools import lru_cache
 
 from msgspec import Struct
+from msgspec.structs import replace
 
+from hocket.model import words
 from hocket.model.job import Request
 
 MOST_RESERVATIONS = 64
@@ -32,6 +34,13 @@ class Reservation(Struct, frozen=True, omit_defaults=True, gc=False):
 
     def admits(self, tenant: str, user: str) -> bool:
         return tenant in self.tenants or user in self.users
+
+    def within(self, pool: str, own_numbers: Mapping[int, int]) -> "Reservation":
+        """Its part of one pool, whose servers are numbered anew."""
+        if self.servers is None and self.pool in (None, pool):
+            return self
+        numbers = numbers_in(self.servers or "") & own_numbers.keys()
+        return replace(self, servers=words.ranges(own_numbers[number] for number in numbers))
 
     def overlaps(self, start_s: float, end_s: float) -> bool:
         return self.start_s < end_s and start_s < self.end_s

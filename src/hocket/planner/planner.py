@@ -5,6 +5,7 @@ from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Container, Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -106,14 +107,10 @@ class Planner(ABC):
             self._found_an_island()
 
     def _follow_calendar(self, now_s: float) -> None:
-        calendar, self.calendar.now_s = self.calendar, now_s
-        names = calendar.due()
-        if calendar.is_stale:
-            calendar.is_stale, names = False, [*self.running, *(job.name for job in self.queue)]
-        for name in names:
+        for name in self.calendar.advance(now_s, chain(self.running, self.queue.names)):
             job = self.running.get(name)
             request = job.request if job else self.queue.get(name)
-            if request and (marked := calendar.marked(request)) is not request:
+            if request and (marked := self.calendar.marked(request)) is not request:
                 self._bar(name, closed=marked.closed, reserved=marked.reserved)
 
     def tell(self, fact: Fact) -> None:

@@ -9,9 +9,12 @@ from collections import defaultdict
 from collections.abc import Mapping
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.planning import (
+    CalendarSet,
     ClusterGrew,
     Decision,
     Explanation,
@@ -20,9 +23,11 @@ from hocket.model.planning import (
     JobAdopted,
     JobGone,
     JobQueued,
+    LimitChanged,
     ServerChanged,
     ServersSized,
     Start,
+    StoppableChanged,
     TaskLeft,
     TaskLingers,
     UsageCounted,
@@ -45,7 +50,7 @@ class Trainings(Protocol):
 class CpuPlanner:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
-        self._pools = {pool.name: CpuPool(pool) for pool in cluster.pools}
+        self._pools = {pool.name: CpuPool(pool, cluster.min_run_s) for pool in cluster.pools}
         self._requests: dict[str, Request] = {}  # of queued and running jobs of both kinds
         self._unusable: set[int] = set()
         self._lingering: set[int] = set()  # servers, which count as full
@@ -70,6 +75,13 @@ class CpuPlanner:
                     self._pool_for(request).add(request)
             case JobGone(name) if name in self._requests:
                 self._pool_for(self._requests.pop(name)).forget(name)
+            case LimitChanged(name, time_limit_s) if is_own:
+                self._pool_for(self._requests[name]).set_limit(name, time_limit_s)
+            case StoppableChanged(name, stoppable) if is_own:
+                pool = self._pool_for(self._requests[name])
+                if waiting := pool.queue.get(name):
+                    pool.forget(name)
+                    pool.add(replace(waiting, stoppable=stoppable))
             case _:
                 self._change_site(fact)
         return is_own
@@ -101,6 +113,9 @@ class CpuPlanner:
                 added, self._cluster = range(self._cluster.servers, cluster.servers), cluster
                 self._unusable.update(added)
                 self._add_servers(added, usable=False)
+            case CalendarSet(reservations):
+                for pool in self._pools.values():
+                    pool.note_calendar(reservations)
             case UsageCounted():
                 for pool in self._pools.values():
                     pool.note_usage(fact)

@@ -9,13 +9,14 @@ higher, or its time limit ends before those servers could be empty. Nothing is k
 import heapq
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
 from msgspec.structs import replace
 
 from hocket.model import hostlist
+from hocket.model.calendar import Reservation
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.plan import Placement, Plan
@@ -24,6 +25,7 @@ from hocket.model.pool import Pool
 from hocket.model.resources import ServerSize
 from hocket.model.usage import cores_of
 from hocket.planner.cpu.room import BLOCK, Numbers, Room, kind_of
+from hocket.planner.queueing.calendar import Calendar
 from hocket.planner.queueing.fair_share import ADVANCE_S
 from hocket.planner.queueing.queue import Queue, User, user_of
 
@@ -39,7 +41,7 @@ class _Queue(Queue):
         """Sizes are rounded to powers of two, so that there are few lines."""
         size = request.cores.bit_length(), int(request.memory_gib).bit_length()
         whose = request.owner if request.exclude or request.avoid else ""
-        kind = f"{size} {request.may_run_again} {whose}"
+        kind = f"{size} {request.may_run_again} {whose} {hash(request.closed)}"
         return request.priority, request.servers.bit_length(), kind
 
 
@@ -50,15 +52,20 @@ class _Holder:
     request: Request
     servers: Numbers
     slots: int
-    killed_s: float
+    started_s: float
+
+    @property
+    def killed_s(self) -> float:
+        return self.request.killed_s(self.started_s)
 
 
 class CpuPool:
-    def __init__(self, pool: Pool) -> None:
+    def __init__(self, pool: Pool, min_run_s: float) -> None:
         self.queue = _Queue()
         self.is_due = False  # something has changed that may let a job start
         self._name = pool.name
         self._room = Room(ServerSize.of(pool))
+        self._calendar = Calendar(0, min_run_s)
         self._servers: list[int] = []  # the cluster's numbers, by the pool's own
         self._own: dict[int, int] = {}
         self._by_name: dict[str, int] = {}
@@ -76,6 +83,16 @@ class CpuPool:
             self._own[server] = self._by_name[cluster.server_name(server)] = len(self._servers)
             self._servers.append(server)
         self._room.add_servers(len(servers), usable)
+        self._calendar.note(self._calendar.entries, len(self._servers))
+
+    def note_calendar(self, reservations: Iterable[Reservation]) -> None:
+        own = tuple(each.within(self._name, self._own) for each in reservations)
+        self._calendar.note(own, len(self._servers))
+
+    def set_limit(self, name: str, time_limit_s: float | None) -> None:
+        if holder := self._holders.get(name):
+            holder.request = replace(holder.request, time_limit_s=time_limit_s)
+            self._keeper, self._kept, self.is_due = None, frozenset(), True
 
     def set_usable(self, server: int, usable: bool) -> None:
         self._room.set_usable(self._own[server], usable)
@@ -91,18 +108,19 @@ class CpuPool:
         self._site = counted
 
     def add(self, request: Request) -> None:
-        self.queue.add(request)
+        self.queue.add(self._calendar.marked(request))
         self.is_due = True
 
     def run(self, request: Request, placement: Placement, started_s: float) -> None:
         self.forget(request.name)
         servers = np.fromiter(map(self._own.__getitem__, placement.servers), np.int64)
-        holder = _Holder(request, servers, len(placement.slots), request.killed_s(started_s))
+        holder = _Holder(request, servers, len(placement.slots), started_s)
         self._holders[request.name] = holder
         self._count(holder, +1)
 
     def forget(self, name: str) -> None:
         self.queue.discard(name)
+        self._calendar.forget(name)
         if holder := self._holders.pop(name, None):
             self._count(holder, -1)
         if self._keeper and self._keeper.name == name:
@@ -110,6 +128,12 @@ class CpuPool:
         self.is_due = True
 
     def decide(self, now_s: float) -> list[Start]:
+        for due in filter(
+            None, map(self.queue.get, self._calendar.advance(now_s, self.queue.names))
+        ):
+            self.add(due)
+            if due is self._keeper:
+                self._keeper = self.queue.get(due.name)
         is_stale = now_s >= self._kept_s + REVIEW_S
         is_due, self.is_due = self.is_due or (self._keeper and is_stale), False
         if not (is_due and len(self.queue)):
@@ -120,7 +144,7 @@ class CpuPool:
         starts: list[Start] = []
         passed, unheard = set[object](), list[Request]()  # the latter may yet keep servers
         for request in self._in_order():
-            if self._likeness(request, now_s) in passed:
+            if self._likeness(request, now_s) in passed or self._is_shut_out(request):
                 continue
             servers = self._room.find(request, self._barred(request, now_s))
             if servers and unheard:
@@ -173,7 +197,13 @@ class CpuPool:
     def _never(self, request: Request) -> list[Collection[int]]:
         names = hostlist.excluded(request.exclude) if request.exclude else ()
         excluded = {self._by_name[name] for name in names if name in self._by_name}
-        return [excluded.union(self._own[n] for n in request.avoid if n in self._own)]
+        return [
+            excluded.union(self._own[n] for n in request.avoid if n in self._own),
+            request.closed,
+        ]
+
+    def _is_shut_out(self, request: Request) -> bool:
+        return len(self._servers) - len(request.closed) < request.servers
 
     def _barred(self, request: Request, now_s: float) -> list[Collection[int]]:
         return [*self._never(request), () if self._may_use_kept(request, now_s) else self._kept]
@@ -182,12 +212,12 @@ class CpuPool:
         keeper = self._keeper
         if not keeper or keeper.name == request.name or request.priority > keeper.priority:
             return True
-        return request.killed_s(now_s) <= self._emptied_s < math.inf
+        return request.reserved or request.killed_s(now_s) <= self._emptied_s < math.inf
 
     def _likeness(self, request: Request, now_s: float) -> object:
         """If one job finds no room, then nor would another for which this is the same."""
         restrictions = request.exclude, request.avoid, self._may_use_kept(request, now_s)
-        return kind_of(request), request.servers, restrictions
+        return kind_of(request), request.servers, restrictions, request.closed
 
     def _keep_for_one_of(self, passed: list[Request], now_s: float) -> None:
         """A job that keeps servers gives them up only for a higher priority."""

@@ -8,7 +8,7 @@ The stretches in between are the job's *phases*. Each job is looked at again whe
 import heapq
 import math
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -35,11 +35,11 @@ class Calendar:
         self._sets: dict[tuple[str | None, ...], frozenset[int]] = {}
         self._looks: list[tuple[float, str]] = []  # a heap of `_look_s`, some outdated
         self._look_s: dict[str, float] = {}  # by job, when its phase ends
-        self.is_stale = False  # every job must be looked at again
+        self._is_stale = False  # every job must be looked at again
         self.now_s = -math.inf
 
     def note(self, entries: tuple[Reservation, ...], servers: int) -> None:
-        self.is_stale |= bool(entries or self.entries)
+        self._is_stale |= bool(entries or self.entries)
         self.entries, self._servers = entries, servers
         self._sets, self._looks, self._look_s = {}, [], {}
 
@@ -48,9 +48,10 @@ class Calendar:
         if len(self._looks) > 2 * len(self._look_s) + SETS_KEPT:
             self._looks = sorted((at_s, job) for job, at_s in self._look_s.items())
 
-    def due(self) -> list[str]:
-        """The jobs whose phase has ended."""
-        names = []
+    def advance(self, now_s: float, everybody: Iterable[str]) -> list[str]:
+        """The jobs whose phase has ended, or all of them if the calendar has changed."""
+        names = list(everybody) if self._is_stale else []
+        self.now_s, self._is_stale = now_s, False
         while self._looks and self._looks[0][0] <= self.now_s:
             at_s, name = heapq.heappop(self._looks)
             if self._look_s.get(name) == at_s:
@@ -59,7 +60,7 @@ class Calendar:
         return names
 
     def marked(self, request: Request) -> Request:
-        """The request as it stands now. `due` names the job once that is out of date."""
+        """The request as it stands now. `advance` names the job once that is out of date."""
         if not (self.entries or request.closed or request.reserved):
             return request
         name, now_s = request.name, self.now_s

@@ -45,6 +45,10 @@ class Queue:
     def users(self) -> Collection[User]:
         return self._lines.keys()
 
+    @property
+    def names(self) -> Collection[str]:
+        return self._jobs.keys()
+
     def place(self, request: Request) -> _Place:
         return self._jobs[request.name][0]
 

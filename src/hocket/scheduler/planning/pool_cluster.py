@@ -10,8 +10,6 @@ from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
-from hocket.model import words
-from hocket.model.calendar import Reservation, numbers_in
 from hocket.model.cluster import Cluster
 from hocket.model.job import Outflows
 from hocket.model.plan import Pin, Placement, Plan
@@ -77,7 +75,8 @@ class PoolCluster:
                 servers = tuple(own(server) for server in servers if server in self._own_server)
                 return replace(fact, servers=servers) if servers else None
             case CalendarSet(reservations):
-                return CalendarSet(tuple(map(self._reservation, reservations)))
+                pool = self.cluster.pool(None).name
+                return CalendarSet(tuple(it.within(pool, self._own_server) for it in reservations))
             case LinkChanged(link, gbps):
                 at = self._own_link.get(link)
                 return None if at is None else LinkChanged(at, gbps * self._shares[at])
@@ -115,12 +114,6 @@ class PoolCluster:
         if not isinstance(why, Running):
             return why
         return replace(why, neighbours={self._links[n]: jobs for n, jobs in why.neighbours.items()})
-
-    def _reservation(self, entry: Reservation) -> Reservation:
-        if entry.servers is None and entry.pool in (None, self.cluster.pool(None).name):
-            return entry
-        numbers = numbers_in(entry.servers or "") & self._own_server.keys()
-        return replace(entry, servers=words.ranges(self._own_server[n] for n in numbers))
 
     def _outflows(self, outflows: Outflows) -> Outflows | None:
         """They come from agents, and so may name any server."""

@@ -98,6 +98,8 @@ def check_fit(state: State, spec: JobSpec, user: str) -> None:
 
 
 def _fewest_servers(pool: Pool, spec: JobSpec) -> int:
+    if not spec.accelerators:
+        return spec.servers
     return pool.servers_for(spec.min_accelerators or spec.accelerators)
 
 
