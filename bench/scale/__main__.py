@@ -17,6 +17,7 @@ import uvloop
 from bench.scale import failovers, floods, starts
 from bench.scale.dashboard import dashboard
 from bench.scale.placing import placing
+from bench.scale.relays import relays
 from bench.scale.replicas import Replicas
 from bench.scale.rig import Rig, make_site, say, use_all_files
 from bench.scale.soak import soak
@@ -24,9 +25,11 @@ from bench.scale.verdict import violations
 from bench.scale.wide import wide
 from bench.tiny import add_tiny
 from hocket.lab.teardown import claim_folder
-from hocket.site.create import local_replicas
+from hocket.site.create import local_relays, local_replicas
 
 Figures = dict[str, float]
+
+SERVERS_A_RELAY = 8000
 
 
 async def _starts(rig: Rig, replicas: Replicas) -> Figures:
@@ -66,6 +69,7 @@ PARTS: dict[str, Callable[[Rig, Replicas], Awaitable[Figures]]] = {
     "overload": _overload,
     "wide": wide,
     "placing": placing,
+    "relays": relays,
     "soak": soak,
     "dashboard": dashboard,
 }
@@ -76,8 +80,11 @@ async def measure(part: str, options: argparse.Namespace) -> Figures:
     folder = options.keep / part if options.keep else Path(tempfile.mkdtemp(prefix="hocket-scale"))
     reaper = claim_folder(folder, keep_folder=bool(options.keep))
     try:
-        site = make_site(folder, options.servers, local_replicas(options.replicas))
-        replicas = Replicas(site, range(options.replicas), folder, reaper)
+        usual = max(3, options.servers // SERVERS_A_RELAY) if part == "relays" else 0
+        count = usual if options.relays is None else options.relays
+        addresses = local_replicas(options.replicas), local_relays(count)
+        site = make_site(folder, options.servers, *addresses)
+        replicas = Replicas(site, range(options.replicas), folder, reaper, range(count))
         replicas.start()
         rig = Rig(site, options.servers, folder, reaper, options.seed, options.load)
         figures = {} if part == "wide" else await rig.fill()
@@ -95,6 +102,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--servers", type=int, default=3000)
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3)
+    parser.add_argument("--relays", type=int, help="by default, only the part `relays` has any")
     parser.add_argument("--parts", nargs="+", choices=PARTS, default=list(PARTS)[:-2])
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6))
     parser.add_argument("--load", type=float, default=1.0, help="times the usual rates and queues")

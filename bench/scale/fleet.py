@@ -17,9 +17,10 @@ from msgspec import Struct, json
 from bench.scale.fake_jobs import FakeRunner
 from bench.scale.records import Audited, Left, Recorder
 from hocket.agent.agent import Agent
-from hocket.agent.connection import Connection
+from hocket.agent.connection import Connection, Door
 from hocket.model import peer_lists
 from hocket.model.messages import PING_EVERY_S
+from hocket.model.relays import relays_of
 from hocket.site.config import load_site
 from hocket.site.identity import Identity
 from hocket.site.tls import client_context
@@ -48,14 +49,18 @@ async def serve(orders: Orders) -> None:
 
     def make(server: int) -> Agent:
         runner = FakeRunner(server, recorder)
+        tls = client_context(site, Identity.server(server))
+        if relays := {n: site.relays[n] for n in relays_of(server, site.relays)}:
+            tls.load_verify_locations(site.callers_ca_file)  # a second context would take memory
         agent = RecordedAgent(
             orders.replicas,
-            client_context(site, Identity.server(server)),
+            tls,
             str(IPv4Address("127.1.0.0") + server),
             FIRST_PORT,
             runner,
             lambda audit: recorder.write(Audited(time.time(), server, audit)),
             network=runner,
+            relays=[Door(it.host, it.port, tls, Identity.relay(n)) for n, it in relays.items()],
         )
         agent.left = lambda: recorder.write(Left(time.time(), server))
         return agent

@@ -1,4 +1,4 @@
-"""The replicas under test, as processes on this machine, and what they cost."""
+"""The replicas and relays under test, as processes on this machine, and what they cost."""
 
 import re
 import sys
@@ -17,16 +17,28 @@ from hocket.store.managed.process import Etcd
 
 
 class Replicas:
-    def __init__(self, site: Site, numbers: Sequence[int], folder: Path, reaper: Reaper) -> None:
+    def __init__(
+        self,
+        site: Site,
+        numbers: Sequence[int],
+        folder: Path,
+        reaper: Reaper,
+        relays: Sequence[int] = (),
+    ) -> None:
         command = [sys.executable, "-m", "hocket", "scheduler", f"--site={site.folder}"]
         self.nodes = {
             number: Node(folder / f"replica{number}", [*command, f"--replica={number}"], reaper)
             for number in numbers
         }
+        command = [sys.executable, "-m", "hocket", "relay", f"--site={site.folder}"]
+        self.relays = {
+            n: Node(folder / f"relay{n}", [*command, f"--relay={n}"], reaper, has_disk=False)
+            for n in relays
+        }
         self.peak_mib: Counter[str] = Counter()
 
     def start(self) -> None:
-        for node in self.nodes.values():
+        for node in *self.nodes.values(), *self.relays.values():
             node.start()
 
     def note_memory(self) -> None:
@@ -40,6 +52,8 @@ class Replicas:
             planner = sum(mib for each, mib in own.items() if _is_planner(each))
             store = sum(_mib(each, measure) for each in self._member(number))
             most |= Counter(replica=sum(own.values()), planner=planner, store=store)
+        for relay in filter(None, (node.process for node in self.relays.values())):
+            most |= Counter(relay=_mib(relay, measure))
         return most
 
     def cpu_s(self) -> list[float]:

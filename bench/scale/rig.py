@@ -7,7 +7,7 @@ import sys
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import psutil
 from msgspec import json
@@ -22,6 +22,7 @@ from hocket.lab.reaper import Reaper
 from hocket.model import api, routes
 from hocket.model.cluster import Cluster
 from hocket.model.planning import Waiting
+from hocket.model.relays import RelayAddress
 from hocket.model.spec import JobSpec
 from hocket.site.config import ReplicaAddress, Site
 from hocket.site.create import create_site
@@ -33,18 +34,25 @@ ACCELERATORS = 8
 FULL = 0.9
 WAVES = 9
 FLEETS = 12  # at the least. A fleet does its agents' handshakes one by one, as no real site would
+MOST_IN_A_FLEET = 2500
 READS_PER_S = 50
 OVERVIEWS_PER_S = 0.5
 PATIENCE_S = 180.0
 WAVE_S = 10.0
 MOST_ASKED = 50
+MOST_AT_ONCE = 20_000  # jobs, that must start within `PATIENCE_S`
 
 
-def make_site(folder: Path, servers: int, replicas: Sequence[ReplicaAddress]) -> Site:
+def make_site(
+    folder: Path,
+    servers: int,
+    replicas: Sequence[ReplicaAddress],
+    relays: Sequence[RelayAddress] = (),
+) -> Site:
     cluster = Cluster.regular(
         servers // SERVERS_PER_RACK, SERVERS_PER_RACK, spines=8, hash_known=False
     )
-    return create_site(folder, cluster, replicas, users=[*USERS, FLOODER, SLEEPER])
+    return create_site(folder, cluster, replicas, users=[*USERS, FLOODER, SLEEPER], relays=relays)
 
 
 def use_all_files() -> None:
@@ -61,12 +69,18 @@ def percentile(values: Iterable[float], share: float) -> float:
     return round(ordered[math.ceil(share * len(ordered)) - 1], 1)
 
 
+class Wave(NamedTuple):
+    servers: list[int]
+    jobs: list[tuple[str, JobSpec]]
+
+
 class Rig:
     def __init__(
         self, site: Site, servers: int, folder: Path, reaper: Reaper, seed: int, load: float = 1.0
     ) -> None:
         self.site = site
         self.servers = servers
+        self.own_servers = range(servers)  # whose agents run on this machine
         self.load = load  # times the usual rate of submissions, and length of the queue
         self.traffic = Traffic(seed)
         self.users = Users(site)
@@ -76,7 +90,7 @@ class Rig:
         self.stale_leader = StaleLeader(site, folder / "stale", reaper)
         self.fleets: list[psutil.Process] = []
 
-    async def fill(self) -> dict[str, float]:
+    def waves(self) -> list[Wave]:
         """Servers join in thin waves, each with just enough wide jobs to fill it.
 
         Those jobs then lie across racks and share links, as they would after weeks of churn.
@@ -87,17 +101,28 @@ class Rig:
             jobs.append(self.traffic.job())
             held += jobs[-1][1].accelerators
         wide = [job for job in jobs if job[1].accelerators > ACCELERATORS]
+        waves = [
+            Wave(
+                [absent.pop() for _, it in some for _ in range(it.accelerators // ACCELERATORS)],
+                some,
+            )
+            for some in (wide[number::WAVES] for number in range(WAVES))
+        ]
+        return [*waves, Wave(absent, [job for job in jobs if job[1].accelerators <= ACCELERATORS])]
+
+    async def fill(self) -> dict[str, float]:
+        (*waves, last), present = self.waves(), 0
         await self.view()
         await in_bulk(lambda user: self.users.call(routes.WHOAMI, user), USERS)
-        for wave in (wide[number::WAVES] for number in range(WAVES)):
-            self.start_agents(
-                [absent.pop() for _, spec in wave for _ in range(spec.accelerators // ACCELERATORS)]
-            )
-            await self.until_up(self.servers - len(absent))
-            await self._run_wave(wave)
-        self.start_agents(absent)
+        for wave in waves:
+            self.start_agents(wave.servers)
+            await self.until_up(present := present + len(wave.servers))
+            await self._run_wave(wave.jobs)
+            say(f"{present} servers are full")
+        self.start_agents(last.servers)
         await self.until_up(self.servers)
-        await self.run_all([job for job in jobs if job[1].accelerators <= ACCELERATORS])
+        for first in range(0, len(last.jobs), MOST_AT_ONCE):
+            await self.run_all(last.jobs[first : first + MOST_AT_ONCE])
         await self.until_quiet()
         running = self.observer.running
         racks = ({server // SERVERS_PER_RACK for server in job.servers} for job in running.values())
@@ -188,7 +213,8 @@ class Rig:
     def start_agents(self, servers: list[int]) -> None:
         addresses = [(replica.host, replica.agent_port) for replica in self.site.replicas]
         addresses.append(self.stale_leader.address)
-        most = self.servers // FLEETS
+        most = min(MOST_IN_A_FLEET, self.servers // FLEETS)
+        servers = [server for server in servers if server in self.own_servers]
         for first in range(0, len(servers), most):
             some = servers[first : first + most]
             records = self._folder / f"fleet{some[0]}.records"

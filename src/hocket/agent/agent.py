@@ -18,7 +18,7 @@ from typing import NoReturn, Protocol
 
 from hocket.agent.checks.health_check import HealthCheck
 from hocket.agent.clock import ClockError
-from hocket.agent.connection import Connection
+from hocket.agent.connection import Connection, Door
 from hocket.agent.core.events import (
     Audit,
     CheckHealth,
@@ -35,6 +35,7 @@ from hocket.agent.core.state import AgentState
 from hocket.agent.telemetry.reporting import Reporting, contained, is_sendable
 from hocket.agent.telemetry.stalls import Stalls
 from hocket.agent.timeouts import (
+    AVOID_RELAY_S,
     AVOID_REPLICA_S,
     FIRST_RETRY_S,
     LAST_LOOK_S,
@@ -122,9 +123,10 @@ class Agent:
         ramp_up_s: float = 0.0,
         steps: StepRelay | None = None,
         machine: Machine = UNMEASURED,
+        relays: Sequence[Door] = (),
     ) -> None:
-        self._replicas = random.sample(replicas, len(replicas))
-        self._tls = tls
+        self._replicas = [Door(*each, tls) for each in random.sample(replicas, len(replicas))]
+        self._relays = relays
         self._runner = runner
         self._audit = audit
         self._network = network
@@ -150,8 +152,8 @@ class Agent:
         self._steps = steps
         self._step_requests: set[asyncio.Task[None]] = set()
         self._contact_s: tuple[float, float] | None = None  # from when to when, on this connection
-        # When each replica was last unresponsive or stale.
-        self._wasted_s: dict[tuple[str, int], float] = {}
+        # When each replica or relay was last unresponsive or stale.
+        self._wasted_s: dict[Door, float] = {}
         self._retry_s = FIRST_RETRY_S
         self._patience_s = REPLICA_SILENT_S
         self._answer_s = self._least_answer_s = REPLICA_SILENT_S - PING_EVERY_S
@@ -168,34 +170,41 @@ class Agent:
                 self._ending = True
 
     async def _stay_connected(self) -> NoReturn:
-        replicas = itertools.cycle(self._replicas)
+        """Before each replica it tries its relays, but for one that it has just left."""
+        replicas, untried = itertools.cycle(self._replicas), iter(self._relays)
         while True:
-            await self._visit(*self._choose(replicas))
+            door = self._first_fresh(untried, AVOID_RELAY_S) or self._choose(replicas)
+            if await self._visit(door) or not door.relay:
+                untried = iter([relay for relay in self._relays if relay is not door])
             await asyncio.sleep(random.uniform(0, self._retry_s))
             self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S)
 
-    def _choose(self, replicas: Iterator[tuple[str, int]]) -> tuple[str, int]:
+    def _choose(self, replicas: Iterator[Door]) -> Door:
         """The next replica to try: one that has not just failed, if there is any."""
-        since_s = time.monotonic() - AVOID_REPLICA_S
         in_turn = itertools.islice(replicas, len(self._replicas))
-        fresh = (one for one in in_turn if self._wasted_s.get(one, since_s) <= since_s)
-        return next(fresh, None) or next(replicas)
+        return self._first_fresh(in_turn, AVOID_REPLICA_S) or next(replicas)
 
-    async def _visit(self, host: str, port: int) -> None:
-        self._connection = connection = Connection(self._receive)
+    def _first_fresh(self, doors: Iterator[Door], avoid_s: float) -> Door | None:
+        since_s = time.monotonic() - avoid_s
+        return next((one for one in doors if self._wasted_s.get(one, since_s) <= since_s), None)
+
+    async def _visit(self, door: Door) -> bool:
+        """Returns whether it was let in."""
+        self._connection = connection = Connection(self._receive, door.relay)
         try:
-            await connection.open(host, port, self._tls, self._patience_s)
+            await connection.open(door.host, door.port, door.tls, self._patience_s)
             self._patience_s = REPLICA_SILENT_S
-            log.info("Connected to the replica at %s:%d.", host, port)
+            log.info("Connected to %s.", door)
             why = await self._converse(connection)
-            log.warning("Left the replica at %s:%d: %s.", host, port, why)
+            log.warning("Left %s: %s.", door, why)
+            return True
         except OSError as error:
             if isinstance(error, TimeoutError):
                 self._patience_s = min(2 * self._patience_s, LONGEST_CONNECT_S)
             if isinstance(error, TimeoutError) or connection.heard:
-                self._wasted_s[host, port] = time.monotonic()
-            why = str(error) or "it does not answer"
-            log.warning("Cannot use the replica at %s:%d: %s.", host, port, why)
+                self._wasted_s[door] = time.monotonic()
+            log.warning("Cannot use %s: %s.", door, str(error) or "it does not answer")
+            return False
         finally:
             connection.close("the agent is done with it")
             self._handle(Disconnected())

@@ -1,25 +1,51 @@
-"""One TLS connection from an agent to a replica."""
+"""One TLS connection from an agent to a replica or a relay."""
 
 import asyncio
 import ssl
 from collections.abc import Callable
-from typing import cast
+from typing import NamedTuple, cast
 
 from hocket.model.formats import AGENT_PROTOCOL, FormatMismatch
 from hocket.model.frames import FrameError, FrameReader, frame
 from hocket.model.messages import MAX_TO_AGENT_BYTES, TO_AGENT, FromAgent, ToAgent
 from hocket.model.peer_lists import PeerListReceiver
+from hocket.model.relays import relays_of
+from hocket.site.config import Site
+from hocket.site.identity import Identity, identity_of
+from hocket.site.tls import to_relay_context
 
 MOST_UNSENT_BYTES = 16 << 20
 
 
+class Door(NamedTuple):
+    """Where an agent can connect."""
+
+    host: str
+    port: int
+    tls: ssl.SSLContext
+    relay: Identity | None = None  # that must answer; none for a replica
+
+    def __str__(self) -> str:
+        return f"the {'relay' if self.relay else 'replica'} at {self.host}:{self.port}"
+
+
+def relay_doors(site: Site, server: int) -> list[Door]:
+    if not (numbers := relays_of(server, site.relays)):
+        return []
+    tls = to_relay_context(site, Identity.server(server))
+    return [Door(site.relays[n].host, site.relays[n].port, tls, Identity.relay(n)) for n in numbers]
+
+
 class Connection(asyncio.Protocol):
-    def __init__(self, receive: Callable[["Connection", ToAgent], None]) -> None:
+    def __init__(
+        self, receive: Callable[["Connection", ToAgent], None], relay: Identity | None = None
+    ) -> None:
         loop = asyncio.get_running_loop()
         self.closed: asyncio.Future[str] = loop.create_future()  # with the reason
         self.heard = False  # set by every byte that comes, and cleared by whoever watches
         self._greeted = asyncio.Event()
         self._receive = receive
+        self._relay = relay
         self._reader = FrameReader(TO_AGENT, MAX_TO_AGENT_BYTES)
         self._peer_lists = PeerListReceiver()
         self._transport: asyncio.Transport | None = None
@@ -58,6 +84,8 @@ class Connection(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         if self.closed.done():
             self._transport.abort()
+        elif self._relay and identity_of(transport.get_extra_info("peercert")) != self._relay:
+            self.close(f"it is not {self._relay}")
 
     def connection_lost(self, error: Exception | None) -> None:
         self.close(str(error or "it closed the connection"))

@@ -20,6 +20,7 @@ from msgspec import structs
 from hocket.agent.agent import Agent
 from hocket.agent.background import BackgroundHandler
 from hocket.agent.checks.health_check import HealthCheck
+from hocket.agent.connection import relay_doors
 from hocket.agent.executor.accounts import Accounts
 from hocket.agent.executor.containers import ContainerRuntime
 from hocket.agent.executor.devices import find_devices
@@ -78,7 +79,7 @@ class AgentSettings:
 async def serve(settings: AgentSettings) -> None:
     site, identity = settings.site, Identity.server(settings.server)
     shim_code()
-    tls = client_context(site, identity)
+    tls, relays = client_context(site, identity), relay_doors(site, settings.server)
     check_format(settings.runtime_folder)
     disk_calls = DiskCalls()
     if await disk_calls.answers(opened := disk_calls.quick(AgentDisk(settings.data_folder).open)):
@@ -112,6 +113,7 @@ async def serve(settings: AgentSettings) -> None:
             stalls=Stalls(processes, runner.progress, time.monotonic()),
             steps=processes,
             machine=structs.replace(_machine(host), ipv4=ipv4, board=_board()),
+            relays=relays,
         )
         noting = group.create_task(_recall_earlier_tasks(host, agent))
         await (host.disk_calls.answers(noting) if host.table.is_complete else noting)

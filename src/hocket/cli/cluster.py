@@ -35,6 +35,10 @@ def cluster(site: SiteFolder = None, as_json: AsJson = False) -> None:
         ["replica", "role", "position", "agents"],
         [[each.name, _role(each), each.position, each.agents] for each in view.replicas],
     )
+    if view.relays:
+        typer.echo()
+        rows = [[each.name, each.home or "unreachable", each.agents] for each in view.relays]
+        print_table(["relay", "at", "agents"], rows)
 
 
 def servers(

@@ -235,6 +235,12 @@ def _cluster(site: Site) -> Iterator[Finding]:
         elif replica.history_trouble:
             what = f"{replica.name} is no copy of the history, because {replica.history_trouble}"
             yield Finding("problem", what)
+    for relay in view.relays:
+        if trouble := view.trouble_of(relay):
+            yield Finding("problem", f"{relay.name} {trouble}", "relays")
+    if view.relays and not any(map(view.trouble_of, view.relays)):
+        held, direct = (sum(it.agents for it in some) for some in (view.relays, view.replicas))
+        yield Finding("ok", f"they hold {held:,} of {held + direct:,} agents", "relays")
     if lacking := [replica.name for replica in view.replicas if replica.lacks_power_command]:
         what = f"no server is switched off under {words.listing(lacking)} as leader"
         yield Finding("problem", f"{what}; copy fencing.toml there, and restart it", "fencing")

@@ -60,6 +60,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
         "site": ["init", "issue", "revoke"],
         "scheduler": ["scheduler"],
         "agent": ["agent"],
+        "relay": ["relay"],
         "store": ["store"],
         "doctor": ["doctor"],
         "checks": ["check-nvidia"],

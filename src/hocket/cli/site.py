@@ -14,6 +14,7 @@ from hocket.client.errors import Refused, Unavailable
 from hocket.client.timeouts import CONNECT_WITHIN_S, WITHIN_S
 from hocket.model import words
 from hocket.model.errors import HocketError
+from hocket.model.relays import RelayAddress
 from hocket.site import authenticator
 from hocket.site.cluster_file import load_cluster
 from hocket.site.config import ReplicaAddress, Site, find_site, site_folder
@@ -47,6 +48,9 @@ def init(
             "always goes on by itself.",
         ),
     ] = False,
+    relays: Annotated[
+        str, Option(help="The hosts of relays, for a site of over 30,000 servers: one to 8,000.")
+    ] = "",
     site: SiteFolder = None,
 ) -> None:
     """Make a site folder for real machines: settings, an authority and everyone's credentials."""
@@ -63,18 +67,21 @@ def init(
         operators=[_identity("operator", operator).name],
         store_endpoints=store_endpoint or (),
         trust_disks=trust_disks,
+        relays=[RelayAddress(host) for host in host_names(relays)] if relays else (),
     )
     made.new_store_file.unlink()  # copies of it could empty a store whose disks are only unmounted
     write_unissued(made, {shape.server_name(number): number for number in range(shape.servers)})
     last = {"last_replica": len(hosts) - 1, "last_server": shape.servers - 1}
     note(NEXT_STEPS.format(folder=made.folder, servers=shape.servers, operator=operator, **last))
+    if made.relays:
+        note(
+            f"  hocket issue relay 0-{len(made.relays) - 1} --out DIR   and `hocket relay` on each"
+        )
 
 
 def issue(
     role: Role,
-    names: Annotated[
-        list[str], Argument(help="Login names, or servers' and replicas' numbers, such as 0-99.")
-    ],
+    names: Annotated[list[str], Argument(help="Login names, or machines' numbers, such as 0-99.")],
     out: Annotated[
         Path | None, Option(help="Make a site folder for each in here, with only what it needs.")
     ] = None,
@@ -113,7 +120,7 @@ def issue(
 
 
 def revoke(
-    role: Literal["user", "operator", "server"], names: list[str], site: SiteFolder = None
+    role: Literal["user", "operator", "server", "relay"], names: list[str], site: SiteFolder = None
 ) -> None:
     """Void all the credentials and tokens that someone has now. New ones can be issued after."""
     from hocket.site.authority import latest_ms
@@ -153,7 +160,7 @@ def revoke(
 
 
 def _identities(site: Site, role: Role, names: list[str]) -> list[Identity]:
-    if role in ("server", "replica"):
+    if role in ("server", "replica", "relay"):
         names = [number for name in names for number in _numbers(site, role, name)]
     return [_identity(role, name) for name in names]
 
@@ -207,13 +214,17 @@ def _numbers(site: Site, role: Role, name: str) -> list[str]:
         numbers = [int(number) for number in host_names(f"[{name}]")]
     else:
         numbers = _numbers_in_files(site, role, host_names(name))
-    if role == "replica" and max(numbers) >= len(site.replicas):
-        raise HocketError(f"{site.site_file} lists no replica {max(numbers)}")
+    if role != "server" and max(numbers) >= len(_hosts(site, role)):
+        raise HocketError(f"{site.site_file} lists no {role} {max(numbers)}")
     return [str(number) for number in numbers]
 
 
+def _hosts(site: Site, role: Role) -> list[str]:
+    return [each.host for each in (site.relays if role == "relay" else site.replicas)]
+
+
 def _numbers_in_files(site: Site, role: Role, hosts: list[str]) -> list[int]:
-    known = [replica.host for replica in site.replicas]
+    known = _hosts(site, role)
     if role == "server":
         cluster = load_cluster(site.cluster_file)
         known = [cluster.server_name(server) for server in range(cluster.servers)]

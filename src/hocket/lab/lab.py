@@ -28,9 +28,10 @@ from hocket.model import api, routes
 from hocket.model.cluster import Cluster, Routing
 from hocket.model.errors import HocketError
 from hocket.model.planning import Policy
+from hocket.model.relays import RelayAddress
 from hocket.model.topology import Topology, pods_problem
 from hocket.site.config import SITE_FILES, ReplicaAddress
-from hocket.site.create import create_site, local_replicas
+from hocket.site.create import create_site, local_relays, local_replicas
 
 READY_TIMEOUT_S = 180.0
 SLOT_CORES, SLOT_GIB = 16, 128.0
@@ -105,6 +106,7 @@ class Lab:
         policy: Policy = "hocket",
         loopback: bool = False,
         replicas: int | Sequence[ReplicaAddress] = 3,
+        relays: int | Sequence[RelayAddress] = 0,
         users: Sequence[str] = (),
         keep_folder: bool = False,
         cabled_as: Cluster | None = None,
@@ -115,10 +117,14 @@ class Lab:
         self._reaper = claim_folder(folder, keep_folder, _OWN_FILES)
         try:
             addresses = local_replicas(replicas) if isinstance(replicas, int) else replicas
-            self.site = create_site(folder, _with_sizes(cluster), addresses, users=users)
+            relays = local_relays(relays) if isinstance(relays, int) else relays
+            self.site = create_site(
+                folder, _with_sizes(cluster), addresses, users=users, relays=relays
+            )
             real, log = cabled_as or cluster, folder / "fabric.log"
             self.fabric = None if loopback else Fabric(real, self._reaper, log)
             self.replicas = [self._replica(number, policy) for number in range(len(addresses))]
+            self.relays = [self._node(f"relay{n}", "relay", relay=n) for n in range(len(relays))]
             self.agents = [self.agent_for(server) for server in range(cluster.servers)]
         except BaseException:
             self.stop()
@@ -137,7 +143,7 @@ class Lab:
 
     @property
     def nodes(self) -> list[Node]:
-        return [*self.replicas, *self.agents]
+        return [*self.replicas, *self.relays, *self.agents]
 
     @property
     def running(self) -> bool:
@@ -235,4 +241,4 @@ class Lab:
     def _node(self, name: str, command: str, **options: object) -> Node:
         flags = [f"--{option}={value}" for option, value in options.items()]
         line = [*_HOCKET, command, f"--site={self.folder}", *flags]
-        return Node(self.folder / "nodes" / name, line, self._reaper)
+        return Node(self.folder / "nodes" / name, line, self._reaper, command != "relay")

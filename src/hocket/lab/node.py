@@ -1,4 +1,4 @@
-"""A replica or an agent of a lab, which tests may kill, pause and start again."""
+"""A replica, relay or agent of a lab, which tests may kill, pause and start again."""
 
 import signal
 from collections.abc import Sequence
@@ -14,13 +14,15 @@ from hocket.lab.teardown import store_members
 class Node:
     """One such process. Changes to `command` and `environment` hold from its next start."""
 
-    def __init__(self, folder: Path, command: Sequence[str], reaper: Reaper) -> None:
+    def __init__(
+        self, folder: Path, command: Sequence[str], reaper: Reaper, has_disk: bool = True
+    ) -> None:
         folder.mkdir(parents=True)
         self.name = folder.name
         self.data = folder / "data"  # its disk
         self.runtime = folder / "run"  # what a power cut would clear
         self.log = folder / "log"
-        self.command = [*command, f"--data={self.data}"]
+        self.command = [*command, f"--data={self.data}"] if has_disk else [*command]
         self.environment: dict[str, str] = {}
         self.process: psutil.Process | None = None
         self._pid_file = folder / "pid"

@@ -39,17 +39,19 @@ def issue(site: Site, identities: Iterable[Identity], days: int = CREDENTIALS_DA
     callers, revoked_ms = _Authority(site.callers_ca_file), read_revoked(site)
     for identity in identities:
         authority, hosts = callers, []
-        if identity.role == "replica":
+        if is_replica := identity.role == "replica":
             authority = _Authority(site.ca_file)
             hosts = [site.replicas[identity.number].host, *_OWN_HOSTS]
             note_stays(site, () if site.stays_file.exists() else _at_their_last_host(site))
+        elif identity.role == "relay":
+            hosts = [site.relays[identity.number].host]
         earliest_ms = max(first_valid_ms(revoked_ms, str(identity)), latest_ms(site, identity) + 1)
         signed = authority.sign(str(identity), hosts, days, earliest_ms)
         write_secret(site.credentials_file(identity), signed)
-        if hosts and not site.store_endpoints:
+        if is_replica and not site.store_endpoints:
             credentials = _Authority(site.store_ca_file).sign(str(identity), hosts, days)
             write_secret(site.store_credentials_file(identity.number), credentials)
-        if hosts:
+        if is_replica:
             all_hosts = [*(replica.host for replica in site.replicas), *_OWN_HOSTS]
             site.browser_ca_file.write_bytes(authority.only_for(all_hosts))
 

@@ -1,6 +1,6 @@
 """The layout of a site folder. Each machine has a copy that holds only its own secrets.
 
-site.toml                      where the replicas and the store are, and the container runtime
+site.toml                      where replicas, relays and the store are; the container runtime
 cluster.toml                   racks, servers and links
 person                         whom commands act as, where there are several people's credentials
 revoked.toml                   credentials that replicas refuse, if there are any
@@ -9,7 +9,7 @@ stays.toml                     which replicas have joined later; `hocket issue` 
 unissued.toml                  the servers for which `hocket issue` has yet to run, in a new site
 ca.pem                         the certificate that vouches for the replicas
 browser-ca.pem                 the same, but good only for the replicas' hosts
-callers-ca.pem, store-ca.pem   those that vouch for people and agents, and for the store
+callers-ca.pem, store-ca.pem   those that vouch for people, agents and relays, and for the store
 credentials/user-alice.pem     a key with its certificate; also operator-, server-, replica-
 credentials/store-0.pem        what replica 0 and its store member show to the store
 credentials/tokens.key         what the replicas sign browsers' tokens with
@@ -22,6 +22,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, structs
 
+from hocket.model.relays import RelayAddress
 from hocket.site.files import BadFile, bad_field, read_toml
 from hocket.site.identity import Identity
 
@@ -73,6 +74,10 @@ class _File(Struct, forbid_unknown_fields=True):
     # by 3 to 14 s. It is off because only the site knows its runtime and mounts. Name one if users
     # need images, and agents run as root. See journal/entering-a-container.md.
     container_runtime: str = ""
+    # Relays take the agents' pings and telemetry off the replicas' threads, and keep the agents
+    # connected when a replica dies. There are none by default, because each is one more process to
+    # run. List some above about 30,000 servers. See journal/relays.md.
+    relays: tuple[RelayAddress, ...] = ()
 
 
 class Site(Struct, frozen=True):
@@ -83,6 +88,7 @@ class Site(Struct, frozen=True):
     ] = ()  # the site's own etcd; without, each replica runs a member
     trust_disks: bool = False  # as if `hocket store vouch` were run whenever it is needed
     container_runtime: str = ""  # for jobs with an image: a program, and any options
+    relays: tuple[RelayAddress, ...] = ()
 
     @property
     def store_urls(self) -> tuple[str, ...]:
@@ -158,8 +164,8 @@ class Site(Struct, frozen=True):
     def store_credentials_file(self, replica: int) -> Path:
         return self.credentials_folder / f"store-{replica}.pem"
 
-    def only(self, role: Literal["replica", "server"]) -> int:
-        """The number of the one replica or server whose credentials are here."""
+    def only(self, role: Literal["replica", "relay", "server"]) -> int:
+        """The number of the one replica, relay or server whose credentials are here."""
         files = list(self.credentials_folder.glob(f"{role}-*.pem"))
         if len(files) != 1:
             raise BadFile(
@@ -197,6 +203,8 @@ def load_site(folder: Path) -> Site:
     file = read_toml(path, _File)
     if not file.store_endpoints and len(file.replicas) not in (1, 3, 5):
         raise bad_field(path, ["replicas"], "a store needs 3 or 5 replicas (or 1, for a trial)")
+    if len({(relay.host, relay.port) for relay in file.relays}) < len(file.relays):
+        raise bad_field(path, ["relays"], "two relays have the same host and port")
     return Site(folder.absolute(), **structs.asdict(file))
 
 

@@ -10,9 +10,10 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from msgspec import structs
+from msgspec import structs, to_builtins
 
 from hocket.model.cluster import Cluster
+from hocket.model.relays import RelayAddress
 from hocket.site.authority import create_authorities, issue
 from hocket.site.cluster_file import format_cluster, load_cluster
 from hocket.site.config import SITE_FILES, ReplicaAddress, Site, load_site
@@ -36,14 +37,22 @@ def create_site(
     users: Iterable[str] = (),
     store_endpoints: Sequence[str] = (),
     trust_disks: bool = False,
+    relays: Sequence[RelayAddress] = (),
 ) -> Site:
     """Write the configuration, and credentials for every replica, server and person."""
-    site = Site(folder.absolute(), tuple(replicas), tuple(store_endpoints), trust_disks)
+    site = Site(
+        folder.absolute(),
+        tuple(replicas),
+        tuple(store_endpoints),
+        trust_disks,
+        relays=tuple(relays),
+    )
     if site.ca_file.exists():
         raise BadFile(f"{folder}: a site is here already")
     _refuse_to_overwrite(site, cluster)
     identities = [
         *map(Identity.replica, range(len(replicas))),
+        *map(Identity.relay, range(len(relays))),
         *map(Identity.server, range(cluster.servers)),
         *(Identity("operator", name) for name in operators),
         *(Identity("user", name) for name in users),
@@ -82,6 +91,8 @@ def export_site(site: Site, identity: Identity, folder: Path) -> Site:
     public, secret = [site.site_file, site.ca_file], [site.credentials_file(identity)]
     if identity.role in ("user", "operator"):
         public += filter(Path.exists, [site.browser_ca_file])
+    if identity.role in ("server", "relay") and site.relays:
+        public.append(site.callers_ca_file)
     if identity.role == "replica":
         public += [site.cluster_file, site.callers_ca_file, site.store_ca_file]
         public += filter(Path.exists, [site.revoked_file, site.stays_file])
@@ -100,9 +111,9 @@ def _format_site(site: Site) -> str:
         lines += [f"store_endpoints = {json.dumps(site.store_endpoints)}", ""]
     if site.trust_disks:
         lines += ["trust_disks = true", ""]
-    for replica in site.replicas:
-        settings = structs.asdict(replica).items()
-        lines += ["[[replicas]]", *(f"{key} = {json.dumps(value)}" for key, value in settings), ""]
+    for name, addresses in ("replicas", site.replicas), ("relays", site.relays):
+        for settings in to_builtins(addresses):
+            lines += [f"[[{name}]]", *(f"{k} = {json.dumps(v)}" for k, v in settings.items()), ""]
     return "\n".join(lines)
 
 
@@ -118,6 +129,13 @@ def local_replicas(count: int, host: str = "127.0.0.1") -> list[ReplicaAddress]:
         if all(map(_is_free, ports)) and all(map(_claim, ports[::PORTS_PER_REPLICA])):
             return [ReplicaAddress(host, *ports[replica::count]) for replica in range(count)]
     raise OSError("too few ports are free")
+
+
+def local_relays(count: int, host: str = "127.0.0.1") -> list[RelayAddress]:
+    """Likewise."""
+    blocks = local_replicas(-(-count // PORTS_PER_REPLICA)) if count else []
+    ports = sorted(port for block in blocks for port in structs.astuple(block)[1:])
+    return [RelayAddress(host, port) for port in ports[:count]]
 
 
 def _claim(port: int) -> bool:

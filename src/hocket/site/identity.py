@@ -9,14 +9,14 @@ from typing import Any, Literal, Self, get_args
 
 from msgspec import Struct
 
-Role = Literal["replica", "server", "user", "operator"]
+Role = Literal["replica", "relay", "server", "user", "operator"]
 
 SERIAL_RANDOM_BITS = 64  # the rest of a certificate's serial number is its time of issue
 
 
 class Identity(Struct, frozen=True):
     role: Role
-    name: str  # a person's login name, or the number of a replica or server
+    name: str  # a person's login name, or the number of a replica, relay or server
 
     def __post_init__(self) -> None:
         pattern = r"\w[\w.-]{0,31}" if self.is_person else r"0|[1-9]\d{0,8}"
@@ -43,6 +43,10 @@ class Identity(Struct, frozen=True):
     @classmethod
     def replica(cls, number: int) -> Self:
         return cls("replica", str(number))
+
+    @classmethod
+    def relay(cls, number: int) -> Self:
+        return cls("relay", str(number))
 
     @classmethod
     def server(cls, number: int) -> Self:

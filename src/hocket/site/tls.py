@@ -2,8 +2,8 @@
 
 There are three certificate authorities. One signs for replicas alone, so whoever answers with its
 certificate is a replica, at whatever address it was reached. Another signs for their callers:
-people and agents. With one for both, OpenSSL would check its own certificate and send the issuer's
-along, which makes a handshake cost half as much again. The store has the third.
+people, agents and relays. With one for both, OpenSSL would check its own certificate and send the
+issuer's along, which makes a handshake cost half as much again. The store has the third.
 """
 
 import ssl
@@ -21,6 +21,18 @@ def client_context(site: Site, identity: Identity) -> ssl.SSLContext:
     return context
 
 
+def to_relay_context(site: Site, identity: Identity) -> ssl.SSLContext:
+    """Of the callers' certificates, only a relay's is good for serving."""
+    credentials = site.credentials_file(identity)
+    context = _context(ssl.PROTOCOL_TLS_CLIENT, site.callers_ca_file, credentials)
+    context.check_hostname = False
+    return context
+
+
+def relay_context(site: Site, relay: int) -> ssl.SSLContext:
+    return _serving_context(site, Identity.relay(relay), site.callers_ca_file)
+
+
 def token_context(site: Site) -> ssl.SSLContext:
     """For a client that shows a token, and no certificate."""
     context = _context(ssl.PROTOCOL_TLS_CLIENT, site.ca_file, None)
@@ -30,14 +42,14 @@ def token_context(site: Site) -> ssl.SSLContext:
 
 def server_context(site: Site, replica: int, *, browsers: bool = False) -> ssl.SSLContext:
     """With `browsers`, a client may come with no certificate, and must then show a token."""
-    context = _replica_context(site, replica, site.callers_ca_file)
+    context = _serving_context(site, Identity.replica(replica), site.callers_ca_file)
     if browsers:
         context.verify_mode = ssl.CERT_OPTIONAL
     return context
 
 
 def peer_context(site: Site, replica: int) -> ssl.SSLContext:
-    return _replica_context(site, replica, site.ca_file)
+    return _serving_context(site, Identity.replica(replica), site.ca_file)
 
 
 def store_context(site: Site, replica: int) -> ssl.SSLContext:
@@ -53,8 +65,8 @@ def supervisor_context(site: Site, replica: int) -> ssl.SSLContext:
     return context
 
 
-def _replica_context(site: Site, replica: int, authority: Path) -> ssl.SSLContext:
-    credentials = site.credentials_file(Identity.replica(replica))
+def _serving_context(site: Site, identity: Identity, authority: Path) -> ssl.SSLContext:
+    credentials = site.credentials_file(identity)
     context = _context(ssl.PROTOCOL_TLS_SERVER, authority, credentials)
     context.verify_mode = ssl.CERT_REQUIRED
     context.num_tickets = 0

@@ -8,6 +8,7 @@ from msgspec.structs import astuple
 
 from hocket.model import api
 from hocket.model.pool import Pool, PoolView
+from hocket.model.relays import FIRST_RELAY, holder_name
 from hocket.model.topology import UP
 from hocket.scheduler.agents.sessions import CLOCKS_NAMED
 from hocket.scheduler.api.shares import in_slices
@@ -23,7 +24,7 @@ from hocket.site.identity import Identity
 
 async def servers(replica: Replica) -> api.ServerList:
     state = replica.state
-    cluster, names = state.ledger.cluster, cache(_name)
+    cluster, names = state.ledger.cluster, cache(holder_name)
     views = [
         api.ServerView(
             server=number,
@@ -103,6 +104,7 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
         unheard_server=replica.state.unheard_server() or "",
         pods=_pods(state, racks),
         cores=ledger.cluster.cores,
+        relays=[_relay(replica, number) for number in range(len(replica.relays.addresses))],
     )
 
 
@@ -162,6 +164,17 @@ def _replica(replica: Replica, number: int) -> api.ReplicaView:
         agents=len(state.attached[number]),
         lacks_power_command=number in replica.peers.lacking_power(),
         history_trouble=replica.history.trouble(number),
+    )
+
+
+def _relay(replica: Replica, number: int) -> api.RelayView:
+    holder, link = FIRST_RELAY + number, replica.relays.links.get(number)
+    home = replica.peers.home_of(holder)
+    return api.RelayView(
+        name=holder_name(holder),
+        home="" if home is None else _name(home),
+        agents=len(replica.state.attached[holder]),
+        unreached=list(map(holder_name, link.unreached if link else [replica.peers.me])),
     )
 
 

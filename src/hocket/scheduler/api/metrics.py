@@ -80,7 +80,7 @@ class Metrics(Collector):
             ("epoch", "The latest epoch", replica.state.ledger.epoch),
             ("position", "The last entry applied", replica.state.ledger.position),
             ("proposals", "Commands waiting for the log", len(replica.proposals)),
-            ("agents", "Agents connected to this replica", len(replica.sessions)),
+            ("agents", "Agents that it serves, through relays too", len(replica.sessions)),
         ):
             yield GaugeMetricFamily(f"hocket_{name}", meaning, value=value)
         meaning = "Times that its state differed from the other replicas', and was reloaded"
@@ -114,6 +114,11 @@ class Metrics(Collector):
         rates = {cable_name(each.cable): each.gbps * 1e9 for each in found}
         meaning = "The rate that is planned for a link on which probes have found a fault"
         yield _by("link", "bad_link_bits_per_second", meaning, rates)
+        meaning = "Whether a relay has a home, and reaches every replica and other relay that is up"
+        whole = {relay.name: float(not view.trouble_of(relay)) for relay in view.relays}
+        yield _by("relay", "relay_up", meaning, whole)
+        held = {relay.name: relay.agents for relay in view.relays}
+        yield _by("relay", "relay_agents", "Agents that a relay holds", held)
         yield from self._by_tenant
         uptime_s = replica.state.ledger.uptime_s
         outages = {job.id: job.latest.outages for job in self._costliest}

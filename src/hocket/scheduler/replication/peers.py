@@ -34,6 +34,7 @@ class Greeting(Struct, frozen=True, tag=True):
     switches_off: bool = False  # it has a power command
     digests: dict[tuple[int, int], int] = {}  # of its state, by epoch and position
     hung_up: tuple[int, ...] = ()  # those that closed their connection, and have not greeted since
+    relays: tuple[int, ...] = ()  # whose home it is, as holders
 
 
 class Forward(Struct, frozen=True, tag=True):
@@ -155,6 +156,7 @@ class Peers:
         self.send = send
         self.switches_off = False  # this one has a power command
         self.digests: dict[tuple[int, int], int] = {}  # this one's latest
+        self.relays: tuple[int, ...] = ()  # whose home this one is, as holders
         self.greetings: dict[int, Greeting] = {}
         self._heard_s: dict[int, float] = {}
         self._hung_up_s: dict[int, float] = {}
@@ -168,7 +170,7 @@ class Peers:
     ) -> None:
         hears = tuple(filter(self._hears, self.others))
         reaches = tuple(filter(self.reaches, hears))
-        own = self.switches_off, self.digests, tuple(self._hung_up_s)
+        own = self.switches_off, self.digests, tuple(self._hung_up_s), self.relays
         self.broadcast(Greeting(position, hears, reaches, clock_errors_ms, racks, ready, *own))
 
     def greeted(self, peer: int, greeting: Greeting) -> None:
@@ -190,6 +192,17 @@ class Peers:
         return replica == self.me or (
             self._hears(replica) and self.me in self.greetings[replica].hears
         )
+
+    def holders(self) -> tuple[int, ...]:
+        """Those whose agents this replica serves."""
+        return self.me, *self.relays
+
+    def home_of(self, holder: int) -> int | None:
+        """The replica that serves a holder's agents, if it is in reach."""
+        if holder in self.holders():
+            return self.me
+        reached = filter(self.reaches, self.others)
+        return next((n for n in reached if n == holder or holder in self.greetings[n].relays), None)
 
     def digests_of(self, entry: tuple[int, int]) -> dict[int, int]:
         """By replica, this one included."""

@@ -8,6 +8,7 @@ half a picture would change plans for nothing.
 
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from itertools import chain
 
 from hocket.model.cluster import Cluster
 from hocket.model.flows import MOST_DESTINATIONS, MOST_ENTRIES
@@ -69,9 +70,9 @@ class MeasuredFlows:
 
     def catch_up_peers(self) -> None:
         """Sends a peer that has begun to listen the flows of this replica's agents, bit by bit."""
-        own = self._log_follower.state.attached[self._peers.me]
+        own = [self._log_follower.state.attached[holder] for holder in self._peers.holders()]
         self._owed = {
-            peer: self._owed[peer] if peer in self._owed else sorted(own)
+            peer: self._owed[peer] if peer in self._owed else sorted(chain(*own))
             for peer in sorted(self._peers.listening())
         }
         for peer, servers in self._owed.items():

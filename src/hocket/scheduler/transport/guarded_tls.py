@@ -137,9 +137,9 @@ class GuardedTls(asyncio.Protocol, asyncio.Transport):
             self.abort()
 
     def _is_peer(self) -> bool:
-        """Whether the caller is a replica, which may send many small records after a pause."""
+        """Whether the caller is a replica or a relay, which sends many small records in a pause."""
         identity = identity_of(self._tls.getpeercert())
-        return identity is not None and identity.role == "replica"
+        return identity is not None and identity.role in ("replica", "relay")
 
 
 def _end_of_record(data: bytes, start: int) -> int:

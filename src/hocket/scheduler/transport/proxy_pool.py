@@ -26,6 +26,7 @@ logger = logging.getLogger(__name__)
 class Entrance(NamedTuple):
     listener: socket.socket
     protocol: Callable[[], asyncio.Protocol]
+    for_relays: Callable[[], asyncio.Protocol] | None = None
 
 
 class ProxyPool:
@@ -94,7 +95,9 @@ class ProxyPool:
 
     def _hear(self, mux: Mux, heard: Opened | Admit) -> None:
         if isinstance(heard, Opened):
-            mux.open(heard, self._entrances[heard.port].protocol())
+            _, protocol, for_relays = self._entrances[heard.port]
+            is_relay = heard.credential and heard.credential.identity.role == "relay"
+            mux.open(heard, for_relays() if for_relays and is_relay else protocol())
         else:
             self._muxes[mux] = 0
 

@@ -77,7 +77,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     sick: bool = False  # its health check keeps failing, so its jobs should leave
     undersized: bool = False  # it has far less than most of its pool; see `resources`
     incomplete: bool = False  # its agent last said that it cannot account for some processes
-    replica: int | None = None  # the one its agent is connected to
+    replica: int | None = None  # or relay, that holds its agent's connection; see `model.relays`
     # The uptime when it last fell silent, which identifies that silence.
     silent_since_s: float = 0.0
     heard_again_s: float = 0.0  # the uptime when a silence last ended

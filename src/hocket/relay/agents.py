@@ -1,0 +1,159 @@
+"""The agents that a relay holds, and what passes between them and its home."""
+
+import itertools
+import time
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from hocket.agent.clock import ClockError
+from hocket.model import messages
+from hocket.model.formats import AGENT_PROTOCOL
+from hocket.model.frames import frame
+from hocket.model.messages import Flows, FromAgent, Ping, Status
+from hocket.scheduler.agents import relay_messages as items
+from hocket.scheduler.agents.relay_messages import Answers, Share, Up
+from hocket.scheduler.timeouts import RELAY_BATCH_S, now_s
+from hocket.site.identity import Credential
+
+PINGS_A_PASSED_ONE = 15  # for the agent's clock, and so that its credentials are checked again
+JOINS_A_TICK = 200  # so that a new home, which may be standing for election, has time for that
+
+
+class Line(Protocol):
+    def send(self, message: object) -> None: ...
+
+    def write(self, data: bytes) -> None: ...
+
+    def close(self) -> None: ...
+
+
+class Home(Protocol):
+    stamp: tuple[int, int]
+
+    def put(self, item: Up, gap_s: float = ...) -> None: ...
+
+
+@dataclass(eq=False, slots=True)
+class Held:
+    stream: int
+    line: Line
+    credential: Credential
+    heard_s: float
+    pings_to_pass: int = 1  # it passes on the one that brings this to 0
+    shares: dict[str, Share] = field(default_factory=dict)
+    # What an agent says once on each connection, and so a new home must be told again.
+    status: Status | None = None
+    flows: dict[str, Flows] = field(default_factory=dict)  # by job
+
+
+class Agents:
+    def __init__(self) -> None:
+        self.floor = 0, 0  # the newest epoch and position that an agent may have been told
+        self._held: dict[int, Held] = {}
+        self._streams = itertools.count()
+        self._home: Home | None = None
+        self._unjoined: dict[int, Held] = {}  # of whom the home has yet to hear
+        self._all_joined = False
+        self._lists = items.RecentLists()
+        self._clock_error = ClockError()
+        self._ahead_s = 0.0  # of the home's clock
+
+    def __len__(self) -> int:
+        return len(self._held)
+
+    def open(self, line: Line, credential: Credential) -> Held:
+        agent = Held(next(self._streams), line, credential, now_s())
+        self._held[agent.stream] = self._unjoined[agent.stream] = agent
+        self._join(agent)
+        return agent
+
+    def close(self, agent: Held) -> None:
+        agent.line.close()
+        was_joined = not self._unjoined.pop(agent.stream, None)
+        if self._held.pop(agent.stream, None) and was_joined and self._home:
+            self._home.put(items.Closed(agent.stream))
+
+    def close_all(self) -> None:
+        for agent in list(self._held.values()):
+            self.close(agent)
+        self.floor = 0, 0
+
+    def close_silent(self) -> None:
+        oldest_s = now_s() - messages.AGENT_SILENT_S
+        for agent in [each for each in self._held.values() if each.heard_s < oldest_s]:
+            self.close(agent)
+
+    def move_to(self, home: Home | None) -> None:
+        self._home, self._unjoined, self._all_joined = home, dict(self._held), False
+        self._lists, self._clock_error = items.RecentLists(), ClockError()
+        if home:
+            home.put(items.Lodge())
+            self._raise_floor(home.stamp)
+
+    def join_some(self) -> None:
+        """An agent that is overdue joins when it speaks again."""
+        if self._home and not self._all_joined:
+            since_s = now_s() - messages.PING_EVERY_S
+            heard = (agent for agent in self._unjoined.values() if agent.heard_s > since_s)
+            for agent in list(itertools.islice(heard, JOINS_A_TICK)):
+                self._join(agent)
+            if not self._unjoined:
+                self._all_joined = True
+                self._home.put(items.AllJoined())
+
+    def from_agent(self, agent: Held, message: FromAgent) -> None:
+        agent.heard_s = now_s()
+        if isinstance(message, Ping):
+            pong = messages.Pong(message.sent_s, time.time() - self._ahead_s, self.floor[0])
+            agent.line.send(pong)
+            agent.pings_to_pass -= 1
+        elif isinstance(message, Status):
+            agent.status = message
+        elif isinstance(message, Flows) and message.job in agent.shares:
+            agent.flows[message.job] = message
+        if not self._home:
+            return
+        if agent.stream in self._unjoined:
+            self._join(agent)
+        if not isinstance(message, Ping):
+            self._home.put(items.Said(agent.stream, message))
+        elif agent.pings_to_pass <= 0:
+            agent.pings_to_pass = 1 if message.clock_error_ms is None else PINGS_A_PASSED_ONE
+            self._home.put(items.Said(agent.stream, message), RELAY_BATCH_S)
+
+    def from_home(self, answers: Answers) -> None:
+        for item in answers.items:
+            match item:
+                case items.Told() if agent := self._held.get(item.stream):
+                    agent.line.write(item.frame)
+                case items.Shares() if agent := self._held.get(item.stream):
+                    agent.shares = item.by_job
+                    for job in agent.flows.keys() - item.by_job.keys():
+                        del agent.flows[job]
+                case items.WantPing() if agent := self._held.get(item.stream):
+                    agent.pings_to_pass = 1
+                case items.ToldPeers(stream, peers):
+                    peers = self._lists.restored(peers)
+                    if agent := self._held.get(stream):
+                        agent.line.send(peers)
+                case items.Closed(stream) if agent := self._held.pop(stream, None):
+                    agent.line.close()
+                case items.Hailed(sent_s, home_s):
+                    self._clock_error.observe(now_s() - sent_s, time.time(), home_s)
+                    self._ahead_s = (self._clock_error.estimate_ms or 0.0) / 1000
+        self._raise_floor((answers.epoch, answers.position))
+
+    def _raise_floor(self, stamp: tuple[int, int]) -> None:
+        is_new_epoch, self.floor = stamp[0] > self.floor[0], max(self.floor, stamp)
+        if is_new_epoch:
+            news = frame(messages.NewEpoch(stamp[0]), AGENT_PROTOCOL)
+            for agent in list(self._held.values()):
+                if agent.status:  # or it has yet to be admitted, and would take this for that
+                    agent.line.write(news)
+
+    def _join(self, agent: Held) -> None:
+        if home := self._home:
+            del self._unjoined[agent.stream]
+            home.put(items.Joined(agent.stream, agent.credential))
+            for message in filter(None, (agent.status, *agent.flows.values())):
+                home.put(items.Said(agent.stream, message))

@@ -1,0 +1,32 @@
+"""Merges the measurements of the jobs that fall to this relay."""
+
+from hocket.scheduler.telemetry.merging import Merged, Part
+from hocket.scheduler.telemetry.slowest import Merger
+from hocket.scheduler.timeouts import MERGER_IDLE_S, now_s
+
+_Attempt = tuple[str, int, int]  # with its number of servers
+
+
+class Mergers:
+    """Nobody tells it when a job ends, so it forgets those that have long reported nothing."""
+
+    def __init__(self) -> None:
+        self._recent: dict[_Attempt, Merger] = {}
+        self._idle: dict[_Attempt, Merger] = {}
+        self._turned_s = now_s()
+
+    def add(self, part: Part) -> Merged | None:
+        one = part.measurement
+        if (merger := self._recent.get(key := (one.job, one.attempt, part.servers))) is None:
+            merger = self._idle.pop(key, None) or Merger(part.servers, whole_loops=[])
+            self._recent[key] = merger
+        measurements = merger.add(one)
+        if not (measurements or merger.whole_loops):
+            return None
+        loops, merger.whole_loops = tuple(merger.whole_loops or ()), []
+        brief = tuple(each.without_single_loops() for each in measurements)
+        return Merged(one.job, one.attempt, brief, loops)
+
+    def forget_idle(self) -> None:
+        if now_s() - self._turned_s > MERGER_IDLE_S:
+            self._recent, self._idle, self._turned_s = {}, self._recent, now_s()

@@ -1,0 +1,139 @@
+"""One relay, wired together: it chooses its home, and routes the telemetry."""
+
+import asyncio
+import logging
+import math
+from collections.abc import Iterable
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from hocket.model.messages import FromAgent, Measurement, Telemetry
+from hocket.model.relays import FIRST_RELAY, in_order_for
+from hocket.relay.agents import Agents, Held
+from hocket.relay.mergers import Mergers
+from hocket.relay.uplink import Uplink
+from hocket.scheduler import timeouts
+from hocket.scheduler.agents.relay_messages import Answers, Hail, Hailed
+from hocket.scheduler.telemetry.merging import Merged, Part, is_plausible, merging_relay
+from hocket.scheduler.timeouts import RELAY_BATCH_S, now_s
+from hocket.site.identity import Credential
+
+logger = logging.getLogger(__name__)
+
+
+class Relay:
+    def __init__(self, me: int, relays: int, replicas: int) -> None:
+        self.agents = Agents()
+        self._me = me
+        self._relays = relays
+        self._replicas = in_order_for(me, range(replicas))  # as it prefers them
+        self._others = [FIRST_RELAY + relay for relay in range(relays) if relay != me]
+        self._links: dict[int, Uplink] = {}  # by holder
+        self._live_relays = {me}
+        self._home: Uplink | None = None
+        self._in_touch_s = -math.inf
+        self._hailed_s = -math.inf
+        self._mergers = Mergers()
+
+    @property
+    def in_touch(self) -> bool:
+        """False after a long pause too, before anything that has waited meanwhile is read."""
+        return now_s() - self._in_touch_s < timeouts.OUT_OF_TOUCH_S
+
+    def trusts(self, other: Credential) -> bool:
+        """Whether to merge what another relay sends."""
+        return self.in_touch and any(other in link.admitted for link in self._links.values())
+
+    def new_link(self, holder: int) -> Uplink:
+        return Uplink(holder, self._links, self._hear)
+
+    async def run(self) -> NoReturn:
+        while True:
+            if not self.in_touch and self._in_touch_s > -math.inf:
+                self._let_all_go()
+            self._choose_home()
+            self.agents.join_some()
+            self._live_relays = {self._me, *(holder - FIRST_RELAY for holder in self._links)}
+            if now_s() - self._hailed_s >= timeouts.RELAY_HAIL_S:
+                self._hail()
+                self.agents.close_silent()
+                self._mergers.forget_idle()
+            await asyncio.sleep(timeouts.RETRY_S)
+
+    def from_agent(self, agent: Held, message: FromAgent) -> None:
+        if not self.in_touch:
+            return
+        if isinstance(message, Telemetry):
+            self._route(agent, message.measurements)
+        else:
+            self.agents.from_agent(agent, message)
+
+    def merge(self, part: Part) -> None:
+        if is_plausible(part.measurement) and (merged := self._mergers.add(part)):
+            self._tell_replicas(merged)
+
+    def _route(self, agent: Held, measurements: Iterable[Measurement]) -> None:
+        for one in measurements:
+            if not (share := agent.shares.get(one.job)) or share.attempt != one.attempt:
+                continue
+            one = replace(one, node_rank=share.node_rank)
+            if share.servers == 1:
+                self._tell_replicas(Merged(one.job, one.attempt, (one.without_single_loops(),)))
+                continue
+            relay = merging_relay(one.job, self._relays, self._live_relays)
+            if link := self._links.get(FIRST_RELAY + relay):
+                link.put(Part(one, share.servers), RELAY_BATCH_S)
+            else:
+                self.merge(Part(one, share.servers))
+
+    def _tell_replicas(self, merged: Merged) -> None:
+        for replica in self._replicas:
+            if link := self._links.get(replica):
+                link.put(merged, RELAY_BATCH_S)
+
+    def _hear(self, link: Uplink, answers: Answers) -> None:
+        for item in answers.items:
+            if isinstance(item, Part):
+                self.merge(item)
+            elif isinstance(item, Hailed):
+                link.admitted = item.relays
+        if link is self._home and self.in_touch:
+            self.agents.from_home(answers)
+
+    def _choose_home(self) -> None:
+        """Agents would leave a home that is behind the last, so it waits for one to catch up."""
+        since_s = now_s() - timeouts.RELAY_HAIL_S
+        links = filter(None, map(self._links.get, self._replicas))
+        heard = [link for link in links if link.heard_s > since_s]
+        if self._home and self._home in heard[1:]:  # one that it prefers is back
+            calm_s = now_s() - max(heard[0].opened_s, self._moved_s)
+            if calm_s > timeouts.RELAY_CALM_S:
+                self._home.close()
+        if self._home and self._home.closed:
+            self._move_to(None)
+        if not self._home:
+            wanted = heard[:1] if self._in_touch_s > since_s else heard
+            if home := next((link for link in wanted if link.stamp >= self.agents.floor), None):
+                logger.info("Taking %d agents to replica %d.", len(self.agents), home.holder)
+                self._move_to(home)
+        if self._home:
+            self._in_touch_s = self._home.heard_s
+
+    def _move_to(self, home: Uplink | None) -> None:
+        self._home, self._moved_s = home, now_s()
+        self.agents.move_to(home)
+
+    def _let_all_go(self) -> None:
+        logger.warning("Disconnecting all agents, because no replica has been in reach.")
+        self._in_touch_s = -math.inf
+        self._move_to(None)
+        self.agents.close_all()
+        for link in list(self._links.values()):
+            link.close()
+
+    def _hail(self) -> None:
+        self._hailed_s = now_s()
+        unreached = tuple(sorted({*self._replicas, *self._others} - self._links.keys()))
+        for link in list(self._links.values()):
+            link.put(Hail(now_s(), unreached))

@@ -1,0 +1,120 @@
+"""What a relay and a replica say to each other, in batches. `hocket.relay` has the theory.
+
+A relay calls every replica, and every other relay, and hails each. It *lodges* with one replica,
+its *home*, and only that connection carries its agents' messages. It leaves by hanging up.
+Each agent's connection is a numbered *stream*.
+"""
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from hocket.model.formats import AGENT_PROTOCOL, Decoder
+from hocket.model.messages import FromAgent, PeerList
+from hocket.scheduler.telemetry.merging import Merged, Part
+from hocket.site.identity import Credential
+
+MAX_BATCH_BYTES = 128 * 1024 * 1024
+LISTS_KEPT = 64
+
+
+class _Item(Struct, frozen=True, tag=True, array_like=True, gc=False):
+    pass
+
+
+class Hail(_Item, frozen=True):
+    sent_s: float
+    unreached: tuple[int, ...] = ()  # the replicas and relays that do not answer it, as holders
+
+
+class Lodge(_Item, frozen=True):
+    pass
+
+
+class Joined(_Item, frozen=True):
+    stream: int
+    credential: Credential  # that the agent has shown to the relay
+
+
+class AllJoined(_Item, frozen=True):
+    """Any other server that the log has at this relay has left it."""
+
+
+class Said(_Item, frozen=True):
+    stream: int
+    message: FromAgent
+
+
+class Closed(_Item, frozen=True):
+    stream: int
+
+
+class Hailed(_Item, frozen=True):
+    sent_s: float  # the hail's, unchanged
+    now_s: float  # Unix time
+    relays: frozenset[Credential]  # that the replica has admitted, since no relay knows revocations
+
+
+class Share(Struct, frozen=True, array_like=True, gc=False):
+    """A server's part in an attempt. The relay takes measurements of no other from it."""
+
+    attempt: int
+    node_rank: int
+    servers: int
+
+
+class Shares(_Item, frozen=True):
+    stream: int
+    by_job: dict[str, Share]
+
+
+class Told(_Item, frozen=True):
+    stream: int
+    frame: bytes  # for the agent; the relay does not read it
+
+
+class ToldPeers(_Item, frozen=True):
+    stream: int
+    peers: PeerList  # see `RecentLists`
+
+
+class WantPing(_Item, frozen=True):
+    """Pass on this agent's next ping."""
+
+    stream: int
+
+
+Up = Hail | Lodge | Joined | AllJoined | Said | Closed | Part | Merged
+Down = Hailed | Shares | Told | ToldPeers | WantPing | Closed | Part
+
+
+class Answers(Struct, frozen=True, array_like=True):
+    """No item is from a later state than `epoch` and `position`, and no later one from an older."""
+
+    items: list[Down]
+    epoch: int = 0
+    position: int = 0
+
+
+FROM_RELAY = Decoder[list[Up]](AGENT_PROTOCOL, "the relay's message", list[Up])
+TO_RELAY = Decoder[Answers](AGENT_PROTOCOL, "the answer to this relay", Answers)
+
+
+class RecentLists:
+    """Both ends keep the same few lists of peers, so that each crosses once for all its servers."""
+
+    def __init__(self) -> None:
+        self._lists: dict[tuple[str, int], PeerList] = {}
+
+    def shortened(self, peers: PeerList) -> PeerList:
+        if self._lists.get((peers.job, peers.attempt)) == peers:
+            return replace(peers, packed=b"")
+        return self._keep(peers)
+
+    def restored(self, peers: PeerList) -> PeerList:
+        return self._keep(peers) if peers.packed else self._lists[peers.job, peers.attempt]
+
+    def _keep(self, peers: PeerList) -> PeerList:
+        self._lists[peers.job, peers.attempt] = peers
+        if len(self._lists) > LISTS_KEPT:
+            del self._lists[next(iter(self._lists))]
+        return peers

@@ -1,0 +1,95 @@
+"""The relays as one replica sees them: which are connected, and which have a home."""
+
+from collections.abc import Iterable, Sequence
+from functools import cache, partial
+from typing import Protocol
+
+from hocket.model.relays import FIRST_RELAY, RelayAddress, relays_of
+from hocket.scheduler.agents.relay_messages import Down
+from hocket.scheduler.agents.sessions import SHED_A_SWEEP, Session, Sessions
+from hocket.scheduler.replication.peers import Peers
+from hocket.scheduler.telemetry.merging import Part, merging_relay
+from hocket.scheduler.timeouts import RELAY_CALM_S, RELAY_LOST_S, STRAYS_EVERY_S, now_s
+from hocket.site.identity import Credential
+
+
+class Link(Protocol):
+    credential: Credential
+    is_home: bool
+    unreached: tuple[int, ...]
+
+    def put(self, item: Down) -> None: ...
+
+    def tend(self) -> None: ...
+
+    def close(self) -> None: ...
+
+
+class Relays:
+    def __init__(self, addresses: Sequence[RelayAddress], peers: Peers, sessions: Sessions) -> None:
+        self.addresses = addresses
+        self.links: dict[int, Link] = {}  # by relay
+        self._peers = peers
+        self._sessions = sessions
+        self._choices_of = cache(partial(relays_of, relays=addresses))
+        self._homeless_s: dict[int, float] = {}  # since when, by holder
+        self._homed_s: dict[int, float] = {}  # since when, by relay
+        self._calm: set[int] = set()
+        self._strays: list[Session] = []
+        self._sent_back: set[int] = set()  # servers
+        self._searched_s = now_s()
+
+    def tend(self) -> None:
+        """Call it before each greeting."""
+        for link in list(self.links.values()):
+            link.tend()
+        self._peers.relays = tuple(FIRST_RELAY + n for n, it in self.links.items() if it.is_home)
+
+    def close_all(self) -> None:
+        self._homeless_s.clear()  # they cannot be blamed for this replica's absence
+        for link in list(self.links.values()):
+            link.close()
+
+    def merge(self, part: Part) -> bool:
+        """Passes on a measurement from one of this replica's own agents, if a relay can take it."""
+        if not self.links:
+            return False
+        relay = merging_relay(part.measurement.job, len(self.addresses), self.links)
+        self.links[relay].put(part)
+        return True
+
+    def lost(self, holders: Iterable[int]) -> list[int]:
+        """Those whose agents are out of this replica's reach. A relay gets time to find a home."""
+        unreached = [holder for holder in holders if self._peers.home_of(holder) is None]
+        self._homeless_s = {holder: self._homeless_s.get(holder, now_s()) for holder in unreached}
+        by_s = now_s() - RELAY_LOST_S
+        return [n for n, since_s in self._homeless_s.items() if n < FIRST_RELAY or since_s < by_s]
+
+    def send_back_strays(self) -> None:
+        """Closes a few connections of agents that would prefer a relay which has come back.
+
+        An agent may be unable to reach it, so each is sent only once for each return of a relay.
+        """
+        numbers = range(len(self.addresses))
+        homed = (n for n in numbers if self._peers.home_of(FIRST_RELAY + n) is not None)
+        self._homed_s = {relay: self._homed_s.get(relay, now_s()) for relay in homed}
+        calm = {n for n, since_s in self._homed_s.items() if now_s() - since_s > RELAY_CALM_S}
+        if returned := calm - self._calm:
+            choices_of = self._choices_of
+            self._sent_back = {n for n in self._sent_back if returned.isdisjoint(choices_of(n))}
+        self._calm = calm
+        if calm and not self._strays and now_s() - self._searched_s > STRAYS_EVERY_S:
+            self._searched_s = now_s()
+            self._strays = list(filter(self._is_stray, self._sessions))
+        some, self._strays = self._strays[:SHED_A_SWEEP], self._strays[SHED_A_SWEEP:]
+        for session in filter(self._is_stray, some):
+            self._sent_back.add(session.server)
+            self._sessions.send_away(session)
+
+    def _is_stray(self, session: Session) -> bool:
+        for relay in self._choices_of(session.server):
+            if session.holder == FIRST_RELAY + relay:
+                return False
+            if relay in self._calm:
+                return session.server not in self._sent_back
+        return False
