@@ -33,6 +33,7 @@ from tests.faults.schedules import (
     FULL_QUEUE,
     HOSTILE,
     LOSING_WRITES,
+    RELAYED,
     REVOKING,
     REVOKING_RESTORED,
     SCHEDULES,
@@ -76,6 +77,7 @@ def plan(
         SHARING,
         SHARING_RESTORED,
         TRAINING,
+        RELAYED,
         REVOKING,
         REVOKING_RESTORED,
     )
@@ -113,6 +115,8 @@ def plan(
     special.append(Campaign(FULL_QUEUE, seed + clusters + 21))
     special.append(Campaign([*TRAINING, *REVOKING], seed + clusters + 22, **TRAINING_SITE))
     special.append(Campaign([*REVOKING_RESTORED] * 2, seed + clusters + 23, **SMALL_SITE))
+    relayed = [*RELAYED, "dead-agent", "cold-start"]
+    special.append(Campaign(relayed, seed + clusters + 30, relays=3, fence_after_s=SHORT_SILENCE_S))
     return [[*of_three, of_five, *special], [large]]
 
 

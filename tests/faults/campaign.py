@@ -45,6 +45,7 @@ class Campaign(Struct, frozen=True):
     seed: int
     random_for_s: float = 0.0  # after those, random ones until it has run this long
     replicas: int = 3
+    relays: int = 0  # what they carry does not pass the tap
     servers: int = 22
     fleet: int = 0  # further servers, whose agents schedule 16 brings
     jobs_per_s: float = 9.0
@@ -85,6 +86,7 @@ def _run(campaign: Campaign, folder: Path) -> None:
         campaign.bug,
         campaign.fence_after_s,
         LossyDisk if campaign.loses_writes else Disk,
+        campaign.relays,
     )
     if campaign.trust_disks:
         site_file = rig.lab.site.site_file
@@ -149,7 +151,7 @@ def _play(scene: Scene, name: str) -> Episode:
 
 if __name__ == "__main__":
     # Linux may share the processors by session, and every node, shim and job has its own. In one
-    # session all the rigs would get one job's share, and their relays would cut off the agents.
+    # session all the rigs would get one job's share, and their taps would cut off the agents.
     os.setsid()
     try:
         _run(msgspec.json.decode(sys.argv[2], type=Campaign), Path(sys.argv[1]))

@@ -27,6 +27,11 @@ def ailing(site: Site, clients: Clients, servers: int) -> str:
             return f"replica {replica} is no copy of the history: {trouble}"
         if view.servers.get("up", 0) < servers:
             return f"the servers are {view.servers}"
+        for relay in view.relays:
+            if trouble := view.trouble_of(relay):
+                return f"{relay.name} {trouble}"
+            if relay.agents < servers // len(view.relays):
+                return f"{relay.name} has only {relay.agents} agents"
     if missing := set(range(len(site.replicas))) - asyncio.run(_voters(site)):
         return f"store members {sorted(missing)} do not vote"
     return ""

@@ -1,7 +1,8 @@
 """The replicas' network: a namespace each, joined by a router that can drop packets unannounced.
 
 The router is the caller's own namespace, which `campaign` has made for it. Clients and agents live
-there, and are never cut off by this: a client must be able to ask a replica that is cut off.
+there, and are never cut off from a replica: a client must be able to ask one that is cut off.
+Relays have namespaces too, numbered after the replicas'.
 """
 
 import itertools
@@ -58,6 +59,12 @@ class Network:
         lifted = [number for number, pair in self._rules.items() if pairs is None or pair in pairs]
         _ip(f"rule delete pref {number}" for number in lifted)
         self._rules = {number: pair for number, pair in self._rules.items() if number not in lifted}
+
+
+def mute(number: int, is_mute: bool) -> None:
+    """Loses what a namespace sends to the agents, or stops that."""
+    verb = "add" if is_mute else "delete"
+    _ip([f"rule {verb} pref 1 to {gateway_of(number)} blackhole"], entering(number))
 
 
 def _ip(lines: Iterable[str], prefix: Iterable[str] = ()) -> None:

@@ -14,6 +14,7 @@ from hocket.lab.lab import Lab
 from hocket.lab.node import Node
 from hocket.model.api import ClusterView
 from hocket.model.cluster import Cluster
+from hocket.model.relays import RelayAddress
 from hocket.site.config import ReplicaAddress
 from hocket.store.managed.process import Etcd
 from tests.faults import health, network, node, tap
@@ -56,6 +57,7 @@ class Rig:
         bug: str,
         fence_after_s: float | None,
         disk: type[Disk] = Disk,
+        relays: int = 0,
     ):
         """Only the first servers get real agents, if `agents` is less than the cluster has."""
         self.records = folder / "records"
@@ -63,13 +65,14 @@ class Rig:
         self.journal = RecordFile(self.records / "faults.jsonl")
         pool_of = tuple(cluster.pools[n].name if n else None for n in cluster.pool_numbers)
         self.journal.append(Setup(cluster.rack_of, fencing=bool(fence_after_s), pool_of=pool_of))
-        self.network = network.Network(replicas)
+        self.network = network.Network(replicas + relays)
         addresses = [ReplicaAddress(network.host_of(number)) for number in range(replicas)]
         self.lab = lab = Lab(
             cluster,
             folder / "site",
             loopback=True,
             replicas=addresses,
+            relays=[RelayAddress(network.host_of(replicas + n)) for n in range(relays)],
             users=[INTRUDER, OUTCAST],
             keep_folder=True,
         )
@@ -84,8 +87,8 @@ class Rig:
         self.challenger = Challenger(lab.site, self.records)
         self.settings = Settings(lab.site, self.records)
         self.disks = {each: disk(each.data) for each in lab.nodes}
-        for number, replica in enumerate(lab.replicas):
-            self._wire(replica, bug, prefix=network.entering(number))
+        for number, each in enumerate(lab.replicas + lab.relays):
+            self._wire(each, bug, prefix=network.entering(number))
         tapped_site = self._tapped_site(folder / "tapped-site")
         for server, agent in enumerate(lab.agents):
             self._wire(agent, bug, prefix=[])
@@ -133,12 +136,13 @@ class Rig:
         """The same site, but that its replicas' addresses are the tap's."""
         site = self.lab.site
         folder.mkdir()
-        for path in site.ca_file, site.cluster_file, site.credentials_folder:
+        for path in site.ca_file, site.callers_ca_file, site.cluster_file, site.credentials_folder:
             (folder / path.name).symlink_to(path)
         (folder / site.site_file.name).write_text(
             "".join(
                 f'[[replicas]]\nhost = "127.0.0.1"\nagent_port = {tap.FIRST_PORT + replica}\n'
                 for replica in self.replicas
             )
+            + "".join(f'[[relays]]\nhost = "{relay.host}"\n' for relay in site.relays)
         )
         return folder

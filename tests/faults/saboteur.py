@@ -22,7 +22,7 @@ from hocket.scheduler.transport import proxy
 from tests.faults import filler, hostile
 from tests.faults.clock import SteppedClock
 from tests.faults.history import read_verdicts
-from tests.faults.network import both_ways
+from tests.faults.network import both_ways, mute
 from tests.faults.node import hang_sign
 from tests.faults.power import Defect, RackDefect
 from tests.faults.records import Fault, FaultKind, Started, Window, WindowKind
@@ -100,6 +100,21 @@ class Saboteur:
             self._kill(self._lab.replicas[replica])
         if part != "scheduler":
             processes.kill(self._rig.member(replica))
+
+    def kill_relay(self, relay: int) -> None:
+        """Like every fault of a relay, it names no server, and so excuses no job's failure."""
+        self.note("kill", detail=f"relay {relay}")
+        self._kill(self._lab.relays[relay])
+
+    def pause_relay(self, relay: int) -> None:
+        self.note("pause", detail=f"relay {relay}")
+        self._pause(self._process_of(self._lab.relays[relay]))
+
+    def mute_relay(self, relay: int) -> None:
+        """Its agents no longer hear it, though the replicas do."""
+        self.note("partition", detail=f"relay {relay} from its agents")
+        mute(place := len(self._lab.replicas) + relay, True)
+        self._undos.append(partial(mute, place, False))
 
     def drop_every_agent(self) -> None:
         """Disconnects all agents by killing the replicas, but not the store.

@@ -152,17 +152,22 @@ class Lab:
 
     def start(self) -> None:
         """Start every node that is not running, and wait until the whole cluster is up."""
-        for node in self.nodes:
+        if self.relays:  # or agents would go to the replicas, and be sent on only later
+            self._start([*self.replicas, *self.relays], with_agents=False)
+        self._start(self.nodes, with_agents=True)
+        self._apply_settings()
+
+    def _start(self, nodes: Sequence[Node], with_agents: bool) -> None:
+        for node in nodes:
             node.start()
         deadline_s = time.monotonic() + READY_TIMEOUT_S
         with self.client(within_s=1.0) as client:
-            while (missing := self._missing(client)) is not None:
-                if dead := next((node for node in self.nodes if not node.alive), None):
+            while (missing := self._missing(client, with_agents)) is not None:
+                if dead := next((node for node in nodes if not node.alive), None):
                     raise HocketError(f"the lab's {dead.name} ended: {dead.last_words()}")
                 if time.monotonic() > deadline_s:
                     raise HocketError(f"the lab did not come up: {missing}")
                 time.sleep(0.2)
-        self._apply_settings()
 
     def _apply_settings(self) -> None:
         """Those of its `Cluster` for which a site's file has no key, once."""
@@ -220,14 +225,16 @@ class Lab:
         node.environment |= {power.SERVER_VARIABLE: str(server), LAB_VARIABLE: "1"}
         return node
 
-    def _missing(self, client: Client) -> str | None:
+    def _missing(self, client: Client, with_agents: bool) -> str | None:
         try:
             view = client.cluster()
         except (Refused, OutcomeUnknown) as error:
             return str(error)
         if not all(replica.reachable for replica in view.replicas):
             return "a replica has not joined"
-        if view.servers.get("silent") or view.servers.get("unregistered"):
+        if any(map(view.trouble_of, view.relays)):
+            return "a relay has not joined"
+        if with_agents and (view.servers.get("silent") or view.servers.get("unregistered")):
             return "an agent has not joined"
         return None
 

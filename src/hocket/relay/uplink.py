@@ -58,7 +58,7 @@ class Uplink(Batching[Answers, Up]):
 async def keep_calling(
     host: str, port: int, tls: ssl.SSLContext, new_link: Callable[[], Uplink]
 ) -> NoReturn:
-    loop, complaint = asyncio.get_running_loop(), ""
+    loop, complaints = asyncio.get_running_loop(), set[str]()
     while True:
         try:
             async with asyncio.timeout(RELAY_SILENT_S):
@@ -71,7 +71,7 @@ async def keep_calling(
             finally:
                 link.close()
             why = "" if link.has_answered else "it turns this relay away; see its log"
-        if why and why != complaint:
+        if why and why not in complaints:
             logger.warning("Cannot use %s:%d: %s.", host, port, why)
-        complaint = why
+        complaints = complaints | {why} if why else set()
         await asyncio.sleep(HEARTBEAT_S)

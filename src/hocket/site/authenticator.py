@@ -33,6 +33,7 @@ log = logging.getLogger(__name__)
 class Authenticator:
     def __init__(self, site: Site) -> None:
         self.since_s: int | None = None  # the `restored_s` of the first log that it learned from
+        self.revocations_learned = 0
         self._site = site
         self._key = site.token_key_file.read_bytes()
         self._revoked_ms = read_revoked(site)
@@ -70,7 +71,9 @@ class Authenticator:
         None is dropped, since a file may be read while half copied.
         """
         for name, at_ms in revoked_ms.items():
-            self._revoked_ms[name] = max(at_ms, self._revoked_ms.get(name, at_ms))
+            if at_ms > self._revoked_ms.get(name, -math.inf):
+                self._revoked_ms[name] = at_ms
+                self.revocations_learned += 1
 
     def _reread(self) -> None:
         if time.monotonic() > self._read_s + REREAD_S:

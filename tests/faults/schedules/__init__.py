@@ -22,6 +22,7 @@ from tests.faults.schedules import (
     mayhem,
     neighbours,
     operators,
+    relays,
     revocations,
     rooms,
     servers,
@@ -165,6 +166,14 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "revoked-and-old-disks": revocations.old_disks,
     "revoked-and-restore": partial(revocations.restored, at_once=False),
     "revoked-and-disaster": partial(revocations.restored, at_once=True),
+    "killed-relay": partial(relays.lost_relay, how="kill"),
+    "paused-relay": partial(relays.lost_relay, how="pause"),
+    "cut-off-relay": partial(relays.lost_relay, how="cut off"),
+    "mute-relay": partial(relays.lost_relay, how="mute"),
+    "all-relays-paused": partial(relays.lost_relay, how="pause", of_all=True),
+    "lost-home": relays.lost_home,
+    "dead-server-and-relay": relays.dead_server_and_relay,
+    "relays-and-random": relays.relay_mayhem,
     "minority": mayhem.minority,
     "random": mayhem.mayhem,
 }
@@ -229,6 +238,13 @@ FENCING = [
     name
     for name, play in SCHEDULES.items()
     if getattr(play, "func", play).__module__ == fencing.__name__
+]
+
+# They need a cluster with relays, and a power command.
+RELAYED = [
+    name
+    for name, play in SCHEDULES.items()
+    if getattr(play, "func", play).__module__ == relays.__name__
 ]
 
 # It needs a cluster that forgets jobs within seconds, where P1 and P9 would miss them.

@@ -21,52 +21,52 @@ SHORT_SILENCE_S = 12.0  # the least that a site may choose
 NOTICING_S = 8.0  # by when a server that has stopped answering is silent in the log
 
 
-def _overdue_s(scene: Scene) -> float:
+def overdue_s(scene: Scene) -> float:
     """By when a silent server would have been switched off, if that were allowed."""
     return NOTICING_S + scene.rig.power.silent_s + 4
 
 
-def _victim(scene: Scene) -> tuple[Job, int]:
+def victim(scene: Scene) -> tuple[Job, int]:
     job, starts = scene.run(replace(RESIDENT_GANG, restarts=1))
     return job, scene.draws.choice(starts).server
 
 
-def _await_restart(scene: Scene, job: Job) -> None:
+def await_restart(scene: Scene, job: Job) -> None:
     def loops_again() -> bool:
         time.sleep(0.2)
         again = [start for start in read_starts(scene.rig.records, job.key) if start.attempt > 1]
         return sum(has_looped(scene.rig.records, start) for start in again) >= job.order.servers
 
-    expect("the job to loop again", loops_again, 4 * _overdue_s(scene))
+    expect("the job to loop again", loops_again, 4 * overdue_s(scene))
 
 
 def dead_server(scene: Scene, depose: bool) -> None:
     """A server dies without closing its connections. Perhaps the leader dies during the wait."""
-    job, server = _victim(scene)
+    job, server = victim(scene)
     with scene.faults.window("dead server"):
         scene.faults.hold(lambda _: True, [server])
         scene.faults.cut_power([server])
         if depose:
             scene.wait(scene.rig.power.silent_s)
             scene.depose()
-        _await_restart(scene, job)
+        await_restart(scene, job)
 
 
 def unreachable_server(scene: Scene, how: str) -> None:
     """One server's jobs run on, while its agent is paused, dead or cut off for good."""
-    faults, (job, server) = scene.faults, _victim(scene)
+    faults, (job, server) = scene.faults, victim(scene)
     strikes: dict[str, Callable[[int], None]] = {
         "pause": faults.pause_agent,
         "kill": faults.kill_agent,
         "partition": lambda server: faults.hold(lambda _: True, [server]),
     }
     strikes[how](server)
-    _await_restart(scene, job)
+    await_restart(scene, job)
 
 
 def brief_silences(scene: Scene) -> None:
     """An agent is paused again and again, and is heard in between."""
-    _, server = _victim(scene)
+    _, server = victim(scene)
     with scene.faults.window("no power-offs"):
         for _ in range(3):
             scene.faults.pause_agent(server)
@@ -76,13 +76,13 @@ def brief_silences(scene: Scene) -> None:
 
 
 def cut_off_rack(scene: Scene) -> None:
-    _, server = _victim(scene)
+    _, server = victim(scene)
     rack_of = scene.rig.lab.cluster.rack_of
     with scene.faults.window("no power-offs"):
         scene.faults.hold(
             lambda _: True, (n for n in scene.rig.servers if rack_of[n] == rack_of[server])
         )
-        scene.wait(_overdue_s(scene))
+        scene.wait(overdue_s(scene))
 
 
 def dead_rack(scene: Scene, how: str) -> None:
@@ -99,7 +99,7 @@ def dead_rack(scene: Scene, how: str) -> None:
     faults.cut_power(rack)
     scene.wait(rig.power.silent_s)
     old_leader = tripped()
-    _await_restart(scene, job)
+    await_restart(scene, job)
     drain(scene, rack[-1], False)
     if how == "late feed":
         faults.release()
@@ -120,14 +120,14 @@ def dead_leaf(scene: Scene) -> None:
     expect("it to loop", lambda: all(has_looped(scene.rig.records, start) for start in starts))
     with faults.window("no power-offs"):
         faults.hold(lambda _: True, rack)
-        scene.wait(_overdue_s(scene))
+        scene.wait(overdue_s(scene))
     tripped = faults.trip("after power-off", "", signal.SIGKILL)
     for start in starts:
         if start.server not in rack:
             faults.signal_job(start, signal.SIGSTOP)
     scene.wait(JobSpec(("any",)).hung_after_s)
     tripped()
-    _await_restart(scene, job)
+    await_restart(scene, job)
 
 
 def _victim_rack(scene: Scene) -> tuple[Job, list[int]]:
@@ -151,7 +151,7 @@ def many_silent(scene: Scene, how: str) -> None:
         else:
             for server in away:
                 faults.pause_agent(server)
-        scene.wait(_overdue_s(scene))
+        scene.wait(overdue_s(scene))
         for servers in others, [last]:
             away.difference_update(servers)
             for server in servers:
@@ -162,13 +162,13 @@ def many_silent(scene: Scene, how: str) -> None:
 def outage(scene: Scene) -> None:
     """The store stands still for long, and one agent is slow to come back after it."""
     rig, faults = scene.rig, scene.faults
-    _, server = _victim(scene)
+    _, server = victim(scene)
     with faults.window("no power-offs"):
         faults.kill_agent(server)
         expect("its silence", lambda: _state_of(scene, server) == "silent")
         for replica in rig.replicas:
             faults.pause_replica(replica, "member")
-        scene.wait(_overdue_s(scene))
+        scene.wait(overdue_s(scene))
         for replica in rig.replicas:
             faults.resume_member(replica)
         scene.wait(TIMEOUTS_S)
@@ -178,15 +178,15 @@ def outage(scene: Scene) -> None:
 def late_power_off(scene: Scene) -> None:
     """A leader stops just before the power command, and runs it when the server is long mended."""
     rig, faults = scene.rig, scene.faults
-    job, server = _victim(scene)
+    job, server = victim(scene)
     stopped = faults.trip("before power-off", "", signal.SIGSTOP)
     faults.cut_power([server])
     scene.wait(rig.power.silent_s)
     old_leader = stopped()
-    _await_restart(scene, job)
+    await_restart(scene, job)
     faults.restart(rig.lab.agents[server])
     expect("it to register", lambda: _state_of(scene, server) in ("up", "unready"))
-    scene.wait(_overdue_s(scene) / 2)
+    scene.wait(overdue_s(scene) / 2)
     scene.flood(life_s=8.0)
     scene.wait(2)
     since_s = time.monotonic()
@@ -197,20 +197,20 @@ def late_power_off(scene: Scene) -> None:
 def back_before_the_fence(scene: Scene) -> None:
     """A server is switched on again between the confirmation that it is off and its fence."""
     rig, faults = scene.rig, scene.faults
-    job, server = _victim(scene)
+    job, server = victim(scene)
     stopped = faults.trip("after power-off", "", signal.SIGSTOP)
     faults.pause_agent(server)
     scene.wait(rig.power.silent_s)
     old_leader = stopped()
     faults.restart(rig.lab.agents[server])
-    _await_restart(scene, job)
+    await_restart(scene, job)
     faults.resume(old_leader)
     expect("the fence to be refused", lambda: "Did not fence" in old_leader.log.read_text())
 
 
 def broken_power_command(scene: Scene) -> None:
     """It fails in three ways while a live server is cut off. Then it is mended."""
-    rig, (job, server) = scene.rig, _victim(scene)
+    rig, (job, server) = scene.rig, victim(scene)
     said: list[str] = []
 
     def new_failure() -> str:
@@ -220,9 +220,9 @@ def broken_power_command(scene: Scene) -> None:
     for defect in get_args(Defect):
         scene.faults.break_power(defect)
         scene.faults.hold(lambda _: True, [server])
-        said.append(expect("the failure to be shown", new_failure, 2 * _overdue_s(scene)))
+        said.append(expect("the failure to be shown", new_failure, 2 * overdue_s(scene)))
     rig.power.set_defect(None)
-    _await_restart(scene, job)
+    await_restart(scene, job)
 
 
 def rate_limit(scene: Scene) -> None:
@@ -233,15 +233,15 @@ def rate_limit(scene: Scene) -> None:
     configure = partial(rig.power.configure, rig.power.silent_s)
     configure(most_an_hour=1)
     _restart_replicas(scene)
-    job, server = _victim(scene)
+    job, server = victim(scene)
     faults.kill_agent(server)
-    _await_restart(scene, job)
+    await_restart(scene, job)
     faults.restart(rig.lab.agents[server])
     _restart_replicas(scene)
     with faults.window("no power-offs"):
-        _, server = _victim(scene)
+        _, server = victim(scene)
         faults.kill_agent(server)
-        scene.wait(_overdue_s(scene))
+        scene.wait(overdue_s(scene))
         faults.restart(rig.lab.agents[server])
     configure()
     _restart_replicas(scene)

@@ -9,7 +9,13 @@ from hocket.scheduler.agents.relay_messages import Down
 from hocket.scheduler.agents.sessions import SHED_A_SWEEP, Session, Sessions
 from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.telemetry.merging import Part, merging_relay
-from hocket.scheduler.timeouts import RELAY_CALM_S, RELAY_LOST_S, STRAYS_EVERY_S, now_s
+from hocket.scheduler.timeouts import (
+    LONGEST_ASTRAY_S,
+    RELAY_CALM_S,
+    RELAY_LOST_S,
+    STRAYS_EVERY_S,
+    now_s,
+)
 from hocket.site.identity import Credential
 
 
@@ -36,7 +42,7 @@ class Relays:
         self._homed_s: dict[int, float] = {}  # since when, by relay
         self._calm: set[int] = set()
         self._strays: list[Session] = []
-        self._sent_back: set[int] = set()  # servers
+        self._peace_s: dict[int, float] = {}  # by server: how long its next session is left alone
         self._searched_s = now_s()
 
     def tend(self) -> None:
@@ -68,22 +74,23 @@ class Relays:
     def send_back_strays(self) -> None:
         """Closes a few connections of agents that would prefer a relay which has come back.
 
-        An agent may be unable to reach it, so each is sent only once for each return of a relay.
+        An agent may be unable to reach it, so each is sent ever less often.
         """
         numbers = range(len(self.addresses))
         homed = (n for n in numbers if self._peers.home_of(FIRST_RELAY + n) is not None)
         self._homed_s = {relay: self._homed_s.get(relay, now_s()) for relay in homed}
         calm = {n for n, since_s in self._homed_s.items() if now_s() - since_s > RELAY_CALM_S}
         if returned := calm - self._calm:
-            choices_of = self._choices_of
-            self._sent_back = {n for n in self._sent_back if returned.isdisjoint(choices_of(n))}
+            for server in [n for n in self._peace_s if returned.intersection(self._choices_of(n))]:
+                del self._peace_s[server]
         self._calm = calm
         if calm and not self._strays and now_s() - self._searched_s > STRAYS_EVERY_S:
             self._searched_s = now_s()
             self._strays = list(filter(self._is_stray, self._sessions))
         some, self._strays = self._strays[:SHED_A_SWEEP], self._strays[SHED_A_SWEEP:]
         for session in filter(self._is_stray, some):
-            self._sent_back.add(session.server)
+            peace_s = self._peace_s.get(session.server, RELAY_CALM_S)
+            self._peace_s[session.server] = min(4 * peace_s, LONGEST_ASTRAY_S)
             self._sessions.send_away(session)
 
     def _is_stray(self, session: Session) -> bool:
@@ -91,5 +98,5 @@ class Relays:
             if session.holder == FIRST_RELAY + relay:
                 return False
             if relay in self._calm:
-                return session.server not in self._sent_back
+                return now_s() - session.opened_s > self._peace_s.get(session.server, RELAY_CALM_S)
         return False

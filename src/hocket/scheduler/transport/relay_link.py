@@ -52,7 +52,7 @@ class RelayLink(Batching[list[Up], Down]):
         self._agents: dict[int, _RelayedAgent] = {}
         self._lists = items.RecentLists()
         self._heard_s = self._checked_s = now_s()
-        self._revoked_ms = replica.state.ledger.revoked_ms  # by which its agents were checked
+        self._revocations = authenticator.revocations_learned  # when its agents were checked
 
     def opened(self, credential: Credential) -> bool:
         self.credential, relays = credential, self.replica.relays
@@ -103,9 +103,9 @@ class RelayLink(Batching[list[Up], Down]):
             self.close()
             return
         self.flush()
-        revoked_ms = self.replica.state.ledger.revoked_ms
-        if revoked_ms is not self._revoked_ms and now_s() - self._checked_s > REREAD_S:
-            self._revoked_ms, self._checked_s = revoked_ms, now_s()
+        revocations = self.authenticator.revocations_learned
+        if revocations > self._revocations and now_s() - self._checked_s > REREAD_S:
+            self._revocations, self._checked_s = revocations, now_s()
             for agent in [it for it in self._agents.values() if not it.is_admitted()]:
                 agent.end_session()
 
