@@ -29,6 +29,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down or cut off."
           runbook: A replica is down
+      - alert: HocketRelayIsDown
+        expr: max by (relay) (hocket_relay_up) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.relay }} is down or cut off. `hocket doctor` says which."
+          runbook: A relay is down
       - alert: HocketReplicaDiverged
         expr: hocket_divergences_total > 0
         labels: {severity: ticket}

@@ -60,7 +60,7 @@ PACKAGES["framework_checks"] = ["datasets", "peft"]
 PARTS = {
     "scale": [
         f" --parts {part}"
-        for part in ("starts", "acks", "failovers", "overload", "wide", "placing")
+        for part in ("starts", "acks", "failovers", "overload", "wide", "placing", "relays")
     ]
 }
 

@@ -1,0 +1,300 @@
+"""A relay and replicas' ends of its links, joined in memory, on a clock that the test moves."""
+
+import asyncio
+import random
+from collections import Counter
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.formats import AGENT_PROTOCOL
+from hocket.model.frames import FrameReader, frame
+from hocket.model.job import Report
+from hocket.model.messages import (
+    AGENT_SILENT_S,
+    TO_AGENT,
+    Desired,
+    Exit,
+    Measurement,
+    NewEpoch,
+    PeerList,
+    Ping,
+    Pong,
+    Status,
+    TaskStatus,
+    Telemetry,
+)
+from hocket.model.peer_lists import PeerListReceiver
+from hocket.model.relays import FIRST_RELAY, RelayAddress, relays_of
+from hocket.model.spec import JobSpec
+from hocket.relay.callers import FromAnAgent
+from hocket.relay.relay import Relay
+from hocket.scheduler import timeouts
+from hocket.scheduler.agents.relay_messages import LISTS_KEPT, RecentLists
+from hocket.scheduler.agents.relays import Relays
+from hocket.scheduler.agents.sessions import Sessions
+from hocket.scheduler.core.state import commands
+from hocket.scheduler.replication.peers import Peers
+from hocket.scheduler.telemetry.loops import LoopTelemetry
+from hocket.scheduler.transport.relay_link import RelayLink
+from hocket.site.identity import Credential, Identity
+from tests.scheduler.core.driver import Driver
+
+STEP_S = 0.05
+
+
+class Wire(asyncio.Transport):
+    """What is written waits until the test carries it."""
+
+    def __init__(self, other: Identity) -> None:
+        super().__init__({"credential": Credential(other, 0, 0)})
+        self.data, self.closed = b"", False
+
+    def write(self, data):
+        self.data += data
+
+    def take(self):
+        data, self.data = self.data, b""
+        return data
+
+    def abort(self):
+        self.closed = True
+
+    def is_closing(self):
+        return self.closed
+
+    def get_write_buffer_size(self):
+        return 0
+
+
+class Host:
+    def __init__(self, relay, server):
+        self.status = Status("boot", "boot", f"host{server}", 9000)
+        self.pings, self.heard = True, []
+        self.wire, self.end = Wire(Identity.server(server)), FromAnAgent(relay)
+        self.reader, self.lists = FrameReader(TO_AGENT, 2**20), PeerListReceiver()
+        self.end.connection_made(self.wire)
+        self.say(self.status)
+
+    def say(self, message):
+        self.end.data_received(frame(message, AGENT_PROTOCOL))
+
+    def got(self, kind):
+        self.heard += self.lists.join(self.reader.feed(self.wire.take()))
+        return [message for message in self.heard if isinstance(message, kind)]
+
+
+class Home:
+    def __init__(self, scene, number, site):
+        self.paused, self.commands, self.revoked = False, [], set()
+
+        def propose(command, _):
+            self.commands.append(command)
+            result = scene.loop.create_future()
+            scene.loop.call_soon(lambda: result.set_result(scene.do(command)))
+            return result
+
+        follower, peers = Mock(state=site.state, failure=""), Peers(number, 3, Mock())
+        self.telemetry = LoopTelemetry(follower, peers, Mock())
+        self.sessions = Sessions(
+            number, follower, Mock(propose=propose), self.telemetry, Mock(), float
+        )
+        self.relays = Relays([RelayAddress("here", last_server=2)], peers, self.sessions)
+        self.state, self.ready, self.clock = site.state, True, float
+        self.authenticator = Mock(revocations_learned=0, secret_for=lambda *_: b"secret")
+        self.authenticator.admits = lambda credential, _: credential.identity not in self.revoked
+        self.link, self.uplink = RelayLink(self, self.authenticator), scene.relay.new_link(number)
+        self.down, self.up = Wire(Identity.relay(0)), Wire(Identity.replica(number))
+        self.link.connection_made(self.down)
+        self.uplink.connection_made(self.up)
+
+    def step(self):
+        if self.uplink.is_dead() or self.down.closed:
+            self.uplink.close()
+        if self.paused:
+            return
+        if self.up.closed:
+            self.link.connection_lost(None)
+        self.link.data_received(self.up.take())
+        self.relays.tend()
+        self.sessions.sweep()
+        self.uplink.data_received(self.down.take())
+
+
+class Scene:
+    def __init__(self):
+        self.loop, self.steps = asyncio.get_running_loop(), 0
+        self.loop.time = lambda: 1000 + self.steps * STEP_S
+        self.site, self.relay = Driver(), Relay(0, relays=1, replicas=3)
+        self.homes, self.hosts = [Home(self, n, self.site) for n in range(2)], []
+        self.running = asyncio.create_task(self.relay.run())
+
+    def do(self, command):
+        self.site.do(command)
+        self.changed()
+
+    def changed(self):
+        for home in self.homes:
+            home.sessions.changed(None)
+
+    def holders(self):
+        return [server.replica for server in self.site.state.servers[:3]]
+
+    async def wait(self, seconds):
+        for _ in range(round(seconds / STEP_S)):
+            self.steps += 1
+            for host in self.hosts:
+                if host.pings and self.steps % 40 == 0:
+                    host.say(Ping(self.loop.time(), 0.0))
+            for home in self.homes:
+                home.step()
+            for _ in range(3):
+                await asyncio.sleep(0)
+
+
+def in_a_scene(story):
+    async def play():
+        scene = Scene()
+        await scene.wait(0.5)
+        scene.hosts += [Host(scene.relay, server) for server in range(3)]
+        await scene.wait(5)
+        assert scene.holders() == [FIRST_RELAY] * 3
+        scene.homes[0].commands.clear()
+        await story(scene)
+        assert not scene.running.done()
+
+    return lambda: asyncio.run(play())
+
+
+@in_a_scene
+async def test_a_new_home_costs_no_connection_and_no_entry(scene):
+    scene.homes[0].link.close()
+    scene.site.state.ledger.epoch += 1
+    await scene.wait(10)
+    assert len(scene.homes[1].sessions) == 3
+    assert scene.homes[0].commands == scene.homes[1].commands == []
+    for host in scene.hosts:
+        assert not host.wire.closed
+        assert host.got(NewEpoch) == [NewEpoch(scene.site.state.ledger.epoch)]
+        assert host.got(Pong)[-1].epoch == scene.site.state.ledger.epoch
+
+
+@in_a_scene
+async def test_an_exit_that_a_paused_home_has_swallowed_reaches_the_next(scene):
+    job, host = scene.site.run(JobSpec(("true",), 8), 0), scene.hosts[0]
+    scene.homes[0].paused = True
+    host.say(replace(host.status, tasks=(TaskStatus(job, 1, Exit("exited", 0)),)))
+    await scene.wait(timeouts.OUT_OF_TOUCH_S)
+    assert scene.site.state.jobs[job].state == "succeeded"
+    scene.homes[0].paused = False
+    await scene.wait(2)
+    assert scene.holders() == [FIRST_RELAY] * 3 and not host.wire.closed
+
+
+@in_a_scene
+async def test_a_replica_that_is_behind_is_no_home_until_it_has_caught_up(scene):
+    for home in scene.homes:
+        home.link.close()
+    scene.homes.append(behind := Home(scene, 2, Driver()))
+    await scene.wait(3)
+    assert not behind.link.is_home
+    behind.state.ledger.position = scene.site.state.ledger.position
+    await scene.wait(0.5)
+    assert behind.link.is_home
+
+
+@in_a_scene
+async def test_a_server_that_dies_as_its_relay_moves_becomes_silent(scene):
+    scene.hosts[1].pings = False
+    await scene.wait(3)
+    scene.homes[0].link.close()
+    await scene.wait(AGENT_SILENT_S)
+    assert scene.holders() == [FIRST_RELAY, None, FIRST_RELAY]
+
+
+@in_a_scene
+async def test_of_servers_that_the_log_doubts_only_those_that_speak_come_back(scene):
+    scene.hosts[1].pings = False
+    await scene.wait(2)
+    scene.do(commands.Detached(FIRST_RELAY, (0, 1, 2)))
+    await scene.wait(2.5)
+    assert scene.holders() == [FIRST_RELAY, None, FIRST_RELAY]
+
+
+@in_a_scene
+async def test_a_relay_with_no_home_lets_its_agents_go_and_takes_none(scene):
+    for home in scene.homes:
+        home.paused = True
+    await scene.wait(timeouts.OUT_OF_TOUCH_S + 0.2)
+    assert all(host.wire.closed for host in [*scene.hosts, Host(scene.relay, 0)])
+
+
+@in_a_scene
+async def test_a_relay_that_wakes_passes_on_nothing_that_has_waited(scene):
+    scene.steps += round(timeouts.OUT_OF_TOUCH_S / STEP_S)
+    scene.hosts[0].say(replace(scene.hosts[0].status, problem="long ago"))
+    await scene.wait(1)
+    assert scene.hosts[0].wire.closed and not scene.site.state.servers[0].problem
+
+
+@in_a_scene
+async def test_a_relay_speaks_for_no_other_server_and_for_none_that_is_revoked(scene):
+    stranger, home = Host(scene.relay, 3), scene.homes[0]
+    home.revoked.add(Identity.server(2))
+    home.authenticator.revocations_learned += 1
+    await scene.wait(0.3)
+    assert stranger.wire.closed and not stranger.got(Desired)
+    assert scene.hosts[2].wire.closed and scene.holders() == [FIRST_RELAY, FIRST_RELAY, None]
+
+
+@in_a_scene
+async def test_a_relay_merges_a_wide_jobs_loops_as_a_replica_would(scene):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("hocket.model.peer_lists.MOST_INLINE_PEERS", 1)
+        job = scene.site.run(JobSpec(("train",), 16), 0, 1)
+        scene.changed()
+        await scene.wait(1)
+    assert len(scene.hosts[1].got(Desired)[-1].launches[0].peers) == 2
+    alone = LoopTelemetry(Mock(state=scene.site.state), Mock(), Mock())
+    for first in range(0, 60, 5):
+        for server, host in enumerate(scene.hosts):  # the last has no part in the job
+            compute_ms = 300.0 + 40 * server
+            report = Report(5, compute_ms, 0.0, 400 - compute_ms, 400 - compute_ms, 1e6)
+            loops = (compute_ms,) * 5, (400 - compute_ms,) * 5
+            one = Measurement(job, 1, 1, report, first * 0.4 + compute_ms / 1000, 0, first, *loops)
+            host.say(Telemetry((one,)))
+            alone.from_agent(server, [one])
+    await scene.wait(1)
+    assert alone.straggler(job)[0] == 1
+    for home in scene.homes:
+        assert home.telemetry.tracks[job].loops() == alone.tracks[job].loops()
+        assert home.telemetry.straggler(job) == alone.straggler(job)
+
+
+@in_a_scene
+async def test_an_agent_that_keeps_coming_to_a_replica_is_sent_away_ever_less_often(scene):
+    home, connection, times = scene.homes[1], Mock(), []
+    home.relays._peers.relays = (FIRST_RELAY,)
+    home.sessions.open(0, connection)
+    for second in range(1000):
+        scene.steps += round(1 / STEP_S)
+        home.relays.send_back_strays()
+        if not len(home.sessions):
+            times.append(second)
+            home.sessions.open(0, connection)
+    assert len(times) == 3 and timeouts.RELAY_CALM_S < times[0] < 2 * timeouts.RELAY_CALM_S
+
+
+def test_a_dead_relays_agents_spread_evenly_over_the_others():
+    relays = [RelayAddress(f"relay{n}") for n in range(5)]
+    pairs = Counter(tuple(relays_of(server, relays)) for server in range(2000))
+    assert len(pairs) == 20 and set(pairs.values()) == {100}
+
+
+def test_both_ends_forget_the_same_lists_of_peers():
+    sender, receiver, draws = RecentLists(), RecentLists(), random.Random(0)
+    for _ in range(2000):
+        peers = PeerList(str(draws.randrange(2 * LISTS_KEPT)), 1, draws.choice([b"old", b"new"]))
+        assert receiver.restored(sender.shortened(peers)) == peers
+        assert not sender.shortened(peers).packed
