@@ -127,3 +127,25 @@ def test_the_shim_is_told_if_a_launcher_may_be_only_a_check(folder: Path) -> Non
     assert starts("# srun torchrun check.py\nsrun bash run.sh") is None
     assert starts("srun torchrun check.py\nsrun python lit.py") == "1,2"
     assert starts("srun bash -c 'torchrun check.py && bash run.sh'") == "2,1"
+
+
+@pytest.mark.parametrize(
+    ("command", "fits"),
+    [
+        ("torchrun train.py", True),
+        ("torchrun --nnodes 1:8 train.py", True),
+        ("sh -c 'torchrun --nnodes $GROUP_WORLD_SIZE train.py'", True),
+        ("sh either.sh", True),
+        ("torchrun --nnodes=4 train.py", False),
+        ("torchrun --nnodes 2 train.py", False),
+        ("torchrun --nnodes 3:4 train.py", False),
+        ("sh -c 'cd . && torchrun --nnodes 4 train.py'", False),
+        ("accelerate launch --num_machines 4 train.py", False),
+    ],
+)
+def test_a_launcher_must_fit_every_size_of_a_range(folder: Path, command: str, fits: bool) -> None:
+    if fits:
+        assert fitted(folder, command, 32, min_accelerators=16).one_process_for_each() == "server"
+    else:
+        with pytest.raises(Refused, match="does not fit every size of 16-32"):
+            fitted(folder, command, 32, min_accelerators=16)

@@ -312,3 +312,21 @@ def test_a_second_save_of_a_step_costs_no_checkpoint_and_no_export(tmp_path, cas
     found = sorted(tmp_path.glob("*checkpoint-*"))
     assert [it.name for it in found] == [f"checkpoint-{step}" for step in steps]
     assert all((it / "export/model").exists() for it in found)
+
+
+ONE_ATTEMPT = "if os.environ['HOCKET_ATTEMPT'] == '2': raise SystemExit\n"
+
+
+@both
+def test_a_checkpoint_of_another_size_is_refused(tmp_path, framework):
+    run(tmp_path, script("everyday", framework, ONE_ATTEMPT), [2], ranks=2)
+    job = run(tmp_path, script("everyday", framework))
+    assert not job.steps and "another number of processes" in job.error
+    job = run(tmp_path, script("everyday", framework, "harmless.append('world_size')\n"))
+    assert job.steps and not job.error
+
+
+@both
+def test_a_resizable_job_is_refused_before_it_trains(tmp_path, framework):
+    job = run(tmp_path, script("everyday", framework, "os.environ['HOCKET_RESIZABLE'] = '1'\n"))
+    assert not job.steps and "without --resizable" in job.error

@@ -44,3 +44,12 @@ def in_segments(spec: JobSpec, cluster: Cluster, random: Random) -> JobSpec:
         return spec
     accelerators = segments * segment * pool.accelerators_per_server
     return replace(spec, accelerators=accelerators, segment=segment)
+
+
+def with_a_range(spec: JobSpec, cluster: Cluster, random: Random) -> JobSpec:
+    """Most gangs may then start with as few as half of their segments."""
+    step = cluster.pool(spec.pool).accelerators_per_server * spec.segment
+    if not 0 < 2 * step <= spec.accelerators or random.random() < 0.25:
+        return spec
+    least = spec.accelerators - step * random.randint(1, spec.accelerators // step // 2)
+    return replace(spec, min_accelerators=least, resizable=random.random() < 0.5)

@@ -32,7 +32,7 @@ def job(lines: str, body: str = "srun train") -> JobSpec:
         ("--gres=gpu", 1, "1"),
         ("--gres gpu:3 -n 6", 3, "6"),
         ("-N2 --gres=gpu:8 --ntasks-per-node=8", 16, "8(x2)"),
-        ("--nodes=3-5 --gpus-per-node=h100:2", 24, "1(x3)"),
+        ("--nodes=3-5 --gpus-per-node=h100:2", 40, "1(x5)"),
         ("--gpus=32", 32, "1(x4)"),
         ("--ntasks=16 --gpus-per-task=1", 16, "8(x2)"),
         ("--ntasks=12 --tasks-per-node=4 --gpus-per-task=2", 24, "4(x3)"),

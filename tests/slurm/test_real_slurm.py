@@ -38,6 +38,10 @@ LINES = r"""
 -J b\#c
 -N2 -n9 --ntasks-per-node=4
 -N1 -n100
+-N2-4 --ntasks-per-node=2 --gres=gpu:2
+-N2-4 --use-min-nodes --gres=gpu:8
+-N1-4 -G12
+-N1-4 -n12 --gpus-per-task=1
 -G16 -n1
 --mem=1G --mem-per-cpu=1G
 --nodes = 2

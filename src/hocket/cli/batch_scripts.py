@@ -45,6 +45,8 @@ def script_fields(given: dict[str, Any], site: Path | None) -> dict[str, Any]:
     options = options_of(script, {})
     if "accelerators" in given:
         options = resized(options, given["accelerators"])
+    if given.get("min_accelerators") and "ntasks" in options:
+        raise HocketError("with a range of sizes, use --ntasks-per-node in place of --ntasks")
     options |= {name: given[field] for field, name in _SLURM_NAMES.items() if field in given}
     with Client.for_site(site) as client:
         fields = job_fields(script, command, options, client.cluster().pools, note)

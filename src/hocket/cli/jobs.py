@@ -14,7 +14,7 @@ from hocket.cli.log_pages import print_failure, print_log, read_tail
 from hocket.cli.options import ByName, ByState, ByTenant, ByUser, JobId, SiteFolder
 from hocket.cli.output import AsJson, coloured, note, print_fields, print_json, print_table, say
 from hocket.client import Client
-from hocket.model import words
+from hocket.model import size_range, words
 from hocket.model.api import FINISHED, JobDetail, JobQuery, JobSummary
 from hocket.model.dates import parse_period
 from hocket.model.errors import HocketError
@@ -166,8 +166,15 @@ def _row(job: JobSummary, start_s: float | None) -> list[object]:
     remark = job.reason or ("takes turns" if job.timed and job.state == "running" else "")
     estimate = f"estimated start in {words.roughly(start_s - time.time())}" if start_s else ""
     remark = "; ".join(filter(None, [_elements(job), remark, estimate]))
-    asks_for = job.pool, job.accelerators, job.priority
+    asks_for = job.pool, _size(job), job.priority
     return [job.job, job.name, job.user, _state(job), *asks_for, time_taken(job), remark]
+
+
+def _size(job: JobSummary) -> int | str:
+    """What it has, or the range with which it may start."""
+    if job.fewest_servers:
+        return f"{job.fewest_accelerators}-{job.accelerators}"
+    return job.accelerators
 
 
 def _elements(job: JobSummary) -> str:
@@ -184,6 +191,8 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
     when = "after" if job.state in FINISHED else "for"
     each = spec.one_process_for_each()
     processes = "and its command runs once" if each == "job" else f"one process for each {each}"
+    has_range = size_range.has_range(spec)
+    scale = job.accelerators / spec.accelerators if has_range else 1
     silent = [task.server_name for task in job.tasks if task.silent]
     return {
         "Job": f"{job.job} ({job.name})" if job.name else job.job,
@@ -208,13 +217,14 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "Reservation": spec.reservation,
         "Excludes": spec.exclude,
         "Segment": spec.segment > 1 and f"{spec.segment} servers in one rack",
-        "Accelerators": f"{spec.accelerators}, {processes}",
+        "Accelerators": f"{_size(job) if has_range else spec.accelerators}, {processes}",
+        "Range": has_range and size_range.as_text(spec) + ", resizable" * spec.resizable,
         "Reserves": job.accelerators > spec.accelerators
         and f"{job.accelerators} accelerators, for their cores or memory",
         "Per server": words.resources(job.cores, job.memory_gib),
         "Image": spec.image,
         "Time limit": spec.time_limit_s
-        and words.duration(spec.time_limit_s) + ", then requeued" * spec.requeue_at_limit,
+        and words.duration(spec.time_limit_s / scale) + ", then requeued" * spec.requeue_at_limit,
         "Servers": words.listing([task.server_name for task in job.tasks], most=12),
         "Keeps": job.keeps and job.keeps.in_words,
         "Silent": words.listing(silent),

@@ -4,7 +4,7 @@ An agent sees only the command. The submitter can also read the files, as their 
 """
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -12,6 +12,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from hocket.client.errors import Refused
+from hocket.model import size_range
 from hocket.model.launchers import (
     MPIRUN_VARIABLE,
     SEPARATE_VARIABLE,
@@ -53,6 +54,8 @@ def fit_to_launchers(spec: JobSpec, accelerators_per_server: Callable[[], int]) 
             "" if name.endswith(".py") or "\0" in text or _OTHER_INTERPRETER.match(text) else text
         )
 
+    if size_range.has_range(spec) and spec.whole_env.get(SEPARATE_VARIABLE) != "1":
+        _check_range(spec, _launchers(spec, read_shell_script), accelerators_per_server())
     if _sorts_its_servers(spec, read_shell_script):
         spec = replace(spec, sorted_ranks=True)
     if max(starts := _count_starts(spec, read_shell_script)) > 1:
@@ -74,10 +77,15 @@ def fit_to_launchers(spec: JobSpec, accelerators_per_server: Callable[[], int]) 
     return replace(spec, process_per="server", env={"LOCAL_RANK": "0"} | spec.env)
 
 
+def _launchers(spec: JobSpec, read_shell_script: ReadScript) -> Sequence[Launcher]:
+    command = ("sh", "-c", spec.batch.script) if spec.batch else spec.command
+    return find_launchers(command, read_shell_script)
+
+
 def _count_starts(spec: JobSpec, read_shell_script: ReadScript) -> tuple[int, int]:
     """Its launchers, and its steps. Any but the last may be a check that each server runs alone."""
     script = spec.batch.script if spec.batch else ""
-    launchers = find_launchers(("sh", "-c", script) if script else spec.command, read_shell_script)
+    launchers = _launchers(spec, read_shell_script)
     return len(launchers), len(_STARTS_A_STEP.findall(_COMMENT.sub("", script)))
 
 
@@ -86,6 +94,20 @@ def _sorts_its_servers(spec: JobSpec, read_shell_script: ReadScript) -> bool:
     text = " ".join([*spec.command, *spec.whole_env, spec.batch.script if spec.batch else ""])
     names = [word for word in re.findall(r"[\w./-]+", text) if word.endswith(".sh")]
     return any(map(_SORTS_SERVERS.search, [text, *map(read_shell_script, names[:MOST_SCRIPTS])]))
+
+
+def _check_range(spec: JobSpec, launchers: Sequence[Launcher], width: int) -> None:
+    """Also in a script, but for a launcher of one server, which it may run on purpose."""
+    least, most = (-(-(each or 0) // width) for each in (spec.min_accelerators, spec.accelerators))
+    for launcher in launchers:
+        low, high, option = launcher.allowed_servers() or (least, most, "")
+        if (least < low or most > high) and (high > 1 or launcher.is_direct):
+            cure = "use torchrun in its place" if launcher.kind == "deepspeed" else "leave it out"
+            raise Refused(
+                "impossible",
+                f"{launcher.kind} {option} does not fit every size of {size_range.as_text(spec)} "
+                f"accelerators; {'give it $SLURM_NNODES' if spec.batch else cure}",
+            )
 
 
 def _check_servers(

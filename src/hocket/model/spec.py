@@ -146,10 +146,14 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     login_digest: Line = ""  # set by the client; stands for `login_env` when a key is sent again
     sorted_ranks: bool = False  # it numbers its servers by name, so Hocket plans for that order
     segment: Count = 1  # each run of this many servers, in rank order, must lie in one rack
-    min_accelerators: Count | None = None  # any attempt may have so few; see `size_range`
+    min_accelerators: Count | None = None  # it may start with so few; see `size_range`
     size_step: Count | None = None  # accelerators between two sizes; none: a server, or a replica
     servers: Count = 1  # of a job with no accelerators; another's follow from those
     reservation: Name | None = None  # it runs only on that one's servers, while that lasts
+    # With this a job that began small can grow at a stop, and one that lost a server can shrink. It
+    # is off because a place in the data that was saved as a step is wrong at another size. Turn it
+    # on if the job counts samples. See journal/a-range-of-sizes.md.
+    resizable: bool = False  # or else it keeps the size at which it first ran
 
     def __post_init__(self) -> None:
         """Only what is quick, since it runs whenever a spec is decoded or changed."""
@@ -167,8 +171,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
             raise ValueError("to be requeued at its time limit, a job must have one")
         if (self.min_accelerators or 0) > self.accelerators:
             raise ValueError("a range of sizes goes from the fewest accelerators to the most")
-        if self.size_step and not self.min_accelerators:
-            raise ValueError("only a range of sizes has a step")
+        if (self.size_step or self.resizable) and not self.min_accelerators:
+            raise ValueError("only a job with a range of sizes has a step, or is resizable")
         if self.mesh is not None and self.pattern:
             raise ValueError("give a mesh or a pattern, but not both")
         if self.image and _SPLITS_A_MOUNT.search(self.workdir or ""):

@@ -94,7 +94,9 @@ class Scheduler:
         spec = JobSpec(("simulated",), request.accelerators, tenant=request.tenant, restarts=1)
         spec = replace(spec, segment=request.segment)
         if fewest := request.min_accelerators:
-            spec = replace(spec, min_accelerators=fewest, size_step=request.size_step)
+            spec = replace(
+                spec, min_accelerators=fewest, size_step=request.size_step, resizable=True
+            )
         if request.stoppable:
             spec = replace(spec, stoppable=True, checkpoint="/simulated")
         state.ledger.accounts.setdefault(user, Account()).spent.setdefault(spec.tenant, Spent())

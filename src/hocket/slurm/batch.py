@@ -14,10 +14,11 @@ from hocket.client.logins import login_variables
 from hocket.model.errors import HocketError
 from hocket.model.pool import Pool
 from hocket.model.spec import MOST_PRIORITY, JobSpec, to_spec
-from hocket.slurm.allocation import Allocation, allocate, variables_of
+from hocket.slurm.allocation import Allocation, variables_of
 from hocket.slurm.commands import SBATCH
 from hocket.slurm.early_checks import check_steps
 from hocket.slurm.environment import exported, job_named, umask_variable
+from hocket.slurm.node_ranges import allocate_range
 from hocket.slurm.options import Options, number, time_limit_s
 from hocket.slurm.script import check_text, options_of, read_script
 from hocket.slurm.shape import GPU_OPTIONS, gpu_counts, gpu_type
@@ -84,19 +85,21 @@ def job_fields(
 def allocation_fields(
     command: Sequence[str], options: Options, pools: Sequence[Pool], tell: Tell
 ) -> tuple[dict[str, Any], Allocation]:
-    """Those fields that `sbatch` shares with `salloc`."""
+    """Those fields that `sbatch` shares with `salloc`, and what the job is sure to get."""
     SBATCH.check_together(options)
     pool = _pool(options, pools)
-    allocation = allocate(options, pool)
+    allocation, fewest_nodes, size_range = allocate_range(options, pool)
     for note in SBATCH.notes(options):
         tell(note)
     if len(allocation.gpus) > 1 and sum(allocation.gpus) < (held := allocation.accelerators):
-        tell(f"A job of several servers takes whole ones, so it holds {held} accelerators.")
+        holds = f"holds {'up to ' * bool(size_range)}{held} accelerators"
+        tell(f"A job of several servers takes whole ones, so it {holds}.")
     variables = exported(options.get("export", "ALL"), login_variables())
     fields = {
         **{field: options[name] for name, field in _AS_THEY_ARE.items() if options.get(name)},
         "accelerators": allocation.accelerators,
         "servers": 1 if allocation.accelerators else len(allocation.tasks),
+        **size_range,
         "cores": allocation.cores,
         "memory_gib": allocation.memory_gib,
         "command": list(command),
@@ -115,7 +118,7 @@ def allocation_fields(
         fields["segment"] = segment
     if dependency := options.get("dependency"):
         fields["dependency"] = re.sub(r"[0-9_]+", lambda job: job_named(job[0]), dependency)
-    return fields, allocation
+    return fields, allocation._replace(tasks=allocation.tasks[:fewest_nodes])
 
 
 def _pool(options: Options, pools: Sequence[Pool]) -> Pool:

@@ -31,7 +31,7 @@ _FIELDS: dict[str, Callable[[JobSummary], object]] = {
     "Reason": words.reason,
     "ExitCode": lambda job: f"{job.exit_code or 0}:0",
     "NodeList": lambda job: job.nodes or "None assigned",
-    "NNodes": lambda job: job.servers,
+    "NNodes": lambda job: job.fewest_servers or job.servers,
     "ReqTRES": words.resources,
     "AllocTRES": lambda job: words.resources(job) if words.started_s(job) else "",
     "Submit": lambda job: words.date(job.submitted_s),

@@ -2,12 +2,12 @@
 
 import re
 from collections.abc import Sequence
-from itertools import groupby
+from itertools import groupby, pairwise
 from math import ceil
 from typing import NamedTuple
 
 from hocket.model.errors import HocketError
-from hocket.slurm.options import Options, number
+from hocket.slurm.options import Options, cannot_honour, number
 
 GPU_OPTIONS = "gres", "gpus-per-node", "gpus", "gpus-per-task"
 MOST_TASKS_ON_A_NODE = 256
@@ -17,6 +17,12 @@ MOST_NODES = 100_000
 class Shape(NamedTuple):
     tasks: list[int]  # on each node
     gpus: int  # on each node; 0 if none were asked for
+
+
+class NodeRange(NamedTuple):
+    least: int
+    most: int
+    step: int = 1
 
 
 class GpuCounts(NamedTuple):
@@ -65,14 +71,24 @@ def evenly(total: int, nodes: int) -> list[int]:
     return [each + (node < spare) for node in range(nodes)]
 
 
-def node_range(options: Options) -> tuple[int, int] | None:
-    """The fewest and the most nodes that --nodes allows."""
-    if "nodes" not in options:
+def node_range(options: Options) -> NodeRange | None:
+    """The nodes that --nodes allows: 4, 2-8, 2-8:2, or a list in equal steps such as 2,4,6."""
+    if (text := options.get("nodes")) is None:
         return None
-    ends = [number({"nodes": end}, "nodes") or 1 for end in options["nodes"].split("-", 1)]
-    if ends[-1] < ends[0]:
-        raise HocketError(f"--nodes={options['nodes']} is not a range such as 2-4")
-    return ends[0], ends[-1]
+    is_list = "," in text
+    parts = text.split(",") if is_list else text.split("-", 1)
+    if len(parts) == 2 and not is_list:
+        parts[1:] = parts[1].split(":", 1)
+    counts = [number({"nodes": part}, "nodes") or 1 for part in parts]
+    if is_list:
+        counts = sorted(set(counts))
+        if len(steps := {b - a for a, b in pairwise(counts)}) > 1:
+            raise cannot_honour(f"--nodes={text}", "sizes must rise in equal steps, as in 2-8:2")
+        return NodeRange(counts[0], counts[-1], *steps)
+    least, most, step = NodeRange(counts[0], *counts[1:] or counts)
+    if most < least:
+        raise HocketError(f"--nodes={text} is not a range such as 2-4")
+    return NodeRange(least, most - (most - least) % step, step)
 
 
 def gpu_counts(options: Options) -> GpuCounts:

@@ -58,6 +58,7 @@ def _job(job: JobDetail, row: str) -> Record:
         if index is None
         else {"ArrayJobId": array, "ArrayTaskId": row.partition("_")[2].strip("[]")}
     )
+    nodes = f"{job.fewest_servers}-{job.servers}" if job.fewest_servers else job.servers
     host = hostlist.expand(job.nodes)[0] if job.nodes else ""
 
     def file(pattern: str | None) -> str:
@@ -80,7 +81,7 @@ def _job(job: JobDetail, row: str) -> Record:
         {"Reservation": spec.reservation} if spec.reservation else {},
         {"NodeList": job.nodes or "(null)"},
         {"BatchHost": host} if host else {},
-        {"NumNodes": job.servers, "NumCPUs": job.cores * job.servers},
+        {"NumNodes": nodes, "NumCPUs": job.cores * job.servers},
         {"SegmentSize": spec.segment} if spec.segment > 1 else {},
         {"ReqTRES": words.resources(job), "AllocTRES": words.resources(job) if host else "(null)"},
         {"Command": " ".join(spec.command)},

@@ -109,7 +109,7 @@ def _fields(estimates: Mapping[str, float]) -> list[Field[JobSummary]]:
         Field("N", "NodeList", "NODELIST", lambda job: job.nodes),
         Field("B", "BatchHost", "EXEC_HOST", first_node),
         Field("Y", "SchedNodes", "SCHEDNODES", lambda job: "(null)"),
-        Field("D", "NumNodes", "NODES", lambda job: job.servers),
+        Field("D", "NumNodes", "NODES", lambda job: job.fewest_servers or job.servers),
         Field("b", "tres-per-node", "TRES_PER_NODE", _gpus_per_node),
         Field("", "tres-alloc", "TRES_ALLOC", words.resources),
         Field("p", "Priority", "PRIORITY", lambda job: job.priority),

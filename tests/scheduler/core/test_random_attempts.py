@@ -24,6 +24,7 @@ from tests.scheduler.core.driver import Driver
 from tests.scheduler.core.test_digest import digest
 from tests.scheduler.core.test_outcome import EXITS
 from tests.scheduler.invariants import loaded
+from tests.scheduler.pooled_jobs import with_a_range
 from tests.scheduler.stored_logs import SERVERS, Meddler
 
 SAVE_LIMIT_S = 5.0
@@ -88,6 +89,18 @@ class GangMeddler(Meddler):
         )
 
 
+class RangeMeddler(GangMeddler):
+    def _submit(self):
+        submit, cluster = super()._submit(), self._site.state.ledger.cluster
+        return replace(submit, spec=with_a_range(submit.spec, cluster, self._random))
+
+    def _start(self):
+        start = (decided := super()._start()).decision
+        servers = start.placement.servers[self._random.choice([0, 1, 1, 2]) :]
+        placement = replace(start.placement, servers=servers)
+        return replace(decided, decision=replace(start, placement=placement))
+
+
 def launches(state):
     """But for what servers are told of only when they ask, or as a task starts."""
     unsaid = {"lost_peers": (), "taken_ports": (), "size": None}
@@ -98,9 +111,10 @@ def launches(state):
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_any_news_of_attempts_applies_alike_everywhere(seed):
+@pytest.mark.parametrize("kind", [GangMeddler, RangeMeddler])
+def test_any_news_of_attempts_applies_alike_everywhere(kind, seed):
     site = Driver(replace(Cluster.regular(2, SERVERS // 2), min_run_s=0.0))
-    state, meddler, watchdog = site.state, GangMeddler(site, seed), Watchdog()
+    state, meddler, watchdog = site.state, kind(site, seed), Watchdog()
     for _ in range(20):
         twin = loaded(snapshot.encode(state))
         for count in [1, 1, 2] * 10:

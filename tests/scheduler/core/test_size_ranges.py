@@ -94,7 +94,7 @@ def test_quota_and_usage_count_the_size_that_it_has(site):
 
 
 def test_the_limit_grows_as_it_shrinks_and_time_is_charged_at_scale(site):
-    job = site.run(STOPPABLE, 0, 1)
+    job = site.run(replace(STOPPABLE, resizable=True), 0, 1)
     running = told(site, JobAdopted)
     assert (running.accelerators, running.mesh[0].size) == (16, 2)
     assert limit_s(site) == running.time_limit_s == 20_000
@@ -118,3 +118,23 @@ def test_after_a_hardware_fault_it_keeps_its_servers_and_its_size(site):
     site.wait(60)
     site.place(job, 0, 2)
     assert limit_s(site) == 20_000 - 2000
+
+
+def test_it_keeps_the_size_at_which_it_ran_unless_it_is_resizable(site):
+    job = site.run(STOPPABLE, 0, 1)
+    site.requeue(job)
+    for server in 0, 1:
+        site.report(server, job, SAVED)
+    queued = told(site, JobQueued)
+    assert (list(queued.sizes), queued.mesh[0].size, queued.time_limit_s) == ([16], 2, 20_000)
+    site.place(job, 0, 1, 2, 3)
+    assert site.state_of(job) == "queued"
+    site.place(job, 2, 3)
+    assert site.state_of(job) == "starting"
+
+
+def test_an_attempt_that_never_ran_fixes_no_size(site):
+    job = site.submit(RANGE)
+    site.place(job, 0, 1, 2, 3)
+    site.fence(3)
+    assert list(told(site, JobQueued).sizes) == [32, 24, 16]

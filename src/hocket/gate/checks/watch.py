@@ -1,6 +1,7 @@
 """Watches one training, and says why a later attempt could not resume it exactly."""
 
 import decimal
+import os
 import re
 import sys
 from collections.abc import Callable, Collection, Iterable
@@ -43,6 +44,11 @@ class Watch:
     def __init__(self, names: Names, model: Any, checkpoint: str, saved: dict[str, Any]) -> None:
         """`saved` is the `state` in the checkpoint that this attempt has loaded, or empty."""
         self.harmless = {*names.harmless, *names.trusted}
+        if os.environ.get("HOCKET_RESIZABLE") and "world_size" not in self.harmless:
+            raise ValueError(
+                "SaveOnSignal finds its place in the data only at the size at which it saved. "
+                "Submit the job without --resizable, so that it keeps its first size"
+            )
         self.model, self._names, self._checkpoint = model, names, checkpoint
         self.snapshot = Snapshot({*self.harmless, *names.keep}, saved.get("clocks", ()))
         self.optimizers: list[Any] = []
@@ -119,6 +125,14 @@ class Watch:
                     f"{name} has other rows than when {self._checkpoint} was saved. Seed the split "
                     "and start again, or go on with these rows by passing harmless=['data']"
                 )
+
+    def refuse_another_size(self, saved: dict[str, Any]) -> None:
+        """The frameworks save their place as a count of each process's batches."""
+        if saved.get("is_of_another_size") and "world_size" not in self.harmless:
+            raise ValueError(
+                f"{self._checkpoint} was saved by another number of processes, so samples would "
+                "be skipped or repeated. Resume at that size, or pass harmless=['world_size']"
+            )
 
     def refuse(self, names: Iterable[str]) -> None:
         if unsaved := sorted(self._without_harmless(dict.fromkeys(names, CHANGED))):
@@ -246,3 +260,8 @@ def _settings() -> Parts:
         "decimal.context": (context := decimal.getcontext()).prec,
         "decimal.rounding": context.rounding,
     }
+
+
+def of_another_size(first: dict[str, Any]) -> dict[str, Any]:
+    """After a change in the number of ranks, each takes the first's state, and compares no data."""
+    return first | {"token": None, "rows": {}, "is_of_another_size": True}

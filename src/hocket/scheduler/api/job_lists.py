@@ -210,6 +210,8 @@ def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
     servers = job.placement.servers if with_nodes and job.state not in api.PENDING else ()
     names = [state.servers[number].address or state.server_name(number) for number in servers]
     whole = state.jobs.get(split_id(job.id)[0], job) if job.state == "held" else job  # its array
+    is_open = job.state in api.PENDING and not job.keeps_until_s
+    sizes = job.sizes(state.ledger.cluster) if is_open else ()
     return api.JobSummary(
         job=job.id,
         key=job.key,
@@ -232,6 +234,7 @@ def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
         array=counts,
         servers=pool.servers_for(job.accelerators) if job.accelerators else job.spec.servers,
         cpu_cores=job.cores,
+        fewest_servers=pool.servers_for(sizes[-1]) if len(sizes) > 1 else 0,
         time_limit_s=job.time_left_s,
         first_s=first_s and state.ledger.date_of(first_s),
         holds=job.holds or whole.holds,

@@ -210,8 +210,10 @@ async def log(call: Call[api.LogQuery]) -> api.LogPage:
     job, query, state = await call.single_job(), call.input, call.replica.state
     attempt = job.attempt if query.attempt is None else query.attempt
     pool = state.ledger.cluster.pool(job.spec.pool)
-    node_rank, rank = _log_of(job, query, job.spec.servers_of(pool.accelerators_per_server))
-    if (servers := servers_of(job, attempt)) is None:
+    servers, most = servers_of(job, attempt), job.spec.servers_of(pool.accelerators_per_server)
+    slots = job.spec.accelerators // most
+    node_rank, rank = _log_of(job, query, len(servers or ()) or most, slots)
+    if servers is None:
         if query.attempt:
             raise Refused("not_found", f"no log is known of attempt {attempt} of job {job.id}")
         return api.LogPage(attempt, b"", 0, 0, 0, complete=job.is_finished)
@@ -246,7 +248,7 @@ async def _fetch(replica: Replica, number: int, read: ReadLog) -> LogChunk:
     return chunk
 
 
-def _log_of(job: Job, query: api.LogQuery, servers: int) -> tuple[int, int | None]:
+def _log_of(job: Job, query: api.LogQuery, servers: int, slots: int) -> tuple[int, int | None]:
     """The node rank of the server that has the log, and a rank if it is one of several there."""
     if query.rank is None:
         if query.node_rank >= servers:
@@ -254,7 +256,7 @@ def _log_of(job: Job, query: api.LogQuery, servers: int) -> tuple[int, int | Non
         return query.node_rank, None
     if query.node_rank:
         raise Refused("malformed", "give a rank or a node rank, but not both")
-    each = job.spec.processes_on_a_server(job.spec.accelerators // servers)
+    each = job.spec.processes_on_a_server(slots)
     if query.rank >= each * servers:
         raise Refused("not_found", f"job {job.id} has ranks 0 to {each * servers - 1}")
     return query.rank // each, query.rank if each > 1 else None

@@ -13,6 +13,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.detours import links_of
 from hocket.model.flows import seen_link_shares
 from hocket.model.job import Outflows
+from hocket.model.mesh import with_fewer_replicas
 from hocket.model.plan import Turns
 from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.core.state.job import Job
@@ -94,8 +95,9 @@ class LinkLoads:
         loads: dict[int, list[Load]] = defaultdict(list)
         for job, outflows in jobs:
             key = job.id, job.version, outflows
+            mesh = with_fewer_replicas(job.mesh(cluster), job.scale)
             shares = self._shares[key] = known.get(key) or seen_link_shares(
-                cluster, job.placement.servers, job.mesh(cluster), job.plan.pins, outflows
+                cluster, job.placement.servers, mesh, job.plan.pins, outflows
             )
             for number, share in shares.items():
                 loads[number].append(Load(job, share * job.profile.gbps if job.profile else 0.0))

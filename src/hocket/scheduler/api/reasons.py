@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
-from hocket.model import words
+from hocket.model import size_range, words
 from hocket.model.api import FINISHED, JobDetail, ServerState, Why
 from hocket.model.arrays import id_order
 from hocket.model.planning import Policy, Running, Source, Waiting
@@ -65,6 +65,7 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
         if job.state == "starting" or any(task.silent for task in job.tasks):
             yield _awaited(job)
     yield from _spare_slots(job)
+    yield from _size(job)
     if why.measured_loss is not None:
         lost = words.percent(why.measured_loss)
         yield (
@@ -96,8 +97,23 @@ def _slowdowns(why: Why) -> Iterator[str]:
 
 
 def _spare_slots(job: JobDetail) -> Iterator[str]:
-    if (spare := job.accelerators - job.spec.accelerators) and job.state not in FINISHED:
+    if (spare := job.accelerators - job.spec.accelerators) > 0 and job.state not in FINISHED:
         yield words.spare_slots(job.job, job.spec.accelerators, spare)
+
+
+def _size(job: JobDetail) -> Iterator[str]:
+    if not size_range.has_range(spec := job.spec) or job.state in FINISHED:
+        return
+    sizes = size_range.as_text(spec)
+    if job.fewest_servers:
+        yield f"It may start with {sizes} accelerators. With fewer, its time limit is longer."
+        return
+    later = (
+        "A later attempt may have another."
+        if spec.resizable
+        else "It keeps that size, since it was not submitted as --resizable."
+    )
+    yield f"Its size is {job.accelerators} accelerators, of the range {sizes}. {later}"
 
 
 def _backoff(job: JobDetail) -> str:
@@ -204,7 +220,7 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
     opening = f"Job {job.job} was submitted {age} ago, and waits"
     if not job.accelerators and isinstance(explanation, Waiting) and explanation.reason != "new":
         return f"{opening} {cpu_reasons.waiting(job, explanation)}"
-    needs = words.count(job.accelerators, "accelerator")
+    needs = words.count(least := job.fewest_accelerators, "accelerator")
     if name := job.awaits_reservation:
         verb = "begin" if name == job.reservation else "end"
         return f"{opening} for {name}, in the calendar, to {verb}."
@@ -216,7 +232,7 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
                 if job.spec.exclude or explanation.too_small or explanation.closed
                 else "in pieces"
             )
-            spread = f", but {how} that it cannot use" if free >= job.accelerators else ""
+            spread = f", but {how} that it cannot use" if free >= least else ""
             where = "its pool" if cluster.has_pools else "the cluster"
             return f"{opening} for room. It needs {needs}, and {where} has {free:,} free{spread}."
         case Waiting("stops"):
@@ -239,7 +255,7 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
                 f"lose time worth an estimated {words.percent(loss or 0)} of the job's own. "
                 f"It stops being choosy {when}."
             )
-        case Waiting("quota") if job.accelerators > cluster.quotas.get(job.tenant, math.inf):
+        case Waiting("quota") if least > cluster.quotas.get(job.tenant, math.inf):
             return (
                 f"{opening} because it needs {needs}, and the tenant {job.tenant} may hold only "
                 f"{cluster.quotas[job.tenant]:,}. It cannot start until an operator raises that."

@@ -161,7 +161,7 @@ class Pools:
         """By tenant, the foremost waiting jobs that its quota could hold, in order."""
         claims = defaultdict[str, list[Request]](list)
         for request in pool.planner.in_order(now_s) if self._quotas else ():
-            is_small_enough = request.sizes[-1] <= self._quotas.get(request.tenant, 0)
+            is_small_enough = request.fewest <= self._quotas.get(request.tenant, 0)
             if is_small_enough and pool.planner.claims_quota(request):
                 claims[request.tenant].append(request)
         return claims
@@ -183,8 +183,7 @@ class Pools:
         left, granted = self._unheld(), Counter[str]()
         for tenant in {tenant for own in claims.values() for tenant in own}:
             for request in self._counted_in(pool, [own.get(tenant, []) for own in claims.values()]):
-                sizes = request.sizes
-                size = next((each for each in sizes if each <= left[tenant]), sizes[-1])
+                size = request.up_to(left[tenant]).accelerators
                 left[tenant] -= size
                 if left[tenant] < 0:
                     break

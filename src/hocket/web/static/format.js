@@ -5,6 +5,10 @@ export const number = (value, digits = 0) =>
 
 export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
 
+export const size = (job) => (job.fewest_servers
+  ? `${number(job.accelerators * job.fewest_servers / job.servers)}–${number(job.accelerators)}`
+  : number(job.accelerators));
+
 export const percent = (share, digits = 1) => `${(100 * share).toFixed(digits)}%`;
 
 export const ms = (value) => `${number(value, Math.abs(value) < 10 ? 1 : 0)} ms`;

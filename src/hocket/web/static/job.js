@@ -53,7 +53,7 @@ function jobFacts(job, explanation) {
     Pool: job.pool !== "default" && job.pool,
     Excludes: spec.exclude,
     Segment: spec.segment && `${spec.segment} servers in one rack`,
-    Accelerators: format.number(job.accelerators),
+    Accelerators: format.size(job),
     "Per server": [job.cores && format.count(job.cores, "core"),
       job.memory_gib && `${job.memory_gib.toLocaleString("en")} GiB`].filter(Boolean).join(" and "),
     Image: spec.image,

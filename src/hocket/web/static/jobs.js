@@ -61,7 +61,7 @@ export function jobTable(jobs, owners = { User: (job) => job.user }, moreColumns
     ...owners,
     State: (job) => jobBadge(job),
     ...poolColumn(jobs),
-    "Accelerators#": (job) => format.number(job.accelerators),
+    "Accelerators#": (job) => format.size(job),
     "Priority#": (job) => job.priority,
     "Time#": jobTime,
     ...moreColumns,

@@ -5,7 +5,7 @@ A server is silent while its `replica` is None. `model.messages` has the theory.
 
 from msgspec.structs import replace
 
-from hocket.model import words
+from hocket.model import size_range, words
 from hocket.model.api import Done
 from hocket.model.arrays import split_id
 from hocket.model.messages import MAX_LOST_PEERS, Desired, Exit, Launch, Status, TaskStatus
@@ -90,6 +90,8 @@ def _launch(state: State, task: Task) -> Launch:
     job, cluster = state.jobs[task.job], state.ledger.cluster
     steered = cluster.routing == "probed"
     spec = elements.spec_to_run(state, job)
+    if job.scale < 1:
+        spec = size_range.at_size(spec, job.accelerators)
     if job.time_left_s != spec.time_limit_s:
         spec = replace(spec, time_limit_s=job.time_left_s)
     attempt, row, orders = job.latest, state.row_of(task), orders_of(job)

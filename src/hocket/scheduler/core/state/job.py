@@ -119,12 +119,20 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def scale(self) -> float:
-        """That of its latest attempt, unless it waits for a new place."""
+        """That of its latest attempt, unless it waits for a new place and may have any size."""
         is_waiting = self.state in ("queued", "held") and not self.keeps_until_s
-        return 1.0 if is_waiting else self.latest.scale
+        return 1.0 if is_waiting and not self.keeps_its_size else self.latest.scale
+
+    @property
+    def keeps_its_size(self) -> bool:
+        """Whether an attempt may have saved something that holds only at its size."""
+        never_ran = self.latest.withdrawn + (self.stop_cause == "withdrawal")
+        return self.latest.number > never_ran and not self.spec.resizable
 
     def sizes(self, cluster: Cluster) -> range:
         """The accelerators that its next attempt may reserve, the most first."""
+        if self.keeps_its_size:
+            return size_range.only(self.accelerators)
         if size_range.has_range(spec := self.spec):
             with suppress(ValueError):  # servers have changed in size
                 return size_range.sizes_of(spec, cluster.pool(spec.pool).accelerators_per_server)

@@ -59,8 +59,10 @@ def with_new_requests(state: State, names: Iterable[str]) -> list[Fact]:
 def _request(job: Job, ledger: Ledger) -> Request:
     stoppable = ledger.planner_may_stop(job)
     request = replace(job.request, stoppable=stoppable, mesh=job.mesh(ledger.cluster))
-    if len(sizes := job.sizes(ledger.cluster)) == 1:
+    if not job.spec.min_accelerators:
         return request
+    if len(sizes := job.sizes(ledger.cluster)) == 1:
+        return replace(request.at_size(sizes[0]), asked=0, asked_mesh=())
     return replace(request, min_accelerators=sizes[-1], size_step=-sizes.step)
 
 
