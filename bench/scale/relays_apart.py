@@ -21,12 +21,13 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import uvloop
+from msgspec.structs import replace
 
 from bench.scale import relays
-from bench.scale.abusive_clients import SLEEPER
 from bench.scale.records import FLUSH_S
 from bench.scale.replicas import Replicas
 from bench.scale.rig import Rig, make_site, say, use_all_files
+from bench.scale.traffic import USERS
 from bench.scale.users import Users
 from bench.scale.verdict import violations
 from hocket.lab.reaper import Reaper
@@ -38,6 +39,7 @@ SITE_PORT, RECORDS_PORT, FIRST_RELAY_PORT = 7458, 7459, 7466
 REPLICAS = 3
 RELAYS_A_MACHINE = 6
 LOOK_S = 2.0
+MARK = "site-is-full"
 
 
 def _relay_machines(options: argparse.Namespace) -> range:
@@ -60,7 +62,8 @@ async def _users(options: argparse.Namespace, folder: Path, reaper: Reaper) -> o
         others.append(writer)
 
     async def take_records(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with (folder / f"{next(numbers)}.records").open("wb", buffering=0) as file:
+        path = folder / f"{next(numbers)}.records"
+        with path.open("wb", buffering=0) as file, suppress(asyncio.CancelledError):
             while data := await reader.read(1 << 20):
                 file.write(data)
 
@@ -74,7 +77,7 @@ async def _users(options: argparse.Namespace, folder: Path, reaper: Reaper) -> o
     await _view(rig.users)
     figures = await rig.fill()
     say(f"it begins with {figures}")
-    await rig.users.submit(SLEEPER, rig.traffic.job(1)[1])
+    await rig.users.submit(USERS[-1], replace(rig.traffic.job(1)[1], name=MARK))
     figures |= await relays.observe(rig, await _timetable(rig.users, options.load))
     say(json.dumps(figures))
     return figures | {"violations": await violations(rig)}
@@ -148,9 +151,9 @@ async def _view(users: Users) -> api.ClusterView:
 
 
 async def _timetable(users: Users, load: float) -> relays.Timetable:
-    """It counts from the only job of one user, which is submitted when the site is full."""
+    """It counts from the job named `MARK`."""
     while True:
-        call = await users.call(routes.JOBS, SLEEPER, api.JobQuery(limit=1))
+        call = await users.call(routes.JOBS, USERS[-1], api.JobQuery(name=MARK))
         if call.succeeded and call.result.jobs:
             return relays.timetable(call.result.jobs[0].submitted_s + 2 * LOOK_S, load)
         await asyncio.sleep(LOOK_S)

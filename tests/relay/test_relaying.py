@@ -278,12 +278,15 @@ async def test_an_agent_that_keeps_coming_to_a_replica_is_sent_away_ever_less_of
     home.relays._peers.relays = (FIRST_RELAY,)
     home.sessions.open(0, connection)
     for second in range(1000):
+        arrives = second == 900  # at its relay, for a moment
+        scene.site.do(commands.Reported(0, FIRST_RELAY if arrives else 1, scene.hosts[0].status))
         scene.steps += round(1 / STEP_S)
-        home.relays.send_back_strays()
+        home.relays.send_back_strays(home.state)
         if not len(home.sessions):
             times.append(second)
             home.sessions.open(0, connection)
-    assert len(times) == 3 and timeouts.RELAY_CALM_S < times[0] < 2 * timeouts.RELAY_CALM_S
+    assert timeouts.RELAY_CALM_S < times[0] < 2 * timeouts.RELAY_CALM_S
+    assert times[2] < 900 <= times[3] < 900 + timeouts.RELAY_CALM_S
 
 
 def test_a_dead_relays_agents_spread_evenly_over_the_others():

@@ -390,7 +390,7 @@ class Ping(Struct, frozen=True, tag=True):
     clock_error_ms: Annotated[float, Meta(ge=-1e15, le=1e15)] | None = None  # how far it is ahead
 
 
-class Measurement(Struct, frozen=True, omit_defaults=True, gc=False):
+class Measurement(Struct, frozen=True, array_like=True, gc=False):
     """One server's loops of a job since its last measurement. Every server sends these."""
 
     job: Name

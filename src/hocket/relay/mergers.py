@@ -1,5 +1,8 @@
 """Merges the measurements of the jobs that fall to this relay."""
 
+from array import array
+from collections.abc import Iterator
+
 from hocket.scheduler.telemetry.merging import Merged, Part
 from hocket.scheduler.telemetry.slowest import Merger
 from hocket.scheduler.timeouts import MERGER_IDLE_S, now_s
@@ -15,17 +18,14 @@ class Mergers:
         self._idle: dict[_Attempt, Merger] = {}
         self._turned_s = now_s()
 
-    def add(self, part: Part) -> Merged | None:
+    def add(self, part: Part) -> Iterator[Merged]:
         one = part.measurement
         if (merger := self._recent.get(key := (one.job, one.attempt, part.servers))) is None:
-            merger = self._idle.pop(key, None) or Merger(part.servers, whole_loops=[])
+            merger = self._idle.pop(key, None) or Merger(part.servers, whole_loops=array("d"))
             self._recent[key] = merger
-        measurements = merger.add(one)
-        if not (measurements or merger.whole_loops):
-            return None
-        loops, merger.whole_loops = tuple(merger.whole_loops or ()), []
-        brief = tuple(each.without_single_loops() for each in measurements)
-        return Merged(one.job, one.attempt, brief, loops)
+        for merged in merger.add(one):
+            loops, merger.whole_loops = merger.whole_loops, array("d")
+            yield Merged(merged.without_single_loops(), bytes(loops or b""))
 
     def forget_idle(self) -> None:
         if now_s() - self._turned_s > MERGER_IDLE_S:

@@ -70,8 +70,9 @@ class Relay:
             self.agents.from_agent(agent, message)
 
     def merge(self, part: Part) -> None:
-        if is_plausible(part.measurement) and (merged := self._mergers.add(part)):
-            self._tell_replicas(merged)
+        if is_plausible(part.measurement):
+            for merged in self._mergers.add(part):
+                self._tell_replicas(merged)
 
     def _route(self, agent: Held, measurements: Iterable[Measurement]) -> None:
         for one in measurements:
@@ -79,7 +80,7 @@ class Relay:
                 continue
             one = replace(one, node_rank=share.node_rank)
             if share.servers == 1:
-                self._tell_replicas(Merged(one.job, one.attempt, (one.without_single_loops(),)))
+                self._tell_replicas(Merged(one.without_single_loops()))
                 continue
             relay = merging_relay(one.job, self._relays, self._live_relays)
             if link := self._links.get(FIRST_RELAY + relay):

@@ -1,3 +1,4 @@
+from array import array
 from itertools import groupby
 
 import pytest
@@ -64,7 +65,7 @@ def test_a_server_that_leaves_a_slow_burst_first_and_then_waits_is_not_named() -
 def test_nor_is_one_that_is_late_by_less_than_the_bursts_have_slowed(burst_ms, named) -> None:
     stragglers = Merger(servers=3).stragglers
     for each_ms in [100] * 40 + [burst_ms] * 40:
-        stragglers.add(1, 50, 200, each_ms)
+        stragglers.extend(array("d", (1, 50, 200, each_ms)))
     assert stragglers.find() == named
 
 
@@ -128,18 +129,18 @@ def test_a_job_with_no_gate_is_as_the_server_with_the_longest_bursts_sees_it() -
 def test_a_lag_counts_once_it_has_lasted_and_ends_with_it(sound_loops: int) -> None:
     stragglers = Merger(servers=3).stragglers
     for loop in range(sound_loops):
-        stragglers.add(loop % 3, 1, 200, BURST_MS)
+        stragglers.extend(array("d", (loop % 3, 1, 200, BURST_MS)))
     for loop in range(130):
         assert loop > 100 or not stragglers.lasting
-        stragglers.add(1, 100, 200, BURST_MS)
+        stragglers.extend(array("d", (1, 100, 200, BURST_MS)))
     assert stragglers.lasting == (1, 0.5, not sound_loops)
     for loop in range(20):
-        stragglers.add(loop % 3, 1, 200, BURST_MS)
+        stragglers.extend(array("d", (loop % 3, 1, 200, BURST_MS)))
     assert not stragglers.lasting
 
 
 def test_of_two_servers_that_are_as_slow_the_first_is_named() -> None:
     stragglers = Merger(servers=6).stragglers
     for loop in range(40):
-        stragglers.add(4 if loop % 3 else 2, 100, 200, BURST_MS)
+        stragglers.extend(array("d", (4 if loop % 3 else 2, 100, 200, BURST_MS)))
     assert stragglers.find() == (2, 0.5)

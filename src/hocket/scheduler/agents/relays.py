@@ -7,6 +7,7 @@ from typing import Protocol
 from hocket.model.relays import FIRST_RELAY, RelayAddress, relays_of
 from hocket.scheduler.agents.relay_messages import Down
 from hocket.scheduler.agents.sessions import SHED_A_SWEEP, Session, Sessions
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.telemetry.merging import Part, merging_relay
 from hocket.scheduler.timeouts import (
@@ -71,7 +72,7 @@ class Relays:
         by_s = now_s() - RELAY_LOST_S
         return [n for n, since_s in self._homeless_s.items() if n < FIRST_RELAY or since_s < by_s]
 
-    def send_back_strays(self) -> None:
+    def send_back_strays(self, state: State) -> None:
         """Closes a few connections of agents that would prefer a relay which has come back.
 
         An agent may be unable to reach it, so each is sent ever less often.
@@ -80,10 +81,12 @@ class Relays:
         homed = (n for n in numbers if self._peers.home_of(FIRST_RELAY + n) is not None)
         self._homed_s = {relay: self._homed_s.get(relay, now_s()) for relay in homed}
         calm = {n for n, since_s in self._homed_s.items() if now_s() - since_s > RELAY_CALM_S}
-        if returned := calm - self._calm:
-            for server in [n for n in self._peace_s if returned.intersection(self._choices_of(n))]:
+        returned, self._calm = calm - self._calm, calm
+        for server in list(self._peace_s):
+            choices = self._choices_of(server)
+            has_arrived = state.servers[server].replica == FIRST_RELAY + choices[0]
+            if has_arrived or returned.intersection(choices):
                 del self._peace_s[server]
-        self._calm = calm
         if calm and not self._strays and now_s() - self._searched_s > STRAYS_EVERY_S:
             self._searched_s = now_s()
             self._strays = list(filter(self._is_stray, self._sessions))

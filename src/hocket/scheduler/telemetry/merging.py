@@ -7,13 +7,10 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from msgspec.structs import astuple
 
-from hocket.model.messages import Measurement, Natural
+from hocket.model.messages import Measurement
 from hocket.model.relays import in_order_for
 
 _PLAUSIBLE = 1e15
-
-_Ms = Annotated[float, Meta(ge=-1e30, le=1e30)]
-WholeLoop = tuple[Natural, _Ms, _Ms, _Ms]  # that every server has reported; see `Stragglers.add`
 
 
 class Part(Struct, frozen=True, tag=True, array_like=True, gc=False):
@@ -24,10 +21,8 @@ class Part(Struct, frozen=True, tag=True, array_like=True, gc=False):
 
 
 class Merged(Struct, frozen=True, tag=True, array_like=True, gc=False):
-    job: str
-    attempt: int
-    measurements: tuple[Measurement, ...]
-    loops: tuple[WholeLoop, ...] = ()
+    measurement: Measurement
+    loops: bytes = b""  # the array for `Stragglers.extend`
 
 
 def merging_relay(job: str, relays: int, live: Container[int]) -> int:

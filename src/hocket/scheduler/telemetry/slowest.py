@@ -13,7 +13,6 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from hocket.model.messages import MAX_LOOPS, PINGS_A_FULL_REPORT, Measurement
-from hocket.scheduler.telemetry.merging import WholeLoop
 from hocket.scheduler.telemetry.representative import Representative
 from hocket.scheduler.telemetry.stragglers import Stragglers
 
@@ -40,9 +39,9 @@ class _Loops:
     def __len__(self) -> int:
         return len(self._rows) // _WIDTH
 
-    def add(self, measurement: Measurement, servers: int) -> list[WholeLoop]:
-        """Returns the loops that every server has now reported."""
-        whole = []
+    def add(self, measurement: Measurement, servers: int) -> "array[float]":
+        """Returns the loops that every server has now reported, for `Stragglers`."""
+        whole = array("d")
         self._cover(measurement.first_loop, measurement.last_loop + 1)
         rows, at = self._rows, (measurement.first_loop - self._first) * _WIDTH
         now_ms, hold_ms = _first_compute_began_ms(measurement), measurement.report.hold_ms
@@ -62,7 +61,7 @@ class _Loops:
                 others_ms = (rows[at + _TOTAL] - longest_ms) / (servers - 1)
                 late_ms = (servers * rows[at + _READY] - rows[at + _ALL_READY]) / (servers - 1)
                 delay_ms = min(longest_ms - others_ms, late_ms)
-                whole.append((int(rows[at + _SLOWEST]), delay_ms, others_ms, rows[at + _BURST]))
+                whole.extend((rows[at + _SLOWEST], delay_ms, others_ms, rows[at + _BURST]))
             at += _WIDTH
         return whole
 
@@ -105,7 +104,7 @@ class Merger:
     """Merges the servers' reports, for one attempt of a job that spans servers."""
 
     servers: int
-    whole_loops: list[WholeLoop] | None = None  # in a relay, they gather here for the replicas
+    whole_loops: "array[float] | None" = None  # in a relay, they gather here for the replicas
     stragglers: Stragglers = field(init=False)
     _waiting: list[Measurement] = field(default_factory=list)  # without their single loops
     _loops: _Loops = field(default_factory=_Loops)
@@ -128,11 +127,8 @@ class Merger:
         self._gated |= is_first
         if len(measurement.burst_ms) != report.loops:
             return [self._unmerged(measurement)] if is_first else []
-        for loop in self._loops.add(measurement, self.servers):
-            if self.whole_loops is None:
-                self.stragglers.add(*loop)
-            else:
-                self.whole_loops.append(loop)
+        whole = self._loops.add(measurement, self.servers)
+        (self.stragglers if self.whole_loops is None else self.whole_loops).extend(whole)
         if is_first:
             self._waiting.append(measurement.without_single_loops())
         ready = []

@@ -18,6 +18,8 @@ SMOOTHING = 0.1  # the weight of the latest loop in the mean burst
 LOOPS_A_LOOK = 10
 LASTING_MS = 30_000.0  # for which a server must have been named, before anything is done about it
 
+_RANK, _DELAY, _OTHERS, _BURST = range(COLUMNS := 4)
+
 
 class LastingLag(NamedTuple):
     node_rank: int
@@ -25,33 +27,50 @@ class LastingLag(NamedTuple):
     from_the_start: bool
 
 
+def are_plausible(loops: "array[float]", servers: int) -> bool:
+    if not loops or len(loops) % COLUMNS or not math.isfinite(sum(loops)):
+        return False
+    node_ranks = set(loops[_RANK::COLUMNS])
+    return min(node_ranks) >= 0 and max(node_ranks) < servers
+
+
 class Stragglers:
     """Finds the straggler of one attempt, from the loops that every server has reported."""
 
+    __slots__ = (
+        "_latest", "_looped_ms", "_loops", "_most_at_once", "_named", "_since",
+        "best_burst_ms", "burst_ms", "lasting",
+    )  # fmt: skip
+
     def __init__(self, servers: int) -> None:
         self._most_at_once = 1 if servers < 4 else 2
-        self._node_ranks = array("i")  # this and the next two: of the latest loops
-        self._delays_ms, self._others_ms = array("d"), array("d")
+        self._latest = array("d")  # loops, as `extend` takes them
         self.lasting: LastingLag | None = None
         self._loops, self._looped_ms = 0, 0.0
         self._named: int | None = None  # at the last look
         self._since = 0, 0.0  # the loops, and their time, when that changed
         self.burst_ms, self.best_burst_ms = 0.0, math.inf  # the recent mean, and its lowest ever
 
-    def add(self, node_rank: int, delay_ms: float, others_ms: float, burst_ms: float) -> None:
-        """A loop's slowest node rank, its delay, the others' mean compute, the shortest burst."""
-        self.burst_ms += (SMOOTHING if self._node_ranks else 1) * (burst_ms - self.burst_ms)
-        self._node_ranks.append(node_rank)
-        self._delays_ms.append(delay_ms)
-        self._others_ms.append(others_ms)
-        if len(self._node_ranks) >= LOOPS // 2:  # by then an unusual first burst has faded
-            self.best_burst_ms = min(self.best_burst_ms, self.burst_ms)
-        if len(self._node_ranks) > LOOPS:
-            del self._node_ranks[0], self._delays_ms[0], self._others_ms[0]
-        self._loops += 1
-        self._looped_ms += others_ms + delay_ms + burst_ms
-        if self._loops % LOOPS_A_LOOK == 0:
-            self._look()
+    def extend(self, loops: "array[float]") -> None:
+        """Takes `COLUMNS` numbers for each loop.
+
+        They are its slowest node rank, that one's delay, the others' mean compute, and the shortest
+        burst.
+        """
+        for first in range(0, len(loops), LOOPS * COLUMNS):
+            some = loops[first : first + LOOPS * COLUMNS]
+            before, count = self._loops, self._loops
+            mean_ms, best_ms = self.burst_ms if count else some[_BURST], self.best_burst_ms
+            for burst_ms in some[_BURST::COLUMNS]:
+                mean_ms += SMOOTHING * (burst_ms - mean_ms)
+                count += 1
+                if mean_ms < best_ms and count >= LOOPS // 2:  # an unusual first burst has faded
+                    best_ms = mean_ms
+            self._loops, self.burst_ms, self.best_burst_ms = count, mean_ms, best_ms
+            self._looped_ms += sum(some) - sum(some[_RANK::COLUMNS])
+            self._latest = (self._latest + some)[-LOOPS * COLUMNS :]
+            if count // LOOPS_A_LOOK > before // LOOPS_A_LOOK:
+                self._look()
 
     def _look(self) -> None:
         found = self.find()
@@ -66,14 +85,15 @@ class Stragglers:
 
         Two that are about as slow take turns at being last. The first of them is named then.
         """
-        counts = Counter(self._node_ranks).most_common(self._most_at_once)
+        node_ranks = self._latest[_RANK::COLUMNS]
+        counts = Counter(node_ranks).most_common(self._most_at_once)
         if counts and counts[0][1] >= LEAST_SHARE * LOOPS:
             del counts[1:]
         if sum(times for _, times in counts) < LEAST_SHARE * LOOPS:
             return None
         node_rank = min(node_rank for node_rank, _ in counts)
-        loops = zip(self._node_ranks, self._delays_ms, strict=True)
+        loops = zip(node_ranks, self._latest[_DELAY::COLUMNS], strict=True)
         delay_ms = median(delay_ms for slowest, delay_ms in loops if slowest == node_rank)
-        excess = delay_ms / (median(self._others_ms) or math.inf)
+        excess = delay_ms / (median(self._latest[_OTHERS::COLUMNS]) or math.inf)
         is_its_own = delay_ms > self.burst_ms - self.best_burst_ms
-        return (node_rank, excess) if excess >= LEAST_EXCESS and is_its_own else None
+        return (int(node_rank), excess) if excess >= LEAST_EXCESS and is_its_own else None
