@@ -39,7 +39,8 @@ def test_a_real_slurms_accounts_are_read() -> None:
         (5, 1, 20, 14_400, "ben", "speech", "sweep"),
     ]
     assert len(log.jobs) == 10
-    assert log.skipped == {"job steps": 13, "that used no accelerator": 1, "that never ran": 1}
+    assert log.skipped == {"job steps": 13, "that never ran": 1}
+    assert [job.accelerators for job in log.cpu_jobs] == [0]
 
 
 def test_accounts_without_gpus_are_counted_in_servers(tmp_path: Path) -> None:

@@ -224,7 +224,7 @@ class Scheduler:
         for task in self._tasks(name):
             if (number := state.row_of(task).server) in lost:
                 server = state.servers[number]
-                if server.replica is None and len(server.tasks) == 1:
+                if server.replica is None and sum(not it.seat for it in server.tasks) == 1:
                     fence = Fence(number, server.incarnation, "it is off", server.silent_since_s)
                     presence.fence(state, fence)
                 else:
@@ -268,7 +268,8 @@ class Scheduler:
         return [task for server in servers if (task := server.task_of(job.id))]
 
     def _named(self, fact: Fact) -> Fact:
-        if isinstance(fact, JobQueued | JobAdopted | ServersKept):
+        """A CPU job has no name but its number."""
+        if isinstance(fact, JobQueued | JobAdopted | ServersKept) and fact.request.accelerators:
             now = fact.request
             asked = self._requests[now.name].at_size(now.accelerators)
             request = replace(
@@ -281,4 +282,4 @@ class Scheduler:
             )
             return replace(fact, request=request)
         job = getattr(fact, "job", None)
-        return replace(fact, job=self._requests[job].name) if job else fact
+        return replace(fact, job=self._requests[job].name) if job in self._requests else fact

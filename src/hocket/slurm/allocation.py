@@ -116,7 +116,7 @@ def _tasks_and_gpus(options: Options, pool: Pool) -> tuple[list[int], list[int]]
         tasks = ceil(gpus / per_task) if per_task else gpus * per_gpu
     room = _most_tasks(options, pool, width)
     least, most, step = node_range(options) or (1, MOST_NODES, 1)
-    needed = max(ceil(tasks / min(per_node or room, room)), ceil(gpus / width))
+    needed = max(ceil(tasks / min(per_node or room, room)), ceil(gpus / (width or 1)))
     needed += (least - needed) % step
     if (nodes := min(max(least, needed), most, tasks or most)) > MOST_NODES:
         raise HocketError(f"{nodes} nodes are more than a job can have")

@@ -11,9 +11,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from hocket.agent.executor.limits import Limits
+from hocket.agent.executor.spare_cores import shared_out
 from hocket.model.errors import HocketError
 from hocket.model.messages import Launch
-from hocket.model.resources import Limit, ServerSize
+from hocket.model.resources import SEATS, Limit, ServerSize
 from hocket.site.config import Site
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler, has_cgroups
@@ -59,6 +60,43 @@ def test_neighbours_get_different_cores_and_cannot_take_more(
     )
     assert (len(first), len(second)) == (len(CORES) // 2, 1)
     assert not first & second
+
+
+def cpu_job(number: str, script: str, **changes: Any) -> Launch:
+    return job(number, script, accelerators=0, slots=(), seat=SEATS[int(number)], **changes)
+
+
+def test_cpu_jobs_get_cores_of_their_own_and_are_moved_off_a_training_s(
+    server: AgentProcess, scheduler: Scheduler
+) -> None:
+    need(scheduler, "cores")
+    if len(CORES) < 4:
+        pytest.skip("it needs four cores")
+
+    def cores_of(number: str) -> set[int]:
+        return os.sched_getaffinity(int(eventually(lambda: scheduler.log(number))))
+
+    script = "echo $$; exec sleep 600"
+    scheduler.desire(*(jobs := [cpu_job("1", script), cpu_job("2", script)]))
+    assert len(before := cores_of("1") | cores_of("2")) == 2
+    server.kill()
+    server.start(scheduler, devices_option(server), single_user=False)
+    scheduler.desire(*jobs, job("3", script))
+    assert before & cores_of("3")
+    assert len((cores_of("1") | cores_of("2")) - cores_of("3")) == 2
+
+
+def test_a_cpu_job_opens_no_gpu_gives_way_and_has_a_memory_limit(
+    server: AgentProcess, scheduler: Scheduler
+) -> None:
+    need(scheduler, "devices")
+    need(scheduler, "memory")
+    script = f"""cd {server.data.with_name("dev")}; echo "[${{CUDA_VISIBLE_DEVICES-unset}}]"
+        for file in gpu* /dev/urandom; do (: <$file) 2>&- && echo $file; done
+        cat /proc/self/oom_score_adj; cut -d' ' -f41 /proc/self/stat; {hog(40)}"""
+    scheduler.desire(cpu_job("1", script, memory_gib=1 / 32))
+    assert scheduler.exit_of("1").out_of_memory_gib == 1 / 32
+    assert scheduler.log("1").split()[:4] == ["[]", "/dev/urandom", "1000", str(os.SCHED_IDLE)]
 
 
 def test_a_job_is_killed_at_its_memory_limit_and_told_so(
@@ -139,3 +177,18 @@ def test_jobs_that_fill_a_server_get_what_they_asked_and_together_no_more_than_i
         assert got["memory_gib"] == (asks.get("memory_gib") or memory_gib * needs / slots)
         free, taken, given_gib = free[needs:], taken + got["cores"], given_gib + got["memory_gib"]
     assert len(taken) == len(set(taken)) and given_gib <= memory_gib + 1e-3
+
+
+@given(st.data(), st.sampled_from([1, 2, 4, 8]), st.integers(1, 3))
+def test_cpu_jobs_get_no_core_that_a_training_holds(data, slots, eighth) -> None:
+    size = ServerSize(slots, slots * 8 * eighth)
+    limits, used, held, lent = Limits(range(size.cores), 0.0, {}), set(), set(), set()
+    for slot in data.draw(st.sets(st.integers(0, slots - 1))):
+        cores = data.draw(st.none() | st.integers(1, 8 * eighth))
+        got = limits.of(launch(slots=(slot,), size=size, cores=cores))
+        own, lent = got["cores"], lent | {*got["lent_cores"]}
+        used, held = used | {*own}, held | {*own[: cores or 7 * eighth]}
+    free = size.cores - len(held)
+    had = data.draw(st.permutations(range(size.cores)))[: free // 2]
+    old, new = shared_out(limits.cores, used, lent, [had, [-1] * (free - len(had))])
+    assert sorted([*old, *new, *held]) == [*limits.cores]

@@ -12,6 +12,7 @@ from hocket.agent.network.meter import Meter
 from hocket.agent.network.packets import Ends
 from hocket.agent.network.paths import FIRST_PROBES, REPEATED_PROBES, Paths
 from hocket.agent.network.reports import TrafficReports
+from hocket.agent.shim.cgroups import own_cgroup
 from hocket.gate.channel import CHANNEL_BYTES
 from hocket.gate.sent_counter import SentCounter
 from hocket.model.job import Outflows, Report
@@ -78,3 +79,19 @@ def test_a_survey_of_many_sockets_lets_other_work_run() -> None:
         kind = socket.AF_NETLINK, socket.SOCK_RAW, netlink.SOCK_DIAG
         one, other = (stack.enter_context(socket.socket(*kind)) for _ in range(2))
         assert asyncio.run(is_interrupted(TcpCounters(one, other, {socket.inet_aton("127.0.0.1")})))
+
+
+def test_a_cpu_job_s_connections_are_not_taken_for_a_training_s() -> None:
+    own = own_cgroup().stat().st_ino
+    with ExitStack() as stack, socket.create_server(("127.0.0.1", 0)) as listener:
+        port = stack.enter_context(socket.create_connection(listener.getsockname())).getsockname()[
+            1
+        ]
+        kind = socket.AF_NETLINK, socket.SOCK_RAW, netlink.SOCK_DIAG
+        one, other = (stack.enter_context(socket.socket(*kind)) for _ in range(2))
+
+        def is_counted(stranger: int) -> bool:
+            counters = TcpCounters(one, other, {socket.inet_aton("127.0.0.1")}, lambda: {stranger})
+            return any(each.ends.source_port == port for each in asyncio.run(counters.survey()))
+
+        assert is_counted(own + 1) and not is_counted(own)

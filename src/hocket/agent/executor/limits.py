@@ -20,7 +20,6 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from threading import Lock
 
 from hocket.agent.executor.device_filter import deny
 from hocket.agent.executor.ports import deny_ports
@@ -36,8 +35,6 @@ JOBS_SHARE_OF_MEMORY = 0.95  # the rest is for the system, the agent and the shi
 GIB = 1 << 30
 
 log = logging.getLogger(__name__)
-
-_arranging = Lock()
 
 
 @dataclass(frozen=True)
@@ -63,37 +60,39 @@ class Limits:
             cores = _cores_of(self.cores, launch.slots, size.slots)
             limits["cores"] = sorted(cores[: size.cores_of(spec, len(launch.slots))])
             limits["holds_shim"] = self.holds_shims
+            held = size.held(spec.cores or 0, 0.0, len(launch.slots)).cores
+            limits["lent_cores"] = cores[held : len(limits["cores"])]
         if "memory" not in self.unenforced:
             limits["memory_gib"] = size.memory_of(spec, len(launch.slots))
         return limits
 
     def arrange_cores(
-        self, new: Cgroup, limits: TaskLimits, others: Mapping[str, bool], slots: int
+        self, new: Cgroup, limits: TaskLimits, others: Mapping[str, TaskLimits]
     ) -> None:
         """Gives a new task its cores, and moves CPU jobs off a training's.
 
-        `others` has the other tasks' cgroups, and whether each is a CPU job's.
+        `others` has the other tasks' cgroups, with their limits.
         """
         if "cores" in self.unenforced:
             return
-        with _arranging:
-            new.create()
-            if "cores" in limits:
-                _limit_cores(new, limits["cores"])
-            of_trainings, jobs = set(limits.get("cores", ())), dict[Cgroup, list[int]]()
-            for folder, is_cpu_job in others.items():
-                if (cores := _cores_in(cgroup := Cgroup(folder))) and is_cpu_job:
-                    jobs[cgroup] = cores
-                else:
-                    of_trainings.update(cores)
-            jobs[new] = [-1] * limits.get("spare_cores", 0)
-            *moved, own = shared_out(self.cores, slots, of_trainings, list(jobs.values()))
-            for cgroup, cores in zip(jobs, moved, strict=False):
-                if cores != jobs[cgroup]:
-                    with suppress(OSError):  # it has just ended
-                        _limit_cores(cgroup, cores)
-            if own:
-                _limit_cores(new, own)
+        new.create()
+        if "cores" in limits:
+            _limit_cores(new, limits["cores"])
+        of_trainings, jobs = set(limits.get("cores", ())), dict[Cgroup, list[int]]()
+        lent = {core for its in (limits, *others.values()) for core in its.get("lent_cores", ())}
+        for folder, its in others.items():
+            if (cores := _cores_in(cgroup := Cgroup(folder))) and "spare_cores" in its:
+                jobs[cgroup] = cores
+            else:
+                of_trainings.update(cores)
+        jobs[new] = [-1] * limits.get("spare_cores", 0)
+        *moved, own = shared_out(self.cores, of_trainings, lent, list(jobs.values()))
+        for cgroup, cores in zip(jobs, moved, strict=False):
+            if cores != jobs[cgroup]:
+                with suppress(OSError):  # it has just ended
+                    _limit_cores(cgroup, cores)
+        if own:
+            _limit_cores(new, own)
 
 
 def find_limits(trial: Cgroup, jobs_are_root: bool) -> Limits:

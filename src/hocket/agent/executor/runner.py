@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
+from threading import Lock
 from typing import Any, NoReturn
 
 from hocket.agent.core.events import (
@@ -52,7 +53,7 @@ from hocket.agent.executor.stop_link import StopLink
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, StallNote
 from hocket.agent.shim.logs import SEAL, Log
-from hocket.agent.shim.orders import Orders
+from hocket.agent.shim.orders import Orders, TaskLimits
 from hocket.agent.shim.signals import BEGIN, GIVE_UP, SAVE, STOP
 from hocket.agent.shim.stop_orders import NEWS
 from hocket.agent.shim.tags import remove_channel, remove_channels
@@ -86,6 +87,7 @@ class _Task:
     loops: LoopReader = field(default_factory=LoopReader)
     stops: StopLink = field(default_factory=StopLink)
     kept: socket.socket | None = None  # for its shim, until it has one
+    limits: TaskLimits | None = None
     ended: bool = False
     success: Exit | None = None  # as a shim that died before this agent had recorded it
     success_to_keep: Exit | None = None  # once it is forgotten
@@ -110,6 +112,7 @@ class ProcessRunner:
         self._group = group
         self._open_socket = open_socket
         self._unaccounted = ""
+        self._arranging = Lock()  # of cores, since tasks are started in threads
         self._tasks: dict[TaskId, _Task] = {}
         self._call_offs: dict[TaskId, asyncio.Future[None]] = {}
 
@@ -128,6 +131,7 @@ class ProcessRunner:
                 found.entry,
                 found.shim,
                 channel,
+                limits=found.shim.read_record()[0].get("limits") if found.shim else None,
                 ended=bool(found.exit),
                 success=found.success,
             )
@@ -354,9 +358,13 @@ class ProcessRunner:
         errors_file = self._host.disk.log_folder(task.name) / "shim.errors"
         table.reserve(task.entry)
         if (limits := self._host.limits) and (own := task.entry.cgroup):
-            live = (it.entry for it in [*self._tasks.values()] if not (it.ended or it is task))
-            others = {it.cgroup: it.slots[0] in SEATS for it in live if it.cgroup}
-            limits.arrange_cores(Cgroup(own), orders["limits"], others, launch.size.slots)
+            with self._arranging:
+                live = [it for it in [*self._tasks.values()] if not it.ended]
+                others = {
+                    it.entry.cgroup: it.limits for it in live if it.entry.cgroup and it.limits
+                }
+                limits.arrange_cores(Cgroup(own), orders["limits"], others)
+                task.limits = orders["limits"]
         if "closed_ports" in orders["limits"] and not launch.node_rank:
             clear_port(with_guarded_port(launch).master_port)
         return spawn_shim(

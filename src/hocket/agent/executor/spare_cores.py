@@ -1,9 +1,8 @@
 """Which cores a server's CPU jobs run on. The scheduler only counts them.
 
-A training's cores follow from its slots, and are taken from the start of each. CPU jobs get those
-that no training may use, and then those at the ends of the slots, which are the server's margin.
-They are moved as trainings arrive. All that is needed is read from the cgroups, so a new agent
-carries on where the last left off.
+A training's cores follow from its slots. CPU jobs get those that no training may use, and then
+those that one may use but does not hold. They are moved as trainings arrive. What they have is read
+from their cgroups, so a new agent carries on where the last left off.
 """
 
 import itertools
@@ -11,20 +10,18 @@ from collections.abc import Collection, Sequence
 
 
 def shared_out(
-    cores: Sequence[int], slots: int, of_trainings: Collection[int], jobs: Sequence[Sequence[int]]
+    cores: Sequence[int],
+    used: Collection[int],
+    lent: Collection[int],
+    jobs: Sequence[Sequence[int]],
 ) -> list[list[int]]:
     """For each job as many cores as it has now, and the same ones if none are better.
 
-    `cores` are in the hardware's order. Jobs share some only if they have more than there are.
+    `cores` are in the hardware's order. Trainings run on those `used`, and hold all but those
+    `lent`. Jobs share a core only if they have more than there are.
     """
-    parts = max(1, slots)
-    # Of its slot's eighths, counted from the end.
-    depth = {
-        core: (len(cores) - 1 - at) * parts % len(cores) * 8 // len(cores)
-        for at, core in enumerate(cores)
-    }
-    harm = {core: (core in of_trainings) * (1 + depth[core]) for core in cores}
-    in_order = sorted(cores, key=lambda core: (harm[core], depth[core]))
+    harm = {core: 1 if core in lent else 2 * (core in used) for core in cores}
+    in_order = sorted(cores, key=harm.__getitem__)
     worst = max((harm[core] for core in in_order[: sum(map(len, jobs))]), default=0)
     free = dict.fromkeys(core for core in in_order if harm[core] <= worst)
     kept = []

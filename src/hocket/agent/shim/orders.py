@@ -23,6 +23,7 @@ class TaskLimits(TypedDict, total=False):
 
     cores: list[int]
     holds_shim: bool  # its shim runs on those cores too, and the job cannot starve it there
+    lent_cores: list[int]  # of those, the ones that it does not hold
     spare_cores: int  # in place of `cores`: how many a CPU job gets
     gives_way: bool  # to trainings, for time on a core and for memory
     idle_weight: bool  # and its cgroup is weighed against theirs

@@ -34,7 +34,7 @@ from hocket.model.planning import (
 )
 from hocket.planner.cpu.pool import CpuPool
 
-REST_S = 1.0  # news of CPU jobs alone makes the trainings' planner decide no more often
+REST_S = 1.0  # the longest that either planner is passed over for the other
 
 
 class Trainings(Protocol):
@@ -145,7 +145,7 @@ class WithCpuJobs:
     def __init__(self, trainings: Trainings, cluster: Cluster) -> None:
         self.trainings, self._cpu = trainings, CpuPlanner(cluster)
         self._has_news = self._has_cpu_news = False  # since the last decision
-        self._rests_until_s = -math.inf
+        self._rests_until_s = self._cpu_decided_s = -math.inf
 
     @property
     def busy(self) -> bool:
@@ -166,6 +166,9 @@ class WithCpuJobs:
             decisions, self._rests_until_s = self.trainings.decide(now_s), now_s + REST_S
             self._cpu.follow(decisions, now_s)
         self._has_news = self._has_cpu_news = False
+        if decisions and now_s < self._cpu_decided_s + REST_S:  # these go to the log first
+            return decisions
+        self._cpu_decided_s = now_s
         return [*decisions, *self._cpu.decide(now_s)]
 
     def stand_by(self) -> None:

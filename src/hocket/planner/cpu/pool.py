@@ -45,7 +45,7 @@ class _Queue(Queue):
         return request.priority, request.servers.bit_length(), kind
 
 
-@dataclass(slots=True)
+@dataclass(eq=False, slots=True)
 class _Holder:
     """A running job of either kind."""
 
@@ -70,6 +70,7 @@ class CpuPool:
         self._own: dict[int, int] = {}
         self._by_name: dict[str, int] = {}
         self._holders: dict[str, _Holder] = {}
+        self._on: list[tuple[_Holder, ...]] = []  # by server
         self._resized: dict[int, tuple[int, float]] = {}  # since the last decision
         self._site = UsageCounted(False, math.inf, math.inf, {}, {})
         self._cores: Counter[User] = Counter()  # that running CPU jobs hold
@@ -82,6 +83,7 @@ class CpuPool:
         for server in servers:
             self._own[server] = self._by_name[cluster.server_name(server)] = len(self._servers)
             self._servers.append(server)
+            self._on.append(())
         self._room.add_servers(len(servers), usable)
         self._calendar.note(self._calendar.entries, len(self._servers))
 
@@ -174,27 +176,26 @@ class CpuPool:
 
     def _count(self, holder: _Holder, sign: int) -> None:
         self._room.hold(request := holder.request, holder.servers, holder.slots, sign)
+        for server in holder.servers.tolist():
+            others = [each for each in self._on[server] if each is not holder]
+            self._on[server] = (*others, holder) if sign > 0 else tuple(others)
         if not holder.slots:
             self._cores[user_of(request)] += sign * _all_cores(request)
 
     def _apply_sizes(self) -> None:
-        if not self._resized:
-            return
-        is_resized = np.zeros(len(self._servers), np.bool_)
-        is_resized[list(self._resized)] = True
-        holders = [each for each in self._holders.values() if is_resized[each.servers].any()]
         alike = defaultdict[tuple[int, float], list[int]](list)
         while self._resized:
             server, size = self._resized.popitem()
             alike[size].append(server)
-        for holder in holders:
-            self._count(holder, -1)
         for size, servers in alike.items():
             self._room.resize(servers, *size)
-        for holder in holders:
-            self._count(holder, +1)
+            for server in servers:
+                for holder in self._on[server]:
+                    self._room.hold(holder.request, np.array([server]), holder.slots, +1)
 
     def _never(self, request: Request) -> list[Collection[int]]:
+        if not (request.exclude or request.avoid):
+            return [request.closed]
         names = hostlist.excluded(request.exclude) if request.exclude else ()
         excluded = {self._by_name[name] for name in names if name in self._by_name}
         return [
@@ -236,8 +237,7 @@ class CpuPool:
                 self._keeper, self._kept = each, frozenset(found)
                 break
         if self._kept and self._kept != kept:
-            jobs = (each for each in self._holders.values() if not each.slots)
-            ends_s = (it.killed_s for it in jobs if not self._kept.isdisjoint(it.servers.tolist()))
+            ends_s = (it.killed_s for own in self._kept for it in self._on[own] if not it.slots)
             self._emptied_s = max(ends_s, default=now_s)
 
     def _in_order(self) -> Iterator[Request]:

@@ -1,20 +1,23 @@
 """The cores, memory and seats that CPU jobs could have on each server of one pool.
 
-Servers are searched in *blocks*, each of which remembers what did not fit until something in it is
-freed. So a search looks at about one block, however large the pool is.
+Servers are searched in *blocks*, each with a summary that says whether any of them fits a job. A
+kind of job that fitted nowhere is next tried only where something was freed. So a search looks at
+the servers of about one block, however large the pool is.
 """
 
+from bisect import bisect_left
 from collections.abc import Collection, Iterable, Sequence
-from dataclasses import dataclass, field
+from functools import lru_cache
+from itertools import chain, takewhile
 
 import numpy as np
 from numpy.typing import NDArray
 
 from hocket.model.job import Request
-from hocket.model.resources import SEATS, ServerSize
+from hocket.model.resources import SEATS, Amount, ServerSize
 
 BLOCK = 1024
-MISSES_KEPT = 4096  # by each block
+KINDS_KEPT = 8192
 
 Numbers = NDArray[np.int64]
 Kind = tuple[int, float, bool]
@@ -25,11 +28,29 @@ def kind_of(request: Request) -> Kind:
     return request.cores, request.memory_gib, request.may_run_again
 
 
-@dataclass(slots=True)
-class _Block:
-    most_cores: int  # that any of its usable servers has free
-    most_memory_gib: float
-    misses: set[Kind] = field(default_factory=set)
+class _Frontier:
+    """Of some servers' free cores and memory, those that no other server beats in both."""
+
+    def __init__(self, free: Numbers) -> None:
+        cores, memory_mib = free[:2, np.argsort(-free[0])]
+        memory_mib, firsts = np.unique(np.maximum.accumulate(memory_mib), return_index=True)
+        self._cores: list[int] = cores[firsts].tolist()
+        self._memory_mib: list[int] = memory_mib.tolist()
+
+    def holds(self, amount: Amount) -> bool:
+        at = bisect_left(self._memory_mib, amount.memory_mib)
+        return at < len(self._cores) and amount.cores <= self._cores[at]
+
+
+_Summary = list[tuple[ServerSize, _Frontier, _Frontier]]  # anywhere, and within the margin
+
+
+@lru_cache(KINDS_KEPT)
+def _need(size: ServerSize, kind: Kind, slots: int) -> tuple[Amount, bool]:
+    """What a job holds on such a server, and whether it must keep to the margin."""
+    cores, memory_gib, may_run_again = kind
+    amount = size.held(cores, memory_gib, slots)
+    return amount, size.keeps_to_margin(amount, may_run_again)
 
 
 class Room:
@@ -43,7 +64,10 @@ class Room:
         self._beside_trainings = np.zeros((3, 0), np.int64)
         self._taken = np.zeros((3, 0), np.int64)  # of that, by CPU jobs
         self._margin = np.zeros((3, 0), np.int64)  # less what the jobs that keep to it hold
-        self._blocks: dict[int, _Block] = {}
+        self._summaries: dict[int, _Summary] = {}  # by block, until it changes
+        self._releases = 0  # so far; the next two say how many there had been
+        self._released: dict[int, int] = {}  # by block, oldest first
+        self._missed: dict[Kind, int] = {}
         self._next_block = 0
 
     def add_servers(self, count: int, usable: bool) -> None:
@@ -56,19 +80,20 @@ class Room:
         self._beside_trainings = np.hstack([self._beside_trainings, whole])
         self._taken = np.hstack([self._taken, 0 * whole])
         self._margin = np.hstack([self._margin, margin])
-        self._blocks.clear()
+        self._summaries, self._missed = {}, {}
 
     def set_usable(self, server: int, usable: bool) -> None:
         self._usable[server] = usable
-        self._blocks.pop(server // BLOCK, None)
+        self._note_release([server // BLOCK])
 
     def resize(self, servers: Sequence[int], cores: int, memory_gib: float) -> None:
-        """They must hold nothing, since what a job holds depends on its server's size."""
+        """It empties them too, since what a job holds depends on its server's size."""
         size, at = self._declared.capped(cores, memory_gib), list(servers)
         self._size_of[at] = self._sizes.setdefault(size, len(self._sizes))
         self._beside_trainings[:, at] = np.array([*size.whole, len(SEATS)])[:, None]
         self._margin[:, at] = np.array([*size.margin, len(SEATS)])[:, None]
-        self._blocks.clear()
+        self._taken[:, at] = 0
+        self._note_release({server // BLOCK for server in servers})
 
     def hold(self, request: Request, servers: Numbers, slots: int, sign: int) -> None:
         """With -1 it gives back what it held."""
@@ -78,24 +103,25 @@ class Room:
         else:
             self._taken[:, servers] += sign * needs
             self._margin[:, servers] -= sign * needs * keeps_to_margin
-        for block in np.unique(servers // BLOCK).tolist() if self._blocks else ():
-            self._blocks.pop(block, None)
+        blocks = set((servers // BLOCK).tolist())
+        self._note_release(blocks if sign < 0 else ())
+        for block in blocks:
+            self._summaries.pop(block, None)
 
     def find(self, request: Request, barred: Sequence[Collection[int]]) -> list[int] | None:
         """Servers on which it could start now."""
         found: list[int] = []
-        blocks, kind = -(-len(self._usable) // BLOCK), kind_of(request)
-        for turn in range(blocks):
-            block = self._blocks.get(number := (self._next_block + turn) % blocks)
-            block = block or self._survey(number)
-            is_large = request.memory_gib > block.most_memory_gib
-            if is_large or (request.cores or 1) > block.most_cores or kind in block.misses:
-                continue
-            if not (fitting := self._fitting(request, number)) and len(block.misses) < MISSES_KEPT:
-                block.misses.add(kind)
-            if _fill(found, fitting, request.servers, barred):
-                self._next_block = number + 1
-                return sorted(found)
+        kind, fits_somewhere = kind_of(request), False
+        for number in self._blocks_to_try(kind):
+            if self._has_room(number, kind):
+                fits_somewhere = True
+                if _fill(found, self._fitting(request, number), request.servers, barred):
+                    self._next_block = number + 1
+                    return sorted(found)
+        if len(self._missed) >= KINDS_KEPT:
+            self._missed.clear()
+        if not fits_somewhere:
+            self._missed[kind] = self._releases
         return None
 
     def nearest(
@@ -112,11 +138,38 @@ class Room:
         in_order = able[np.argsort(lack.max(axis=0)[able], kind="stable")]
         return found if _fill(found, map(int, in_order), request.servers, barred) else None
 
-    def _survey(self, number: int) -> _Block:
+    def _note_release(self, blocks: Iterable[int]) -> None:
+        self._releases += 1
+        for block in blocks:
+            self._summaries.pop(block, None)
+            self._released.pop(block, None)
+            self._released[block] = self._releases
+
+    def _blocks_to_try(self, kind: Kind) -> Iterable[int]:
+        if (missed := self._missed.get(kind)) is not None:
+            return takewhile(lambda it: self._released[it] > missed, reversed(self._released))
+        blocks = -(-len(self._usable) // BLOCK)
+        return chain(range(self._next_block, blocks), range(self._next_block))
+
+    def _has_room(self, number: int, kind: Kind) -> bool:
+        if (summary := self._summaries.get(number)) is None:
+            summary = self._summaries[number] = self._summarise(number)
+        for size, anywhere, in_margin in summary:
+            amount, keeps_to_margin = _need(size, kind, 0)
+            if (in_margin if keeps_to_margin else anywhere).holds(amount):
+                return True
+        return False
+
+    def _summarise(self, number: int) -> _Summary:
         at = slice(number * BLOCK, (number + 1) * BLOCK)
         free = self._beside_trainings[:, at] - self._taken[:, at]
-        cores, memory_mib, _ = (free * (self._usable[at] & (free[2] > 0))).max(axis=1).tolist()
-        return self._blocks.setdefault(number, _Block(cores, (memory_mib + 1) / 1024))
+        in_margin = np.minimum(free, self._margin[:, at])
+        is_open = self._usable[at] & (free[0] > 0) & (free[2] > 0)
+        return [
+            (size, _Frontier(free[:, own]), _Frontier(in_margin[:, own]))
+            for size, index in self._sizes.items()
+            if (own := is_open & (self._size_of[at] == index)).any()
+        ]
 
     def _fitting(self, request: Request, number: int) -> list[int]:
         """Of one block, best first: within the margin, then beside a training, then the fullest.
@@ -138,12 +191,8 @@ class Room:
 
     def _needs(self, request: Request, slots: int, at: Numbers | slice) -> tuple[Numbers, Numbers]:
         """What it holds on each of these servers, and whether it must keep to the margin."""
-        by_size = []
-        for size in self._sizes:
-            amount = size.held(request.cores, request.memory_gib, slots)
-            by_size.append(
-                (*amount, not slots, size.keeps_to_margin(amount, request.may_run_again))
-            )
+        needs = (_need(size, kind_of(request), slots) for size in self._sizes)
+        by_size = [(*amount, not slots, keeps_to_margin) for amount, keeps_to_margin in needs]
         table = np.array(by_size, np.int64).T[:, self._size_of[at]]
         return table[:3], table[3]
 

@@ -10,6 +10,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.errors import HocketError
 from hocket.model.words import count, listing
 from hocket.sim import habits
+from hocket.sim.cpu_load import CpuJob
 from hocket.sim.habits import Traffic
 from hocket.sim.importing.assumptions import Assumptions
 from hocket.sim.importing.rows import Log, LoggedJob
@@ -48,16 +49,19 @@ def import_log(log: Log, assumed: Assumptions) -> Imported:
     random = Random(assumed.seed)
     jobs = habits.with_recipes(list(_with_traffic(fitting, cluster, assumed, random)), random)
     jobs = habits.with_checkpoints(jobs, cluster, assumed.stoppable_share, random)
-    workload = Workload(cluster, tuple(jobs), to_s * WARM_UP_SHARE, to_s)
+    in_period = [job for job in log.cpu_jobs if 0 <= job.submit_s - begin_s <= to_s]
+    cpu_jobs = tuple(it for job in in_period if (it := _cpu_job(job, begin_s)).fits(cluster))
+    workload = Workload(cluster, tuple(jobs), to_s * WARM_UP_SHARE, to_s, cpu_jobs=cpu_jobs)
     left_out = log.skipped + Counter(
         {
-            "outside the period": len(log.jobs) - len(logged),
-            "larger than the cluster": len(sized) - len(fitting),
+            "outside the period": len(log.jobs) - len(logged) + len(log.cpu_jobs) - len(in_period),
+            "larger than the cluster": len(sized) - len(fitting) + len(in_period) - len(cpu_jobs),
         }
     )
     notes = {
-        "rows": f"{len(log.jobs) + log.skipped.total():,} read, {len(jobs):,} kept,"
-        f" {left_out.total():,} left out",
+        "rows": f"{len(log.jobs) + len(log.cpu_jobs) + log.skipped.total():,} read,"
+        f" {len(jobs) + len(cpu_jobs):,} kept, {left_out.total():,} left out",
+        "CPU jobs": f"{len(cpu_jobs):,} of those kept used no accelerator" * bool(cpu_jobs),
         "left out": ", ".join(f"{number:,} {why}" for why, number in left_out.items()),
         "unreadable": listing([f"line {n} ({why})" for n, why in log.unreadable.items()], most=4),
         "columns": log.columns,
@@ -69,6 +73,12 @@ def import_log(log: Log, assumed: Assumptions) -> Imported:
     }
     said = {subject: note for subject, note in notes.items() if note}
     return Imported(workload, said, _logged_wait(fitting, workload))
+
+
+def _cpu_job(job: LoggedJob, begin_s: float) -> CpuJob:
+    each = math.ceil(job.cores / job.servers), job.memory_gib / job.servers or None
+    whose = job.tenant or "default", job.user
+    return CpuJob(job.submit_s - begin_s, job.run_s, *each, int(job.servers), 0, *whose)
 
 
 def _begin_s(jobs: Sequence[LoggedJob], assumed: Assumptions) -> float:

@@ -4,7 +4,7 @@ Every row becomes a job or is counted as left out, and an odd row costs no other
 """
 
 from collections import Counter
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -23,6 +23,9 @@ class LoggedJob(NamedTuple):
     user: str = ""
     tenant: str = ""
     recipe: str = ""
+    cores: float = 0  # this and the next two: in all, where the log counts them beside accelerators
+    memory_gib: float = 0
+    servers: float = 1
 
 
 class Run(NamedTuple):
@@ -36,6 +39,7 @@ class Log(NamedTuple):
     unit: str  # what the log counts: "accelerator", "processor" or "server"
     unreadable: dict[int, str]  # what is wrong, by the number of the row's line
     columns: str = ""  # how they were understood, where the format leaves that open
+    cpu_jobs: Sequence[LoggedJob] = ()  # that used cores, and no accelerator
 
 
 Row = TypeVar("Row")
@@ -58,7 +62,7 @@ def collect(
             log.skipped[run] += 1
         elif run.job.run_s <= 0:
             log.skipped["that never ran"] += 1
-        elif run.job.accelerators <= 0:
+        elif run.job.accelerators <= 0 and run.job.cores <= 0:
             log.skipped[f"that used no {unit}"] += 1
         elif run.key in jobs:  # one export may have been made while it still ran
             log.skipped[REPEATED] += 1
@@ -69,6 +73,7 @@ def collect(
         number, problem = min(log.unreadable.items())
         counts = f"{len(log.unreadable):,} of {len(jobs) + log.skipped.total():,}"
         raise BadFile(f"{path}:{number}: {problem} ({counts} rows could not be read)")
-    if not jobs:
+    in_order = sorted(jobs.values(), key=lambda job: job.submit_s)
+    if not (trainings := [job for job in in_order if job.accelerators > 0]):
         raise BadFile(f"{path}: no job in it ever ran")
-    return log._replace(jobs=sorted(jobs.values(), key=lambda job: job.submit_s))
+    return log._replace(jobs=trainings, cpu_jobs=[job for job in in_order if job.accelerators <= 0])

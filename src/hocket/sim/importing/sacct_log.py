@@ -70,11 +70,24 @@ def _run(row: dict[str, str], unit: str) -> Run | str:
         tenant=row.get("Account", ""),
         recipe=re.sub(r"\d+$", "", row.get("JobName", "")),  # run7 is another go at run6
     )
+    if not job.accelerators and unit == "accelerator":
+        job = _with_cores(job, _held(row["AllocTRES"]))
     return Run(job, (row.get("Cluster"), row["JobID"], start_s))
 
 
+def _held(resources: str) -> dict[str, str]:
+    return dict(re.findall(r"([^,=]+)=([^,]+)", resources))
+
+
+def _with_cores(job: LoggedJob, held: dict[str, str]) -> LoggedJob:
+    amount = (memory := held.get("mem", "0")).rstrip("KMGTP")
+    memory_gib = cells.number(amount) * 1024.0 ** ("KMGTP".index(memory[len(amount) :] or "M") - 2)
+    cores, servers = cells.size(held.get("cpu", "0")), cells.size(held.get("node", "1"))
+    return job._replace(cores=cores, memory_gib=max(0, memory_gib), servers=max(1, servers))
+
+
 def _size(resources: str, unit: str) -> float:
-    held = dict(re.findall(r"([^,=]+)=([^,]+)", resources))
+    held = _held(resources)
     if unit == "server":
         return cells.size(held.get("node", "0"))
     if "gres/gpu" in held:

@@ -1,0 +1,128 @@
+"""Runs a workload's CPU jobs through the state machine and their own planner, beside its trainings.
+
+They send nothing, so their arrivals and ends are caught up with between the trainings' events.
+"""
+
+import heapq
+import math
+from collections import deque
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from hocket.model.planning import Decision, Fact, JobStopping, ServerChanged
+from hocket.model.spec import JobSpec
+from hocket.planner.cpu.planner import CpuPlanner
+from hocket.scheduler.core.attempts import tasks
+from hocket.scheduler.core.attempts.validator import carry_out
+from hocket.scheduler.core.state.commands import Decided
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.job_facts import introduce
+from hocket.scheduler.core.state.ledger import Account
+from hocket.scheduler.core.state.server import Task
+from hocket.scheduler.core.state.spent import Spent
+from hocket.sim.cpu_load import CpuJob
+from hocket.sim.scheduler import FINISHED, KILLED, LOST, Scheduler
+from hocket.sim.score import Spread
+
+FIRST_NUMBER = 10**12  # above any training's
+
+
+class CpuSummary(Struct, frozen=True):
+    submitted: int
+    succeeded: int
+    failed: int  # with their servers, or for a training that needed their place
+    ran_again: int  # further attempts, for the same reasons
+    wait_s: Spread  # until the first start, or the end of the run
+
+
+class CpuJobs:
+    def __init__(self, jobs: Iterable[CpuJob], scheduler: Scheduler) -> None:
+        self._scheduler, self._state = scheduler, scheduler.state
+        self._planner = CpuPlanner(self._state.ledger.cluster)
+        self._arrivals = deque(jobs)
+        self._jobs: dict[str, CpuJob] = {}
+        self._started_s: dict[str, float] = {}
+        self._ends: list[tuple[float, str, int]] = []  # a heap, with the job and its attempt
+        self._for_trainings: list[Fact] = []
+
+    def catch_up(self, now_s: float) -> None:
+        while (due_s := self._next_s) < now_s:
+            self._scheduler.advance(due_s)
+            if self._ends and self._ends[0][0] == due_s:
+                _, name, attempt = heapq.heappop(self._ends)
+                for task in self._tasks(name) if self._state.jobs[name].attempt == attempt else ():
+                    tasks.gone(self._state, task, FINISHED)
+            else:
+                self._submit(self._arrivals.popleft())
+            self.decide([], due_s)
+
+    def news(self) -> list[Fact]:
+        """That for the trainings' planner."""
+        self._hear()
+        facts, self._for_trainings = self._for_trainings, []
+        return facts
+
+    def briefing(self) -> list[Fact]:
+        self._hear()
+        self._planner, self._for_trainings = CpuPlanner(self._state.ledger.cluster), []
+        return [fact for fact in self._scheduler.briefing() if not self._planner.takes(fact)]
+
+    def decide(self, of_trainings: list[Decision], now_s: float) -> None:
+        state = self._state
+        self._planner.follow(of_trainings, now_s)
+        self._hear()
+        while self._planner.busy:
+            for start in self._planner.decide(now_s):
+                carry_out(state, Decided(state.ledger.generation, start))
+                for task in (own := self._tasks(start.job)):
+                    tasks.started(state, task)
+                if own:
+                    self._started_s.setdefault(start.job, now_s)
+                    end_s = now_s + self._jobs[start.job].run_s
+                    heapq.heappush(self._ends, (end_s, start.job, own[0].attempt))
+            self._hear()
+
+    def summary(self, end_s: float) -> CpuSummary:
+        jobs = [self._state.jobs[name] for name in self._jobs]
+        return CpuSummary(
+            submitted=len(jobs),
+            succeeded=sum(job.state == "succeeded" for job in jobs),
+            failed=sum(job.state == "failed" for job in jobs),
+            ran_again=sum(max(0, job.attempt - 1) for job in jobs),
+            wait_s=Spread.of([self._started_s.get(it.id, end_s) - it.submitted_s for it in jobs]),
+        )
+
+    @property
+    def _next_s(self) -> float:
+        arrival_s = self._arrivals[0].submit_s if self._arrivals else math.inf
+        return min(arrival_s, self._ends[0][0] if self._ends else math.inf)
+
+    def _submit(self, job: CpuJob) -> None:
+        state, name = self._state, str(FIRST_NUMBER + len(self._jobs))
+        self._jobs[name] = job
+        asks = {field: getattr(job, field) for field in ("cores", "memory_gib", "servers")}
+        spec = JobSpec(("simulated",), 0, tenant=job.tenant, restarts=job.restarts, **asks)
+        state.ledger.accounts.setdefault(job.user, Account()).spent.setdefault(job.tenant, Spent())
+        record = Job(
+            name, job.user, name, spec, 0, job.submit_s, False, queued_uptime_s=job.submit_s
+        )
+        state.changes.facts += introduce(state.put_job(record), state.ledger)
+
+    def _hear(self) -> None:
+        """A job ends at once when it is told to, or its server goes silent."""
+        while facts := self._scheduler.news():
+            for fact in facts:
+                if not self._planner.takes(fact):
+                    self._for_trainings.append(fact)
+                elif isinstance(fact, JobStopping):
+                    for task in self._tasks(fact.job):
+                        tasks.gone(self._state, task, KILLED)
+                if isinstance(fact, ServerChanged) and fact.server in self._state.silent:
+                    for task in self._state.servers[fact.server].tasks:
+                        if task.seat:
+                            tasks.lost(self._state, task, LOST)
+
+    def _tasks(self, name: str) -> list[Task]:
+        servers = (self._state.servers[n] for n in self._state.jobs[name].placement.servers)
+        return [task for server in servers if (task := server.task_of(name))]

@@ -1,0 +1,52 @@
+"""Jobs without GPUs in a lab that has a pool with none, through Slurm's commands and Hocket's."""
+
+import subprocess
+
+import pytest
+
+from hocket.lab.lab import Lab, lab_cluster
+from hocket.model.pool import Pool
+from hocket.model.spec import JobSpec
+from tests.waiting import eventually
+
+POOLS = Pool("gpu", 8, 1.0, "", 128, 1024.0), Pool("cpu", 0, 1.0, "", 128, 256.0)
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory):
+    cluster = lab_cluster(2, 2).with_pools(POOLS, [0, 0, 1, 1])
+    folder = tmp_path_factory.mktemp("cpu") / "site"
+    with Lab(cluster, folder, loopback=True, users=["alice"]) as lab:
+        yield lab
+
+
+def shell(line):
+    done = subprocess.run(
+        line, shell=True, capture_output=True, text=True, stdin=subprocess.DEVNULL
+    )
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def test_a_script_s_steps_span_servers_that_a_gang_is_training_on(client, commands):
+    training = client.submit(JobSpec(("sleep", "600"), 16, process_per="server")).job
+    eventually(lambda: client.status(training).state == "running")
+    step = "srun printenv SLURM_NODEID CUDA_VISIBLE_DEVICES"
+    job = shell(
+        f"sbatch --parsable --wait -N2 -c 4 --mem-per-cpu=1G -o out --wrap '{step}'"
+    ).strip()
+    assert sorted(shell("cat out").split()) == ["0", "1"]
+    shown = client.status(job)
+    assert (shown.accelerators, shown.servers, shown.cores, shown.memory_gib) == (0, 2, 4, 4.0)
+    assert shell(f"sacct -nXP -j {job} -o AllocTRES").split() == ["cpu=8,node=2"]
+    assert client.status(training).state == "running"
+
+
+def test_servers_without_gpus_take_tasks_by_their_cores(client, commands):
+    assert sorted(shell("srun -p cpu -n 2 -c 96 printenv SLURM_NODEID").split()) == ["0", "1"]
+    job = shell("hocket submit --pool cpu -n 0 --servers 2 --cores 128 -- sleep 600").strip()
+    eventually(lambda: client.status(job).state == "running")
+    assert shell("sinfo -h -p cpu -o '%T %C'").split() == ["allocated", "256/0/0/256"]
+    assert "128 cores" in shell(f"hocket why {job}")
+    shell("squeue && scontrol show node && hocket shares && hocket servers && hocket cluster")
+    assert eventually(lambda: client.usage().rows[0].core_hours)
