@@ -32,7 +32,7 @@ def written(path: Path, text: str) -> Path:
 
 def test_a_real_slurms_accounts_are_read() -> None:
     log = read_log(SACCT)
-    assert [job[1:] for job in log.jobs[:4]] == [
+    assert [job[1:8] for job in log.jobs[:4]] == [
         (12, 32, 0, 7200, "ada", "vision", "resnet-"),
         (12, 32, 2, 129_600, "ada", "vision", "resnet-"),
         (6, 64, 14, None, "ben", "speech", "asr|big"),
