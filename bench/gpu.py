@@ -6,6 +6,8 @@ A burst begins when the stream reaches DDP's first bucket. It needs PyTorch and 
 
 Then four processes share the accelerator as four servers, so that NCCL sends over sockets, and
 `report_traffic` is held against their counters.
+
+Before all that, `gpu_use` checks what an agent sees of a job's use of the accelerator.
 """
 
 import argparse
@@ -28,6 +30,7 @@ from torch import distributed, nn
 from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import allreduce_hook
 from torch.nn.parallel import DistributedDataParallel
 
+from bench import gpu_use
 from bench.tiny import add_tiny
 from hocket.gate import channel, pytorch
 from tests.gate.ranks import agreement, run_ranks
@@ -138,8 +141,13 @@ def main() -> None:
     parser.add_argument("--models", nargs="*", choices=MODELS, default=list(MODELS))
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--steps", type=int, default=50)
-    add_tiny(parser, models=["resnet50_batch32"], rounds=1, steps=5)
+    parser.add_argument("--only", choices=["use", "turns"])
+    add_tiny(parser, only="turns", models=["resnet50_batch32"], rounds=1, steps=5)
     options = parser.parse_args()
+    if options.only != "turns":
+        gpu_use.check()
+    if options.only == "use":
+        return
     distributed.init_process_group("nccl", store=distributed.HashStore(), rank=0, world_size=1)
     results = {}
     with tempfile.NamedTemporaryFile() as file:

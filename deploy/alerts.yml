@@ -104,6 +104,13 @@ groups:
         annotations:
           summary: "{{ $value }} jobs hold their servers and have stopped looping."
           runbook: A job is hung
+      - alert: HocketJobIsIdle
+        expr: max by (job_id) (hocket_job_unused_accelerators) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Job {{ $labels.job_id }} holds {{ $value }} accelerators that it does not use."
+          runbook: A job is hung
       - alert: HocketJobsAreHeld
         expr: max(hocket_restored_jobs) > 0
         for: 10m

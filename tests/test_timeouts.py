@@ -16,6 +16,7 @@ RULES = (
     "agent/network/outflows.py",
     "agent/network/probes.py",
     "agent/network/rhythm.py",
+    "agent/telemetry/activity.py",
     "scheduler/api/shares.py",
     "scheduler/core/",
     "scheduler/telemetry/links.py",

@@ -60,6 +60,22 @@ class FakeNvidia:
         (self.bin / "nvidia-smi").write_text(f"#!/bin/sh\ncat {self.bin}/output; exit {code}")
         (self.bin / "nvidia-smi").chmod(0o755)
 
+    def reads(self, fields: Sequence[str]) -> None:
+        """After `has`: each GPU's utilization and memory, as a query in a loop prints them."""
+        lines = "".join(f"{uuid(place)}, {its}\n" for place, its in enumerate(fields))
+        loop = f"case $* in *--loop=*) while printf '{lines}'; do sleep 0.2; done; exit; esac"
+        program = self.bin / "nvidia-smi"
+        program.write_text(program.read_text().replace("\n", f"\n{loop}\n", 1))
+
+    @property
+    def in_an_agent(self) -> str:
+        """Code that has another process find these folders."""
+        folders = tuple(map(str, (self.dev, self.driver, self.pci)))
+        return (
+            "import pathlib, hocket.agent.executor.devices as it\n"
+            f"it.DEV, it.DRIVER, it.PCI_DEVICES = map(pathlib.Path, {folders})\n"
+        )
+
     def has(self, *minors: int | None, last_gpu: dict[str, str] | None = None) -> None:
         self.says(report(minors, last_gpu))
         for folder in self.dev, self.driver:

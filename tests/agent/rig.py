@@ -41,8 +41,10 @@ from hocket.model.messages import (
     TaskStatus,
     Telemetry,
     ToAgent,
+    Uses,
 )
 from hocket.model.resources import UNMEASURED
+from hocket.model.use import UseReport
 from hocket.site.config import Site
 from hocket.site.create import create_site, local_replicas
 from hocket.site.tls import server_context
@@ -76,6 +78,7 @@ class Scheduler:
         self.ping: Ping | None = None
         self.measurements: list[Measurement] = []
         self.flows: Flows | None = None
+        self.uses: list[UseReport] = []
         self.clock_ahead_s = 0.0
         self.pongs = True
         self.pong_after_s = 0.0
@@ -187,6 +190,8 @@ class Scheduler:
                 self.measurements += message.measurements
             case Flows():
                 self.flows = message
+            case Uses():
+                self.uses += message.reports
             case LogChunk():
                 self._chunks[message.request] = message
             case StepReply():

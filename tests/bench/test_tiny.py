@@ -32,6 +32,7 @@ SLOW = {
     "torch",
     "upgrade",
     "upgrade_site",
+    "use",
 }
 IN_NAMESPACES = {
     "ecmp",

@@ -16,6 +16,8 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from typing import NoReturn, Protocol
 
+from msgspec.structs import replace
+
 from hocket.agent.checks.health_check import HealthCheck
 from hocket.agent.clock import ClockError
 from hocket.agent.connection import Connection, Door
@@ -61,11 +63,14 @@ from hocket.model.messages import (
     ReadLog,
     Status,
     StepReply,
+    TaskStatus,
     Telemetry,
     ToAgent,
+    Uses,
 )
 from hocket.model.resources import UNMEASURED, Machine
 from hocket.model.steps import encode_problem
+from hocket.model.use import Consumed, UseReport
 
 MOST_LOG_READS = 64
 MOST_STEP_REQUESTS = 256
@@ -107,6 +112,16 @@ class NetworkMonitor(Protocol):
     async def check_rack(self, request: CheckRack) -> RackChecked: ...
 
 
+class UseMeter(Protocol):
+    async def run(self) -> NoReturn: ...
+
+    def connected(self) -> None: ...
+
+    def reports(self) -> tuple[UseReport, ...]: ...
+
+    def consumed(self, statuses: Sequence[TaskStatus]) -> tuple[tuple[str, int, Consumed], ...]: ...
+
+
 class Agent:
     def __init__(
         self,
@@ -124,6 +139,7 @@ class Agent:
         steps: StepRelay | None = None,
         machine: Machine = UNMEASURED,
         relays: Sequence[Door] = (),
+        use: UseMeter | None = None,
     ) -> None:
         self._replicas = [Door(*each, tls) for each in random.sample(replicas, len(replicas))]
         self._relays = relays
@@ -145,6 +161,7 @@ class Agent:
         self._group = asyncio.TaskGroup()
         self._ending = False
         self._stalls = stalls
+        self._use = use
         self._ramp_up_s = ramp_up_s
         self._clock_error = ClockError()
         self._connection: Connection | None = None
@@ -164,6 +181,8 @@ class Agent:
         async with self._group:
             if self._health_check:
                 self._group.create_task(self._health_check.remind(self._handle))
+            if self._use:
+                self._group.create_task(self._use.run())
             try:
                 await self._stay_connected()
             finally:
@@ -212,6 +231,8 @@ class Agent:
     async def _converse(self, connection: Connection) -> str:
         """Pings and reports until the connection ends, and says why it did."""
         self._reporting.connected()
+        if self._use:
+            self._use.connected()
         self._contact_s = None
         asked_s = math.inf  # when the oldest ping was sent that nothing has followed
         while not connection.closed.done():
@@ -222,8 +243,9 @@ class Agent:
             seen = self._network.flows() if self._network else ()
             flows = filter(is_sendable, self._reporting.flows(seen, time.monotonic()))
             checks = self._network.take_link_checks() if self._network else ()
+            uses = self._uses()
             ping = Ping(time.monotonic(), self._clock_error.estimate_ms)
-            connection.send(ping, *([Telemetry(loops)] if loops else []), *flows, *checks)
+            connection.send(ping, *([Telemetry(loops)] if loops else []), *flows, *checks, *uses)
             if (due_s := asked_s + self._answer_s) < ping.sent_s + PING_EVERY_S:
                 await self._leave_if_silent(connection, due_s)
             next_s = ping.sent_s + PING_EVERY_S - time.monotonic()
@@ -246,6 +268,18 @@ class Agent:
             ):
                 return measurement
         return None
+
+    def _uses(self) -> list[Uses]:
+        with contained("report what jobs use"):
+            if self._use and (reports := self._use.reports()) and is_sendable(Uses(reports)):
+                return [Uses(reports)]
+        return []
+
+    def _with_totals(self, status: Status) -> Status:
+        with contained("report what jobs have used"):
+            if self._use and (consumed := self._use.consumed(status.tasks)):
+                return replace(status, consumed=consumed)
+        return status
 
     def _look_for_stalls(self) -> None:
         news: Sequence[Event] = ()
@@ -322,7 +356,7 @@ class Agent:
                     self._audit(instruction)
                 case Status():
                     assert self._connection
-                    self._connection.send(instruction)
+                    self._connection.send(self._with_totals(instruction))
                 case CheckHealth(accelerators):
                     assert self._health_check
                     self._group.create_task(self._health_check.run(accelerators, self._handle))

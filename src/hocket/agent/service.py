@@ -32,6 +32,7 @@ from hocket.agent.executor.orders import Host, agent_tags
 from hocket.agent.executor.routes import Routes
 from hocket.agent.executor.runner import ProcessRunner
 from hocket.agent.executor.shim_code import shim_code
+from hocket.agent.executor.use_meter import UseMeter
 from hocket.agent.network.namespace import Namespace
 from hocket.agent.network.own_address import own_ipv4
 from hocket.agent.network.rdma import uncounted_ports
@@ -99,6 +100,7 @@ async def serve(settings: AgentSettings) -> None:
         def is_idle() -> bool:
             return not (agent.state.launches or host.table.entries())
 
+        use_record = settings.runtime_folder / f"{host.tags.start:x}.use"
         agent: Agent = Agent(
             replicas,
             tls,
@@ -112,6 +114,7 @@ async def serve(settings: AgentSettings) -> None:
             ramp_up_s=settings.ramp_up_s,
             stalls=Stalls(processes, runner.progress, time.monotonic()),
             steps=processes,
+            use=UseMeter(processes, runner.progress, host.devices, use_record),
             machine=structs.replace(_machine(host), ipv4=ipv4, board=_board()),
             relays=relays,
         )

@@ -154,6 +154,7 @@ def token(
 def _summary(view: ClusterView) -> dict[str, object]:
     goodput = view.goodput
     losses = {
+        "held but unused": goodput.held_unused,
         "not measured": goodput.not_measured,
         "idle": goodput.idle,
         "collisions": goodput.collisions,
@@ -167,6 +168,9 @@ def _summary(view: ClusterView) -> dict[str, object]:
         "Servers": _counts(view.servers),
         "Jobs": _counts(view.jobs),
         "Hung": view.hung_jobs and words.count(view.hung_jobs, "running job"),
+        "Idle jobs": view.idle_jobs and f"{view.idle_jobs:,}; see `hocket jobs --idle`",
+        "Use unknown": view.unread_accelerators
+        and words.count(view.unread_accelerators, "held accelerator"),
         "Network": f"{_switches(view)}, {view.routing} routing",
         "Policy": f"{view.policy}, with timing {'on' if view.timing else 'off'}",
         "Stops": f"allowed after {words.duration(view.min_run_s)}" if view.stops else "off",

@@ -50,6 +50,7 @@ def jobs(
     until: Annotated[
         str | None, Option(metavar="DATE", help="Those that were submitted before this.")
     ] = None,
+    idle: Annotated[bool, Option("--idle", help="Only those with unused accelerators.")] = False,
     limit: Annotated[int, Option(min=1, help="Show the newest so many.")] = 100,
     site: SiteFolder = None,
     as_json: AsJson = False,
@@ -58,7 +59,9 @@ def jobs(
     state = state or (None if every or key or array or since or until else "active")
     most = min(limit + 1, JOBS_A_PAGE)
     period = parse_period(since, until)
-    query = JobQuery(state, user, tenant, key, None, most, name, array, pool, search, *period)
+    query = JobQuery(
+        state, user, tenant, key, None, most, name, array, pool, search, *period, idle=idle
+    )
     with Client.for_site(site) as client:
         found = list(islice(client.all_jobs(query), limit + 1))
         is_waiting = any("queued" in (job.array or [job.state]) for job in found)
@@ -165,7 +168,7 @@ def time_taken(job: JobSummary) -> str:
 def _row(job: JobSummary, start_s: float | None) -> list[object]:
     remark = job.reason or ("takes turns" if job.timed and job.state == "running" else "")
     estimate = f"estimated start in {words.roughly(start_s - time.time())}" if start_s else ""
-    remark = "; ".join(filter(None, [_elements(job), remark, estimate]))
+    remark = "; ".join(filter(None, [_elements(job), _unused(job), remark, estimate]))
     asks_for = job.pool, _size(job), job.priority
     return [job.job, job.name, job.user, _state(job), *asks_for, time_taken(job), remark]
 
@@ -183,7 +186,15 @@ def _elements(job: JobSummary) -> str:
 
 def _state(job: JobSummary) -> str:
     hung = "" if job.hung_since_s is None else f", {coloured('hung')}"
-    return coloured(job.state) + hung
+    return coloured(job.state) + hung + f", {coloured('idle')}" * bool(job.unused_accelerators)
+
+
+def _unused(job: JobSummary) -> str:
+    if not job.unused_accelerators:
+        return ""
+    since_s = job.use and job.use.idle_since_s
+    lasted = f" for {words.duration(time.time() - since_s)}" if since_s else ""
+    return f"{words.count(job.unused_accelerators, 'accelerator')} unused{lasted}"
 
 
 def _job_fields(job: JobDetail) -> dict[str, object]:
@@ -199,6 +210,7 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "State": f"{coloured(job.state)} {when} {time_taken(job)}",
         "Hung": job.hung_since_s
         and f"no loop for {words.duration(time.time() - job.hung_since_s)}",
+        "Idle": _unused(job),
         "Reason": words.printable(job.reason),
         "Array": job.array and f"{spec.array}: {_elements(job)}",
         "Dependency": spec.dependency,
@@ -222,6 +234,8 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "Reserves": job.accelerators > spec.accelerators
         and f"{job.accelerators} accelerators, for their cores or memory",
         "Per server": words.resources(job.cores, job.memory_gib),
+        "Uses": job.use and job.use.in_words,
+        "Has used": job.used and job.used.in_words,
         "Image": spec.image,
         "Time limit": spec.time_limit_s
         and words.duration(spec.time_limit_s / scale) + ", then requeued" * spec.requeue_at_limit,

@@ -27,7 +27,7 @@ _STYLE = re.compile(r"\x1b\[[0-9;]*m")
 _COLOURS = {
     "green": ("running", "succeeded", "up", "leader"),
     "yellow": ("held", "starting", "stopping", "drained", "unready", "degraded", "unregistered"),
-    "red": ("failed", "hung", "silent", "fenced", "down", "unreachable"),
+    "red": ("failed", "hung", "idle", "silent", "fenced", "down", "unreachable"),
 }
 _COLOUR_OF = {state: colour for colour, states in _COLOURS.items() for state in states}
 _COLOURED = re.compile(

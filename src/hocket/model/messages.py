@@ -51,6 +51,7 @@ from hocket.model.plan import Plan
 from hocket.model.resources import UNMEASURED, Machine, ServerSize
 from hocket.model.spec import JobSpec, Line, Name
 from hocket.model.topology import Link
+from hocket.model.use import Consumed, UseReport
 
 PING_EVERY_S = 2.0  # and telemetry with it
 PINGS_A_FULL_REPORT = 5  # `agent.telemetry.reporting` says which jobs are measured in between
@@ -383,6 +384,8 @@ class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     holdings: Annotated[tuple[Holding, ...], Meta(max_length=MAX_TASKS)] = ()  # likewise
     # Likewise: tasks of gangs that ended well or to save, though a backup may have them running.
     finished: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_FINISHED)] = ()
+    # The totals of the tasks that have ended, by job and attempt.
+    consumed: Annotated[tuple[tuple[Name, Natural, Consumed], ...], Meta(max_length=MAX_TASKS)] = ()
 
 
 class Ping(Struct, frozen=True, tag=True):
@@ -421,6 +424,10 @@ class Flows(Struct, frozen=True, tag=True, gc=False):
     outflows: Outflows
 
 
+class Uses(Struct, frozen=True, tag=True, gc=False):
+    reports: Annotated[tuple[UseReport, ...], Meta(max_length=MAX_TASKS)]
+
+
 class LinksChecked(Struct, frozen=True, tag=True):
     """Sent only if the check showed something."""
 
@@ -451,7 +458,9 @@ class StepReply(Struct, frozen=True, tag=True):
 
 
 ToAgent = Desired | PeerList | Pong | NewEpoch | ReadLog | AskStep | CheckRack
-FromAgent = Status | Ping | Telemetry | Flows | LinksChecked | RackChecked | LogChunk | StepReply
+FromAgent = (
+    Status | Ping | Telemetry | Flows | Uses | LinksChecked | RackChecked | LogChunk | StepReply
+)
 
 TO_AGENT = Decoder[ToAgent](AGENT_PROTOCOL, "the replica's message", ToAgent)
 FROM_AGENT = Decoder[FromAgent](AGENT_PROTOCOL, "the agent's message", FromAgent)

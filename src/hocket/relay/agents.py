@@ -2,6 +2,7 @@
 
 import itertools
 import time
+from collections import deque
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -9,7 +10,8 @@ from hocket.agent.clock import ClockError
 from hocket.model import messages
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import frame
-from hocket.model.messages import Flows, FromAgent, Ping, Status
+from hocket.model.messages import Flows, FromAgent, Ping, Status, Uses
+from hocket.model.use import USE_REPEATED_S
 from hocket.scheduler.agents import relay_messages as items
 from hocket.scheduler.agents.relay_messages import Answers, Share, Up
 from hocket.scheduler.timeouts import RELAY_BATCH_S, now_s
@@ -44,6 +46,7 @@ class Held:
     # What an agent says once on each connection, and so a new home must be told again.
     status: Status | None = None
     flows: dict[str, Flows] = field(default_factory=dict)  # by job
+    uses: deque[tuple[float, Uses]] = field(default_factory=lambda: deque(maxlen=64))  # and when
 
 
 class Agents:
@@ -111,6 +114,10 @@ class Agents:
             agent.status = message
         elif isinstance(message, Flows) and message.job in agent.shares:
             agent.flows[message.job] = message
+        elif isinstance(message, Uses):
+            agent.uses.append((agent.heard_s, message))
+            while agent.uses[0][0] < agent.heard_s - USE_REPEATED_S:
+                agent.uses.popleft()
         if not self._home:
             return
         if agent.stream in self._unjoined:
@@ -155,5 +162,6 @@ class Agents:
         if home := self._home:
             del self._unjoined[agent.stream]
             home.put(items.Joined(agent.stream, agent.credential))
-            for message in filter(None, (agent.status, *agent.flows.values())):
+            uses = (message for _, message in agent.uses)
+            for message in filter(None, (agent.status, *agent.flows.values(), *uses)):
                 home.put(items.Said(agent.stream, message))

@@ -40,6 +40,10 @@ _FIELDS: dict[str, Callable[[JobSummary], object]] = {
     "Elapsed": lambda job: words.clock(words.ran_s(job)),
     "ElapsedRaw": words.ran_s,
     "Timelimit": lambda job: words.clock(job.time_limit_s),
+    "TotalCPU": lambda job: _processor_time(job.used.cpu_s if job.used else 0),
+    "MaxRSS": lambda job: _kibibytes(job.used.peak_memory_gib if job.used else 0),
+    "TRESUsageInAve": lambda job: _of_gpus(job, "gres/gpuutil={percent:.0f}"),
+    "TRESUsageInMax": lambda job: _of_gpus(job, "gres/gpumem={mib:.0f}M"),
 }
 
 
@@ -62,6 +66,22 @@ def sacct(arguments: Sequence[str]) -> int:
         else:
             print(*map(str.rjust, row, widths))
     return 0
+
+
+def _processor_time(seconds: float) -> str:
+    """As in Slurm, with milliseconds if it is under an hour."""
+    minutes, ms = divmod(round(1000 * seconds), 60_000)
+    return f"{minutes:02}:{ms / 1000:06.3f}" if seconds and minutes < 60 else words.clock(seconds)
+
+
+def _kibibytes(gib: float) -> str:
+    return f"{gib * 2**20:.0f}K" if gib else ""
+
+
+def _of_gpus(job: JobSummary, form: str) -> str:
+    if not job.used or job.used.gpu_busy is None:
+        return ""
+    return form.format(percent=100 * job.used.gpu_busy, mib=1024 * job.used.peak_gpu_memory_gib)
 
 
 def _query(options: Options, with_nodes: bool) -> JobQuery:

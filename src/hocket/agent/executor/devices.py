@@ -56,6 +56,10 @@ class Devices:
         """Raises `OSError` if an accelerator is missing, so that the job is placed elsewhere."""
         return Grant(slots)
 
+    def uuid(self, slot: int) -> str:
+        """Empty unless it is known to be one of NVIDIA's GPUs."""
+        return ""
+
 
 class ListedDevices(Devices):
     is_real = True
@@ -138,6 +142,9 @@ class NvidiaGpus(ListedDevices):
             if _reads_as_all_ones(gpu) or (buses and gpu.bus not in buses):
                 return f"{gpu.uuid} of slot {slot} has fallen off the bus at {gpu.bus}"
         return super().missing()
+
+    def uuid(self, slot: int) -> str:
+        return self._gpus[slot].uuid if slot < len(self._gpus) else ""
 
     def _names(self, slots: Sequence[int]) -> Sequence[int | str]:
         """Numbers where they cannot be wrong, since DeepSpeed's launcher takes no UUIDs."""

@@ -58,6 +58,7 @@ from hocket.agent.shim.signals import BEGIN, GIVE_UP, SAVE, STOP
 from hocket.agent.shim.stop_orders import NEWS
 from hocket.agent.shim.tags import remove_channel, remove_channels
 from hocket.agent.telemetry.loops import LoopReader, summarise, timing_of
+from hocket.agent.telemetry.processes import cpu_of_children_s
 from hocket.agent.timeouts import ACCOUNT_AGAIN_S, PRUNE_LOGS_EVERY_S, PUT_OFF_S
 from hocket.model.errors import HocketError
 from hocket.model.messages import (
@@ -205,6 +206,16 @@ class ProcessRunner:
                 with suppress(OSError):
                     ids.add(Cgroup(entry.cgroup).folder.stat().st_ino)
         return ids
+
+    def begun(self) -> dict[TaskId, LaunchEntry]:
+        return {name: task.entry for name, task in self._tasks.items() if task.shim}
+
+    def has_ended(self, name: TaskId) -> bool:
+        return name not in self._tasks or self._tasks[name].ended
+
+    def ended_cpu_s(self, name: TaskId) -> float:
+        shim = self._tasks[name].shim
+        return cpu_of_children_s(shim.pid) if shim and shim.is_alive() else 0.0
 
     def gate_file(self, name: TaskId) -> bytes | None:
         task = self._tasks.get(name)

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import select
 import signal
 import socket
 import sys
@@ -99,6 +100,11 @@ class ShimHandle:
             parents = {child for parent in parents for child in children_of(parent)} - found
             found |= parents
         return found
+
+    def is_alive(self) -> bool:
+        """Once it is not, its process id may be another's."""
+        (poll := select.poll()).register(self.process, select.POLLIN)
+        return not poll.poll(0)
 
     def send(self, number: int) -> None:
         with suppress(ProcessLookupError):

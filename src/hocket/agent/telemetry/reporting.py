@@ -26,6 +26,7 @@ from hocket.model.messages import (
     Launch,
     Measurement,
     Telemetry,
+    Uses,
 )
 
 EARLY_REPORTS = 30
@@ -85,7 +86,7 @@ def contained(purpose: str) -> Iterator[None]:
         log.exception("Cannot %s.", purpose)
 
 
-def is_sendable(message: Telemetry | Flows) -> bool:
+def is_sendable(message: Telemetry | Flows | Uses) -> bool:
     """Whether a replica can read it. One that cannot would hang up on the whole server."""
     with contained("send a job's telemetry"):
         FROM_AGENT.decode(AGENT_PROTOCOL.encode(message))

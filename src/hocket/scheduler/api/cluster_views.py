@@ -97,6 +97,8 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
         racks_confirmed=sum(found.agreeing for found in probed),
         rack_mismatches=[_mismatch(state, *pair) for found in probed for pair in found.mismatches],
         hung_jobs=len(state.hung),
+        idle_jobs=len(replica.uses.idle),
+        unread_accelerators=replica.uses.unread,
         stops=ledger.stops,
         min_run_s=ledger.cluster.min_run_s,
         max_delay_s=ledger.cluster.max_delay_s,

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from hocket.model import api, hostlist, routes
 from hocket.model.arrays import element_id, id_order, parse_array, split_id
+from hocket.model.use import JobTotals
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.shares import Item, in_slices
 from hocket.scheduler.core.state import calendar, elements
@@ -17,6 +18,7 @@ from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history.database import searched_text
 from hocket.scheduler.history.keeper import Keeper
 from hocket.scheduler.history.queries import Queries
+from hocket.scheduler.telemetry.uses import JobUses
 from hocket.scheduler.timeouts import HISTORY_SEARCH_S
 
 handlers = Handlers()
@@ -29,7 +31,10 @@ async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
     if query.user not in (None, user):
         raise Refused("forbidden", "only an operator sees other users' jobs")
     query, state = replace(query, user=user), await call.replica.read()
-    if query.array:
+    uses = call.replica.uses
+    if query.idle:
+        recent = await _idle(state, query, uses)
+    elif query.array:
         array, query = await call.job(query.array), replace(query, key=None)
         recent = await _elements(state := call.replica.state, query, array)
     else:
@@ -39,13 +44,32 @@ async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
     if _may_be_stored(state, query, recent):
         found |= {one.job: one for one in await _stored(call.replica.history, query)}
         recent = [found[job] for job in sorted(found, key=id_order, reverse=True)]
-    return api.JobList(recent[: query.limit], more=len(recent) > query.limit)
+    shown = [with_use(uses, one) for one in recent[: query.limit]]
+    return api.JobList(shown, more=len(recent) > query.limit)
+
+
+def with_use(uses: JobUses, job: api.JobSummary) -> api.JobSummary:
+    if job.state not in PLACED:
+        return job
+    return replace(job, unused_accelerators=uses.unused(job.job), use=uses.of(job.job))
+
+
+async def _idle(state: State, query: api.JobQuery, uses: JobUses) -> list[api.JobSummary]:
+    def listed(job_id: str) -> Job | None:
+        job = state.jobs.get(job_id)
+        if not job or query.user not in (None, job.user) or query.key not in (None, job.key):
+            return None
+        is_in_array = query.array is None or job_id.startswith(f"{query.array}_")
+        return job if is_in_array and _matches(state, query, job) else None
+
+    newest_first = sorted(uses.idle, key=id_order, reverse=True)
+    return await _first(state, newest_first, listed, query.limit, query.nodes)
 
 
 def _may_be_stored(state: State, query: api.JobQuery, recent: list[api.JobSummary]) -> bool:
     is_the_one = query.key and query.user and recent
     may_have_ended = not api.FINISHED.isdisjoint(api.STATES_NAMED[query.state])
-    return bool(state.ledger.history.days) and may_have_ended and not is_the_one
+    return bool(state.ledger.history.days) and may_have_ended and not (is_the_one or query.idle)
 
 
 async def _stored(history: Keeper, query: api.JobQuery) -> list[api.JobSummary]:
@@ -242,4 +266,6 @@ def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
         reservation=job.spec.reservation,
         awaits_reservation=entry.name if (entry := calendar.awaited(state, job)) else None,
         nodes=hostlist.compress(names) if names else "",
+        used=JobTotals.of(job.latest.consumed) if job.latest.consumed else None,
+        accelerator_s=job.latest.charged_s,
     )

@@ -15,7 +15,7 @@ from hocket.model.planning import Running, Waiting
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api import bad_hardware, calendar
 from hocket.scheduler.api.calls import Call, Handlers
-from hocket.scheduler.api.job_lists import summary
+from hocket.scheduler.api.job_lists import summary, with_use
 from hocket.scheduler.api.reasons import Circumstances, explain
 from hocket.scheduler.api.sharing import estimated_starts
 from hocket.scheduler.core.attempts import checkpoints, resources, rooms, stop_proposals
@@ -267,7 +267,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
     size = resources.smallest(replica.state, replica.state.ledger.cluster.pool(job.spec.pool))
     slots = min(job.accelerators, size.slots)
     return api.JobDetail(
-        **asdict(summary(replica.state, job, with_nodes=True)),
+        **asdict(with_use(replica.uses, summary(replica.state, job, with_nodes=True))),
         spec=job.spec.as_shown(),
         cores=size.cores_of(job.spec, slots),
         memory_gib=size.memory_of(job.spec, slots),

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 from heapq import nlargest
+from operator import itemgetter
 from typing import get_args
 
 from msgspec.structs import asdict
@@ -98,6 +99,8 @@ class Metrics(Collector):
             ("accelerators", "Accelerators in the cluster", view.accelerators),
             ("busy_accelerators", "Accelerators that jobs hold", view.busy_accelerators),
             ("hung_jobs", "Running jobs that have stopped looping", view.hung_jobs),
+            ("idle_jobs", "Jobs that hold accelerators and do not use them", view.idle_jobs),
+            ("unread_accelerators", "Held ones whose use cannot be told", view.unread_accelerators),
             ("restored_jobs", "Jobs that a restore holds", len(replica.state.held_by_restore)),
             ("servers_set_aside", "Servers that keep failing jobs", len(replica.state.set_aside)),
             ("sick_servers", "Servers with jobs, whose health check keeps failing", sick),
@@ -120,6 +123,9 @@ class Metrics(Collector):
         held = {relay.name: relay.agents for relay in view.relays}
         yield _by("relay", "relay_agents", "Agents that a relay holds", held)
         yield from self._by_tenant
+        idlest = dict(nlargest(MOST_JOBS, replica.uses.idle.items(), key=itemgetter(1, 0)))
+        meaning = "Accelerators that are held but unused, for the jobs that have the most"
+        yield _by("job_id", "job_unused_accelerators", meaning, idlest)
         uptime_s = replica.state.ledger.uptime_s
         outages = {job.id: job.latest.outages for job in self._costliest}
         meaning = "Outages of the unfinished jobs for which they have cost most"

@@ -37,6 +37,7 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
     job = why.job
     if job.array is not None:
         yield from waits.of_array(job)
+        yield from _idle(job, cluster.now_s)
         yield from _estimate("Its next element", why.estimated_start_s, cluster.now_s)
     elif job.state == "held" or (job.state == "queued" and job.reason):
         yield from waits.of_job(job)
@@ -58,10 +59,13 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
     else:
         if job.hung_since_s is not None:
             yield _hung(job, cluster.now_s - job.hung_since_s)
+        yield from _idle(job, cluster.now_s)
         yield _place(why)
         if len(why.racks) > 1 and job.accelerators:
             yield from _network(why, cluster)
         yield from _slowdowns(why)
+        if job.use:
+            yield f"It uses {job.use.in_words}."
         if job.state == "starting" or any(task.silent for task in job.tasks):
             yield _awaited(job)
     yield from _spare_slots(job)
@@ -285,6 +289,18 @@ def _hung(job: JobDetail, quiet_s: float) -> str:
         f"Job {job.job} is hung: it has made no loop for {words.duration(quiet_s)}, "
         f"which is far longer than any earlier pause of it. {sequel}"
     )
+
+
+def _idle(job: JobDetail, now_s: float) -> Iterator[str]:
+    unused = words.count(job.unused_accelerators, "accelerator")
+    if job.array and job.unused_accelerators:
+        yield f"Its elements leave {unused} unused. `hocket jobs --idle {job.job}` lists them."
+    elif job.use and job.use.idle_since_s is not None:
+        yield (
+            f"Job {job.job} is idle: it has left {unused} unused for "
+            f"{words.duration(now_s - job.use.idle_since_s)}. Hocket does not stop it for that, "
+            "and it is charged for all that it holds."
+        )
 
 
 def _place(why: Why) -> str:

@@ -56,7 +56,7 @@ class TenantMetrics:
         if not self._replica.ready:
             return counted
         usage = [*await self._usage(), *await self._queue(), await self._objecting()]
-        return [*counted, *usage]
+        return [*counted, *usage, await self._unused()]
 
     def _changed(self, changes: Changes | None) -> None:
         if changes and (changes.waits_s or changes.outages_s) and self._replica.leadership.leading:
@@ -94,6 +94,14 @@ class TenantMetrics:
                     jobs[self._label(job.spec.tenant)] += 1
         meaning = "Stoppable jobs that would decline a stop now"
         return _family(GaugeMetricFamily, "unstoppable_jobs", meaning, jobs)
+
+    async def _unused(self) -> Metric:
+        unused = self._zeros()
+        async for some in in_slices(list(self._replica.uses.idle.items())):
+            for job_id, accelerators in some:
+                if job := self._replica.state.jobs.get(job_id):
+                    unused[self._label(job.spec.tenant)] += accelerators
+        return _family(GaugeMetricFamily, "unused_accelerators", "Held by idle jobs", unused)
 
     async def _queue(self) -> list[Metric]:
         state = self._replica.state

@@ -11,6 +11,7 @@ from msgspec import Raw, Struct
 from hocket.model.formats import STATE, Decoder
 from hocket.model.messages import AskStep, Flows, LogChunk, Measurement, ReadLog, StepReply
 from hocket.model.planning import PlannerAnswer
+from hocket.model.use import UseReport
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.timeouts import HEARTBEAT_S, PEER_SILENT_S, now_s
 
@@ -55,6 +56,11 @@ class LoopsSeen(Struct, frozen=True, tag=True):
 
 class FlowsSeen(Struct, frozen=True, tag=True):
     flows: list[Flows]
+
+
+class UsesSeen(Struct, frozen=True, tag=True):
+    reports: list[tuple[int, UseReport]]  # with their servers
+    are_old: bool = False  # so they only fill gaps
 
 
 class Sums(Struct, frozen=True, array_like=True):
@@ -130,6 +136,7 @@ PeerMessage = (
     | Committed
     | LoopsSeen
     | FlowsSeen
+    | UsesSeen
     | TrendsSeen
     | Explain
     | Explained

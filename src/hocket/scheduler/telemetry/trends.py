@@ -23,7 +23,9 @@ def goodput(state: State, telemetry: LoopTelemetry) -> Goodput:
     looping, unavailable = telemetry.looping, state.accelerators - busy - idle
     collisions, holds = looping.colliding.total, looping.holding.total
     seen = looping.accelerators.total
-    parts = seen - collisions - holds, collisions, holds, idle, unavailable, busy - seen
+    unused = min(looping.unused, max(0, busy - seen))  # a task that is gone counts until a sweep
+    unknown = busy - seen - unused
+    parts = seen - collisions - holds, collisions, holds, idle, unavailable, unknown, unused
     return Goodput(*(part / max(1, state.accelerators) for part in parts))
 
 

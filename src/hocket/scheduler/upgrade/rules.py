@@ -69,6 +69,7 @@ def _with_a_fixed_limit(state: State, job: Job, placement: Placement, untimed: b
 
 
 FORMAT_5: Rules = {
+    lifecycle.with_its_charge: lambda state, job: job,
     validator.new_attempt: _with_a_fixed_limit,
     operations.tell_of_growth: _ignore_pending_decisions,
     tasks.not_found: _not_found,

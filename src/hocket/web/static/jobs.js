@@ -9,12 +9,13 @@ const ROWS = 100;
 const ESTIMATES_FRESH_MS = 15_000;
 const UNSURE = ["unknown", "unavailable"]; // the request may have taken effect all the same
 const STATES = {
-  active: "Active", queued: "Queued", held: "Held", running: "Running", finished: "Finished", all: "All",
+  active: "Active", queued: "Queued", held: "Held", running: "Running", idle: "Idle",
+  finished: "Finished", all: "All",
 };
 
 export async function jobsPage({ state = "active", search, user, tenant, array, before }, caller) {
   const filters = { search, user, tenant, array };
-  const query = { ...filters, state: state === "all" ? undefined : state, before, limit: ROWS };
+  const query = { ...filters, ...({ all: {}, idle: { idle: true } }[state] ?? { state }), before, limit: ROWS };
   const hrefOf = (changes) => jobsHref({ state, ...filters, ...changes });
   const { jobs, more, refusal } = await get("jobs", query).catch(unlessMistyped);
   const only = (filter) => (job) => h("a.quiet", { href: hrefOf({ [filter]: job[filter] }) }, job[filter]);
@@ -80,8 +81,14 @@ async function estimateColumn(jobs) {
 }
 
 function note(job) {
-  if (job.array) return [elements(job), job.reason && `; ${job.reason}`];
-  return job.reason || (job.timed && job.state === "running" ? "takes turns" : null);
+  const remark = job.reason || unused(job);
+  if (job.array) return [elements(job), remark && `; ${remark}`];
+  return remark || (job.timed && job.state === "running" ? "takes turns" : null);
+}
+
+function unused({ unused_accelerators: count, use }) {
+  const lasted = use?.idle_since_s ? ` for ${format.duration(Date.now() / 1000 - use.idle_since_s)}` : "";
+  return count > 0 ? `${format.count(count, "accelerator")} unused${lasted}` : "";
 }
 
 // How many of an array's elements are in each state, as links to them.

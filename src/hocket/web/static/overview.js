@@ -16,6 +16,7 @@ const SHARES = {
   training: "training",
   collisions: "lost to collisions",
   holds: "held for a turn",
+  held_unused: "held but unused",
   not_measured: "not measured",
   idle: "idle",
   unavailable: "out of service",
@@ -48,7 +49,7 @@ function goodputCard(goodput) {
     h("ul.legend", shares.slice(1).map(([kind, label, share]) =>
       h("li", swatch(kind), h("b", format.percent(share)), label))),
     h("p.caption", "The accelerators of jobs that are seen to loop, less the time that they are ",
-      "seen to lose to the network. Any other job, or one that is hung, is not measured."));
+      "seen to lose to the network. Where Hocket cannot tell whether a job trains, it is not measured."));
 }
 
 function clusterCard(cluster) {
@@ -62,7 +63,11 @@ function clusterCard(cluster) {
       "Servers up": outOf(cluster.servers.up ?? 0, servers),
     })),
     cluster.hung_jobs > 0 && h("p.warning", h("a", { href: "#/jobs?state=running" },
-      `Hung: ${format.count(cluster.hung_jobs, "running job")}`)));
+      `Hung: ${format.count(cluster.hung_jobs, "running job")}`)),
+    cluster.idle_jobs > 0 && h("p.warning", h("a", { href: "#/jobs?state=idle" },
+      `Idle: ${format.count(cluster.idle_jobs, "job")} with unused accelerators`)),
+    cluster.unread_accelerators > 0 && h("p.caption",
+      `Hocket cannot tell the use of ${format.count(cluster.unread_accelerators, "held accelerator")}.`));
 }
 
 function calendarCard(reservations) {

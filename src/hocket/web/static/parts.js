@@ -12,7 +12,10 @@ export const empty = (text) => h("p.empty", text);
 
 export const badge = (state) => h("span.badge", { class: state }, state);
 
-export const jobBadge = (job) => badge(job.hung_since_s ? "hung" : job.state);
+export const jobBadge = (job) => [
+  badge(job.hung_since_s ? "hung" : job.state),
+  job.unused_accelerators > 0 && [" ", h("span.badge.held_unused", "idle")],
+];
 
 export const swatch = (kind) => h("span.swatch", { class: kind });
 

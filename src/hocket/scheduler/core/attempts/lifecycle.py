@@ -198,12 +198,19 @@ def _what_was_left_out(state: State, job: Job) -> str:
 def _settle(state: State, job: Job) -> Job:
     """Charges for an attempt that is over, and notes what it showed of servers and saves."""
     _charge(state, job)
+    job = with_its_charge(state, job)
     save_advice.count_fault(state, job)
     if (suspect := job.latest.outcome.suspect) is not None:
         bad_servers.blame(state, job, suspect)
     if job.stop_cause != "withdrawal":
         job = replace(job, standing=None)
     return conclude_stop(state, job)
+
+
+@replaceable
+def with_its_charge(state: State, job: Job) -> Job:
+    charged_s = job.latest.charged_s + job.latest.accelerator_s(state.ledger.uptime_s)
+    return job.with_attempt(charged_s=charged_s)
 
 
 @replaceable

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from hocket.model.messages import FAILED_CHECK, Exit
 from hocket.model.planning import StopCalledOff, TaskLeft
+from hocket.model.use import Consumed
 from hocket.scheduler.core.attempts import lifecycle, orders, outages
 from hocket.scheduler.core.attempts.transitions import judge, move, stop
 from hocket.scheduler.core.state.attempt import NO_OUTCOME, Silence
@@ -65,7 +66,9 @@ def held(state: State, task: Task) -> None:
     orders.put_job(state, judge(state, job) if job.latest.proposal else job)
 
 
-def gone(state: State, task: Task, end: Exit, loss: float = 0.0) -> None:
+def gone(
+    state: State, task: Task, end: Exit, loss: float = 0.0, consumed: Consumed | None = None
+) -> None:
     job, number = state.jobs[task.job], state.row_of(task).server
     server = state.servers[number]
     others = tuple(other for other in server.tasks if other.job != task.job)
@@ -78,6 +81,8 @@ def gone(state: State, task: Task, end: Exit, loss: float = 0.0) -> None:
     if server.problem.startswith(FAILED_CHECK):
         job = job.with_row(task.node_rank, unhealthy=True)
     job = job.with_attempt(loss=loss) if loss else job
+    if consumed:
+        job = job.with_attempt(consumed=(job.latest.consumed or Consumed()) + consumed)
     if end.code and not job.stop_cause:
         job = _with_a_silent_peer(state, job)
     job = _note_unsafe_end(state, job, task, end)

@@ -225,6 +225,8 @@ def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> 
         advice=save_advice.advise(state, job, len(placement.servers)),
         save_stall_s=job.latest.save_stall_s,
         outages=job.latest.outages,
+        consumed=job.latest.consumed,
+        charged_s=job.latest.charged_s,
         placed_s=ledger.at_s,
         placed_uptime_s=ledger.uptime_s,
         standby=is_gang,

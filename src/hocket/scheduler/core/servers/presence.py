@@ -201,7 +201,7 @@ def report(state: State, command: Reported) -> None:
     )
     for task, seen in _pair(server, status):
         if seen:
-            _note_progress(state, task, seen, command.losses.get(task.job, 0.0))
+            _note_progress(state, task, seen, command)
         elif booted and (state.row_of(task).started or not lists_all_begun):
             tasks.not_found(state, task, was_unheard)
     standby.note_readiness(state, number, status)
@@ -237,12 +237,15 @@ def _with_finished(server: Server, status: Status) -> Status:
     return replace(status, tasks=(*status.tasks, *ends)) if server.restored else status
 
 
-def _note_progress(state: State, task: Task, seen: TaskStatus, loss: float) -> None:
+def _note_progress(state: State, task: Task, seen: TaskStatus, command: Reported) -> None:
     row, end = state.row_of(task), seen.exit
     if not row.started and (end is None or shows_a_start(state, end)):
         tasks.started(state, task)
     if end:
-        tasks.gone(state, task, end, loss)
+        totals = (
+            each[2] for each in command.status.consumed if each[:2] == (task.job, task.attempt)
+        )
+        tasks.gone(state, task, end, command.losses.get(task.job, 0.0), next(totals, None))
         return
     if seen.looped and not state.jobs[task.job].latest.looped:
         tasks.looped(state, task)

@@ -14,6 +14,7 @@ from msgspec.structs import astuple, replace
 from hocket.model.messages import Exit, Peer, SaveAdvice
 from hocket.model.plan import Placement
 from hocket.model.topology import Link
+from hocket.model.use import Consumed
 
 ROWS_A_PAGE = 128
 
@@ -198,6 +199,8 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     save_stall_s: float = 0.0  # as this attempt or an earlier one measured it; 0 if none has
 
     outages: Outages = NO_OUTAGES  # of its job so far
+    consumed: Consumed | None = None  # likewise, by the tasks that are gone
+    charged_s: float = 0.0  # likewise, the accelerator time of the attempts that are over
 
     placed_s: float = 0.0
     placed_uptime_s: float = 0.0

@@ -1,0 +1,147 @@
+"""Idle jobs: how reports add up, and where people see them."""
+
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import astuple
+
+from hocket.model import api, messages
+from hocket.model.job import Report
+from hocket.model.messages import Desired, Exit, Measurement, Status, TaskStatus, Uses
+from hocket.model.spec import JobSpec
+from hocket.model.use import Consumed, TaskUse, UseReport
+from hocket.scheduler.api.job_lists import summary
+from hocket.scheduler.core.state.commands import Reported
+from hocket.scheduler.telemetry.loops import LoopTelemetry
+from hocket.scheduler.telemetry.trends import goodput
+from hocket.scheduler.telemetry.uses import JobUses
+from hocket.slurm import sacct
+from tests.scheduler.core.driver import Driver
+from tests.scheduler.served import Served, request
+from tests.waiting import eventually
+
+ASLEEP, LOADING, WORKING = TaskUse(unused=8, quiet_s=180), TaskUse(), TaskUse(working=8)
+ONE_OF_EIGHT = TaskUse(7, 1, 0, 8, 96, 4096, 2500, 2048, 180)
+
+
+class Site(Driver):
+    def __init__(self):
+        super().__init__()
+        self.telemetry, self.peers, self.uses = self.replica()
+        self.job = self.run(JobSpec(("train",), 16, restarts=1), 0, 1)
+
+    def replica(self):
+        telemetry = LoopTelemetry(follower := Mock(state=self.state), Mock(), Mock())
+        peers = Mock(listening=lambda: {1})
+        return telemetry, peers, JobUses(follower, peers, telemetry.looping)
+
+    def hear(self, *uses):
+        for server, use in enumerate(uses):
+            self.uses.from_agent(server, [UseReport(self.job, 1, use)] if use else [])
+        return self.uses.unused(self.job)
+
+    def end(self, server, code=0, attempt=1, totals=None):
+        tasks = (TaskStatus(self.job, attempt, Exit("exited", code)),)
+        consumed = ((self.job, attempt, totals),) if totals else ()
+        status = Status("boot", "", f"host{server}", 9000, tasks, consumed=consumed)
+        self.do(Reported(server, 0, status))
+        self.uses.changed(None)
+        self.uses.sweep()
+
+
+@pytest.mark.parametrize(
+    ("first", "unused"), [(ASLEEP, 16), (WORKING, 8), (ONE_OF_EIGHT, 15), (LOADING, 0), (None, 0)]
+)
+def test_a_quiet_server_counts_unless_it_may_be_waiting_for_one_that_loads(first, unused):
+    site = Site()
+    assert site.hear(first, ASLEEP) == unused
+    assert goodput(site.state, site.telemetry).held_unused == unused / 32
+    assert site.hear(WORKING, WORKING) == 0 and not site.uses.idle
+
+
+def test_unused_accelerators_of_a_job_that_loops_leave_goodput():
+    site = Site()
+    job = site.run(JobSpec(("train",), 8), 2)
+    site.telemetry.from_agent(2, [Measurement(job, 1, 1, Report(10, 300, 1, 100, 100, 0), 1.0)])
+    for use, training in (ONE_OF_EIGHT, 1), (WORKING, 8):
+        site.uses.from_agent(2, [UseReport(job, 1, use)])
+        shares = goodput(site.state, site.telemetry)
+        assert (32 * shares.training, 32 * shares.held_unused) == (training, 8 - training)
+        assert sum(astuple(shares)) == 1
+
+
+def test_a_server_speaks_only_for_what_it_holds():
+    site = Site()
+    for server, attempt, use in (2, 1, ONE_OF_EIGHT), (0, 2, ONE_OF_EIGHT), (0, 1, TaskUse(99)):
+        site.uses.from_agent(server, [UseReport(site.job, attempt, use)])
+    assert site.uses.of(site.job) is None
+
+
+def test_reports_lapse_with_time_and_with_their_tasks():
+    site = Site()
+    site.hear(TaskUse(unread=8), ONE_OF_EIGHT)
+    assert (site.uses.unread, site.uses.idle) == (8, {site.job: 7})
+    for _ in range(31):
+        site.wait(10)
+    site.uses.sweep()
+    assert (site.uses.unread, site.uses.idle, site.uses.of(site.job)) == (0, {}, None)
+    site.hear(LOADING, ASLEEP)
+    site.end(0)
+    assert site.uses.idle == {site.job: 8}
+    site.end(1)
+    assert not (site.uses.idle or site.uses._heard_s or site.telemetry.looping.unused)
+
+
+def test_a_replica_that_comes_back_is_told_at_once_but_keeps_what_is_newer():
+    site = Site()
+    site.hear(ASLEEP, ASLEEP)
+    *_, other = site.replica()
+    other.from_agent(0, [UseReport(site.job, 1, WORKING)])
+    for _ in range(3):
+        site.uses.catch_up_peers()
+    (sent,) = site.peers.send.call_args_list
+    other.from_peer(sent.args[1])
+    assert other.idle == {site.job: 8}
+
+
+def test_the_record_keeps_each_tasks_totals_once_across_attempts():
+    site, totals = Site(), Consumed(30.25, 2048, 100.0, 25.0, 512, 7.0)
+    site.wait(10)
+    for server in 0, 0, 1:
+        site.end(server, code=1, totals=totals)
+    site.wait(60)
+    site.place(site.job, 2, 3)
+    for server in 2, 3:
+        site.report(server, site.job, attempt=2)
+    site.wait(5)
+    for server in 2, 3:
+        site.end(server, attempt=2, totals=totals)
+    job = summary(site.state, site.state.jobs[site.job])
+    assert (job.state, job.accelerator_s, job.used.unused_accelerator_s) == ("succeeded", 240, 28)
+    names = "TotalCPU", "MaxRSS", "TRESUsageInAve", "TRESUsageInMax"
+    shown = [sacct._FIELDS[name](job) for name in names]
+    assert shown == ["02:01.000", "2097152K", "gres/gpuutil=25", "gres/gpumem=512M"]
+
+
+def test_every_replica_names_an_idle_element_and_its_array(tmp_path, monkeypatch):
+    monkeypatch.setattr(messages, "AGENT_SILENT_S", 1e6)
+    with Served(tmp_path, replicas=3) as site:
+        agent = site.agent(0)
+        array = site.client("alice").submit(JobSpec(("train",), 8, array="0-1", workdir="/")).job
+        job = agent.expect(Desired, lambda it: it.launches).launches[0].job
+        agent.report(TaskStatus(job, 1))
+        eventually(lambda: site.client().status(job).state == "running")
+        agent.send(Uses((UseReport(job, 1, ONE_OF_EIGHT),)))
+        for replica in range(3):
+            alice = site.client("alice", replica)
+            eventually(lambda alice=alice: alice.cluster().idle_jobs == 1)
+            for query, name in (api.JobQuery(), array), (api.JobQuery(idle=True), job):
+                listed = [(it.job, it.unused_accelerators) for it in alice.jobs(query).jobs]
+                assert listed == [(name, 7)]
+        assert not site.client("bob").jobs(api.JobQuery(idle=True)).jobs
+        words = " ".join(alice.why(job).words)
+        assert "left 7 accelerators unused for" in words and "2.5 cores and 2G" in words
+        assert "busy 12% of the time" in words
+        metrics = request(site.http(site.site.person("admin")), "GET", "/metrics")[1].decode()
+        assert f'hocket_job_unused_accelerators{{job_id="{job}"}} 7.0' in metrics
+        assert 'hocket_tenant_unused_accelerators{tenant="default"} 7.0' in metrics
