@@ -6,7 +6,8 @@ many slots as cover what it asks, and no server can be oversubscribed, wherever 
 A *CPU job* has no accelerators, and so no slots. It gets cores and memory that no other job holds.
 A training holds what it asks for. If it names no amount, it may use its whole share, but holds only
 seven eighths. The last eighth of a server is its *margin*: a training comes first there, but ends
-no CPU job to have it. A CPU job that cannot run again keeps to the margin, if it is small enough.
+no CPU job to have it. A CPU job that cannot run again is ended only for memory, since it can do
+with fewer cores. So it keeps to the margin's memory, unless it asks for more than that.
 """
 
 import math
@@ -94,7 +95,8 @@ class ServerSize(Struct, frozen=True, array_like=True, gc=False):
         has_mib, memory_mib = int(self.memory_gib * 1024), int(memory_gib * 1024)
         if not slots:
             cores = cores or 1
-            return Amount(cores, memory_mib or (self.cores and has_mib * cores // self.cores))
+            usual_mib = self.cores and has_mib * cores // self.cores
+            return Amount(cores, memory_mib or min(usual_mib, has_mib // (8 if self.slots else 1)))
         part, parts = 7 * slots, 8 * self.slots
         return Amount(cores or self.cores * part // parts, memory_mib or has_mib * part // parts)
 
@@ -108,8 +110,12 @@ class ServerSize(Struct, frozen=True, array_like=True, gc=False):
         whole, held = self.whole, self.held(0, 0.0, self.slots) if self.slots else Amount(0, 0)
         return Amount(whole.cores - held.cores, whole.memory_mib - held.memory_mib)
 
+    @property
+    def margin_memory(self) -> Amount:
+        return Amount(_PLENTY, self.margin.memory_mib)
+
     def keeps_to_margin(self, held: Amount, may_run_again: bool) -> bool:
-        return not may_run_again and held.fits(self.margin)
+        return not may_run_again and held.fits(self.margin_memory)
 
 
 class Machine(Struct, frozen=True, omit_defaults=True, gc=False):

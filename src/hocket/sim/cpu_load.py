@@ -57,6 +57,7 @@ def draw_cpu_jobs(
             submit_s,
             min(random.lognormvariate(6.5, 1.8), 86_400),
             cores=random.choices([1, 4, 8, 16, 32, 96], [30, 20, 20, 12, 8, 10])[0],
+            memory_gib=random.choices([None, 16.0, 64.0, 400.0], [60, 25, 12, 3])[0],
             servers=random.choices([1, 2], [95, 5])[0],
             restarts=random.randrange(2),
             user=random.choice(users),

@@ -69,6 +69,8 @@ def allocate(options: Options, pool: Pool) -> Allocation:
         if not (own := pool.cores_per_server if memory == 0 else cpus[0]):  # memory follows cores
             advice = "an operator can say so with `hocket pool`"
             raise HocketError(f"it asks for all of a node, whose size is not known; {advice}")
+        if memory == 0 and width:  # there it stops at the margin
+            memory_gib = pool.memory_gib or None
         return Allocation(tasks, gpus, cpus, 0, own, memory_gib)
     held = width if nodes > 1 or is_exclusive or memory == 0 else gpus[0]
     exceeds_share = 0 < pool.cores_per_server * held < cpus[0] * width

@@ -84,6 +84,10 @@ def test_cpu_jobs_get_cores_of_their_own_and_are_moved_off_a_training_s(
     scheduler.desire(*jobs, job("3", script))
     assert before & cores_of("3")
     assert len((cores_of("1") | cores_of("2")) - cores_of("3")) == 2
+    scheduler.desire(large := cpu_job("4", script, cores=len(CORES)), job("3", script))
+    eventually(lambda: cores_of("4") | cores_of("3") == {*CORES} != cores_of("4"))
+    scheduler.desire(large)
+    eventually(lambda: cores_of("4") == {*CORES})
 
 
 def test_a_cpu_job_opens_no_gpu_gives_way_and_has_a_memory_limit(
@@ -190,5 +194,5 @@ def test_cpu_jobs_get_no_core_that_a_training_holds(data, slots, eighth) -> None
         used, held = used | {*own}, held | {*own[: cores or 7 * eighth]}
     free = size.cores - len(held)
     had = data.draw(st.permutations(range(size.cores)))[: free // 2]
-    old, new = shared_out(limits.cores, used, lent, [had, [-1] * (free - len(had))])
+    old, new = shared_out(limits.cores, used, lent, [(len(had), had), (free - len(had), [])])
     assert sorted([*old, *new, *held]) == [*limits.cores]

@@ -65,7 +65,8 @@ def test_only_a_job_that_can_run_again_leaves_the_margin(site):
 
 
 def test_a_training_is_placed_at_once_and_ends_only_those_in_its_way(site):
-    specs = cpu(32, restarts=1), cpu(64), cpu(8, restarts=1), cpu(8), cpu(8, restarts=1)
+    specs = cpu(32, restarts=1), cpu(memory_gib=512.0)
+    specs += cpu(8, restarts=1), cpu(8), cpu(8, restarts=1)
     jobs = [start(site, spec, 0) for spec in specs]
     assert site.state_of(site.run(training(), 0)) == "running"
     for job in (each for each in jobs if site.state_of(each) == "stopping"):
@@ -79,13 +80,13 @@ def test_a_training_is_placed_at_once_and_ends_only_those_in_its_way(site):
     ("spec", "state"), [(training(cores=128), "running"), (training(memory_gib=1024.0), "stopping")]
 )
 def test_a_job_in_the_margin_is_ended_for_memory_but_not_for_cores(site, spec, state):
-    job = start(site, cpu(8), 0)
+    job = start(site, cpu(96), 0)
     site.run(spec, 0)
     assert site.state_of(job) == state
 
 
 def test_a_gang_that_has_not_begun_goes_back_to_the_queue(site):
-    site.place(job := site.submit(cpu(96, servers=2)), 0, 1, slots=())
+    site.place(job := site.submit(cpu(servers=2, memory_gib=512.0)), 0, 1, slots=())
     site.run(training(), 1)
     assert site.state_of(job) == "queued"
     assert not site.state.servers[0].tasks

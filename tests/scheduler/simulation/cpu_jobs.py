@@ -29,12 +29,12 @@ def check_amounts(state):
             spec = (job := state.jobs[task.job]).spec
             usual = len(task.slots) and 7 / 8 * len(task.slots) / pool.accelerators_per_server
             own_cores = (spec.cores or not task.slots) / pool.cores_per_server or usual
-            own_memory = (spec.memory_gib or 0) / pool.memory_gib or usual or own_cores
-            is_small = pool.accelerators_per_server and max(own_cores, own_memory) <= 1 / 8
-            is_in_margin = is_small and not (task.slots or spec.restarts or spec.checkpoint)
+            by_cores = min(own_cores, 1 / 8 if pool.accelerators_per_server else 1)
+            own_memory = (spec.memory_gib or 0) / pool.memory_gib or usual or by_cores
+            can_shrink = not (task.slots or spec.restarts or spec.checkpoint)
             is_overtaken = any(it.slots for it in server.tasks[server.tasks.index(task) :])
             if task.slots or job.state != "stopping" or not is_overtaken:
-                cores += 0 if is_in_margin and is_overtaken else own_cores
+                cores += 0 if can_shrink and is_overtaken else own_cores
                 memory += own_memory
         assert max(cores, memory) <= 1 + 1e-9, "P3: cores or memory are given twice"
 

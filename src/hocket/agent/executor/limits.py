@@ -17,7 +17,7 @@ import math
 import os
 import resource
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -66,33 +66,17 @@ class Limits:
             limits["memory_gib"] = size.memory_of(spec, len(launch.slots))
         return limits
 
-    def arrange_cores(
-        self, new: Cgroup, limits: TaskLimits, others: Mapping[str, TaskLimits]
-    ) -> None:
-        """Gives a new task its cores, and moves CPU jobs off a training's.
-
-        `others` has the other tasks' cgroups, with their limits.
-        """
-        if "cores" in self.unenforced:
-            return
-        new.create()
-        if "cores" in limits:
-            _limit_cores(new, limits["cores"])
-        of_trainings, jobs = set(limits.get("cores", ())), dict[Cgroup, list[int]]()
-        lent = {core for its in (limits, *others.values()) for core in its.get("lent_cores", ())}
-        for folder, its in others.items():
-            if (cores := _cores_in(cgroup := Cgroup(folder))) and "spare_cores" in its:
-                jobs[cgroup] = cores
-            else:
-                of_trainings.update(cores)
-        jobs[new] = [-1] * limits.get("spare_cores", 0)
-        *moved, own = shared_out(self.cores, of_trainings, lent, list(jobs.values()))
-        for cgroup, cores in zip(jobs, moved, strict=False):
-            if cores != jobs[cgroup]:
-                with suppress(OSError):  # it has just ended
-                    _limit_cores(cgroup, cores)
-        if own:
-            _limit_cores(new, own)
+    def arrange_cores(self, tasks: Mapping[str, TaskLimits]) -> None:
+        """Gives each CPU job its cores anew. `tasks` has all the server's, by cgroup."""
+        jobs = {Cgroup(it): tasks[it]["spare_cores"] for it in tasks if "spare_cores" in tasks[it]}
+        used = {core for its in tasks.values() for core in its.get("cores", ())}
+        lent = {core for its in tasks.values() for core in its.get("lent_cores", ())}
+        before = [(wanted, _cores_in(cgroup)) for cgroup, wanted in jobs.items()]
+        after = shared_out(self.cores, used, lent, before)
+        for cgroup, (_, old), new in zip(jobs, before, after, strict=True):
+            if new != old and cgroup.folder.exists():
+                with suppress(OSError) if old else nullcontext():  # it may be ending
+                    _limit_cores(cgroup, new)
 
 
 def find_limits(trial: Cgroup, jobs_are_root: bool) -> Limits:

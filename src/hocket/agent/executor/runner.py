@@ -368,19 +368,22 @@ class ProcessRunner:
         tag, table = task.entry.tag, self._host.table
         errors_file = self._host.disk.log_folder(task.name) / "shim.errors"
         table.reserve(task.entry)
-        if (limits := self._host.limits) and (own := task.entry.cgroup):
-            with self._arranging:
-                live = [it for it in [*self._tasks.values()] if not it.ended]
-                others = {
-                    it.entry.cgroup: it.limits for it in live if it.entry.cgroup and it.limits
-                }
-                limits.arrange_cores(Cgroup(own), orders["limits"], others)
-                task.limits = orders["limits"]
+        if self._host.limits and task.entry.cgroup:
+            Cgroup(task.entry.cgroup).create()
+            task.limits = orders["limits"]
+            self._arrange_cores()
         if "closed_ports" in orders["limits"] and not launch.node_rank:
             clear_port(with_guarded_port(launch).master_port)
         return spawn_shim(
             tag, orders, timing_of(launch), errors_file, table.descriptor, listener, task.kept
         )
+
+    def _arrange_cores(self) -> None:
+        with self._arranging:
+            live = [it for it in [*self._tasks.values()] if not it.ended]
+            tasks = {it.entry.cgroup: it.limits for it in live if it.entry.cgroup and it.limits}
+            if self._host.limits:
+                self._host.limits.arrange_cores(tasks)
 
     async def _put_off(self, task: _Task, error: OSError) -> None:
         """Postpones a task that the server cannot start just now.
@@ -416,6 +419,9 @@ class ProcessRunner:
         task.ended = True
         self._routes.drop(task.name)
         await asyncio.to_thread(remove_channel, task.entry.tag)
+        if task.limits:
+            with suppress(OSError):  # CPU jobs then stay where they are
+                await asyncio.to_thread(self._arrange_cores)
         self._readiness.update()  # before its slots are offered again
         self._tell(TaskGone(task.name, exit))
         await self._retire(task)

@@ -73,7 +73,7 @@ class Room:
     def add_servers(self, count: int, usable: bool) -> None:
         whole, margin = (
             np.tile(np.array([*amount, len(SEATS)])[:, None], count)
-            for amount in (self._declared.whole, self._declared.margin)
+            for amount in (self._declared.whole, self._declared.margin_memory)
         )
         self._size_of = np.append(self._size_of, np.zeros(count, np.int64))
         self._usable = np.append(self._usable, np.full(count, usable))
@@ -91,7 +91,7 @@ class Room:
         size, at = self._declared.capped(cores, memory_gib), list(servers)
         self._size_of[at] = self._sizes.setdefault(size, len(self._sizes))
         self._beside_trainings[:, at] = np.array([*size.whole, len(SEATS)])[:, None]
-        self._margin[:, at] = np.array([*size.margin, len(SEATS)])[:, None]
+        self._margin[:, at] = np.array([*size.margin_memory, len(SEATS)])[:, None]
         self._taken[:, at] = 0
         self._note_release({server // BLOCK for server in servers})
 

@@ -2,8 +2,8 @@
 
 A CPU job is never given a core or memory that another job holds. A training is placed as if there
 were no CPU jobs, and those for which it leaves no room are stopped in the same entry. But one that
-keeps to the margin is not ended for cores alone, since it runs only when a training leaves them
-idle. `model.resources` says what each job holds.
+cannot run again is not ended for cores alone: its agent moves it to those that are left.
+`model.resources` says what each job holds.
 """
 
 from itertools import chain
@@ -36,7 +36,7 @@ def objection(state: State, job: Job, number: int) -> str | None:
         return f"other jobs hold the cores or memory of server {number}"
     seated = [(other, amount) for other, amount in others if not other.placement.slots]
     in_margin = (held for it, held in seated if size.keeps_to_margin(held, it.may_run_again))
-    is_over = not Amount.total([wanted, *in_margin]).fits(size.margin)
+    is_over = not Amount.total([wanted, *in_margin]).fits(size.margin_memory)
     if is_over and size.keeps_to_margin(wanted, job.may_run_again):
         return f"other jobs hold the margin of server {number}"
     return f"server {number} has no seat left" if len(seated) >= len(SEATS) else None
@@ -71,8 +71,7 @@ def _in_the_way(state: State, number: int) -> list[Job]:
     leaving = []
     for job, amount in sorted(seated, key=claim):
         with_it = Amount.total([held, amount])
-        is_in_margin = size.keeps_to_margin(amount, job.may_run_again)
-        if (with_it._replace(cores=0) if is_in_margin else with_it).fits(size.whole):
+        if (with_it if job.may_run_again else with_it._replace(cores=0)).fits(size.whole):
             held = with_it
         else:
             leaving.append(job)
