@@ -111,6 +111,13 @@ groups:
         annotations:
           summary: "Job {{ $labels.job_id }} holds {{ $value }} accelerators that it does not use."
           runbook: A job is hung
+      - alert: HocketFinishedJobsAreUntold
+        expr: max(hocket_finished_job_command_trouble) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: The finished_job_command fails or lags. `hocket doctor` says how.
+          runbook: Finished jobs go untold
       - alert: HocketJobsAreHeld
         expr: max(hocket_restored_jobs) > 0
         for: 10m

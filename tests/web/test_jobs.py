@@ -9,7 +9,7 @@ from playwright.sync_api import Browser, Dialog, Page, expect
 from hocket.client import JobSpec
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.model import routes
-from hocket.model.sharing import FairShareSettings
+from hocket.model.sharing import FairShareSettings, WaitsQuery
 from tests.waiting import eventually
 from tests.web.visiting import visit
 
@@ -157,3 +157,15 @@ def test_another_sites_page_cannot_cancel_a_job(browser: Browser, lab: Lab) -> N
         expect(page.locator("body")).to_contain_text("a web page must show a token")
     with lab.client() as client:
         assert client.status("2").state == "queued"
+
+
+def test_the_list_shows_the_time_left_and_why_jobs_wait(page: Page, lab: Lab) -> None:
+    with lab.client("alice") as alice, lab.client("bob") as bob:
+        job = alice.submit(JobSpec(("true",), 8, "last", array="1-2")).job
+        assert not bob.call(routes.WAITS, WaitsQuery(job)).phrases
+    visit(page, lab, "alice", "jobs")
+    expect(page.locator("tbody tr").first).to_contain_text("2 queued; waits for room")
+    column = page.locator("th").all_text_contents().index("Time left")
+    expect(page.locator("tbody tr:last-child td").nth(column)).to_have_text(
+        re.compile(r"\d\dm\d\ds")
+    )

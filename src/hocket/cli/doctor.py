@@ -19,7 +19,7 @@ from msgspec import Struct, json
 from hocket.cli.options import SiteFolder
 from hocket.cli.output import AsJson, note, print_json, print_table
 from hocket.model import words
-from hocket.model.api import ClusterView, Problem, ServerState, ServerView
+from hocket.model.api import ClusterView, FinishedJobCommand, Problem, ServerState, ServerView
 from hocket.model.errors import HocketError
 from hocket.model.pool import PoolView
 from hocket.model.resources import UNMEASURED
@@ -244,6 +244,8 @@ def _cluster(site: Site) -> Iterator[Finding]:
     if lacking := [replica.name for replica in view.replicas if replica.lacks_power_command]:
         what = f"no server is switched off under {words.listing(lacking)} as leader"
         yield Finding("problem", f"{what}; copy fencing.toml there, and restart it", "fencing")
+    if view.finished_job_command:
+        yield from _finished_job_command(view.finished_job_command)
     if view.unheard_server:
         yield Finding(
             "problem" if view.jobs.get("held") else "warning",
@@ -258,6 +260,19 @@ def _cluster(site: Site) -> Iterator[Finding]:
     yield from _racks(view)
     yield from _job_limits([server for server in servers if server.machine != UNMEASURED])
     yield from _rdma_counters([server for server in servers if server.machine != UNMEASURED])
+
+
+def _finished_job_command(it: FinishedJobCommand) -> Iterator[Finding]:
+    if it.trouble:
+        advice = (
+            "the leader's log has its output, and it will hear of every job once that is mended"
+        )
+        yield Finding("problem", f"the finished_job_command is in trouble: {it.trouble}; {advice}")
+    else:
+        yield Finding("ok", "the finished_job_command keeps up")
+    if it.lost:
+        lost = words.count(it.lost, "record")
+        yield Finding("warning", f"the history lost {lost} before that command could hear of them")
 
 
 def _servers(counts: Mapping[ServerState, int]) -> Iterator[Finding]:

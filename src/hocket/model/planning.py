@@ -295,5 +295,10 @@ class Forecast(Struct, frozen=True, tag=True):
     starts_s: dict[str, float]  # by job
 
 
+class Reasons(Struct, frozen=True, tag=True):
+    by_job: dict[str, Waiting]
+
+
+AND = ","  # ends each name of a question about several jobs, for their `Reasons`
 WHOLE_QUEUE = "*"  # asked about in place of a job, for a `Forecast`
-PlannerAnswer = Explanation | Forecast | None
+PlannerAnswer = Explanation | Forecast | Reasons | None

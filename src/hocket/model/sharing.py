@@ -46,3 +46,11 @@ class Starts(Struct, frozen=True):
     """When queued jobs are expected to start. These are estimates, and not promises."""
 
     estimated_s: dict[str, float]  # by job; those far back, or that cannot start, are left out
+
+
+class WaitsQuery(Input, frozen=True):
+    jobs: Annotated[str, Meta(pattern=r"^[0-9_]{1,40}(,[0-9_]{1,40}){0,99}$")]  # such as 7,8_2
+
+
+class Waits(Struct, frozen=True):
+    phrases: dict[str, str]  # by job; only of queued ones that the caller may see

@@ -74,6 +74,10 @@ class _File(Struct, forbid_unknown_fields=True):
     # by 3 to 14 s. It is off because only the site knows its runtime and mounts. Name one if users
     # need images, and agents run as root. See journal/entering-a-container.md.
     container_runtime: str = ""
+    # With a command, the leader runs it for each finished job. No gain was measured. It is off
+    # because only the site knows who should hear. Name one for mail, chat or billing. See
+    # journal/hearing-of-finished-jobs.md.
+    finished_job_command: tuple[Annotated[str, Meta(pattern=r"^[^\x00]*$")], ...] = ()
     # Relays take the agents' pings and telemetry off the replicas' threads, and keep the agents
     # connected when a replica dies. There are none by default, because each is one more process to
     # run. List some above about 30,000 servers. See journal/relays.md.
@@ -88,6 +92,7 @@ class Site(Struct, frozen=True):
     ] = ()  # the site's own etcd; without, each replica runs a member
     trust_disks: bool = False  # as if `hocket store vouch` were run whenever it is needed
     container_runtime: str = ""  # for jobs with an image: a program, and any options
+    finished_job_command: tuple[str, ...] = ()
     relays: tuple[RelayAddress, ...] = ()
 
     @property

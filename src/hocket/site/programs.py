@@ -3,8 +3,11 @@
 import asyncio
 import os
 import signal
+import subprocess
 from collections.abc import Mapping, Sequence
+from concurrent.futures import Future
 from contextlib import suppress
+from threading import Thread
 from typing import BinaryIO, NamedTuple
 
 OUTPUT_BYTES = 4096
@@ -28,8 +31,8 @@ async def run_program(
     try:
         with _file_in_memory() as given, _file_in_memory() as printed:
             os.pwrite(given.fileno(), stdin.encode(), 0)
-            process = await asyncio.create_subprocess_exec(
-                *("timeout", "--signal=KILL", f"{limit_s:f}", *command),
+            process = subprocess.Popen(  # noqa: ASYNC220 (uvloop would copy all our page tables)
+                ["timeout", "--signal=KILL", f"{limit_s:f}", *command],
                 stdin=given,
                 stdout=printed,
                 stderr=printed,
@@ -37,7 +40,7 @@ async def run_program(
                 start_new_session=True,
             )
             try:
-                code = await process.wait()
+                code = await _exit_of(process)
             finally:
                 with suppress(ProcessLookupError):
                     os.killpg(process.pid, signal.SIGKILL)
@@ -49,6 +52,14 @@ async def run_program(
         return ProgramResult(code, output or f"it exited with code {code}")
     late = loop.time() - began_s >= 0.9 * limit_s
     return ProgramResult(None, f"it did not end within {limit_s:g} s" if late else "it was killed")
+
+
+def _exit_of(process: subprocess.Popen[bytes]) -> asyncio.Future[int]:
+    """It has a thread of its own, since it may be stuck in a driver for ever."""
+    code = Future[int]()
+    code.set_running_or_notify_cancel()
+    Thread(target=lambda: code.set_result(process.wait()), daemon=True).start()
+    return asyncio.wrap_future(code)
 
 
 def _file_in_memory() -> BinaryIO:

@@ -6,19 +6,22 @@ from functools import cache
 
 from msgspec.structs import astuple
 
-from hocket.model import api
+from hocket.model import api, words
 from hocket.model.pool import Pool, PoolView
 from hocket.model.relays import FIRST_RELAY, holder_name
 from hocket.model.topology import UP
 from hocket.scheduler.agents.sessions import CLOCKS_NAMED
 from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.core.attempts import cpu_jobs
+from hocket.scheduler.core.jobs.history import last_serial, unstored_at
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.spent import Spent
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history.usage import in_period
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication.peers import RackFindings
 from hocket.scheduler.telemetry.trends import goodput
+from hocket.scheduler.timeouts import ANNOUNCE_LATE_S
 from hocket.site.identity import Identity
 
 
@@ -97,6 +100,7 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
         racks_confirmed=sum(found.agreeing for found in probed),
         rack_mismatches=[_mismatch(state, *pair) for found in probed for pair in found.mismatches],
         hung_jobs=len(state.hung),
+        finished_job_command=_finished_job_command(replica),
         idle_jobs=len(replica.uses.idle),
         unread_accelerators=replica.uses.unread,
         stops=ledger.stops,
@@ -108,6 +112,29 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
         cores=ledger.cluster.cores,
         relays=[_relay(replica, number) for number in range(len(replica.relays.addresses))],
     )
+
+
+def _finished_job_command(replica: Replica) -> api.FinishedJobCommand | None:
+    state, peers = replica.state, replica.peers
+    told, without = state.ledger.announcements, peers.not_announcing()
+    if not told.on and len(without) == 1 + sum(map(peers.reaches, peers.others)):
+        return None
+    untried, following = (
+        told.on * (last_serial(state) - told.last),
+        unstored_at(state, told.last + 1),
+    )
+    if isinstance(following, Job):
+        since_s = following.finished_uptime_s
+    else:
+        since_s = following.uptime_s if following else told.finished_s
+    troubles = {
+        f"it is not in the site.toml of {words.listing(list(map(_name, without)))}": without,
+        told.trouble: told.failed,
+        f"it is behind by about {words.count(untried, 'job')}": untried
+        and state.ledger.uptime_s - since_s > ANNOUNCE_LATE_S,
+    }
+    trouble = "; ".join(text for text, holds in troubles.items() if holds)
+    return api.FinishedJobCommand(untried + len(told.failed), len(told.failed), told.lost, trouble)
 
 
 async def usage(

@@ -34,6 +34,12 @@ _OF_A_POOL = {
     "free_accelerators": "Those that are free, on servers that take jobs",
     "queued_jobs": "Jobs that wait for the pool",
 }
+_OF_THE_COMMAND = {
+    "waiting": "Finished jobs that the site's command has yet to hear of",
+    "failed": "Those of them for which it has failed",
+    "lost": "Records that had left the history before their turn",
+    "trouble": "Whether it fails, is ten minutes behind, or is missing on a replica",
+}
 _OF_A_POD = {
     "servers": ("servers", "Servers in the pod"),
     "servers_up": ("servers_up", "Those that are up"),
@@ -107,6 +113,10 @@ class Metrics(Collector):
             ("clock_error_seconds", "The worst clock error that is seen", worst_clock_ms / 1000),
         ):
             yield GaugeMetricFamily(f"hocket_{name}", meaning, value=value)
+        for name, meaning in _OF_THE_COMMAND.items():
+            figure = getattr(view.finished_job_command, name, 0)
+            figure = bool(figure) if isinstance(figure, str) else figure
+            yield GaugeMetricFamily(f"hocket_finished_job_command_{name}", meaning, value=figure)
         servers = {state: view.servers.get(state, 0) for state in get_args(ServerState)}
         jobs = {str(state): count for state, count in view.jobs.items()}
         yield _by("state", "servers", "Servers", servers)

@@ -29,6 +29,7 @@ from hocket.scheduler.api import (
     sharing,
     site,
     steps,
+    wait_phrases,
 )
 from hocket.scheduler.api.calls import Call, Services
 from hocket.scheduler.api.metrics import Metrics
@@ -41,7 +42,14 @@ from hocket.site.identity import Credential
 
 STRANGERS = "a caller without valid credentials"  # they all share one limit
 PROBERS, PROBES = "a probe without valid credentials", ("/healthz", "/readyz")  # and these another
-HANDLERS = jobs.handlers | job_lists.handlers | sharing.handlers | site.handlers | steps.handlers
+HANDLERS = (
+    jobs.handlers
+    | job_lists.handlers
+    | sharing.handlers
+    | site.handlers
+    | steps.handlers
+    | wait_phrases.handlers
+)
 HANDLERS |= calendar.handlers
 TIMED = {f"{route.method} {route.path}" for route in HANDLERS}
 SURVEYS = {

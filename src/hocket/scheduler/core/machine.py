@@ -74,6 +74,7 @@ def _forget_an_answer(answers: dict[str, dict[bytes, str]], role: str) -> None:
 HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.Submit: admission.submit,
     commands.Stored: history.drop_stored,
+    commands.Announced: history.note_announced,
     commands.GiveUpHistory: history.give_up,
     commands.Decided: validator.carry_out,
     commands.Cancel: job_control.cancel,

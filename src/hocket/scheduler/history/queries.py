@@ -52,6 +52,14 @@ class Queries:
         array = self.job(str(place[0])) if place[1] >= 0 else None
         return array and elements.unmade_of(array, job_id)
 
+    def record(self, serial: int) -> Job | Reading | None:
+        """None if it has expired, or was given up."""
+        query = f"SELECT 1 FROM (SELECT ? AS serial) WHERE {self._counts}"
+        if not self._sql.execute(query, [serial]).fetchone():
+            return None
+        envelope = self._envelope(serial)
+        return self._job(serial) if envelope.is_job else envelope.content()
+
     def made_by(self, user: str, key: str) -> Job | None:
         return self._only("by_key", "element < 0 AND key = ? AND user = ?", [key, user])
 

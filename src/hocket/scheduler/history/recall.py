@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from hocket.model.api import Acknowledgement
 from hocket.model.batch import LOST_SCRIPT
 from hocket.scheduler.core.jobs import admission, dependencies
+from hocket.scheduler.core.jobs.history import unstored_at
 from hocket.scheduler.core.machine import HANDLERS
 from hocket.scheduler.core.state import elements, scripts
 from hocket.scheduler.core.state.commands import (
@@ -18,6 +19,7 @@ from hocket.scheduler.core.state.commands import (
     Shared,
     Submit,
 )
+from hocket.scheduler.core.state.history_marks import Reading
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history.keeper import Keeper
@@ -35,11 +37,23 @@ async def find(history: Keeper, job_id: str) -> Job:
         return replace(job, stored_spec=history.state.scripts.whole(job.spec))
     if _may_be_stored(history.state, job_id):
         job = await history.ask("lookups", lambda queries: queries.job(job_id), bool)
-    if job and scripts.is_named(job.spec):
-        sealed = await history.sound_script(scripts.name_in(job.spec))
-        text = unsealed(sealed) if sealed else LOST_SCRIPT.encode()
-        return replace(job, stored_spec=scripts.joined(job.spec, text))
-    return job or history.state.job(job_id)
+    return await _with_a_script(history, job) if job else history.state.job(job_id)
+
+
+async def record(history: Keeper, serial: int) -> Job | Reading | None:
+    """A job as from `find`. None if the record has expired, or was given up."""
+    if isinstance(found := unstored_at(history.state, serial), Job):
+        return await find(history, found.id)
+    found = found or await history.ask("surveys", lambda queries: queries.record(serial), bool)
+    return await _with_a_script(history, found) if isinstance(found, Job) else found
+
+
+async def _with_a_script(history: Keeper, job: Job) -> Job:
+    if not scripts.is_named(job.spec):
+        return job
+    sealed = await history.sound_script(scripts.name_in(job.spec))
+    text = unsealed(sealed) if sealed else LOST_SCRIPT.encode()
+    return replace(job, stored_spec=scripts.joined(job.spec, text))
 
 
 def _may_be_stored(state: State, job_id: str) -> bool:

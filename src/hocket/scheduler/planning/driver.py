@@ -28,6 +28,7 @@ from msgspec.structs import replace
 
 from hocket.model.messages import Measurement
 from hocket.model.planning import (
+    AND,
     WHOLE_QUEUE,
     Decision,
     Fact,
@@ -122,7 +123,7 @@ class Planning:
             self._measured[job.id] = measurement
 
     async def explain(self, name: str) -> PlannerAnswer:
-        job = self._log_follower.state.jobs.get(name)
+        job = self._log_follower.state.jobs.get(name.partition(AND)[0])
         if not (self._is_current() and (job or name == WHOLE_QUEUE)):
             return None
         self._wake.set()

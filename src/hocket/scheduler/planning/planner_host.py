@@ -9,6 +9,7 @@ import signal
 import sys
 import time
 import traceback
+from itertools import takewhile
 from threading import Event, Thread
 from typing import BinaryIO
 
@@ -17,14 +18,23 @@ from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
 from hocket.model.frames import frame
-from hocket.model.planning import WHOLE_QUEUE, ClusterGrew, JobAdopted, JobQueued, Policy
+from hocket.model.planning import (
+    AND,
+    WHOLE_QUEUE,
+    ClusterGrew,
+    JobAdopted,
+    JobQueued,
+    Policy,
+    Reasons,
+    Waiting,
+)
 from hocket.planner.cpu.planner import WithCpuJobs
 from hocket.planner.warm import warm_up, warm_up_the_stand_in
 from hocket.scheduler.core.state.interning import interned_request
 from hocket.scheduler.memory import tune_memory
 from hocket.scheduler.planning.planner_process import PlannerReply, Round
 from hocket.scheduler.planning.pools import planner_for
-from hocket.scheduler.timeouts import LOAD_AGAIN_S
+from hocket.scheduler.timeouts import LOAD_AGAIN_S, REASONS_S
 
 
 class PlannerHost:
@@ -51,8 +61,17 @@ class PlannerHost:
         decisions = [] if round_.decide_at_s is None else planner.decide(round_.decide_at_s)
         if round_.explain == WHOLE_QUEUE:
             return PlannerReply(decisions, planner.busy, planner.forecast(round_.backlogs))
+        if round_.explain and round_.explain.endswith(AND):
+            return PlannerReply(decisions, planner.busy, self._reasons(round_.explain.split(AND)))
         explanation = planner.explain(round_.explain) if round_.explain else None
         return PlannerReply(decisions, planner.busy, explanation)
+
+    def _reasons(self, jobs: list[str]) -> Reasons:
+        """Of as many as there is time for, since no job starts meanwhile."""
+        until_s = time.thread_time() + REASONS_S
+        asked = takewhile(lambda _: time.thread_time() < until_s, filter(None, jobs))
+        found = ((job, self._planner.explain(job)) for job in asked)
+        return Reasons({job: why for job, why in found if isinstance(why, Waiting)})
 
 
 def _as_steered(cluster: Cluster) -> Cluster:

@@ -36,6 +36,7 @@ class Greeting(Struct, frozen=True, tag=True):
     digests: dict[tuple[int, int], int] = {}  # of its state, by epoch and position
     hung_up: tuple[int, ...] = ()  # those that closed their connection, and have not greeted since
     relays: tuple[int, ...] = ()  # whose home it is, as holders
+    announces: bool = False  # it has a command that hears of finished jobs
 
 
 class Forward(Struct, frozen=True, tag=True):
@@ -162,6 +163,7 @@ class Peers:
         self.others = [number for number in range(replicas) if number != me]
         self.send = send
         self.switches_off = False  # this one has a power command
+        self.announces = False  # likewise a `finished_job_command`
         self.digests: dict[tuple[int, int], int] = {}  # this one's latest
         self.relays: tuple[int, ...] = ()  # whose home this one is, as holders
         self.greetings: dict[int, Greeting] = {}
@@ -178,7 +180,9 @@ class Peers:
         hears = tuple(filter(self._hears, self.others))
         reaches = tuple(filter(self.reaches, hears))
         own = self.switches_off, self.digests, tuple(self._hung_up_s), self.relays
-        self.broadcast(Greeting(position, hears, reaches, clock_errors_ms, racks, ready, *own))
+        self.broadcast(
+            Greeting(position, hears, reaches, clock_errors_ms, racks, ready, *own, self.announces)
+        )
 
     def greeted(self, peer: int, greeting: Greeting) -> None:
         self.greetings[peer] = greeting
@@ -224,6 +228,11 @@ class Peers:
         }
         has[self.me] = self.switches_off
         return sorted(replica for replica in has if any(has.values()) and not has[replica])
+
+    def not_announcing(self) -> list[int]:
+        """The replicas that are known to have no `finished_job_command`."""
+        has = {peer: self.greetings[peer].announces for peer in self.others if self.reaches(peer)}
+        return sorted(each for each, it in (has | {self.me: self.announces}).items() if not it)
 
     def listening(self) -> set[int]:
         """The others that would now hear a report, and know what it is about."""

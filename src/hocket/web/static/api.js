@@ -28,9 +28,10 @@ export const get = (path, query) => call("GET", path, query);
 export const post = (path) => call("POST", path);
 
 // For what changes too slowly to be read at every refresh.
-export async function getRecent(path, freshMs) {
-  if (!(performance.now() < recent.get(path)?.untilMs)) {
-    recent.set(path, { body: await get(path), untilMs: performance.now() + freshMs });
+export async function getRecent(path, freshMs, query = {}) {
+  const asked = JSON.stringify(query);
+  if (!(performance.now() < recent.get(path)?.untilMs && recent.get(path).asked === asked)) {
+    recent.set(path, { asked, body: await get(path, query), untilMs: performance.now() + freshMs });
   }
   return recent.get(path).body;
 }

@@ -7,6 +7,7 @@ import { card, choices, empty, jobBadge, jobLink, jobTime, poolColumn, table } f
 
 const ROWS = 100;
 const ESTIMATES_FRESH_MS = 15_000;
+const WAITS_FRESH_MS = 5000;
 const UNSURE = ["unknown", "unavailable"]; // the request may have taken effect all the same
 const STATES = {
   active: "Active", queued: "Queued", held: "Held", running: "Running", idle: "Idle",
@@ -18,13 +19,19 @@ export async function jobsPage({ state = "active", search, user, tenant, array, 
   const query = { ...filters, ...({ all: {}, idle: { idle: true } }[state] ?? { state }), before, limit: ROWS };
   const hrefOf = (changes) => jobsHref({ state, ...filters, ...changes });
   const { jobs, more, refusal } = await get("jobs", query).catch(unlessMistyped);
+  const [estimates, waits] = await Promise.all([estimateColumn(jobs), whyTheyWait(jobs)]);
   const only = (filter) => (job) => h("a.quiet", { href: hrefOf({ [filter]: job[filter] }) }, job[filter]);
   return card(array ? ["Elements of array ", jobLink(array)] : "Jobs",
     choices(STATES, state, (value) => hrefOf({ state: value })),
     filterForm(filters, hrefOf, (await caller).operator),
     jobs.length === 0 ? empty(refusal ?? "There are no such jobs.") : jobTable(jobs,
       { User: only("user"), Tenant: only("tenant") },
-      { ...await estimateColumn(jobs), Note: note, "#": (job) => cancelButton(job) || "" }),
+      {
+        ...(jobs.some(timeLeft) && { "Time left#": timeLeft }),
+        ...estimates,
+        Note: (job) => note(job, waits),
+        "#": (job) => cancelButton(job) || "",
+      }),
     more && h("a.more", { href: hrefOf({ before: jobs.at(-1).job }) }, "Older jobs"));
 }
 
@@ -69,19 +76,30 @@ export function jobTable(jobs, owners = { User: (job) => job.user }, moreColumns
   }, jobs);
 }
 
+const isQueued = (job) => job.state === "queued" || job.array?.queued > 0;
+
+function timeLeft({ state, array, started_s: startedS, time_limit_s: limitS }) {
+  const runs = ["starting", "running"].includes(state) && !array;
+  return runs && limitS ? format.duration(startedS + limitS - Date.now() / 1000) : null;
+}
+
+async function whyTheyWait(jobs) {
+  const queued = jobs.filter(isQueued).map((job) => job.job).join();
+  return queued ? (await getRecent("waits", WAITS_FRESH_MS, { jobs: queued })).phrases : {};
+}
+
 async function estimateColumn(jobs) {
-  const waits = (job) => job.state === "queued" || job.array?.queued > 0;
-  if (!jobs.some(waits)) return {};
+  if (!jobs.some(isQueued)) return {};
   const { estimated_s: startsS } = await getRecent("starts", ESTIMATES_FRESH_MS);
   const nowS = Date.now() / 1000;
   return {
     "Estimated start#": (job) =>
-      (waits(job) && job.job in startsS ? `in ${format.roughly(startsS[job.job] - nowS)}` : null),
+      (isQueued(job) && job.job in startsS ? `in ${format.roughly(startsS[job.job] - nowS)}` : null),
   };
 }
 
-function note(job) {
-  const remark = job.reason || unused(job);
+function note(job, waits) {
+  const remark = [job.reason || waits[job.job], unused(job)].filter(Boolean).join("; ");
   if (job.array) return [elements(job), remark && `; ${remark}`];
   return remark || (job.timed && job.state === "running" ? "takes turns" : null);
 }

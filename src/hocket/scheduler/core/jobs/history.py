@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import Done
 from hocket.scheduler.core.jobs.admission import credible_date_s
-from hocket.scheduler.core.state.commands import GiveUpHistory, Stored
+from hocket.scheduler.core.state.commands import Announced, GiveUpHistory, Stored
 from hocket.scheduler.core.state.history_marks import Mark, Reading
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import replaceable
@@ -33,6 +33,25 @@ def unstored(state: State) -> Iterator[tuple[int, Job | Reading]]:
             yield serial, state.jobs[job_id]
         else:
             return
+
+
+def last_serial(state: State) -> int:
+    marks = state.ledger.history
+    return marks.head.link.serial + len(state.finished) + len(marks.readings)
+
+
+def unstored_at(state: State, serial: int) -> Job | Reading | None:
+    """This record, if it is in the state."""
+    marks = state.ledger.history
+    if not marks.head.link.serial < serial <= last_serial(state):
+        return None
+    place = serial - marks.head.link.serial - 1 - sum(each < serial for each in marks.readings)
+    return marks.readings.get(serial) or state.jobs[next(islice(state.finished, place, None))]
+
+
+def note_announced(state: State, command: Announced) -> None:
+    if command.announcements.round == state.ledger.announcements.round + 1:
+        state.ledger.announcements = command.announcements
 
 
 def drop_stored(state: State, command: Stored) -> None:
@@ -89,7 +108,7 @@ def read_usage(state: State) -> None:
     """At the first entry of each hour, before that has done anything."""
     ledger, marks = state.ledger, state.ledger.history
     if (hour := int(ledger.at_s // READING_S)) != marks.hour:
-        serial = marks.head.link.serial + len(state.finished) + len(marks.readings) + 1
+        serial = last_serial(state) + 1
         readings = marks.readings | {serial: _reading(state)}
         ledger.history = replace(marks, hour=hour, readings=readings)
 

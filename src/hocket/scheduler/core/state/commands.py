@@ -29,6 +29,7 @@ from hocket.model.messages import Status
 from hocket.model.planning import Decision
 from hocket.model.sharing import FairShareSettings
 from hocket.model.spec import JobSpec
+from hocket.scheduler.core.state.announcements import Announcements
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.core.state.replaceable import Rules
 from hocket.scheduler.core.state.server import PowerOrder
@@ -114,6 +115,12 @@ class Stored(_Command, frozen=True):
     """Most replicas have the history on their disks, up to this record."""
 
     link: Link
+
+
+class Announced(_Command, frozen=True):
+    """The leader has told the site's command of more finished jobs."""
+
+    announcements: Announcements
 
 
 class GiveUpHistory(_Command, frozen=True):
@@ -453,6 +460,7 @@ Command = (
     | KeptRevocations
     | Unlisted
     | Stored
+    | Announced
     | GiveUpHistory
     | Submit
     | Cancel

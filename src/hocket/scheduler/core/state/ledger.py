@@ -9,6 +9,7 @@ from hocket.model.detours import links_of
 from hocket.model.job import RecipeStats
 from hocket.model.planning import CalendarSet
 from hocket.model.usage import FairShare
+from hocket.scheduler.core.state.announcements import Announcements
 from hocket.scheduler.core.state.fault_rate import FaultRate
 from hocket.scheduler.core.state.history_marks import HistoryMarks
 from hocket.scheduler.core.state.job import Job
@@ -69,6 +70,7 @@ class Ledger(Struct):
     fair_share: FairShare = field(default_factory=FairShare)
     fault_rate: FaultRate = field(default_factory=FaultRate)
     history: HistoryMarks = field(default_factory=HistoryMarks)
+    announcements: Announcements = field(default_factory=Announcements)
     power_offs: tuple[PowerOff, ...] = ()
     recipes: dict[str, dict[str, RecipeStats]] = {}  # by user, then recipe, oldest first
     failed_saves: dict[str, dict[str, str]] = {}  # likewise: the job, until another save succeeds

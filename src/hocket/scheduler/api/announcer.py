@@ -1,0 +1,123 @@
+"""Runs the site's `finished_job_command` for each finished job, at least once.
+
+Every such job already has a serial in the history, so the log holds only how far the leader has
+got. A backlog costs no memory and holds up nothing. A job for which the command fails is set aside
+and tried again, so that one bad record does not stop the rest.
+"""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import NamedTuple, NoReturn
+
+from msgspec import json
+from msgspec.structs import replace
+
+from hocket.scheduler import timeouts
+from hocket.scheduler.api.jobs import detail
+from hocket.scheduler.core.jobs.history import last_serial
+from hocket.scheduler.core.state.announcements import Announcements
+from hocket.scheduler.core.state.commands import Announced, Refused
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.history import recall
+from hocket.scheduler.replica import Replica
+from hocket.site.programs import run_program
+
+JOBS_A_ROUND = 64  # so a new leader repeats at most twice as many
+RUNS_AT_ONCE = 8
+MOST_FAILED = 512  # with more, later jobs wait until some of these get through
+
+logger = logging.getLogger(__name__)
+
+
+class _Outcome(NamedTuple):
+    trouble: str = ""  # which any user may read, so it has none of the command's output
+    is_lost: bool = False
+    finished_s: float = 0.0  # an uptime
+
+
+class Announcer:
+    def __init__(self, replica: Replica, command: Sequence[str]) -> None:
+        self._replica = replica
+        self._command = command
+        self._runs = asyncio.Semaphore(RUNS_AT_ONCE)
+        self._retry_s = 0.0  # when those that failed are next due
+        replica.peers.announces = bool(command)
+
+    async def run(self) -> NoReturn:
+        while True:
+            with suppress(Refused):
+                if self._leads and await self._round():
+                    continue
+            await asyncio.sleep(timeouts.ANNOUNCE_ROUND_S)
+
+    @property
+    def _leads(self) -> bool:
+        return self._replica.leadership.leading and self._replica.ready
+
+    async def _round(self) -> bool:
+        """Returns whether there is more to do at once."""
+        state, peers = self._replica.state, self._replica.peers
+        old = state.ledger.announcements
+        if not self._command:
+            if old.on and len(peers.not_announcing()) == peers.replicas:
+                untold = last_serial(state) - old.last + len(old.failed)
+                logger.warning("No finished_job_command is left, with %d records untold.", untold)
+                await self._record(Announcements(old.round))
+            return False
+        if not old.on:  # from the oldest in memory, since jobs may have finished since the start
+            await self._record(
+                Announcements(old.round, True, state.ledger.history.head.link.serial)
+            )
+            return True
+        again = old.failed[:JOBS_A_ROUND] if timeouts.now_s() >= self._retry_s else ()
+        last = min(last_serial(state), old.last + min(JOBS_A_ROUND, MOST_FAILED - len(old.failed)))
+        if again or last > old.last:
+            await self._record(await self._tell(old, again, last))
+        return last - old.last == JOBS_A_ROUND
+
+    async def _tell(self, old: Announcements, again: Sequence[int], last: int) -> Announcements:
+        serials = [*again, *range(old.last + 1, last + 1)]
+        found = await asyncio.gather(*map(self._tell_of, serials))
+        troubles = {n: it.trouble for n, it in zip(serials, found, strict=True) if it.trouble}
+        if troubles and (troubles.keys() >= set(again) if again else not old.failed):
+            self._retry_s = timeouts.now_s() + timeouts.ANNOUNCE_AGAIN_S
+        failed = (*old.failed[len(again) :], *troubles)
+        return replace(
+            old,
+            last=last,
+            failed=failed,
+            trouble=next(reversed(troubles.values()), old.trouble) if failed else "",
+            lost=old.lost + sum(it.is_lost for it in found),
+            finished_s=max(old.finished_s, *(it.finished_s for it in found)),
+        )
+
+    async def _tell_of(self, serial: int) -> _Outcome:
+        async with self._runs:
+            if not self._leads:
+                return _Outcome("the leader changed")
+            try:
+                job = await recall.record(self._replica.history, serial)
+                if not isinstance(job, Job):
+                    return _Outcome(is_lost=job is None)
+                return _Outcome(await self._run_for(job), finished_s=job.finished_uptime_s)
+            except Exception as error:  # whatever is wrong with one record, the replica goes on
+                logger.warning("Cannot tell of record %d of the history: %s.", serial, error)
+                return _Outcome(f"record {serial:,} of the history cannot be read")
+
+    async def _run_for(self, job: Job) -> str:
+        record = json.encode(detail(self._replica, job)).decode() + "\n"
+        code, output = await run_program(self._command, timeouts.ANNOUNCE_S, record)
+        if code == 0:
+            return ""
+        logger.warning("The finished_job_command failed for job %s: %s", job.id, output)
+        return f"for job {job.id} " + (output if code is None else f"it exited with code {code}")
+
+    async def _record(self, new: Announcements) -> None:
+        """It insists, or a store that is full would have the same jobs told again and again."""
+        while self._leads and self._replica.state.ledger.announcements.round == new.round:
+            try:
+                await self._replica.write(Announced(replace(new, round=new.round + 1)))
+            except Refused:
+                await asyncio.sleep(timeouts.ANNOUNCE_ROUND_S)

@@ -1,0 +1,123 @@
+"""The site's command hears of every finished job, whatever befalls it or the replicas."""
+
+import json
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.cli import doctor
+from hocket.model import api, routes
+from hocket.model.batch import Batch
+from hocket.model.spec import JobSpec
+from hocket.scheduler import timeouts
+from hocket.scheduler.api import announcer, cluster_views
+from hocket.scheduler.core.jobs import history
+from hocket.scheduler.core.state.announcements import Announcements
+from hocket.scheduler.core.state.commands import Announced, Cancel
+from hocket.scheduler.history import disk, keeper
+from tests.scheduler.core.driver import Driver
+from tests.scheduler.history.test_answers import HELD, SCRIPT, SECRET, store_all
+from tests.scheduler.served import Served, request
+from tests.waiting import eventually
+
+COMMAND = """
+cd "$0"; read -r record
+while [ -e slow ]; do sleep 0.1; done
+case $record in *poison*) [ -e cured ] || { echo a secret; exit 3; }; esac
+printf '%s' "$record" >$$ && mv $$ "$(mktemp heard.XXXXXXXX).json"
+"""
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch):
+    monkeypatch.setattr(keeper, "HISTORY_ROUND_S", timeouts.RETRY_S)
+    monkeypatch.setattr(disk, "SPARED_BYTES", 0)
+    monkeypatch.setattr(history, "READING_S", 1e12)
+    monkeypatch.setattr(timeouts, "ANNOUNCE_ROUND_S", 0.1)
+    monkeypatch.setattr(timeouts, "ANNOUNCE_AGAIN_S", 0.3)
+    monkeypatch.setattr(announcer, "JOBS_A_ROUND", 2)
+    monkeypatch.setattr(announcer, "MOST_FAILED", 3)
+    served = Served(tmp_path / "site", replicas=3)
+    served.site = replace(served.site, finished_job_command=("sh", "-c", COMMAND, str(tmp_path)))
+    with served:
+        yield served
+
+
+def finish(site, name="job"):
+    alice = site.client("alice")
+    alice.cancel(job := alice.submit(JobSpec(("x",), name=name, batch=Batch(SCRIPT), **HELD)).job)
+    return job
+
+
+def heard(site):
+    return [json.loads(file.read_text()) for file in site.site.folder.parent.glob("heard.*.json")]
+
+
+def jobs_heard(site):
+    return {record["job"] for record in heard(site)}
+
+
+def view(site):
+    return site.client(replica=2).cluster().finished_job_command
+
+
+def test_a_bad_record_stops_no_other_and_a_backlog_is_told_from_the_history(
+    site, tmp_path, monkeypatch
+):
+    bad, good = finish(site, "poison"), finish(site)
+    eventually(lambda: (view(site).waiting, view(site).failed) == (1, 1))
+    (record,) = heard(site)
+    assert (record["job"], record["state"]) == (good, "cancelled") and SECRET not in str(record)
+    (finding,) = doctor._finished_job_command(view(site))
+    assert f"for job {bad} it exited with code 3" in str(finding) and "secret" not in str(finding)
+    metrics = request(site.http(site.site.person("bob")), "GET", "/metrics")[1]
+    assert b"hocket_finished_job_command_trouble 1.0" in metrics
+
+    later = [finish(site, name) for name in ["poison"] * 4 + ["job"] * 3]
+    store_all(site, monkeypatch)
+    eventually(lambda: view(site).failed == 3)
+    site.__exit__()
+    (tmp_path / "cured").touch()
+    site.again().__enter__()
+    eventually(lambda: view(site) == api.FinishedJobCommand(0, 0, 0, ""))
+    assert sorted(record["job"] for record in heard(site)) == sorted([bad, good, *later])
+    assert {record["spec"]["batch"]["script"] for record in heard(site)} == {SCRIPT}
+
+
+def test_a_command_that_hangs_holds_up_nothing_and_the_next_leader_goes_on(
+    site, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(cluster_views, "ANNOUNCE_LATE_S", 0.0)
+    (slow := tmp_path / "slow").touch()
+    jobs = {finish(site) for _ in range(5)}
+    eventually(lambda: "is behind" in view(site).trouble)
+    epoch = site.client().cluster().epoch
+    site.client().call(routes.HANDOVER, api.Handover())
+    eventually(lambda: site.client().cluster().epoch > epoch)
+    jobs.add(finish(site))
+    assert not heard(site)
+    slow.unlink()
+    eventually(lambda: not view(site).waiting)
+    assert jobs_heard(site) == jobs
+
+    site.__exit__()
+    site.site = replace(site.site, finished_job_command=())
+    site.again().__enter__()
+    eventually(lambda: view(site) is None)
+
+
+def test_a_former_leaders_late_word_undoes_nothing():
+    site = Driver()
+    for number, last in (1, 0), (2, 9), (2, 4):
+        site.do(Announced(Announcements(number, True, last)))
+    assert site.state.ledger.announcements.last == 9
+
+
+def test_a_record_in_the_state_is_found_by_the_serial_that_it_will_have():
+    site = Driver()
+    for _ in range(7):
+        site.do(Cancel(site.submit(JobSpec(("x",))), "alice"))
+        site.wait(1500)
+    serials = range(history.last_serial(site.state) + 2)
+    found = {n: one for n in serials if (one := history.unstored_at(site.state, n))}
+    assert found == dict(history.unstored(site.state)) and len(found) > 8
