@@ -111,8 +111,16 @@ and running out of memory each get no free restart (P2). All are deliberate.
 | 5cf025ef | quiet | 11 | 1: the real Slurm took another node, probably since it had not freed the step before |
 | bf75d1be | quiet | 11 | 1: `test_a_stop_skips_no_validation_or_step_of_a_plateau`, with `val_check_interval=3` |
 
-The last is not explained. The weight after the second step differed from the unstopped run's. That step draws from Python's
+In the last, the weight after the second step differed from the unstopped run's. That step draws from Python's
 global generator, in a process that other tests share. Twelve runs of the test by itself passed.
 
 The client turned out to draw its pauses from that generator, also in the thread that keeps a step alive. That would disturb any seeded
-program that uses it, so it now has its own. It is the likely cause, but no run has shown that.
+program that uses it, so it now has its own. Two experiments then showed that this was the cause.
+
+- **The failed run's numbers.** Its log has a weight of 0.9255863428115845 and a total loss of 3.627. We replayed the first epoch with 7,056
+  patterns of extra draws from Python's or PyTorch's generator. One gives both: two extra numbers from Python's, before the first step.
+- **The thread.** `test_a_job_s_steps_get_each_signal_once` left a step open, whose thread retried for ever once its lab was gone. After that test, in one process,
+  the Lightning test failed 8 times of 8 with the old client, and 0 of 8 with the new one. The thread paused 125 and 145 times.
+
+That test now closes its step. No other module that runs in a user's process draws from Python's generator, but for `gate/draws.py`, whose
+job that is. A test reads the sources for such calls.

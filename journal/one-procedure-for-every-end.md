@@ -44,3 +44,16 @@ declined, and 16 were cancelled before they trained.
 - Orders about a proposed stop go over the shim's socket as whole state. A signal cannot carry a number or a name. A shim that
   refuses the request declines the stop, so one of the last release needs no code of its own.
 - One call of ptrace is left. It detaches a child that has made the shim its tracer.
+
+## The trap of an `sh` script
+
+If nothing else in a job that is not stoppable could save, a shell other than bash gets the signal itself, and goes on if its trap returns. We looked for a cure.
+
+| option | why not |
+| --- | --- |
+| a prelude, as for bash | dash reads no file at its start, unless it is interactive |
+| kill it once the trap is over | Under `strace`, `trap 'A; B; exit 0' TERM` and `trap A TERM; ...; B; exit 0` made the same system calls, byte for byte, from the signal on. B is the save in one and the publishing in the other |
+| read the script, or the shell's memory | that is what this design replaced |
+| never run the trap | every `trap 'cp results ~; exit' TERM` would lose its results |
+
+So it is listed among what cannot be prevented.

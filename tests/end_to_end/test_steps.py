@@ -284,9 +284,8 @@ def test_a_job_s_steps_get_each_signal_once(client: Client, stop: str) -> None:
     eventually(lambda: log_of(client, job).count("ready") == 4)
     eventually(lambda: client.status(job).state == "running")
     if stop == "signal":
-        psutil.Process(
-            int(first_line(client.start_step(job, sh("echo $HOCKET_SHIM_PID"))))
-        ).children()[0].terminate()
+        with client.start_step(job, sh("echo $HOCKET_SHIM_PID")) as step:
+            psutil.Process(int(first_line(step))).children()[0].terminate()
     else:
         getattr(client, stop)(job)
     log = b"".join(page.data for page in first_attempt(client, job)).decode()
