@@ -7,6 +7,7 @@ import sysconfig
 import pytest
 
 from hocket.client import Client
+from hocket.lab.wiring import address
 from tests.end_to_end.terminal import Terminal
 from tests.installed import needs
 
@@ -68,6 +69,16 @@ def test_the_c10d_rendezvous_keeps_an_order_that_is_not_ascending(hocket, batch)
     hocket.run("undrain server0")
     planned = [task.server for task in status.tasks]
     assert real_order(log) == planned != sorted(planned), log
+
+
+def test_each_server_has_a_name_that_all_can_look_up(hocket):
+    script = """srun sh -c 'echo $(hostname -s) $(hostname --ip-address)' | sort >own
+        srun -w $(hostname) -n1 hostname | grep -x $(hostname)
+        srun getent hosts $(cut -d' ' -f1 own) $(scontrol show hostnames) >found
+        awk '{print $2, $1}' found | sort -u | diff own - && cat own && wc -l <found"""
+    status, log = run(hocket, script, batch=True)
+    servers = sorted(task.server for task in status.tasks)
+    assert log.splitlines()[1:] == [*(f"server{n} {address(n)}" for n in servers), "8"]
 
 
 def test_a_job_with_its_own_local_address_is_planned_as_it_will_run(hocket):

@@ -7,6 +7,7 @@ whoever started the lab is root.
 
 import json
 import os
+import re
 import shlex
 import shutil
 import subprocess
@@ -19,7 +20,10 @@ from hocket.lab.reaper import Reaper
 from hocket.model.cluster import Cluster
 from hocket.model.errors import HocketError
 
+HOSTS_FILE = "hosts"
+
 _KINDS = "--net", "--uts"  # of namespace: each has a network and a host name of its own
+_HOST_NAME = re.compile(r"(?=.{,64}$)[A-Za-z][A-Za-z0-9]*([.-][A-Za-z0-9]+)*")
 _HOLD = ["sleep", "infinity"]
 _HOLD_TIMEOUT_S = 30.0
 _ROUTER_SETTINGS = {
@@ -64,8 +68,10 @@ class Fabric:
         self._batch("rack0", "ip", wiring.cables(cluster, self._holders))
         for server in range(cluster.servers):
             self._batch(f"server{server}", "ip", wiring.server_routes(server))
-            # An address is the one name that every server can look up without a name server.
-            self._run(f"server{server}", [tool("hostname"), wiring.address(server)])
+            self._run(f"server{server}", [tool("hostname"), _host_name(cluster, server)])
+        self._hosts = log.with_name(HOSTS_FILE)
+        lines = (f"{wiring.address(n)} {_host_name(cluster, n)}\n" for n in range(cluster.servers))
+        self._hosts.write_bytes("".join(lines).encode() + Path("/etc/hosts").read_bytes())
         self._switches = wiring.switches(cluster)
         for number, switch in enumerate(self._switches):
             if len(switch.ways_up) > 1:
@@ -80,6 +86,15 @@ class Fabric:
         With pods there are `pod1spine0` and `core2`.
         """
         return _enter(self._holders[namespace])
+
+    def launcher(self, server: int) -> list[str]:
+        """As `enter`, and the command can look up every server's name.
+
+        Its mounts are a copy of its parent's, which may have a /dev/shm for the job.
+        """
+        script = f'{shlex.quote(tool("mount"))} -n --bind "$0" /etc/hosts && exec "$@"'
+        own_mounts = [tool("unshare"), "--mount", "--propagation=slave", "sh", "-c", script]
+        return [*self.enter(f"server{server}"), *own_mounts, str(self._hosts)]
 
     def route_hook(self, server: int) -> list[str]:
         """The command with which this server's agent pins its flows to spines and cores."""
@@ -134,6 +149,11 @@ class Fabric:
 
     def _run(self, namespace: str, command: list[str], lines: Iterable[str] = ()) -> str:
         return _run([*self.enter(namespace), *command], lines)
+
+
+def _host_name(cluster: Cluster, server: int) -> str:
+    name = cluster.server_name(server)
+    return name if _HOST_NAME.fullmatch(name) else f"server{server}"
 
 
 def check_namespaces() -> None:

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from hocket.agent.executor.devices import LAB_VARIABLE
 from hocket.client import Client, OutcomeUnknown, Refused
 from hocket.lab import power, wiring
-from hocket.lab.fabric import Fabric
+from hocket.lab.fabric import HOSTS_FILE, Fabric
 from hocket.lab.node import Node
 from hocket.lab.teardown import claim_folder
 from hocket.model import api, routes
@@ -38,7 +38,7 @@ SLOT_CORES, SLOT_GIB = 16, 128.0
 SERVER_OVER_LINK = 1.28  # as at the reference site; the planner guesses a new job's rate from it
 
 _HOCKET = [sys.executable, "-P", "-m", "hocket"]
-_OWN_FILES = (*SITE_FILES, "nodes", "records", "fabric.log")
+_OWN_FILES = (*SITE_FILES, "nodes", "records", "fabric.log", HOSTS_FILE)
 
 
 def lab_cluster(
@@ -215,7 +215,7 @@ class Lab:
             network = {
                 "address": wiring.address(server),
                 "launcher": shlex.join(
-                    [*in_server, "env", gloo, f"{wiring.FLOWS_VARIABLE}={flows}"]
+                    [*self.fabric.launcher(server), "env", gloo, f"{wiring.FLOWS_VARIABLE}={flows}"]
                 ),
                 "enter-network": shlex.join(in_server),
                 "route-hook": shlex.join(self.fabric.route_hook(server)),

@@ -2,6 +2,7 @@
 
 import os
 import re
+import socket
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -28,13 +29,19 @@ def hosts_in(text: str) -> list[str]:
         raise HocketError(f"cannot read the hosts in {text[:80]}: {error}") from None
 
 
+def nodes_in(text: str) -> list[str]:
+    """As `hosts_in`. `$(hostname)` stands for this node, though the job may know it by address."""
+    own = {socket.gethostname(): os.environ.get("SLURMD_NODENAME")}
+    return [own.get(host) or host for host in hosts_in(text)]
+
+
 def listed_hosts(options: Options) -> tuple[list[str], bool]:
     """The hosts that a step names, and whether they are those of its tasks, in order of rank."""
     is_arbitrary = options.get("distribution", "").lower().startswith("arbitrary")
     if listed := options.get("nodelist"):
-        hosts = hosts_in(listed)
+        hosts = nodes_in(listed)
     elif path := options.get("nodefile") or os.environ.get("SLURM_HOSTFILE"):
-        hosts = hosts_in(str(Path(path).absolute()))
+        hosts = nodes_in(str(Path(path).absolute()))
         is_arbitrary |= "nodefile" not in options
     else:
         hosts = []

@@ -13,7 +13,7 @@ from hocket.model import file_patterns, hostlist
 from hocket.model.batch import GPUS_VARIABLE, TORCHRUN_VARIABLE
 from hocket.model.errors import HocketError
 from hocket.model.rendezvous import Rendezvous
-from hocket.slurm.binding import gpus_of_task, hosts_in, listed_hosts, nodes_by_rank
+from hocket.slurm.binding import gpus_of_task, listed_hosts, nodes_by_rank, nodes_in
 from hocket.slurm.commands import SRUN, overridden
 from hocket.slurm.options import Options, number
 from hocket.slurm.shape import (
@@ -172,7 +172,7 @@ def _place(
 def _candidates(options: Options, listed: list[str], hosts: list[str]) -> list[int]:
     """The node ranks on which the step may run."""
     wanted = listed or hosts
-    excluded = hosts_in(options["exclude"]) if options.get("exclude") else []
+    excluded = nodes_in(options["exclude"]) if options.get("exclude") else []
     if strangers := sorted(set(wanted) - set(hosts)):
         raise HocketError(f"{strangers[0]} is not one of this job's nodes")
     allowed, first = set(wanted) - set(excluded), number(options, "relative", 0) or 0
