@@ -16,7 +16,7 @@ def warnings_for(script):
 @pytest.mark.parametrize(
     ("script", "named"),
     [
-        ("srun --container-image=$IMAGE train", "line 1 .*--container-image"),
+        ("srun --container-save=$IMAGE train", "line 1 .*--container-save"),
         ("cd x || exit 1\nA=1 time srun -l \\\n --mpi pmix $CMD 2>&1 | tee log", "line 2 .*pmix"),
         ("if a; then b; fi; f() { c; }\nsrun --multi-p $FILE", "--multi-prog"),
         ("case $1 in a) b;; (c) d;; esac # it's\nsrun --pty bash", "--pty"),

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from hocket.model import file_patterns, parallelism
 from hocket.model.arrays import parse_array
 from hocket.model.batch import Batch, WarningSignal
+from hocket.model.containers import FOLDER, MOUNTS, ContainerOptions
 from hocket.model.dependencies import parse_dependencies
 from hocket.model.errors import HocketError
 from hocket.model.job import Pattern, Profile
@@ -27,6 +28,8 @@ _PROGRAM = r"^[^\x00-\x1f\x7f/]+$(?!\n)"
 _IN_WORDS = {
     _PROGRAM: "the file name of a program or a script, without its folder, such as train.py",
     _IMAGE: "the name of an image, or its absolute path, in letters, digits and _.@:+=/-",
+    MOUNTS: 'mounts such as /a:/b,/c:/d:ro, whose paths have none of :,\\"',
+    FOLDER: "an absolute path",
     _NAME: "letters, digits and _.@:+=-",
     _TEXT: "text without a NUL",
     _LINE: "one line of text",
@@ -138,6 +141,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     cores: Count | None = None  # on each of its servers; none: its accelerators' share, or one
     memory_gib: Annotated[float, Meta(ge=1 / 64, le=1e6)] | None = None  # likewise
     image: Image | None = None  # it runs in a container of this, by the site's runtime
+    container: ContainerOptions | None = None  # with an image
     batch: Batch | None = None  # a Slurm script, which runs in place of the command
     # The submitter's environment. It may hold secrets, so it is never shown, and is dropped when
     # the job has finished. None: `Client.submit` sends the caller's.
@@ -187,6 +191,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
             parallelism.parse(self.mesh)
         for pattern in filter(None, (self.output, self.error)):
             file_patterns.check(pattern)
+        if self.container and not self.image:
+            raise ValueError("the options of a container need an image")
         if self.image and len(self.workdir or "") > _LONGEST_PATH:  # each change searches it again
             raise ValueError(f"the working folder's path may have {_LONGEST_PATH} letters at most")
         if self.array is not None:

@@ -11,11 +11,13 @@ from typing import Annotated, Generic, Literal, TypeVar
 from msgspec import DecodeError, Meta, Raw, Struct, json
 
 from hocket.model.api import Input, Problem
+from hocket.model.containers import ContainerOptions
 from hocket.model.messages import StepVerb
 from hocket.model.spec import (
     ABANDONED_AFTER_S,
     MOST_VARIABLES,
     AbandonedAfter,
+    Image,
     LongText,
     Name,
     Text,
@@ -42,6 +44,19 @@ Answer = TypeVar("Answer")
 Where = TypeVar("Where", bound="ToStep")
 
 
+class StepContainer(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """A container that ends with its step. With a name it stays, for the job's later steps."""
+
+    image: Image | None = None  # none: that of the last step on this server with the name
+    name: Name | None = None
+    options: ContainerOptions = ContainerOptions()  # with no `workdir`, it starts in the image's
+    yielding: tuple[Variable, ...] = ()  # the variables that the image's replace
+
+    def __post_init__(self) -> None:
+        if not (self.image or self.name):
+            raise ValueError("a container needs an image or a name")
+
+
 class StepSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """A command to be run as the job's user, within the job's limits."""
 
@@ -55,6 +70,7 @@ class StepSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tr
     abandoned_after_s: AbandonedAfter = ABANDONED_AFTER_S  # with no request, it is hung up
     # What srun has locked for it. An earlier step with any of these is killed first.
     claims: Annotated[tuple[StepName, ...], Meta(max_length=256)] = ()
+    container: StepContainer | None = None  # in a batch script or a shell that has no image
 
     def __post_init__(self) -> None:
         if not (self.command and self.command[0]):

@@ -14,6 +14,7 @@ from hocket.client.logins import login_variables
 from hocket.model.errors import HocketError
 from hocket.model.pool import Pool
 from hocket.model.spec import MOST_PRIORITY, JobSpec, to_spec
+from hocket.slurm import pyxis
 from hocket.slurm.allocation import Allocation, variables_of
 from hocket.slurm.commands import SBATCH
 from hocket.slurm.early_checks import check_steps
@@ -28,7 +29,6 @@ RESTARTS = 3  # what --requeue allows, after servers are lost
 _AS_THEY_ARE = {
     "account": "tenant",
     "array": "array",
-    "container-image": "image",
     "error": "error",
     "exclude": "exclude",
     "reservation": "reservation",
@@ -97,6 +97,7 @@ def allocation_fields(
     variables = exported(options.get("export", "ALL"), login_variables())
     fields = {
         **{field: options[name] for name, field in _AS_THEY_ARE.items() if options.get(name)},
+        **pyxis.job_fields(options),
         "accelerators": allocation.accelerators,
         "servers": 1 if allocation.accelerators else len(allocation.tasks),
         **size_range,
@@ -112,7 +113,7 @@ def allocation_fields(
         "workdir": str(Path(options.get("chdir", "")).absolute()),
         "env": variables.assigned | variables_of(options, allocation) | _variables(options, pool),
         "login_env": variables.inherited | {"SLURM_SUBMIT_HOST": socket.gethostname()},
-        "pass_env": variables.named,
+        "pass_env": variables.named + pyxis.kept_variables(options),
     }
     if segment := number(options, "segment"):
         fields["segment"] = segment

@@ -5,20 +5,21 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Literal
 
 from hocket.model.errors import HocketError
+from hocket.slurm import pyxis
 from hocket.slurm.options import Options, Syntax, cannot_honour, option_of
 from hocket.slurm.table import READ_BY_BOTH, SYNONYMS, TABLE, Treatment
 
 UNKNOWN = "\0"  # in a word, stands for text that the shell will put there
 
 _EXCLUSIVE = {"mem", "mem-per-cpu", "mem-per-gpu"}, {"cpus-per-task", "cpus-per-gpu"}
-_RIVALS = *_EXCLUSIVE, {"requeue", "no-requeue"}, {"gres", "gpus-per-node"}
-_ON = re.compile(r"|yes|0*[1-9][0-9]*", re.IGNORECASE)
+_RIVALS = *_EXCLUSIVE, *pyxis.RIVALS, {"requeue", "no-requeue"}, {"gres", "gpus-per-node"}
+_ON = re.compile(r"|yes|true|0*[1-9][0-9]*", re.IGNORECASE)
 
 
 class Command:
     def __init__(self, name: Literal["sbatch", "srun"]) -> None:
         rows = [row for row in TABLE if getattr(row, name)]
-        self.syntax = Syntax(" ".join(row.form for row in rows), synonyms=SYNONYMS)
+        self.syntax = Syntax(" ".join(row.form for row in rows), pyxis.REPEATABLE, SYNONYMS)
         self.treatments: dict[str, Treatment] = {
             option_of(row.form).name: getattr(row, name) for row in rows
         }
@@ -48,10 +49,12 @@ class Command:
             elif option.value == "none" or value in (
                 [""] if option.value == "required" else ["0", "no"]
             ):
+                options |= pyxis.turned_off(option.name)
                 continue
             self._check(option.name, value, variable)
             options[option.name] = value
-        return options
+        has_container = {"container-image", "container-name"} & {*options, *given}
+        return options if has_container else pyxis.without(options)  # as defaults that are unused
 
     def check_together(self, options: Options) -> None:
         for group in _EXCLUSIVE:

@@ -23,6 +23,7 @@ from hocket.client.steps import Output, Step, StepLost, StepSpec, Window
 from hocket.model.batch import REFUSALS_VARIABLE, STEPS_VARIABLE
 from hocket.model.errors import HocketError
 from hocket.model.spec import in_words, to_spec
+from hocket.slurm import pyxis
 from hocket.slurm.batch import allocation_fields
 from hocket.slurm.commands import SBATCH, SRUN, check_one_component, overridden
 from hocket.slurm.environment import exported
@@ -60,6 +61,7 @@ def srun(arguments: Sequence[str]) -> int:
         else:
             known = options.keys() & SBATCH.treatments.keys() - _OF_THE_STEP
             of_job = {"job-name": name} | {key: options[key] for key in known}
+            of_job = of_job if window else pyxis.without(of_job)
             SBATCH.parse(SBATCH.syntax.words(of_job))
             job, step = _allocate(client, command, of_job, window, tell)
             code = attach(step, bool(window))
@@ -127,6 +129,7 @@ def _step(command: list[str], options: Options, window: Window | None) -> StepSp
         "env": inherited | assigned,
         "workdir": str(Path(options.get("chdir", "") if window else "").absolute()),
         "input": True,
+        "container": pyxis.step_container(options, inherited) if window else None,
         "terminal": msgspec.to_builtins(window),
     }
     try:

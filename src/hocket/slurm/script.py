@@ -8,6 +8,7 @@ from pathlib import Path
 from hocket.client.logins import NOT_TEXT
 from hocket.model.batch import MOST_SCRIPT_LETTERS
 from hocket.model.errors import HocketError
+from hocket.slurm import pyxis
 from hocket.slurm.commands import SBATCH, overridden
 from hocket.slurm.options import Options, cannot_honour
 
@@ -59,7 +60,8 @@ def options_of(script: str, given: Options) -> Options:
             raise HocketError(f"line {line_number} of the script: {error}") from None
         if "requeue" in found:
             options.pop("no-requeue", None)
-        options |= found
+        again = found.keys() & options.keys() & {*pyxis.REPEATABLE}
+        options |= found | {name: f"{options[name]},{found[name]}" for name in again}
     outside = overridden(SBATCH.from_variables(os.environ, given), given)
     if not (options or "ignore-pbs" in outside) and any(_directives(script, _OF_ANOTHER_SCHEDULER)):
         raise cannot_honour("#PBS and #BSUB lines", "write #SBATCH lines, or give --ignore-pbs")

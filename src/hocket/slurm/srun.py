@@ -12,6 +12,9 @@ from contextlib import ExitStack, contextmanager, suppress
 from functools import cache
 from pathlib import Path
 
+import msgspec
+from msgspec.structs import replace
+
 from hocket.agent.shim import node_lists
 from hocket.agent.shim.ulimits import limit_variables
 from hocket.client.errors import Refused
@@ -27,7 +30,9 @@ from hocket.model.batch import (
     through_env,
 )
 from hocket.model.errors import HocketError
-from hocket.model.steps import StepSignal
+from hocket.model.spec import in_words
+from hocket.model.steps import StepContainer, StepSignal
+from hocket.slurm import pyxis
 from hocket.slurm.commands import SRUN, check_one_component
 from hocket.slurm.environment import exported, umask_variable
 from hocket.slurm.layout import Task, lay_out, with_variables
@@ -52,13 +57,14 @@ def srun(arguments: Sequence[str]) -> int:
         with failing_the_job():
             options, command = _read(arguments)
             variables = _step_variables(options)  # before `Streams` raises its limits
+            wanted = StepSpec(tuple(command), variables, container=_container(options))
             has_input = options.get("input", "all").lower() == "all"
             has_input &= not os.path.samestat(os.fstat(0), Path(os.devnull).stat())
             tasks, streams = lay_out(options, shared, has_input), Streams(options)
             for task in tasks:
                 streams.open(task.rank, task.pattern_values())
         try:
-            exit_code = _run(options, command, tasks, streams, has_input, variables)
+            exit_code = _run(options, replace(wanted, input=has_input), tasks, streams)
         finally:
             for task in tasks:
                 streams.finish(task.rank)
@@ -102,20 +108,24 @@ def _step_variables(options: Options) -> dict[str, str]:
         for name, it in limit_variables().items()
         if kinds & {"ALL", name.rpartition("_")[2]}
     }
+    inherited |= {name: os.environ[name] for name in pyxis.kept_variables(options)}
     return slurms | inherited | assigned | umask_variable() | limits
 
 
-def _run(
-    options: Options,
-    command: list[str],
-    tasks: list[Task],
-    streams: Streams,
-    has_input: bool,
-    variables: dict[str, str],
-) -> int:
+def _container(options: Options) -> StepContainer | None:
+    _, named, assigned = exported(options.get("export", "NONE"), {})
+    inherited = {*own_variables(), *os.environ[EXPORTED_VARIABLE].split(",")}
+    fields = pyxis.step_container(options, inherited - {"", GPUS_VARIABLE, *named, *assigned})
+    try:
+        return msgspec.convert(fields, StepContainer) if fields else None
+    except msgspec.ValidationError as error:
+        raise HocketError(in_words(error)) from None
+
+
+def _run(options: Options, wanted: StepSpec, tasks: list[Task], streams: Streams) -> int:
     """Returns the exit code of the first task to fail, whose end need not be heard of first."""
     # A step gives its input to one process, and Slurm gives it to every task.
-    by_step = itertools.groupby(tasks, lambda task: task.rank if has_input else task.node_rank)
+    by_step = itertools.groupby(tasks, lambda task: task.rank if wanted.input else task.node_rank)
     groups = [list(group) for _, group in by_step]
     kills = options.get("kill-on-bad-exit", "0") != "0"
     wait_s, has_ended = number(options, "wait", 0), False
@@ -126,8 +136,7 @@ def _run(
         before_closing.callback(all_started.wait)
 
         def start(group: list[Task]) -> Step:
-            spec = _step_spec(options, command, group, has_input, variables)
-            step = _start(group[0], spec, steps.received)
+            step = _start(group[0], _step_spec(options, wanted, group), steps.received)
             tasks_of[step] = group
             steps.append(step)
             return step
@@ -135,7 +144,7 @@ def _run(
         if limit_s := time_limit_s(options.get("time", "0")):
             _kill_after(limit_s, steps, all_started, "SIGTERM")
             _kill_after(limit_s + KILL_WAIT_S, steps, all_started)
-        if has_input:
+        if wanted.input:
             threading.Thread(target=_pass_input, args=[steps, all_started], daemon=True).start()
         # A step that is lost or refused ends the job, and the others may be saving meanwhile.
         for step, event in merged(_as_started(start, groups, all_started), to_the_end=True):
@@ -200,20 +209,19 @@ def _start(task: Task, spec: StepSpec, signals: Sequence[str]) -> Step:
         time.sleep(LOOK_AGAIN_S)
 
 
-def _step_spec(
-    options: Options,
-    command: list[str],
-    group: list[Task],
-    has_input: bool,
-    variables: dict[str, str],
-) -> StepSpec:
+def _step_spec(options: Options, wanted: StepSpec, group: list[Task]) -> StepSpec:
     """A step's variables are laid over the job's, so any that the script unset are removed."""
     workdir = Path(options.get("chdir", "")).absolute()
-    if "/" not in (name := command[0]) and not shutil.which(name, path=variables.get("PATH")):
-        command = [f"./{name}" if shutil.which(workdir / name) else name, *command[1:]]
-    kept = variables.keys() | group[0].variables.keys() | {"", "PATH", "TMPDIR", GPUS_VARIABLE}
-    if unset := sorted(set(os.environ[EXPORTED_VARIABLE].split(",")) - kept):
-        command = through_env([*(f"--unset={name}" for name in unset), "--"], command)
+    command, variables = list(wanted.command), wanted.env
+    if container := wanted.container:  # entering it unsets all that yield
+        yielding = (name for name in container.yielding if name not in group[0].variables)
+        container = replace(container, yielding=tuple(yielding))
+    else:
+        if "/" not in (name := command[0]) and not shutil.which(name, path=variables.get("PATH")):
+            command[0] = f"./{name}" if shutil.which(workdir / name) else name
+        kept = variables.keys() | group[0].variables.keys() | {"", "PATH", "TMPDIR", GPUS_VARIABLE}
+        if unset := sorted(set(os.environ[EXPORTED_VARIABLE].split(",")) - kept):
+            command = through_env([*(f"--unset={name}" for name in unset), "--"], command)
     first = group[0].variables.items()
     common = {
         name: it for name, it in first if all(task.variables.get(name) == it for task in group)
@@ -227,8 +235,9 @@ def _step_spec(
             {name: it for name, it in task.variables.items() if name not in common}
             for task in group
         ),
-        input=has_input,
+        input=wanted.input,
         claims=group[0].claims,
+        container=container,
     )
 
 

@@ -44,9 +44,9 @@ def _refused(note: str) -> Treatment:
     return Treatment("refused", note)
 
 
-def _pyxis(form: str, sbatch: Treatment) -> Row:
+def _pyxis(form: str, both: Treatment) -> Row:
     variable = "PYXIS_" + form.rstrip("=").upper().replace("-", "_")
-    return Row(form, sbatch, _STEP_IMAGE, "" if form.startswith("no-") else variable)
+    return Row(form, both, both, "" if form.startswith("no-") else variable)
 
 
 HONOURED, HARMLESS, REFUSED = Treatment("honoured"), Treatment("harmless"), Treatment("refused")
@@ -65,7 +65,6 @@ _MAIL = _noted("Hocket sends no mail")
 _NOT_A_TASK = _only(r"(?![0-9]+$).*")
 _PER_SOCKET = Treatment("harmless", needs="ntasks-per-node")
 _SOCKETS = _noted("Hocket does not choose servers by their processors")
-_STEP_IMAGE = _refused("a step has no image of its own; use `hocket submit --image`")
 
 TABLE = (
     # Nodes, tasks, processors and memory
@@ -253,20 +252,20 @@ TABLE = (
     Row("container-id=", REFUSED, REFUSED, "SBATCH_CONTAINER_ID SRUN_CONTAINER_ID"),
     Row("runtime=", REFUSED, REFUSED, "SBATCH_RUNTIME SRUN_RUNTIME"),
     _pyxis("container-image=", HONOURED),
-    _pyxis("container-mounts=", REFUSED),
-    _pyxis("container-workdir=", REFUSED),
-    _pyxis("container-name=", REFUSED),
-    _pyxis("container-save=", REFUSED),
-    _pyxis("container-env=", _refused("name those variables in --export")),
-    _pyxis("container-mount-home", HARMLESS),
-    _pyxis("no-container-mount-home", REFUSED),
-    _pyxis("container-remap-root", REFUSED),
-    _pyxis("no-container-remap-root", HARMLESS),
-    _pyxis("container-entrypoint", REFUSED),
+    _pyxis("container-mounts=", HONOURED),
+    _pyxis("container-workdir=", HONOURED),
+    _pyxis("container-name=", HONOURED),
+    _pyxis("container-save=", _refused("build the image beforehand")),
+    _pyxis("container-env=", HONOURED),
+    _pyxis("container-mount-home", HONOURED),
+    _pyxis("no-container-mount-home", HONOURED),
+    _pyxis("container-remap-root", HONOURED),
+    _pyxis("no-container-remap-root", HONOURED),
+    _pyxis("container-entrypoint", _refused("put the entry point before the command")),
     _pyxis("no-container-entrypoint", HARMLESS),
     _pyxis("container-entrypoint-log", HARMLESS),
-    _pyxis("container-writable", REFUSED),
-    _pyxis("container-readonly", REFUSED),
+    _pyxis("container-writable", HONOURED),
+    _pyxis("container-readonly", HONOURED),
     # Labels, and the command's own answers
     Row("J,job-name=", HONOURED, HONOURED, "SBATCH_JOB_NAME SLURM_JOB_NAME"),
     Row("comment=", HARMLESS, HARMLESS),

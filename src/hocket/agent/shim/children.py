@@ -47,11 +47,7 @@ class Children:
     def start(self) -> None:
         """Starts the container and the processes."""
         if command := self._orders["container"]:
-            orders: Orders = {**self._orders, "command": command}
-            self._container = Container(
-                orders["container_folder"],
-                lambda out: become_job(orders, {}, (None, out, out), None),
-            )
+            self._container = Container(self._orders, command)
             self.runtime = self._container.pid
         for variables in self._orders["processes"] if self._orders["interactive"] is None else ():
             self.log_pipes[int(variables["RANK"])], output = os.pipe()
@@ -72,7 +68,7 @@ class Children:
 
     def strangers(self) -> set[int]:
         """The container runtime, and the steps that were started from outside. For any thread."""
-        return {self.runtime, self._steps.peers.messenger} | self._steps.pids(own=False)
+        return self._helpers() | self._steps.pids(own=False)
 
     def of_the_job(self) -> set[int]:
         """All but those that serve it, and the steps of visitors."""
@@ -114,7 +110,7 @@ class Children:
     def kill(self) -> None:
         """Returns once they are all gone."""
         self._steps.peers.recall_messenger()
-        self.runtime, self._spares_tees = 0, False
+        self.runtime, self._steps.containers.keepers, self._spares_tees = 0, frozenset(), False
         patience_s = time.monotonic() + TRACER_WAIT_S
         while (self.reap() and not _have_all_ended()) or (
             self.cgroup and not self.cgroup.is_empty()
@@ -132,14 +128,17 @@ class Children:
                 self._steps.collected(pid, code := code_of_zombie(pid))
             self._collected(pid, code)
 
+    def _helpers(self) -> set[int]:
+        return {self.runtime, self._steps.peers.messenger, *self._steps.containers.keepers} - {0}
+
     def _servants(self) -> set[int]:
-        """The container runtime, the copiers of output, and the shim's own messenger."""
-        helpers = {self.runtime, self._steps.peers.messenger} - {0}
-        return helpers | (self.tees.running() if self._spares_tees else set())
+        """The keepers of containers, the copiers of output, and the shim's own messenger."""
+        return self._helpers() | (self.tees.running() if self._spares_tees else set())
 
     def _collected(self, pid: int, code: int) -> None:
         self.tees.collected(pid, code)
         self._steps.peers.collected(pid)
+        self._steps.containers.keepers -= {pid}
         if pid == self.runtime:
             self.runtime, why = 0, f"its container failed ({self._container.last_words()})"
             self.failure = self.failure or ExitRecord(

@@ -1,30 +1,49 @@
-"""The process that keeps a task's container: a child of the shim that is no part of the job.
+"""The process that keeps a task's or a step's container: a child of the shim, and not of the job.
 
 It adopts the runtime's helpers, so that the job's warning signal reaches none of them. The job may
 need them to read its files while it saves.
 """
 
+import itertools
 import os
-from collections.abc import Callable
+from collections.abc import Iterable
 from contextlib import suppress
-from typing import NoReturn
+from pathlib import Path
 
+from hocket.agent.shim.launcher import is_shell_name
+from hocket.agent.shim.orders import ContainerOrders, Json, Orders
+from hocket.agent.shim.spawn import become_job
 from hocket.site.prctl import adopt_orphans
 
 _TAIL_BYTES = 4096
+_MOST_CONTAINERS = 128
+_OF_THE_USER = {"HOME", "USER", "LOGNAME", "TERM"}  # which runtimes make up
+
+
+def wish_variables(wish: Json) -> dict[str, str]:
+    """How a runtime's command is given an image, a name and `ContainerOptions`."""
+    return {f"HOCKET_CONTAINER_{name.upper()}": str(value) for name, value in wish.items()}
+
+
+def yielding_names(names: Iterable[str]) -> str:
+    """How the command that enters is told which variables an image may replace."""
+    return " ".join(sorted({*filter(is_shell_name, names)} - _OF_THE_USER))
+
+
+def _keep(orders: Orders, stdin: int | None, output: int) -> int:
+    if (pid := os.fork()) == 0:
+        adopt_orphans()
+        become_job(orders, {}, (stdin, output, output), None)
+    return pid
 
 
 class Container:
-    def __init__(self, folder: str, become_runtime: Callable[[int], NoReturn]) -> None:
-        """`become_runtime` is called in the child, with the descriptor for its output."""
-        self._path, self._folder = folder, -1
+    def __init__(self, orders: Orders, command: list[str]) -> None:
+        self._path, self._folder = orders["container_folder"], -1
         with suppress(OSError):  # it is kept open so that no later folder gets its number
-            self._folder = os.open(folder, os.O_PATH)
+            self._folder = os.open(self._path, os.O_PATH)
         self._output = os.memfd_create("hocket-container")
-        self.pid = os.fork()
-        if self.pid == 0:
-            adopt_orphans()
-            become_runtime(self._output)
+        self.pid = _keep({**orders, "command": command}, None, self._output)
 
     def has_lost_its_files(self) -> bool:
         with suppress(OSError):
@@ -36,3 +55,47 @@ class Container:
         offset = max(0, os.fstat(self._output).st_size - _TAIL_BYTES)
         tail = os.pread(self._output, _TAIL_BYTES, offset).decode(errors="replace")
         return tail.strip().rpartition("\n")[2] or "the runtime gave no reason"
+
+
+class StepContainers:
+    """A keeper removes its container once its input is closed. For the main thread."""
+
+    def __init__(self, orders: Orders) -> None:
+        self.keepers = frozenset[int]()  # their process ids
+        self._orders, self._numbers = orders, itertools.count(1)
+        self._latest: dict[str, tuple[int, Json]] = {}  # by name, the keeper and what was wished
+        self._inputs: dict[int, int] = {}  # by keeper
+
+    def provide(self, asked: Json, own_name: str) -> tuple[int, list[str]]:
+        """For a `model.steps.StepContainer`, its keeper and the command that enters it."""
+        if not (commands := self._orders["step_containers"]):
+            raise ValueError("the server has no container runtime, or the job has no srun")
+        name = asked.get("name") or f"/{own_name}"
+        keeper, before = self._latest.get(name, (0, {}))
+        wish = before | {it: asked[it] for it in asked.keys() & {"image", "name"}}
+        wish |= {it: value for it, value in asked.get("options", {}).items() if it != "workdir"}
+        if "image" not in wish:
+            raise ValueError(f"no container is named {name} on this server; give its image")
+        if wish != before or keeper not in self.keepers:
+            if len(self._inputs) >= _MOST_CONTAINERS:
+                raise ValueError(f"the job has {_MOST_CONTAINERS} containers on this server")
+            wish["number"] = next(self._numbers)
+            keeper = self._start(commands, wish)
+            self._latest[name] = keeper, wish
+        where = [str(keeper), str(wish["number"]), yielding_names(asked.get("yielding", ()))]
+        return keeper, commands["enter"] + where
+
+    def release_all_but(self, used: set[int]) -> None:
+        """Those with a name stay too."""
+        self._latest = {k: it for k, it in self._latest.items() if "name" in it[1] or it[0] in used}
+        for keeper in self._inputs.keys() - used - {it for it, _ in self._latest.values()}:
+            os.close(self._inputs.pop(keeper))
+
+    def _start(self, commands: ContainerOrders, wish: Json) -> int:
+        variables = commands["environment"] | wish_variables(wish)
+        theirs, ours = os.pipe()
+        with os.fdopen(theirs), Path(os.devnull).open("w") as nowhere:
+            orders: Orders = {**self._orders, "command": commands["keep"], "environment": variables}
+            self._inputs[keeper := _keep(orders, theirs, nowhere.fileno())] = ours
+        self.keepers |= {keeper}
+        return keeper

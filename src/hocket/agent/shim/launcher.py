@@ -21,8 +21,9 @@ PREFIX = "HOCKET_ENV_"
 STEP_PREFIX = f"{PREFIX}1_"  # no name of the job's can begin with a digit
 UMASK_VARIABLE = "SLURM_UMASK"  # in which `sbatch` and `srun` pass on theirs
 
+is_shell_name = re.compile(r"[A-Za-z_][A-Za-z0-9_]*").fullmatch
+
 _UMASK = re.compile(r"0?[0-7]{1,3}")
-_SHELL_NAME = re.compile(r"[A-Za-z_][A-Za-z0-9_]*")
 _RESTORE = '[ "${{{held}+set}}" ] && command export "{name}=${held}"; unset {held}\n'
 _RUN = 'cd -- "$1" && shift && exec "$@"'
 
@@ -44,7 +45,7 @@ def through_launcher(
     prefix: str = PREFIX,
 ) -> tuple[list[str], dict[str, str]]:
     """The command line, and what to add to the launcher's environment."""
-    names = list(filter(_SHELL_NAME.fullmatch, variables))
+    names = list(filter(is_shell_name, variables))
     script = "".join(_RESTORE.format(name=name, held=prefix + name) for name in names)
     script += umask_command(variables) + ulimit_commands(variables)
     held = {prefix + name: variables[name] for name in names}
@@ -55,8 +56,8 @@ def through_launcher(
             set=" ".join(f"{name}=${{{prefix}0_{n}}}" for n, name in functions.items()),
         )
     script += _RUN
-    line = [*launcher, "/bin/sh", "-c", script, "hocket", str(Path("/", workdir)), *command]
-    return line, held
+    folder = str(Path("/", workdir)) if workdir else "."
+    return [*launcher, "/bin/sh", "-c", script, "hocket", folder, *command], held
 
 
 def is_site_launcher(arguments: list[str]) -> bool:

@@ -32,6 +32,14 @@ class TaskLimits(TypedDict, total=False):
     closed_ports: list[int]  # that it may not bind
 
 
+class ContainerOrders(TypedDict):
+    """The commands for a step's container; see `executor.containers`."""
+
+    keep: list[str]
+    enter: list[str]
+    environment: dict[str, str]  # for `keep`
+
+
 class Orders(TypedDict):
     job: str
     attempt: int
@@ -45,6 +53,7 @@ class Orders(TypedDict):
     launcher: list[str]  # if any, the command starts in `/`, and enters the working folder later
     container: list[str] | None  # the runtime's command, which runs for as long as the job
     container_folder: str  # where it keeps the container's files
+    step_containers: ContainerOrders | None
     cgroup: str | None
     limits: TaskLimits
     private_shm: bool

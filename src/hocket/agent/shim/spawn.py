@@ -88,11 +88,13 @@ def _enter_limits(orders: Orders) -> None:
         os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
 
 
-def fork_step(job: Orders, spec: Json, variables: dict[str, str], stdio: Stdio) -> int:
+def fork_step(
+    job: Orders, spec: Json, enter: list[str], variables: dict[str, str], stdio: Stdio
+) -> int:
     """Starts a process of a `model.steps.StepSpec`, inside all that the job's processes are in."""
     orders: Orders = {**job, "output_files": {}}
     variables = with_names(spec.get("env", {}) | variables, job["servers_text"])
-    if "BASH_ENV" in variables:
+    if "BASH_ENV" in variables or enter:
         variables |= prelude_variables(variables, job["environment"][PRELUDE_VARIABLE])
     variables |= task_devices(variables, job["environment"])
     if END_VARIABLE in variables and END_VARIABLE in job["environment"]:
@@ -100,9 +102,11 @@ def fork_step(job: Orders, spec: Json, variables: dict[str, str], stdio: Stdio) 
     if job["batch"] and "PATH" in variables:  # which may name another server's commands
         variables["PATH"] = with_commands(variables["PATH"], Path(job["batch"]["folder"]))
     workdir = str(Path("/", job["workdir"], spec.get("workdir") or ""))
-    if job["wrapper"]:
+    if enter:  # its own container
+        workdir = spec["container"].get("options", {}).get("workdir", "")
+    if wrapper := job["wrapper"] + enter:
         orders["command"], variables = through_launcher(
-            job["wrapper"], spec["command"], workdir, variables, STEP_PREFIX
+            wrapper, spec["command"], workdir, variables, STEP_PREFIX
         )
     else:
         orders["command"], orders["workdir"] = list(spec["command"]), workdir

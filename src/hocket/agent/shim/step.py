@@ -44,6 +44,7 @@ class Step:
         self.hung_up_s: float | None = None
         self.is_ending = self.has_terminal = self.was_cut_short = self._ended_in_shutdown = False
         self.command: list[str] = []
+        self.keeper = 0  # of its own container, if it has one
         self.processes: list[StepProcess] = []
         self.holder, self.claims = 0, frozenset[str]()  # its srun, and the GPUs that that locked
         self.strays: list[Process] = []  # its descendants that may outlive it

@@ -21,6 +21,7 @@ from queue import SimpleQueue
 from typing import NamedTuple
 
 from hocket.agent.shim.batch_folder import asks_for_requeue
+from hocket.agent.shim.container import StepContainers
 from hocket.agent.shim.job_clock import JobClock
 from hocket.agent.shim.launch_table import contact_s
 from hocket.agent.shim.orders import Json, Orders, owner_of
@@ -68,6 +69,7 @@ class Steps:
         self.peers, self.clock = Peers(orders), JobClock(orders)
         self.worlds = Worlds(orders, self.peers.is_gone)
         self.stop_orders = StopOrders(orders["trainer"], TimeLimit(orders))
+        self.containers = StepContainers(orders)
         # Then their wrappers' codes are hidden, or `srun -K` would kill those that still save.
         self.have_saved = False
         self._orders = orders
@@ -178,6 +180,7 @@ class Steps:
         with self.lock:
             for name, step in list(self._steps.items()):
                 self._tend(name, step, time.monotonic())
+            self.containers.release_all_but({it.keeper for it in self._steps.values()})
 
     def collected(self, pid: int, code: int) -> None:
         for step in self._steps.values():
@@ -276,12 +279,15 @@ class Steps:
         step = Step(self.lock, is_own, patience_s)
         step.holder, step.claims = _claims(spec)
         step.command = list(map(str, spec.get("command", ())))
-        why = ENDING
+        why, enter = ENDING, list[str]()
         try:
+            if asked := spec.get("container"):  # one srun's steps share it
+                own_name = processes[0].get("SLURM_STEP_ID", name)
+                step.keeper, enter = self.containers.provide(asked, own_name)
             for variables in takewhile(lambda _: not must_end(), processes):
                 mark = f"{name}.{len(step.processes)}"
                 marked = variables | {MARK_VARIABLE: mark} if step.claims else variables
-                fork = partial(fork_step, self._orders, spec, marked)
+                fork = partial(fork_step, self._orders, spec, enter, marked)
                 step.add_process(fork, spec, owner_of(self._orders), mark)
         except Exception as error:  # such as no room for a process, a pipe or a thread
             why = f"its processes could not be started ({str(error)[:200]})"

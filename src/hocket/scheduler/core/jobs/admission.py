@@ -297,6 +297,8 @@ def unpacked_size_of(state: State, spec: JobSpec) -> int:
         filter(None, (spec.output, spec.error, spec.batch.script if spec.batch else None))
     )
     others = spec.name, spec.exclude, spec.image, spec.mesh, spec.checkpoint, spec.array
+    if spec.container:
+        strings += spec.container.mounts or "", spec.container.workdir or ""
     size_bytes = JOB_BYTES + STRING_BYTES * len(strings)
     size_bytes += sum(map(text_bytes, filter(None, (*strings, *others))))
     if spec.array or spec.dependency:
