@@ -1,7 +1,7 @@
 """The entry point of Slurm's commands. Each is a link to `hocket`, which sees its name."""
 
 import signal
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from importlib import import_module
 
 from hocket.model.errors import HocketError, complain
@@ -16,15 +16,23 @@ _MODULES = {
 _TABLES = "squeue", "sinfo"  # whose -h leaves out the header
 
 
+def asks_for_help(name: str, arguments: Sequence[str]) -> bool:
+    options = {"--help", "--usage", "--version", "-V", *["-h"] * (name not in _TABLES)}
+    return not options.isdisjoint(arguments[:1])
+
+
+def program(name: str) -> Callable[[Sequence[str]], int]:
+    module = import_module(f"hocket.slurm.{_MODULES.get(name, name)}")
+    return getattr(module, name)  # type: ignore[no-any-return]
+
+
 def run(name: str, arguments: Sequence[str]) -> int:
-    asks_for_help = {"--help", "--usage", "--version", "-V", *["-h"] * (name not in _TABLES)}
-    if not asks_for_help.isdisjoint(arguments[:1]):
+    if asks_for_help(name, arguments):
         print(f"This is Hocket's {name}. Its options are listed in docs/batch-scripts.md.")
         return 0
     exit_code = 1
     try:
-        module = import_module(f"hocket.slurm.{_MODULES.get(name, name)}")
-        return int(getattr(module, name)(arguments))
+        return program(name)(arguments)
     except HocketError as error:
         message, exit_code = str(error), error.exit_code
     except BrokenPipeError:
