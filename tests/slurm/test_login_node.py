@@ -69,7 +69,7 @@ def test_srun_gives_a_terminal(client, commands):
 
 
 def test_an_interrupted_srun_leaves_no_job(client, commands):
-    command = ["srun", "-N2", "sh", "-c", "echo up; exec sleep 600"]
+    command = ["srun", "-N2", "--gpus-per-node=8", "sh", "-c", "echo up; exec sleep 600"]
     pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
     with subprocess.Popen(command, **pipes) as running:
         assert running.stdout.readline() == b"up\n"

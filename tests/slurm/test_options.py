@@ -74,7 +74,7 @@ def test_a_script_as_people_write_one() -> None:
 @pytest.mark.parametrize(
     ("line", "named"),
     [
-        ("--reservation=x", "line 1 of the script: Hocket cannot honour --reservation"),
+        ("--deadline=x", "line 1 of the script: Hocket cannot honour --deadline"),
         ("--node=2", "--node is ambiguous"),
         ("--hold=no", "--hold takes no value"),
         ("--mem=1G --mem-per-cpu=1G", "mutually exclusive"),
@@ -179,8 +179,8 @@ def test_a_variable_overrides_the_script_and_an_option_both(monkeypatch) -> None
     monkeypatch.setenv("SBATCH_WAIT", "0")
     options = options_of("#SBATCH -A speech --mem=2G", {"account": "text"})
     assert options == {"account": "text", "mem-per-cpu": "1G", "exclusive": ""}
-    monkeypatch.setenv("SBATCH_RESERVATION", "night")
-    with pytest.raises(HocketError, match="cannot honour SBATCH_RESERVATION"):
+    monkeypatch.setenv("SBATCH_BURST_BUFFER", "night")
+    with pytest.raises(HocketError, match="cannot honour SBATCH_BURST_BUFFER"):
         job("-J x")
 
 
