@@ -97,3 +97,10 @@ was bad, all the script's jobs were lost, and with them every answer about older
 the text would have ended the repair from other replicas. So a script is now lacking by itself: its row is emptied, a partial index lists such
 rows, and a replica asks the others for one each round. A lookup and a backup ask at once. The stand-in that is shown fails if it is
 submitted again, where the script's name, which begins with `#`, would have succeeded as an empty script.
+
+## A quota
+
+A fixed quota would be too large for a small disk, or stop an honest user on a large one. Dropping a flooder's oldest jobs would break the chain.
+So the history has the state's rule: nobody may hold more than is left free. Each replica counts its own disk, scripts included, and most
+must agree. Under 1 GB nobody is refused, or a disk that something else fills would keep everyone out. Jobs that were already
+accepted still finish and are stored. A site of one user can use only half of its disk.

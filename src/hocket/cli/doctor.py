@@ -244,8 +244,7 @@ def _cluster(site: Site) -> Iterator[Finding]:
     if lacking := [replica.name for replica in view.replicas if replica.lacks_power_command]:
         what = f"no server is switched off under {words.listing(lacking)} as leader"
         yield Finding("problem", f"{what}; copy fencing.toml there, and restart it", "fencing")
-    if view.finished_job_command:
-        yield from _finished_job_command(view.finished_job_command)
+    yield from _finished_jobs(view)
     if view.unheard_server:
         yield Finding(
             "problem" if view.jobs.get("held") else "warning",
@@ -260,6 +259,14 @@ def _cluster(site: Site) -> Iterator[Finding]:
     yield from _racks(view)
     yield from _job_limits([server for server in servers if server.machine != UNMEASURED])
     yield from _rdma_counters([server for server in servers if server.machine != UNMEASURED])
+
+
+def _finished_jobs(view: ClusterView) -> Iterator[Finding]:
+    if users := words.listing(view.over_history_quota):
+        why = "their history takes more of the replicas' disks than is free; enlarge those"
+        yield Finding("problem", f"{users} cannot submit, since {why}")
+    if view.finished_job_command:
+        yield from _finished_job_command(view.finished_job_command)
 
 
 def _finished_job_command(it: FinishedJobCommand) -> Iterator[Finding]:

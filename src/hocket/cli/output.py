@@ -10,6 +10,7 @@ import re
 import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
+from functools import cache, lru_cache
 from typing import Annotated
 
 import msgspec
@@ -67,6 +68,7 @@ def print_fields(fields: Mapping[str, object]) -> None:
     )
 
 
+@cache
 def coloured(state: str) -> str:
     return typer.style(state, fg=_COLOUR_OF[state]) if state in _COLOUR_OF else state
 
@@ -99,6 +101,7 @@ def tell_of(done: Done, as_json: bool) -> None:
             say(done.message)
 
 
+@lru_cache(maxsize=1024)  # most of a long table's cells repeat
 def _safe(text: str) -> str:
     """Escapes all but the states that `coloured` made."""
     parts = _COLOURED.split(text)
@@ -113,6 +116,7 @@ def _cell(value: object) -> str:
     return NOTHING if value is None or value == "" else _safe(str(value))
 
 
+@lru_cache(maxsize=1024)
 def _width(cell: str) -> int:
     return len(_STYLE.sub("", cell))
 

@@ -11,6 +11,7 @@ from hocket.model import words
 from hocket.model.spec import Name
 
 USE_REPEATED_S = 120.0  # a new verdict is reported at once
+MOST_S = 1e15  # in a total, since JSON has no infinity
 
 Amount = Annotated[int, Meta(ge=0, le=2**40)]
 Seconds = Annotated[float, Meta(ge=0)]
@@ -48,12 +49,12 @@ class Consumed(Struct, frozen=True, array_like=True, gc=False):
 
     def __add__(self, other: "Consumed") -> "Consumed":
         return Consumed(
-            self.cpu_s + other.cpu_s,
+            min(MOST_S, self.cpu_s + other.cpu_s),
             max(self.peak_memory_mib, other.peak_memory_mib),
-            self.sampled_gpu_s + other.sampled_gpu_s,
-            self.busy_gpu_s + other.busy_gpu_s,
+            min(MOST_S, self.sampled_gpu_s + other.sampled_gpu_s),
+            min(MOST_S, self.busy_gpu_s + other.busy_gpu_s),
             max(self.peak_gpu_memory_mib, other.peak_gpu_memory_mib),
-            self.unused_accelerator_s + other.unused_accelerator_s,
+            min(MOST_S, self.unused_accelerator_s + other.unused_accelerator_s),
         )
 
 
@@ -90,7 +91,7 @@ class JobTotals(Struct, frozen=True):
 
     @classmethod
     def of(cls, it: Consumed) -> "JobTotals":
-        busy = it.busy_gpu_s / it.sampled_gpu_s if it.sampled_gpu_s else None
+        busy = min(1.0, it.busy_gpu_s / it.sampled_gpu_s) if it.sampled_gpu_s else None
         memory_gib, gpu_memory_gib = it.peak_memory_mib / 1024, it.peak_gpu_memory_mib / 1024
         return cls(it.cpu_s, memory_gib, busy, gpu_memory_gib, it.unused_accelerator_s)
 

@@ -81,3 +81,12 @@ def test_a_steady_task_reports_every_two_minutes_and_a_short_one_never():
     task.run(5, [], cores=2.0)
     assert not task.reports
     assert task.run(3600, [], cores=2.0) == [0] and len(task.reports) == 31
+
+
+def test_a_gate_file_that_cannot_be_read_for_a_moment_is_no_loop():
+    task = Task()
+    task.run(60, loops=True)
+    assert task.run(200) == [0, 8]
+    for gate in None, task.activity.tokens[0]:
+        task.activity.take(Sample(5.0, task.activity.counts, None, gate))
+    assert task.activity.latest.unused == 8

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.batch import Batch
+from hocket.model.cluster import Cluster
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
@@ -238,3 +239,13 @@ def test_the_history_blames_a_peer_only_if_no_cause_is_ever_heard(site: Driver, 
     site.report(1, job, last)
     told = [each.what for each in site.state.jobs[job].history if "is stopping" in each.what]
     assert told == [f"is stopping, because {reason}"]
+
+
+def test_a_wide_jobs_history_has_the_first_cause_of_a_stop_and_the_last() -> None:
+    site = Driver(Cluster.regular(4, 16))
+    job = site.run(JobSpec(("train",), 8 * 64), *range(64))
+    for server in reversed(range(64)):
+        site.report(server, job, Exit("exited", 1, f"RANK {server} failed", server, 1.0 + server))
+    told = [each.what for each in site.state.jobs[job].history]
+    first, last = (what for what in told if what.startswith("is stopping"))
+    assert "RANK 63 " in first and "RANK 0 " in last and "is running" in told

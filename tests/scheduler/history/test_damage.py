@@ -4,11 +4,13 @@ import asyncio
 import sqlite3
 from contextlib import closing, suppress
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from msgspec import json
 from msgspec.structs import replace
 
+from hocket.client import Refused
 from hocket.model import api, routes
 from hocket.model.batch import LOST_SCRIPT, Batch
 from hocket.model.spec import JobSpec, new_key
@@ -243,3 +245,31 @@ def test_a_script_is_lost_only_with_its_last_copy_and_the_answer_says_so(
     asyncio.run(copying.restore(site.site, 0, backup, backup_file.extent(backup)))
     eventually(lambda: sizes() == sound)
     assert shown(2) == ("cancelled", SCRIPT, False)
+
+
+def test_a_flood_leaves_half_of_the_disk_to_the_others(site, monkeypatch):
+    monkeypatch.setattr(keeper, "HISTORY_QUOTA_S", 0.0)
+    monkeypatch.setattr(disk, "LEAST_QUOTA_BYTES", 0)
+    site.client("bob").cancel(site.client("bob").submit(spec := JobSpec(("x",), **HELD)).job)
+    (first, submission), *_ = finish(site, monkeypatch, 8).items()
+    with monkeypatch.context() as patch:
+        patch.setattr(disk.shutil, "disk_usage", lambda _: SimpleNamespace(free=3000))
+        eventually(lambda: site.client().cluster().over_history_quota == ["alice"])
+        with pytest.raises(Refused, match="more of the replicas' disks than is left"):
+            site.client("alice").submit(spec)
+        assert site.client("alice").call(routes.SUBMIT, submission).job == first
+        site.client("bob").cancel(site.client("bob").submit(spec).job)
+        store_all(site, monkeypatch)
+    eventually(lambda: not site.client().cluster().over_history_quota)
+    assert site.client("alice").submit(spec)
+
+
+def test_a_share_counts_a_record_once_and_until_it_expires(tmp_path):
+    file, span, _ = written(tmp_path, 3, "#script")
+    with closing(Database.open(file, "rwc")) as database:
+        (before,) = database.sql.execute("SELECT bytes FROM shares").fetchone()
+        envelope = records.envelope_of(sealed := database.sealed(2))
+        database.put([records.Record(envelope, sealed, envelope.content())], {})
+        assert (database.users_over(before - 1), database.users_over(before)) == (("alice",), ())
+        database.expire(span.head.serial)
+        assert not database.users_over(0)

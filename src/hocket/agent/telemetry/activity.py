@@ -67,7 +67,7 @@ class Activity(Struct):
             max((gpu.memory_mib for gpu in read), default=0),
             passed_s * len(unused),
         )
-        self.counts, self.tokens = counts, (gate, traffic)
+        self.counts, self.tokens = counts, (self.tokens[0] if gate is None else gate, traffic)
         self.watched_s += passed_s
 
     def _note_work(self, sample: Sample) -> None:

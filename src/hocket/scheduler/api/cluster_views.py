@@ -100,6 +100,7 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
         racks_confirmed=sum(found.agreeing for found in probed),
         rack_mismatches=[_mismatch(state, *pair) for found in probed for pair in found.mismatches],
         hung_jobs=len(state.hung),
+        over_history_quota=replica.history.users_over_quota(),
         finished_job_command=_finished_job_command(replica),
         idle_jobs=len(replica.uses.idle),
         unread_accelerators=replica.uses.unread,

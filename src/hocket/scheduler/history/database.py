@@ -31,6 +31,8 @@ from hocket.scheduler.replication.peers import Page, Wanted
 
 SEARCHED_CHARACTERS = 4096  # of a job's name and command
 BLOCK_JOBS = 1024
+PART_RECORDS = 100_000  # a user's share is counted, and expires, in parts
+LISTED_BYTES = 300  # that a job takes in `jobs` and its indexes, beside its texts
 PAGE_BYTES = 500_000
 EXPIRED_A_STEP = 2_000
 CHECKED_A_STEP = 300  # one a second reads 20 million in a day
@@ -49,6 +51,7 @@ _SCHEMA = """
     CREATE TABLE IF NOT EXISTS readings (serial INTEGER PRIMARY KEY, at_s);
     CREATE INDEX IF NOT EXISTS readings_by_date ON readings (at_s);
     CREATE TABLE IF NOT EXISTS blocks (block INTEGER PRIMARY KEY, submitted_s, finished_s);
+    CREATE TABLE IF NOT EXISTS shares (user, part, last, bytes, PRIMARY KEY (user, part));
     CREATE TABLE IF NOT EXISTS jobs (
         serial INTEGER PRIMARY KEY, number, element, user, key, name, tenant, pool, states,
         submitted_s, finished_s, text
@@ -70,6 +73,10 @@ _NOTE_BLOCK = """
 _NOTE_SCRIPT = """
     INSERT INTO scripts VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET
     serial = max(serial, excluded.serial), sealed = coalesce(nullif(excluded.sealed, x''), sealed)
+"""
+_NOTE_SHARE = """
+    INSERT INTO shares VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET
+    last = max(last, excluded.last), bytes = bytes + excluded.bytes
 """
 _NOTE_BREAKS = """
     INSERT INTO breaks SELECT own.serial FROM records AS own
@@ -226,6 +233,7 @@ class Database:
         """They are in order, and replace any that have their serials."""
         if not some:
             return
+        self._charge(some, scripts)
         rows, jobs, readings = [], [], []
         last_uses, blocks = {}, dict[int, tuple[float, float]]()
         for envelope, sealed, content in some:
@@ -251,6 +259,24 @@ class Database:
         many(_NOTE_SCRIPT, [(name, at, scripts.get(name, b"")) for name, at in last_uses.items()])
         self._note_breaks(rows[0][0], rows[-1][0] + 1)
 
+    def _charge(self, some: Sequence[Record], scripts: Mapping[str, bytes]) -> None:
+        """Adds what is not here yet to its user's share."""
+        query = "SELECT serial FROM records WHERE serial BETWEEN ? AND ?"
+        ends = some[0].envelope.link.serial, some[-1].envelope.link.serial
+        here = {serial for (serial,) in self.sql.execute(query, ends)}
+        unpaid = {name: len(sealed) for name, sealed in scripts.items() if not self.script(name)}
+        for envelope, sealed, job in some:
+            if isinstance(job, Job) and (serial := envelope.link.serial) not in here:
+                size_bytes = LISTED_BYTES + len(sealed) + 2 * len(searched_text(job).encode())
+                size_bytes += unpaid.pop(envelope.script, 0)
+                self.sql.execute(
+                    _NOTE_SHARE, [job.user, serial // PART_RECORDS, serial, size_bytes]
+                )
+
+    def users_over(self, size_bytes: int) -> tuple[str, ...]:
+        query = "SELECT user FROM shares GROUP BY user HAVING sum(bytes) > ? ORDER BY user"
+        return tuple(str(user) for (user,) in self.sql.execute(query, [size_bytes]))
+
     def set_aside(self, serial: int) -> None:
         """Keeps what is left of a damaged record, which is then lacking."""
         keep = "INSERT INTO damaged SELECT serial, sealed FROM records WHERE serial = ?"
@@ -269,6 +295,7 @@ class Database:
             return False
         self._discard(first, last := min(last, first + EXPIRED_A_STEP))
         self.sql.execute("DELETE FROM scripts WHERE serial <= ?", [last])
+        self.sql.execute("DELETE FROM shares WHERE last <= ?", [last])
         return True
 
     def check(self, after: int) -> int:

@@ -25,6 +25,7 @@ Lane = Literal["writes", "lookups", "surveys"]
 
 FILE = "history.db"
 SPARED_BYTES = 500_000_000  # of the disk, for the store's member, without which nothing works
+LEAST_QUOTA_BYTES = 1_000_000_000  # so that a disk which something else fills keeps few users out
 
 _THREADS: dict[Lane, int] = {"writes": 1, "lookups": 2, "surveys": 2}
 _STEPS_BETWEEN_LOOKS = 1_000_000  # of a query, at whether anyone still waits for it
@@ -67,6 +68,12 @@ class Disk:
     def check_room(self) -> None:
         if (free_bytes := shutil.disk_usage(self.file.parent).free) < SPARED_BYTES:
             raise OSError(f"its disk has only {free_bytes // 10**6} MB free")
+
+    def users_over_quota(self, database: Database) -> tuple[str, ...]:
+        """Nobody may hold more than is left free, so one user's flood leaves room for others."""
+        free_bytes = shutil.disk_usage(self.file.parent).free - SPARED_BYTES
+        quota_bytes = max(LEAST_QUOTA_BYTES, free_bytes)
+        return database.users_over(quota_bytes) if self.file.stat().st_size > quota_bytes else ()
 
     def close(self) -> None:
         self._lanes["writes"].submit(self._close)

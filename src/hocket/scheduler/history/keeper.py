@@ -10,6 +10,7 @@ import asyncio
 import logging
 import math
 import sqlite3
+from collections import Counter
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
@@ -47,6 +48,7 @@ from hocket.scheduler.timeouts import (
     HISTORY_AWAITED_S,
     HISTORY_HUNG_S,
     HISTORY_PAGE_S,
+    HISTORY_QUOTA_S,
     HISTORY_RECENT_S,
     HISTORY_ROUND_S,
     PEER_SILENT_S,
@@ -88,6 +90,8 @@ class Keeper:
         self._written: list[tuple[Job | Reading, Link]] = []  # and still in the state
         self._checked_s = now_s()
         self._checked = 0  # the serial up to which records have been read back
+        self._over_quota: tuple[str, ...] = ()
+        self._counted_s = -math.inf
         self._damage: Exception | None = None  # that is yet to be cleared away
         self._has_work, self._has_news = asyncio.Event(), asyncio.Event()
 
@@ -117,6 +121,11 @@ class Keeper:
         if not has_room(held_bytes, 0, state.finished_bytes + state.active_bytes, MOST_JOB_BYTES):
             why = "submissions must wait until most replicas have stored the finished jobs"
             raise Refused("retry_later", f"{why}; if that lasts, see `hocket doctor`")
+
+    def users_over_quota(self) -> list[str]:
+        """On the disks of most replicas."""
+        users = Counter(user for held in self._holdings().values() for user in held.over_quota)
+        return sorted(user for user, disks in users.items() if 2 * disks > self._peers.replicas)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -230,6 +239,9 @@ class Keeper:
                 if not self._all_lack(lacking):
                     return False
                 await self._disk.write(lambda it: it.check(lacking.serial - 1))  # a bad row?
+            if now_s() - self._counted_s > HISTORY_QUOTA_S:
+                self._over_quota = await self._disk.write(self._disk.users_over_quota)
+                self._counted_s = now_s()
             await self._store(self._held if lacking else HistoryHeld())
             return await self._tidy()
         except Exception as error:  # the replica goes on without a history, whatever is wrong
@@ -370,7 +382,7 @@ class Keeper:
 
     def _holdings(self) -> dict[int, HistoryHeld]:
         """By replica, of those that have just been heard."""
-        own = self._held
+        own = replace(self._held, over_quota=self._over_quota)
         if now_s() - self._held_s > HISTORY_HUNG_S:
             own = HistoryHeld(fault="its disk or the store does not answer")
         told = self._told.items()

@@ -74,6 +74,7 @@ async def submit(history: Keeper, write: Write, whole: Submit) -> Acknowledgemen
     It may have to look again, since jobs go on leaving the state meanwhile.
     """
     history.check_room(whole.user)
+    await _check_quota(history, whole.user, whole.key)
     spec, shared = admission.split(history.state, whole)
     whole = replace(whole, spec=spec, shared=shared)
     command = _without_what_is_known(history.state, whole)
@@ -91,6 +92,15 @@ async def submit(history: Keeper, write: Write, whole: Submit) -> Acknowledgemen
             assert isinstance(result, Acknowledgement)
             return result
     raise Refused("retry_later", f"jobs of {whole.user} keep moving to the history")
+
+
+async def _check_quota(history: Keeper, user: str, key: str) -> None:
+    """A key that has made a job is still answered."""
+    if user not in history.users_over_quota() or key in history.state.by_key.get(user, ()):
+        return
+    if not await history.ask("lookups", lambda it: it.made_by(user, key), bool):
+        why = f"the finished jobs of {user} take more of the replicas' disks than is left free"
+        raise Refused("store_full", f"{why}; an operator can enlarge those")
 
 
 async def _mended(

@@ -109,6 +109,7 @@ class HistoryHeld(Struct, frozen=True, tag=True):
     lacking: Link | None = None
     rest: Link = Link()  # the last that it has before that
     fault: str = ""
+    over_quota: tuple[str, ...] = ()  # users, on its disk
 
 
 Wanted = Link | str  # of the history: a record and those before it, or a script by its name

@@ -232,6 +232,8 @@ def judge(state: State, job: Job, *ended: int) -> Job:
     sentence = None if is_hearsay and not is_over else f"{doing}, because {outcome.reason}"
     if is_overtaken and is_saving:  # so its trainers may have only their grace
         sentence = f"is stopping, because {outcome.reason}, but before it had agreed, {failure}"
+    if sentence and [it.what.startswith(doing) for it in job.history[-2:]] == [True, True]:
+        job = replace(job, history=job.history[:-1])  # the first cause and the latest are enough
     return move(state, job, "stop", sentence)
 
 
