@@ -133,3 +133,18 @@ def test_what_may_wait_goes_with_the_first_thing_that_may_not() -> None:
         await comes(lambda: its_reader.received == b"ping")
 
     play(story)
+
+
+def test_a_large_piece_for_many_streams_crosses_once_even_if_the_first_has_closed() -> None:
+    async def story(pair: Pair) -> None:
+        ends, shared = [await pair.open() for _ in range(100)], b"peers" * 100_000
+        ends[0][1].stream.close()
+        for number, (near, _) in enumerate(ends):
+            near.stream.write(shared)
+            near.stream.write(bytes([number]) * 3000)
+        pair.near._flush()
+        assert pair.near.backlog_bytes < 5 * len(shared)
+        await comes(lambda: len(ends[-1][1].received) > len(shared))
+        assert all(ends[n][1].received == shared + bytes([n]) * 3000 for n in range(1, 100))
+
+    play(story)

@@ -9,6 +9,7 @@ import asyncio
 import logging
 import math
 import time
+from collections import deque
 from collections.abc import Callable
 from typing import Any, Literal, cast
 
@@ -19,6 +20,8 @@ from hocket.site.identity import Credential
 
 WINDOW_BYTES = 64 * 1024
 PIECE_OVERHEAD_BYTES = 64  # so that a window holds only so many tiny pieces
+LARGE_PIECE_BYTES = range(2048, 1 << 20)
+LARGE_PIECES_KEPT = 32  # by both ends, so that a repeat need not be sent
 
 Port = Literal["people", "agents"]
 
@@ -47,6 +50,14 @@ class _Piece(_Signal, frozen=True):
     sent_s: float = 0.0  # by the monotonic clock, which both ends share
 
 
+class _Again(_Signal, frozen=True):
+    """A recent large piece, for another stream. A wide job's peers go to thousands."""
+
+    stream: int
+    age: int  # in large pieces
+    sent_s: float
+
+
 class _Taken(_Signal, frozen=True):
     stream: int
     size_bytes: int
@@ -58,7 +69,7 @@ class _Closed(_Signal, frozen=True):
 
 
 _Traffic = _Piece | _Taken | _Closed
-_Any = Opened | Admit | _Traffic
+_Any = Opened | Admit | _Again | _Traffic
 _BATCH: "msgpack.Decoder[list[_Any]]" = msgpack.Decoder(list[_Any])
 
 
@@ -71,6 +82,8 @@ class Mux(asyncio.Protocol):
         self._hear = hear
         self._reader = FrameReader(_BATCH, limit_bytes=2**32)
         self._unsent: list[_Any] = []
+        self._large_sent = deque[bytes](maxlen=LARGE_PIECES_KEPT)
+        self._large_received = deque[bytes](maxlen=LARGE_PIECES_KEPT)
         self._flushed_s, self._due_s = 0.0, math.inf
         self._timer: asyncio.Handle | None = None
         self._transport: asyncio.Transport
@@ -86,6 +99,11 @@ class Mux(asyncio.Protocol):
 
     def send(self, signal: _Any, gap_s: float = 0.0) -> None:
         """Queues a message. To batch writes, it may wait until `gap_s` after the last write."""
+        if isinstance(signal, _Piece) and len(signal.data) in LARGE_PIECE_BYTES:
+            if signal.data in self._large_sent:
+                signal = _Again(signal.stream, self._large_sent.index(signal.data), signal.sent_s)
+            else:
+                self._large_sent.appendleft(signal.data)
         self._unsent.append(signal)
         if (due_s := self._flushed_s + gap_s) < self._due_s:
             self._due_s = due_s
@@ -108,6 +126,10 @@ class Mux(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         for batch in self._reader.feed(data):
             for signal in batch:
+                if isinstance(signal, _Again):
+                    signal = _Piece(signal.stream, self._large_received[signal.age], signal.sent_s)
+                elif isinstance(signal, _Piece) and len(signal.data) in LARGE_PIECE_BYTES:
+                    self._large_received.appendleft(signal.data)
                 if isinstance(signal, (Opened, Admit)):
                     self._hear(self, signal)
                 elif stream := self.streams.get(signal.stream):
