@@ -1,7 +1,7 @@
 """A full site: what its telemetry costs a replica, and who reconnects when a node is killed.
 
-As in `failovers`, all keep to a timetable: the site is left alone, then its leader is killed with
-its member of the store, and then the first relay, if there is one.
+As in `failovers`, all keep to a timetable: the site is left alone, then jobs come and go, then its
+leader is killed with its member of the store, and then the first relay, if there is one.
 """
 
 import asyncio
@@ -23,6 +23,7 @@ JOBS_PER_S = 10  # as many as the busiest known site of 100,000 servers would st
 
 class Timetable(NamedTuple):
     steady_s: float
+    jobs_s: float
     leader_s: float
     relay_s: float
     end_s: float
@@ -30,7 +31,7 @@ class Timetable(NamedTuple):
 
 def timetable(full_s: float, load: float = 1.0) -> Timetable:
     step_s = max(LEAST_STEP_S, load * STEP_S)
-    return Timetable(*(full_s + load * SETTLE_S + steps * step_s for steps in (0, 2, 3, 4)))
+    return Timetable(*(full_s + load * SETTLE_S + steps * step_s for steps in range(5)))
 
 
 async def relays(rig: Rig, replicas: Replicas) -> dict[str, float]:
@@ -41,20 +42,26 @@ async def relays(rig: Rig, replicas: Replicas) -> dict[str, float]:
 
 async def inflict(replicas: Replicas, operator: Users, when: Timetable) -> dict[str, float]:
     """Returns the cores that the busiest of this machine's nodes used, before any fault."""
-    kinds = {"replica": replicas.nodes.values(), "relay": replicas.relays.values()}
     await _until(when.steady_s)
-    began_s, before_s = time.time(), {it: _cpu_s(it) for nodes in kinds.values() for it in nodes}
-    await _until(when.leader_s)
-    cores = {it: (_cpu_s(it) - cpu_s) / (time.time() - began_s) for it, cpu_s in before_s.items()}
-    say(", ".join(f"{node.name} uses {used:.3f} cores" for node, used in cores.items()))
+    figures = await _cores(replicas, "full", when.jobs_s)
+    figures |= await _cores(replicas, "full_and_busy", when.leader_s)
     replicas.note_memory()
     view = (await operator.call(routes.CLUSTER)).result
     kill(replicas.processes([n for n in replicas.nodes if view.replicas[n].leader], store=True))
     await _until(when.relay_s)
     if 0 in replicas.relays:
         replicas.relays[0].kill()
+    return figures
+
+
+async def _cores(replicas: Replicas, name: str, until_s: float) -> dict[str, float]:
+    kinds = {"replica": replicas.nodes.values(), "relay": replicas.relays.values()}
+    began_s, before_s = time.time(), {it: _cpu_s(it) for nodes in kinds.values() for it in nodes}
+    await _until(until_s)
+    cores = {it: (_cpu_s(it) - cpu_s) / (time.time() - began_s) for it, cpu_s in before_s.items()}
+    say(", ".join(f"{node.name} uses {used:.3f} cores" for node, used in cores.items()))
     return {
-        f"full_{kind}_cores": round(max(cores[node] for node in nodes), 3)
+        f"{name}_{kind}_cores": round(max(cores[node] for node in nodes), 3)
         for kind, nodes in kinds.items()
         if nodes
     }
@@ -62,7 +69,7 @@ async def inflict(replicas: Replicas, operator: Users, when: Timetable) -> dict[
 
 async def observe(rig: Rig, when: Timetable) -> dict[str, float]:
     observer = rig.observer
-    await _until(when.steady_s)
+    await _until(when.jobs_s)
     view = await rig.view()
     load = asyncio.create_task(
         rig.paced(

@@ -40,7 +40,7 @@ OVERVIEWS_PER_S = 0.5
 PATIENCE_S = 180.0
 WAVE_S = 10.0
 MOST_ASKED = 50
-MOST_AT_ONCE = 20_000  # jobs, that must start within `PATIENCE_S`
+MOST_AT_ONCE = 20_000  # jobs in the queue, while it fills
 
 
 def make_site(
@@ -123,6 +123,7 @@ class Rig:
         await self.until_up(self.servers)
         for first in range(0, len(last.jobs), MOST_AT_ONCE):
             await self.run_all(last.jobs[first : first + MOST_AT_ONCE])
+            say(f"{len(self.observer.running)} jobs run")
         await self.until_quiet()
         running = self.observer.running
         racks = ({server // SERVERS_PER_RACK for server in job.servers} for job in running.values())
@@ -138,8 +139,10 @@ class Rig:
 
     async def run_all(self, jobs: Sequence[tuple[str, JobSpec]]) -> None:
         calls = await in_bulk(lambda job: self.users.submit(*job), jobs)
-        if not await self.until_started(calls):
-            raise TimeoutError("jobs for which there was room did not start")
+        started = len(self.observer.started_s)
+        while not await self.until_started(calls):
+            if started == (started := len(self.observer.started_s)):
+                raise TimeoutError("jobs for which there was room did not start")
 
     async def _run_wave(self, jobs: Sequence[tuple[str, JobSpec]]) -> None:
         """The last few are no flood to the planner, and may choose to wait for a better place."""

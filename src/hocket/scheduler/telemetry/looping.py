@@ -1,75 +1,72 @@
-"""How the jobs that are seen to loop just now spend their accelerators, and which are unused."""
+"""How the jobs that are seen to loop just now spend their accelerators."""
 
 import heapq
 
-_PARTS = 2**40  # of an accelerator
+from msgspec import Struct
+
+_PARTS = 2**30  # of an accelerator. The sums count in whole parts, so that no rounding piles up
 
 
-class _Sum:
-    """A running sum by job. It counts in whole parts, so that no rounding piles up."""
-
-    def __init__(self) -> None:
-        self._by_job: dict[str, int] = {}
-        self._parts = 0
-
-    @property
-    def total(self) -> float:
-        return self._parts / _PARTS
-
-    def put(self, job: str, accelerators: float) -> None:
-        parts = int(accelerators * _PARTS)
-        self._parts += parts - self._by_job.get(job, 0)
-        self._by_job[job] = parts
-
-    def drop(self, job: str) -> None:
-        self._parts -= self._by_job.pop(job, 0)
+class _Noted(Struct, gc=False):
+    until_s: float  # an uptime
+    accelerators: int = 0
+    used: int = 0
+    colliding: int = 0  # parts of each that is used
+    holding: int = 0
 
 
 class Looping:
-    """Accelerators' worth of time, by job. A job that stops reporting loops drops out."""
+    """Accelerators' worth of time. A job that stops reporting loops drops out."""
 
     def __init__(self) -> None:
-        self.accelerators, self.colliding, self.holding = _Sum(), _Sum(), _Sum()
+        self.accelerators = self._colliding = self._holding = 0
         self.unused = 0  # accelerators, which count in none of those
         self.unused_by_job: dict[str, int] = {}
-        self._noted: dict[str, tuple[int, float, float]] = {}
-        self._until_s: dict[str, float] = {}  # uptimes
-        self._due: list[tuple[float, str]] = []  # a heap, with each job of `_until_s` once
+        self._noted: dict[str, _Noted] = {}
+        self._due: list[tuple[float, str]] = []  # a heap, with each job of `_noted` once
+
+    @property
+    def colliding(self) -> float:
+        return self._colliding / _PARTS
+
+    @property
+    def holding(self) -> float:
+        return self._holding / _PARTS
 
     def note(
         self, job: str, accelerators: int, colliding: float, holding: float, until_s: float
     ) -> None:
         """`colliding` and `holding` are shares of its loop."""
-        self._noted[job] = accelerators, colliding, holding
-        self._count(job)
-        if job not in self._until_s:
+        if (noted := self._noted.get(job)) is None:
+            noted = self._noted[job] = _Noted(until_s)
             heapq.heappush(self._due, (until_s, job))
-        self._until_s[job] = until_s
+        self._count(noted, 0)
+        noted.until_s, noted.accelerators = until_s, accelerators
+        noted.colliding, noted.holding = round(colliding * _PARTS), round(holding * _PARTS)
+        self._count(noted, max(0, accelerators - self.unused_by_job.get(job, 0)))
 
     def put_unused(self, job: str, accelerators: int) -> None:
         self.unused += accelerators - self.unused_by_job.pop(job, 0)
         if accelerators:
             self.unused_by_job[job] = accelerators
-        if job in self._noted:
-            self._count(job)
-
-    def _count(self, job: str) -> None:
-        held, colliding, holding = self._noted[job]
-        used = max(0, held - self.unused_by_job.get(job, 0))
-        self.accelerators.put(job, used)
-        self.colliding.put(job, used * colliding)
-        self.holding.put(job, used * holding)
+        if noted := self._noted.get(job):
+            self._count(noted, max(0, noted.accelerators - accelerators))
 
     def drop(self, job: str) -> None:
-        self._noted.pop(job, None)
-        for by_job in self.accelerators, self.colliding, self.holding:
-            by_job.drop(job)
+        if noted := self._noted.get(job):
+            noted.accelerators = 0
+            self._count(noted, 0)
 
     def expire(self, uptime_s: float) -> None:
         while self._due and self._due[0][0] < uptime_s:
             _, job = heapq.heappop(self._due)
-            if self._until_s[job] < uptime_s:
-                del self._until_s[job]
-                self.drop(job)
+            if (until_s := self._noted[job].until_s) < uptime_s:
+                self._count(self._noted.pop(job), 0)
             else:
-                heapq.heappush(self._due, (self._until_s[job], job))
+                heapq.heappush(self._due, (until_s, job))
+
+    def _count(self, noted: _Noted, used: int) -> None:
+        more, noted.used = used - noted.used, used
+        self.accelerators += more
+        self._colliding += more * noted.colliding
+        self._holding += more * noted.holding

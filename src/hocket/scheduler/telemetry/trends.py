@@ -21,8 +21,8 @@ INTERVALS_KEPT = 288
 def goodput(state: State, telemetry: LoopTelemetry) -> Goodput:
     busy, idle = state.counters.busy_slots_of_rack.total(), state.counters.free_slots
     looping, unavailable = telemetry.looping, state.accelerators - busy - idle
-    collisions, holds = looping.colliding.total, looping.holding.total
-    seen = looping.accelerators.total
+    collisions, holds = looping.colliding, looping.holding
+    seen = looping.accelerators
     unused = min(looping.unused, max(0, busy - seen))  # a task that is gone counts until a sweep
     unknown = busy - seen - unused
     parts = seen - collisions - holds, collisions, holds, idle, unavailable, unknown, unused

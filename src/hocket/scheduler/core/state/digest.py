@@ -64,7 +64,7 @@ def _changes(old: Image, new: Image) -> Iterator[list[_Change]]:
         (range(max(len(old.servers), len(new.servers))), old.servers, new.servers),
     ]
     by_key: list[tuple[Mapping[Any, _Record], Mapping[Any, _Record]]]
-    by_key = [(old.jobs, new.jobs), (old.recipes, new.recipes), (old.logins, new.logins)]
+    by_key = [(old.recipes, new.recipes), (old.logins, new.logins)]
     by_key.append((old.scripts, new.scripts))
     columns += ((now, map(before.get, now), now.values()) for before, now in by_key)
     for names, olds, news in columns:
@@ -76,6 +76,24 @@ def _changes(old: Image, new: Image) -> Iterator[list[_Change]]:
         for _ in range(0, len(before), COMPARED_A_STEP):
             removed = filterfalse(now.__contains__, islice(keys, COMPARED_A_STEP))
             yield [(key, before[key], None) for key in removed]
+    yield from _changed_jobs(old.jobs.values(), new.jobs.values())
+
+
+def _changed_jobs(before: Collection[Job], now: Collection[Job]) -> Iterator[list[_Change]]:
+    """Walks both in step, since a look-up of each job would miss the processor's cache.
+
+    Jobs keep their order. One that has not would count as removed and added, for the same sum.
+    """
+    olds, news = iter(before), iter(now)
+    for _ in range(0, len(now), COMPARED_A_STEP):
+        changes: list[_Change] = []
+        for new in islice(news, COMPARED_A_STEP):
+            while (old := next(olds, None)) is not new and old and old.id != new.id:
+                changes.append((old.id, old, None))
+            if old is not new:
+                changes.append((new.id, old, new))
+        yield changes
+    yield [(old.id, old, None) for old in olds]
 
 
 def hash_record(name: object, record: _Record | None) -> int:
