@@ -11,6 +11,7 @@ from hocket.model.messages import Exit, Launch, Status, TaskStatus
 from hocket.model.planning import Decision, Fact, Policy, Waiting
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts.briefing import briefing
+from hocket.scheduler.core.calendar import upkeep
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.servers.watchdog import Watchdog
@@ -44,9 +45,11 @@ class Site:
         self.before_commit: Callable[[Decision], object] = lambda decision: None
         self.after_round: Callable[[], object] = lambda: None
         self.started_s: dict[str, float] = {}  # by job, its first start
+        self.has_true_clock = False  # which the calendar needs
         self.silent: set[int] = set()
         self._conducts: dict[str, Conduct] = {}
         self._ends: dict[tuple[int, str, int], _End] = {}  # by server, job and attempt
+        self._limits: dict[tuple[int, str, int], tuple[float, int]] = {}  # its start, and version
         self._facts: list[Fact] = []
         self._new_requests: list[str] = []
         self._to_report = set(range(cluster.servers))
@@ -57,7 +60,7 @@ class Site:
     def do(self, *some: commands.Command) -> commands.Result:
         proposals = tuple(commands.Proposal(1, command) for command in some)
         position = self.state.ledger.position + 1
-        date_s = self.now_s + DAY_S * (position % 7 - 3)  # the leader's wall clock is no use
+        date_s = self.now_s + DAY_S * (position % 7 - 3) * (not self.has_true_clock)
         entry = commands.Entry(self._epoch, position, 0, date_s, proposals, self.now_s)
         changes = apply(self.state, entry)
         self._facts += changes.facts
@@ -66,10 +69,15 @@ class Site:
         return changes.results.get(1)
 
     def submit(self, spec: JobSpec, conduct: Conduct, user: str = "alice") -> str:
-        answer = self.do(commands.Submit(user, f"key{next(self._keys)}", spec))
+        answer = self.offer(spec, conduct, user)
         assert isinstance(answer, Acknowledgement), answer
-        self._conducts[answer.job] = conduct
         return answer.job
+
+    def offer(self, spec: JobSpec, conduct: Conduct, user: str = "alice") -> commands.Result:
+        answer = self.do(commands.Submit(user, f"key{next(self._keys)}", spec))
+        if isinstance(answer, Acknowledgement):
+            self._conducts[answer.job] = conduct
+        return answer
 
     def elect(self) -> None:
         """A new leader, which knows only what is stored."""
@@ -113,7 +121,7 @@ class Site:
             self._to_report |= {key[0] for key, end in self._ends.items() if end[0] <= self.now_s}
             watchdog = Watchdog()
             watchdog.overdue(self.state, (), 0.0)
-            self.do(*watchdog.overdue(self.state, (), 1.0))
+            self.do(*watchdog.overdue(self.state, (), 1.0), *upkeep.due(self.state))
             self.settle()
 
     def settle(self) -> None:
@@ -155,6 +163,13 @@ class Site:
             key = server, launch.job, launch.attempt
             self.started_s.setdefault(launch.job, self.now_s)
             end = self._ends.setdefault(key, self._by_itself(launch))
+            began_s, version = self._limits.setdefault(key, (self.now_s, launch.limit_version))
+            if version < launch.limit_version:
+                self._limits[key], (at_s, how) = (
+                    (began_s, launch.limit_version),
+                    self._by_itself(launch),
+                )
+                self._ends[key] = end = at_s + began_s - self.now_s, how
             if launch.stop:
                 self._ends[key] = end = min(end, self._when_told(launch), key=lambda each: each[0])
             is_gone = end[0] <= self.now_s
