@@ -84,6 +84,7 @@ class Work(NamedTuple):
     """In hours of the whole cluster."""
 
     done_h: float
+    unused_h: float  # idle, saving or loading
     cut_h: float  # by attempts that the maintenance would end
 
 
@@ -112,8 +113,9 @@ def run_once(options: argparse.Namespace, name: str, way: str | None, seed: int)
         for job, attempts in zip(workload.jobs, result.playback.attempts, strict=True)
         if way and attempts and attempts[-1].halted_s > workload.to_s
     )
-    done_s = result.summary.goodput * (workload.to_s - workload.from_s)
-    return Work(done_s / HOUR_S, cut_s / workload.cluster.accelerators / HOUR_S)
+    summary, hours = result.summary, (workload.to_s - workload.from_s) / HOUR_S
+    unused_h = (summary.losses.idle + summary.losses.stops) * hours
+    return Work(summary.goodput * hours, unused_h, cut_s / workload.cluster.accelerators / HOUR_S)
 
 
 def parse() -> argparse.Namespace:
@@ -121,6 +123,7 @@ def parse() -> argparse.Namespace:
     add = parser.add_argument
     add("sites", nargs="*", help="presets, folders, or folders of them")
     add("--notice-h", type=float, default=72.0, help="from the announcement to the start")
+    add("--ways", nargs="+", choices=WAYS, default=WAYS)
     add("--no-stops", action="store_true", help="no job can save")
     add("--restarts", action="store_true", help="every job allows restarts")
     add("--usual-limit-h", type=float, help="for jobs that give none; a longer one runs on")
@@ -134,22 +137,28 @@ def main() -> None:
     given = options.sites or (["tiny"] if options.tiny else SITES)
     names, seeds = [name for each in given for name in within(each)], seeds_of(options)
     with ProcessPoolExecutor(options.processes) as pool:
-        keys = [(name, way, seed) for name in names for way in (None, *WAYS) for seed in seeds]
+        keys = [
+            (name, way, seed) for name in names for way in (None, *options.ways) for seed in seeds
+        ]
         runs = {key: pool.submit(run_once, options, *key) for key in keys}
     work = {key: run.result() for key, run in runs.items()}
-    rows, lost_h = [], {way: dict[str, float]() for way in WAYS}
+    rows, lost_h = [], {way: dict[str, float]() for way in options.ways}
     for name in names:
         row = [Path(name).name]
-        for way in WAYS:
+        for way in options.ways:
             pairs = [(work[name, None, seed], work[name, way, seed]) for seed in seeds]
             each_h = [free.done_h - own.done_h + own.cut_h for free, own in pairs]
             lost_h[way][row[0]] = round(mean(each_h), 2)
             row += [f"{mean(each_h):.2f}", f"{min(each_h):.2f} to {max(each_h):.2f}"]
+            row += [f"{mean(own.unused_h - free.unused_h for free, own in pairs):.2f}"]
             row += [f"{mean(own.cut_h for _, own in pairs):.2f}"]
         rows.append(row)
-    print_table(["site", *(title for way in WAYS for title in (way, "seeds", "cut"))], rows)
-    means = {f"{way}_h": round(mean(lost_h[way].values()), 2) for way in WAYS}
-    print(json.dumps(means | {"worst_site_h": max(lost_h["calendar"].values())} | lost_h))
+    print_table(
+        ["site", *(title for way in options.ways for title in (way, "seeds", "unused", "cut"))],
+        rows,
+    )
+    means = {f"{way}_h": round(mean(lost_h[way].values()), 2) for way in options.ways}
+    print(json.dumps(means | lost_h))
 
 
 if __name__ == "__main__":

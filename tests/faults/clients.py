@@ -147,6 +147,7 @@ class Clients:
             hold=order.hold,
             time_limit_s=order.time_limit_s,
             pool=order.pool,
+            reservation=order.reservation,
             exclude=",".join(map(self.layout.server_name, order.exclude)) or None,
         )
         if order.cores:

@@ -88,6 +88,7 @@ class Order(Struct, frozen=True, omit_defaults=True):
     hold: bool = False
     time_limit_s: float | None = None  # it takes the warning as a failure, and exits with 1
     pool: str | None = None
+    reservation: str | None = None
     exclude: tuple[int, ...] = ()
     srun: bool = False  # it is a batch script, whose steps are its processes
     training: Training | None = None  # in place of `life_s`
@@ -167,7 +168,7 @@ class Challenge(Record, frozen=True):
     code: str = "done"  # or that of the problem
 
 
-SettingKind = Literal["drained", "revoked", "quota"]  # the first two are a server's, and 0 or 1
+SettingKind = Literal["drained", "revoked", "reserved", "quota"]  # a server's are 0 or 1
 
 
 class Setting(Record, frozen=True):

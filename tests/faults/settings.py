@@ -9,18 +9,23 @@ from functools import partial
 from pathlib import Path
 from typing import Literal
 
+from msgspec.structs import replace
+
 from hocket.client import OutcomeUnknown, Refused
 from hocket.client.caller import Caller
 from hocket.client.endpoint import Endpoint
 from hocket.model import api, routes
+from hocket.model.calendar_api import NewReservation
 from hocket.model.routes import Gives, Route, Takes
 from hocket.site import authenticator, authority
+from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Site
 from hocket.site.identity import Identity
 from hocket.site.tls import client_context
 from tests.faults.records import RecordFile, Setting, SettingKind
 
 WITHIN_S = 30.0
+RESERVATION = "paper"
 
 
 class Settings:
@@ -42,6 +47,21 @@ class Settings:
     def set_quota(self, tenant: str, accelerators: int, first: int | None = None) -> Setting:
         ask = partial(self._call, routes.SET_QUOTA, api.Quota(accelerators), first, tenant=tenant)
         return self._change("quota", tenant, accelerators, ask)
+
+    def reserve(self, servers: range, tenant: str | None) -> Setting:
+        """With no tenant, it removes the reservation."""
+
+        def ask() -> object:
+            if tenant is None:
+                return self._call(routes.UNRESERVE, api.Input(), None, reservation=RESERVATION)
+            names = ",".join(map(load_cluster(self._site.cluster_file).server_name, servers))
+            new = NewReservation(RESERVATION, 1.0, 1e10, servers=names, tenants=(tenant,))
+            return self._call(routes.RESERVE, new, None)
+
+        setting = self._change("reserved", servers[0], int(bool(tenant)), ask)
+        for server in servers[1:]:
+            self._file.append(replace(setting, owner=server))
+        return setting
 
     def revoke(self, server: int, revoked: bool) -> Setting:
         """Revokes a server's credentials, or else issues new ones."""

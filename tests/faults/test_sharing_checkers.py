@@ -19,6 +19,7 @@ from tests.faults.records import (
     Order,
     Record,
     Seen,
+    Setting,
     Setup,
     Started,
     Stepped,
@@ -54,6 +55,7 @@ def taken(data: bytes) -> tuple[int, int]:
     return len(data), zlib.crc32(data)
 
 
+RESERVED = Setting("reserved", 0, 1, 0.1, 0.2)
 JOB = [submit("1"), *ran("1", 2, 5)]
 PARENT = [*JOB, shown("1", 6, "succeeded")]
 NOT_OK = [*PARENT, submit("2", after=(("afternotok", "1"),))]
@@ -109,6 +111,13 @@ CASES: list[tuple[str, str, Sequence[Record]]] = [
     ("P15", "a limit of 4.0", [SHORT, UPDATE, shown("1", 2, "queued", time_limit_s=4.0)]),
     ("P15", "old time limit", [SHORT, UPDATE, shown("1", 9, "failed", reason="its time limit")]),
     ("P15", "beyond its", [SHORT, replace(UPDATE, outcome="refused"), shown("1", 9, "succeeded")]),
+    ("reservations", "", [RESERVED, submit("1", reservation="paper"), *ran("1", 2, 5)]),
+    ("reservations", "a strange", [RESERVED, *JOB]),
+    (
+        "reservations",
+        "outside",
+        [RESERVED, submit("1", reservation="paper"), *ran("1", 2, 5, 0, 1)],
+    ),
     ("P16", "", [submit("1", pool="narrow", exclude=(0,)), *ran("1", 2, 5, server=1)]),
     ("P16", "outside its pool", [submit("1"), *ran("1", 2, 5, server=1)]),
     ("P16", "that it excludes", [submit("1", exclude=(0,)), *ran("1", 2, 5)]),

@@ -12,7 +12,7 @@ from tests.faults.checkers.fine_print import not_refused, tell
 from tests.faults.history import History, Process, grouped
 from tests.faults.records import SettingKind
 
-_UNSET: dict[SettingKind, float] = {"drained": 0, "revoked": 0, "quota": math.inf}
+_UNSET: dict[SettingKind, float] = {"drained": 0, "revoked": 0, "reserved": 0, "quota": math.inf}
 
 
 class _Values:
@@ -45,6 +45,18 @@ def drained_servers_take_nothing(history: History) -> Iterator[str]:
     for process in history.processes:
         if 0 not in drained.possible(process.started.server, *_placed_between_s(history, process)):
             yield f"{process} was placed there while it was drained"
+
+
+def reservations_hold(history: History) -> Iterator[str]:
+    reserved = _Values(history, "reserved")
+    servers = {one.owner for one in history.settings if one.kind == "reserved"}
+    for process in history.processes if servers else ():
+        span_s, order = _placed_between_s(history, process), history.orders.get(process.started.key)
+        surely = {server for server in servers if 0 not in reserved.possible(server, *span_s)}
+        is_inside = process.started.server in surely
+        if surely and is_inside != bool(order and order.reservation):
+            where = "in a strange" if is_inside else "outside its"
+            yield f"{process} was placed {where} reservation"
 
 
 def quotas_hold(history: History) -> Iterator[str]:

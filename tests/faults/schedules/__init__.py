@@ -10,6 +10,7 @@ from functools import partial
 from tests.faults.schedules import (
     agents,
     bad_disks,
+    calendar,
     declines,
     fencing,
     fine_print,
@@ -143,6 +144,8 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "array-and-failovers": sharing.array_and_failovers,
     "dependencies-in-outage": sharing.dependencies_in_outage,
     "racing-holds": sharing.racing_holds,
+    "reservation": calendar.reservation,
+    "extension": calendar.extension,
     "only-server-lost": sharing.only_server_lost,
     "step-and-restarts": sharing.step_and_restarts,
     "step-and-lost-server": sharing.step_and_lost_server,
@@ -214,7 +217,7 @@ WITH_CGROUPS = ["forged-tags"]
 
 # They need a cluster with two pools, fair share, and the load that goes with those.
 SHARING = [
-    *("array-and-failovers", "dependencies-in-outage", "racing-holds"),
+    *("array-and-failovers", "dependencies-in-outage", "racing-holds", "reservation", "extension"),
     *("only-server-lost", "step-and-restarts", "step-and-lost-server"),
 ]
 SHARING_RESTORED = {"array-and-restore": {"P1", "P9", "P10", "P15", "shares"}}

@@ -23,12 +23,12 @@ def drains(scene: Scene) -> None:
     """Servers are drained as the leader dies, and undrained as the next does. Work is waiting."""
     servers = _some_servers(scene, DRAINED)
     try:
-        _set_as_the_leader_dies(scene, [partial(drain, scene, one, True) for one in servers])
+        set_as_the_leader_dies(scene, [partial(drain, scene, one, True) for one in servers])
         scene.faults.kill_agent(servers[0])
-        _restart_everything(scene, scene.flood)
+        restart_everything(scene, scene.flood)
     finally:
-        _set_as_the_leader_dies(scene, [partial(drain, scene, one, False) for one in servers])
-    _restart_everything(scene, partial(scene.refill, servers[1], 0))
+        set_as_the_leader_dies(scene, [partial(drain, scene, one, False) for one in servers])
+    restart_everything(scene, partial(scene.refill, servers[1], 0))
 
 
 def quotas(scene: Scene) -> None:
@@ -36,10 +36,10 @@ def quotas(scene: Scene) -> None:
     tenant = _new_tenant()
     want_more = partial(_want_more, scene, tenant)
     for quota in QUOTA, QUOTA - 2:
-        _set_as_the_leader_dies(scene, [partial(_set_quota, scene, tenant, quota)])
+        set_as_the_leader_dies(scene, [partial(_set_quota, scene, tenant, quota)])
         want_more()
         scene.faults.kill_planner(scene.rig.leader())
-        _restart_everything(scene, want_more)
+        restart_everything(scene, want_more)
 
 
 def lingering_tasks(scene: Scene) -> None:
@@ -96,7 +96,7 @@ def revoked_agent(scene: Scene) -> None:
         scene.carry_on()
         scene.depose()
         faults.kill_agent(server)
-        _restart_everything(scene, scene.flood)
+        restart_everything(scene, scene.flood)
         scene.wait(TIMEOUTS_S)
     finally:
         rig.settings.revoke(server, False)
@@ -119,14 +119,14 @@ def _want_more(scene: Scene, tenant: str) -> None:
 
 
 def drain(scene: Scene, server: int, drained: bool, first: int | None = None) -> None:
-    _confirmed(scene.rig.settings.drain(server, drained, first))
+    confirmed(scene.rig.settings.drain(server, drained, first))
 
 
 def _set_quota(scene: Scene, tenant: str, accelerators: int, first: int | None = None) -> None:
-    _confirmed(scene.rig.settings.set_quota(tenant, accelerators, first))
+    confirmed(scene.rig.settings.set_quota(tenant, accelerators, first))
 
 
-def _confirmed(change: Setting) -> None:
+def confirmed(change: Setting) -> None:
     if change.outcome != "done":
         raise Missed("a change that is confirmed")
 
@@ -135,14 +135,14 @@ def _all_at_once(scene: Scene, *acts: Callable[[], object]) -> None:
     list(scene.helpers.map(lambda act: act(), acts))
 
 
-def _set_as_the_leader_dies(scene: Scene, changes: list[Callable[[], object]]) -> None:
+def set_as_the_leader_dies(scene: Scene, changes: list[Callable[[], object]]) -> None:
     leader = scene.rig.leader()
     _all_at_once(scene, partial(scene.faults.kill_replica, leader, "scheduler"), *changes)
     _look(scene)
     scene.faults.restart(scene.rig.lab.replicas[leader])
 
 
-def _restart_everything(scene: Scene, press: Callable[[], object]) -> None:
+def restart_everything(scene: Scene, press: Callable[[], object]) -> None:
     """The replicas lose their power, with demand before and after. What is dead is started."""
     rig = scene.rig
     press()

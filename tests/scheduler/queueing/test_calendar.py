@@ -17,6 +17,7 @@ from hocket.model.planning import Decision, Start
 from hocket.model.pool import Pool
 from hocket.model.sharing import FairShareSettings
 from hocket.model.spec import JobSpec
+from hocket.planner.cpu.planner import WithCpuJobs
 from hocket.planner.queueing.calendar import Calendar
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.job import Job
@@ -27,10 +28,15 @@ from tests.scheduler.sure_room import killed_s, pool_of
 FOR_EVER = Conduct(1e9)
 
 
+class SiteWithCpuJobs(Site):
+    def _new_planner(self) -> Any:
+        return WithCpuJobs(super()._new_planner(), self.state.ledger.cluster)
+
+
 @pytest.fixture(params=[False, True], ids=["planner", "stand-in"])
 def site(request: pytest.FixtureRequest) -> Site:
     pool = Pool("default", 8, 400.0, cores_per_server=64, memory_gib=512)
-    site = Site(Cluster.regular(1, 4).with_pools([pool], ()))
+    site = SiteWithCpuJobs(Cluster.regular(1, 4).with_pools([pool], ()))
     site.has_true_clock, site.stands_in = True, request.param
     site.elect()
     return site
@@ -64,13 +70,14 @@ def test_short_jobs_pass_any_number_of_long_ones_which_start_after_the_window(si
     assert (started_h(site, short), started_h(site, long[0])) == (0, 3)
 
 
-def test_no_servers_are_drained_for_a_job_that_cannot_start_in_time(site: Site) -> None:
+def test_a_job_with_no_sure_room_in_time_is_promised_the_windows_end(site: Site) -> None:
     site.do(commands.SetMaxDelay(0))
     submit(site, 2, 3)
     reserve(site, "tuesday", 4, 1, maintenance=True)
-    wide, small = submit(site, 4, 2), submit(site, 1, 3.5)
+    wide = submit(site, 4, 2)
     assert site.first() == (wide, START_S + 5 * HOUR_S)
-    assert started_h(site, small) == 0
+    site.run(6 * HOUR_S)
+    assert started_h(site, wide) == 5
 
 
 def test_a_job_that_can_start_before_the_window_is_not_delayed_past_it(site: Site) -> None:
@@ -113,13 +120,13 @@ def test_a_job_that_can_save_runs_up_to_the_window_and_goes_on_after_it(site: Si
 def test_a_reservation_has_its_own_queue_in_which_no_large_job_starves(site: Site) -> None:
     reserve(site, "paper", 0, 10, count=2, tenants=("vision",))
     ours = {"tenant": "vision", "reservation": "paper"}
-    submit(site, 4, 1, priority=5)
+    urgent = submit(site, 4, 1, priority=5)
     shapes = (1, 1), (2, None), (1, 2), (1, 0.5)
     first, large, passing, brief = (submit(site, *shape, **ours) for shape in shapes)
     site.run(2 * HOUR_S)
     assert [started_h(site, job) for job in (first, brief, large)] == [0, 0, 1]
     assert passing not in site.started_s
-    site.do(commands.Unreserve("paper"))
+    site.do(commands.Unreserve("paper"), commands.Cancel(urgent, "alice"))
     site.run(60)
     assert site.state.jobs[large].state == site.state.jobs[passing].state == "running"
 
@@ -158,6 +165,7 @@ class WithCalendar(PoolsAdversary):
         self._urgent *= not self._is_calm
         self._promised: dict[str, tuple[str, float]] = {}  # by pool: a job, and its latest start
         self._facts: object = None  # a replaced server or a failed save may put a promise off
+        self.site.do(commands.SetShares("vision", 2))
         self.site.do(commands.SetFairShare(FairShareSettings(seed % 4 == 1)))
 
     def play(self, events: int = 80) -> None:

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Iterator
 
 from hocket.model import api, dates, hostlist, routes
-from hocket.model.calendar import Reservation, binding, numbers_in
+from hocket.model.calendar import Reservation, numbers_in
 from hocket.model.calendar_api import Calendar, NewReservation, ReservationChange, ReservationView
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.core.calendar.changes import in_the_way
@@ -66,7 +66,10 @@ def explain(state: State, job: Job) -> Iterator[str]:
         yield f"It runs only in {calendar.title(own)}, {calendar.period(own)}."
     elif name := job.spec.reservation:
         yield f"The reservation {name} is over or no longer for it, so it is a job like any other."
-    yield from _of_placed(state, job) if job.is_placed else _of_waiting(state, job, own)
+    if job.is_placed:
+        yield from _of_placed(state, job)
+    else:
+        yield from (calendar.why_closed(state, job, it) for it in calendar.closed_to(state, job))
 
 
 def _of_placed(state: State, job: Job) -> Iterator[str]:
@@ -78,12 +81,3 @@ def _of_placed(state: State, job: Job) -> Iterator[str]:
         else:
             fate = "It may run into that, and Hocket will not stop it"
         yield f"Its servers are in {calendar.title(hit)}, {calendar.period(hit)}. {fate}."
-
-
-def _of_waiting(state: State, job: Job, own: Reservation | None) -> Iterator[str]:
-    ledger, request = state.ledger, job.request
-    pool = ledger.cluster.pool(job.spec.pool).name
-    gone_s = ledger.date_s + request.stay_s(ledger.cluster.min_run_s)
-    for each in binding(own, ledger.calendar):
-        if each.overlaps(ledger.date_s, gone_s) and calendar.size_in(state, each, pool):
-            yield calendar.why_closed(state, job, each)

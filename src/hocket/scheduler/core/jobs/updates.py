@@ -18,6 +18,7 @@ from msgspec.structs import asdict, replace
 from hocket.model import words
 from hocket.model.api import PENDING, STATES_NAMED, Done
 from hocket.model.job_control import JobUpdate
+from hocket.model.messages import AGENT_SILENT_S
 from hocket.model.planning import LimitChanged
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts import stop_proposals
@@ -78,6 +79,10 @@ def _check_running(state: State, job: Job, limit_s: float, by_user: bool) -> Non
         return
     if by_user:
         raise Refused("forbidden", f"job {job.id} is running, so only an operator can extend it")
+    if (job.time_left_s or math.inf) < ran_s + AGENT_SILENT_S:
+        raise Refused(
+            "conflict", f"job {job.id} is too near its limit for its agents to hear in time"
+        )
     if not state.ledger.planner_may_stop(job) and (hit := calendar.ahead_of(state, changed)):
         into = f"{calendar.title(hit)}, {calendar.period(hit)}"
         raise Refused("conflict", f"job {job.id} would run into {into}")

@@ -1,7 +1,9 @@
 """What the calendar means for one job. `model.calendar` has the rule."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+
+from msgspec.structs import replace
 
 from hocket.model import dates, words
 from hocket.model.calendar import Reservation, binding, numbers_in, own_of
@@ -42,7 +44,7 @@ def own(state: State, request: Request) -> Reservation | None:
 def objection(state: State, job: Job, placement: Placement) -> str | None:
     """Why a job may not start there now."""
     servers = placement.servers
-    request = job.request.at_size(len(servers) * len(placement.slots))
+    request = _request(state, job).at_size(len(servers) * len(placement.slots))
     ledger, mine = state.ledger, own(state, request)
     if mine and ledger.date_s < mine.start_s:
         return f"{title(mine)} has not begun"
@@ -133,15 +135,26 @@ def awaited(state: State, job: Job) -> Reservation | None:
     ledger = state.ledger
     if not ledger.calendar or job.state != "queued":
         return None
-    mine, pool = own(state, request := job.request), ledger.cluster.pool(job.spec.pool)
+    mine, pool = own(state, job.request), ledger.cluster.pool(job.spec.pool)
     if mine and ledger.date_s < mine.start_s:
         return mine
     left = state.counters.of_pool[pool.name].by_state.total()
     left -= _fewest_servers(pool, job.spec)
-    gone_s = ledger.date_s + request.stay_s(ledger.cluster.min_run_s)
-    for each in binding(mine, ledger.calendar):
-        if each.overlaps(ledger.date_s, gone_s):
-            left -= size_in(state, each, pool.name)
-            if left < 0:
-                return each
+    for each in closed_to(state, job):
+        if (left := left - size_in(state, each, pool.name)) < 0:
+            return each
     return None
+
+
+def closed_to(state: State, job: Job) -> Iterator[Reservation]:
+    """Those of its pool on whose servers a job may not start now."""
+    ledger, request = state.ledger, _request(state, job)
+    gone_s = ledger.date_s + request.stay_s(ledger.cluster.min_run_s)
+    pool = ledger.cluster.pool(job.spec.pool).name
+    for each in binding(own(state, request), ledger.calendar):
+        if each.overlaps(ledger.date_s, gone_s) and size_in(state, each, pool):
+            yield each
+
+
+def _request(state: State, job: Job) -> Request:
+    return replace(job.request, stoppable=state.ledger.planner_may_stop(job))

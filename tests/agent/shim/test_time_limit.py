@@ -1,0 +1,19 @@
+"""A time limit that changes while its task runs."""
+
+import pytest
+
+from hocket.agent.shim import time_limit
+from hocket.agent.shim.stop_orders import StopOrders
+
+
+def test_the_newest_limit_holds_and_a_restore_cannot_bring_back_an_older(monkeypatch):
+    now_s = [0.0]
+    monkeypatch.setattr(time_limit.time, "monotonic", lambda: now_s[0])
+    limit = time_limit.TimeLimit({"limit_version": 1, "time_limit_s": 60, "batch": None})
+    orders = StopOrders("", limit)
+    orders.exchange({"serial": 1, "limit": [3, 600]})
+    orders.exchange({"serial": 2, "limit": [2, 90]})
+    now_s[0] = 100.0
+    assert limit.left_s == pytest.approx(500)
+    orders.exchange({"serial": 3, "limit": [4, 100]})
+    assert limit.is_reached()
