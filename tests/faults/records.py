@@ -145,6 +145,7 @@ class Call(Record, frozen=True):
     epoch: int = 0  # likewise
     time_limit_s: float | None = None  # that an update asked for
     may_repeat: bool = False
+    notice: str = ""
 
 
 ChallengeKind = Literal[
