@@ -94,7 +94,7 @@ def test_a_script_is_stored_once_and_an_array_pays_for_it_once():
 
 def test_the_log_carries_what_is_shared_only_if_the_state_lacks_it():
     site, sent_bytes, meanwhile = Driver(), [], []
-    keeper = SimpleNamespace(state=site.state, check_room=lambda user: None)
+    keeper = SimpleNamespace(state=site.state, users_over_quota=list, check_room=lambda user: None)
 
     async def write(command):
         while meanwhile:

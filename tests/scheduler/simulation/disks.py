@@ -38,3 +38,6 @@ class SimulatedDisk(Disk):
     def check_room(self):
         if self._platter.full:
             raise OSError("its disk is full")
+
+    def users_over_quota(self, database):
+        return ()
