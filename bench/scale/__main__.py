@@ -84,9 +84,12 @@ async def measure(part: str, options: argparse.Namespace) -> Figures:
         count = usual if options.relays is None else options.relays
         addresses = local_replicas(options.replicas), local_relays(count)
         site = make_site(folder, options.servers, *addresses)
-        replicas = Replicas(site, range(options.replicas), folder, reaper, range(count))
+        replicas = Replicas(
+            site, range(options.replicas), folder, reaper, range(count), options.policy
+        )
         replicas.start()
         rig = Rig(site, options.servers, folder, reaper, options.seed, options.load)
+        rig.job_size = options.job_size
         figures = {} if part == "wide" else await rig.fill()
         say(f"{part} begins with {figures}")
         figures |= await PARTS[part](rig, replicas)
@@ -104,6 +107,8 @@ def main() -> None:
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3)
     parser.add_argument("--relays", type=int, help="by default, only the part `relays` has any")
     parser.add_argument("--parts", nargs="+", choices=PARTS, default=list(PARTS)[:-2])
+    parser.add_argument("--policy", default="hocket", help="best-fit fills a large site sooner")
+    parser.add_argument("--job-size", type=int, help="fill it with jobs of so many accelerators")
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6))
     parser.add_argument("--load", type=float, default=1.0, help="times the usual rates and queues")
     parser.add_argument("--keep", type=Path, help="a new folder, to keep the sites and logs in")

@@ -73,7 +73,7 @@ async def _users(options: argparse.Namespace, folder: Path, reaper: Reaper) -> o
         await asyncio.sleep(LOOK_S)
     gc.disable()
     rig = Rig(site, options.servers, folder, reaper, options.seed, options.load)
-    rig.own_servers = range(0)
+    rig.own_servers, rig.job_size = range(0), options.job_size
     await _view(rig.users)
     figures = await rig.fill()
     say(f"it begins with {figures}")
@@ -104,7 +104,7 @@ async def _nodes(options: argparse.Namespace, site: Site, folder: Path, reaper: 
         [number for number, each in enumerate(addresses) if each.host == options.hosts[options.me]]
         for addresses in (site.replicas, site.relays)
     ]
-    nodes, users = Replicas(site, own[0], folder, reaper, own[1]), Users(site)
+    nodes, users = Replicas(site, own[0], folder, reaper, own[1], options.policy), Users(site)
     nodes.start()
     costs = await relays.inflict(nodes, users, await _timetable(users, options.load))
     return costs | {f"{name}_mib": mib for name, mib in nodes.peak_mib.items()}
@@ -115,6 +115,7 @@ async def _agents(options: argparse.Namespace, site: Site, folder: Path, reaper:
     first = _relay_machines(options).stop
     rig = Rig(site, options.servers, folder, reaper, options.seed)
     rig.own_servers = range(options.me - first, options.servers, len(options.hosts) - first)
+    rig.job_size = options.job_size
     sending, jobs = asyncio.create_task(_send_records(folder, options.hosts[0])), 0
     for wave in rig.waves():
         while True:
@@ -165,6 +166,8 @@ def main() -> None:
     parser.add_argument("--me", type=int, required=True, help="this machine's place among those")
     parser.add_argument("--servers", type=int, default=100_000)
     parser.add_argument("--relays", type=int, default=12)
+    parser.add_argument("--policy", default="hocket", help="best-fit fills a large site sooner")
+    parser.add_argument("--job-size", type=int, help="fill it with jobs of so many accelerators")
     parser.add_argument("--seed", type=int, default=0, help="the same on every machine")
     parser.add_argument("--load", type=float, default=1.0, help="times the usual waits")
     parser.add_argument("--keep", type=Path, help="a new folder, for the site and the logs")

@@ -24,8 +24,10 @@ class Replicas:
         folder: Path,
         reaper: Reaper,
         relays: Sequence[int] = (),
+        policy: str = "hocket",
     ) -> None:
         command = [sys.executable, "-m", "hocket", "scheduler", f"--site={site.folder}"]
+        command.append(f"--policy={policy}")
         self.nodes = {
             number: Node(folder / f"replica{number}", [*command, f"--replica={number}"], reaper)
             for number in numbers

@@ -80,6 +80,7 @@ class Rig:
     ) -> None:
         self.site = site
         self.servers = servers
+        self.job_size: int | None = None  # in accelerators, of those that fill it; none for a mix
         self.own_servers = range(servers)  # whose agents run on this machine
         self.load = load  # times the usual rate of submissions, and length of the queue
         self.traffic = Traffic(seed)
@@ -98,7 +99,7 @@ class Rig:
         absent = self.traffic.random.sample(range(self.servers), self.servers)
         jobs, held = [], 0
         while held < FULL * self.servers * ACCELERATORS:
-            jobs.append(self.traffic.job())
+            jobs.append(self.traffic.job(self.job_size))
             held += jobs[-1][1].accelerators
         wide = [job for job in jobs if job[1].accelerators > ACCELERATORS]
         waves = [
@@ -148,8 +149,10 @@ class Rig:
         """The last few are no flood to the planner, and may choose to wait for a better place."""
         calls = await in_bulk(lambda job: self.users.submit(*job), jobs)
         left, started = {call.result.job for call in calls}, self.observer.started_s
-        deadline_s = time.time() + PATIENCE_S
+        deadline_s, waiting = time.time() + PATIENCE_S, len(left)
         while not await self.observer.until(lambda: left <= started.keys(), WAVE_S):
+            if waiting > (waiting := len(left - started.keys())):
+                deadline_s = time.time() + PATIENCE_S
             if time.time() > deadline_s:
                 raise TimeoutError("jobs for which there was room did not start")
             for job in sorted(left - started.keys())[:MOST_ASKED]:
