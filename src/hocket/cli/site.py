@@ -151,7 +151,7 @@ def revoke(
                 f"{identity.name} was also issued credentials as {other.role}. They are untouched."
             )
     note(f"Now copy {found.revoked_file} into each replica's site folder. They need no restart.")
-    if role != "server":
+    if identities[0].is_person:
         note(
             "Waiting jobs that these credentials submitted are then held, until an operator "
             "releases or cancels them. Running ones go on, but are held instead of starting "

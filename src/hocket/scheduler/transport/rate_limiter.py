@@ -18,6 +18,7 @@ from hocket.site.identity import Identity
 MOST_OF_ONE_IDENTITY = 2048
 MOST_WITHOUT_CERTIFICATE = 512  # browsers, probes and strangers
 BYTES_A_ROUND = 256 * 1024
+TIMES_FOR_A_RELAY = 16  # or one reader of logs would hold up all its agents' reports
 ROUND_S = 0.05
 COMPLAIN_EVERY_S = 1.0
 
@@ -29,7 +30,8 @@ class RateLimiter:
         self._who = who
         self._streams: dict[asyncio.Transport, asyncio.Transport] = {}  # by caller, oldest first
         self._held: dict[asyncio.Transport, bytes] = {}
-        self._left_bytes = BYTES_A_ROUND
+        times = TIMES_FOR_A_RELAY if who and who.role == "relay" else 1
+        self._left_bytes = self._bytes_a_round = times * BYTES_A_ROUND
         self._round_began_s = 0.0
         self._complained_s = -math.inf
 
@@ -65,7 +67,7 @@ class RateLimiter:
 
     def _begin_round(self) -> None:
         """Passes on what was held, shortest first, so that a health probe gets through a flood."""
-        self._round_began_s, self._left_bytes = now_s(), BYTES_A_ROUND
+        self._round_began_s, self._left_bytes = now_s(), self._bytes_a_round
         for caller in sorted(self._held, key=lambda each: len(self._held[each])):
             if self._left_bytes > 0:
                 caller.resume_reading()
