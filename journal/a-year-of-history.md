@@ -104,3 +104,12 @@ A fixed quota would be too large for a small disk, or stop an honest user on a l
 So the history has the state's rule: nobody may hold more than is left free. Each replica counts its own disk, scripts included, and most
 must agree. Under 1 GB nobody is refused, or a disk that something else fills would keep everyone out. Jobs that were already
 accepted still finish and are stored. A site of one user can use only half of its disk.
+
+## Listing a year, again
+
+The target of 1 s is still missed: 21,735 jobs among 400,000 took 1.0 to 1.4 s at a load of 50. The profile is flat. For each job, reading,
+inflating and decoding take 31 µs, its summary 10, and JSON both ways 5. Summaries in the index by user would spare most of that, and the cold
+reads, but an index has no checksum, and each new field would need it rebuilt. That was not built.
+
+`hocket jobs` then spent another 0.47 to 0.54 s of processor on its table of 20,000. Remembering repeated cells made that 0.12 to 0.26
+(three runs of each, not alternated).

@@ -361,3 +361,10 @@ class TestASitesOwnApptainer:
         assert scheduler.log("1").split() == ["gate", "tmp"]
         seen = (server.home / "dev").read_text().split()
         assert set(seen) >= {file.name for file in Path("/dev").glob("[!.]*")}
+
+
+@either_runtime
+def test_what_a_container_uses_is_seen(server, scheduler):
+    script = "dd if=/dev/urandom of=/dev/null bs=200M iflag=fullblock"
+    scheduler.desire(server.job("1", script))
+    eventually(lambda: any(it.use.memory_mib >= 200 and it.use.millicores for it in scheduler.uses))
