@@ -68,6 +68,14 @@ def test_srun_gives_a_terminal(client, commands):
     os.close(own), os.close(its)
 
 
+def test_a_step_with_an_image_never_runs_outside_a_container(client, commands):
+    done = shell("srun --container-image=a touch ran </dev/null")
+    assert done.returncode and "no container runtime" in done.stderr
+    done = shell("sbatch --wait -o out --wrap 'srun --container-image=a touch ran; true'")
+    assert done.returncode and "no container runtime" in Path("out").read_text()
+    assert not Path("ran").exists()
+
+
 def test_an_interrupted_srun_leaves_no_job(client, commands):
     command = ["srun", "-N2", "--gpus-per-node=8", "sh", "-c", "echo up; exec sleep 600"]
     pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}

@@ -30,6 +30,7 @@ SOCKET_VARIABLE = "HOCKET_STEP_SOCKET"  # at which a job of one server reaches i
 PORT_OFFSET = 437  # a job of several servers reaches each shim this far above its task's port
 SHELL = "shell"  # the name of the step that an interactive job's command runs as
 ENDING, SHUT_DOWN = "the job is ending", "its server is being shut down"  # in a shim's refusals
+NO_CONTAINER = "it can have no container"  # likewise
 
 MAX_REQUEST_BYTES = 256 * 1024  # to a shim
 MAX_WRITE_BYTES = 64 * 1024

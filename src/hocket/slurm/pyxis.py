@@ -43,6 +43,8 @@ def step_container(options: Options, inherited: Iterable[str]) -> dict[str, Any]
     if not (image or name):
         _refuse_any(options, "--container-image or --container-name")
         return None
+    if "chdir" in options:
+        options = {"container-workdir": os.path.abspath(options["chdir"])} | options  # noqa: PTH100
     return {
         "image": _image(image) if image else None,
         "name": re.sub(r":(auto|exec)$", "", name) if name else None,

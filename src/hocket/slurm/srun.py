@@ -31,7 +31,7 @@ from hocket.model.batch import (
 )
 from hocket.model.errors import HocketError
 from hocket.model.spec import in_words
-from hocket.model.steps import StepContainer, StepSignal
+from hocket.model.steps import NO_CONTAINER, StepContainer, StepSignal
 from hocket.slurm import pyxis
 from hocket.slurm.commands import SRUN, check_one_component
 from hocket.slurm.environment import exported, umask_variable
@@ -200,6 +200,9 @@ def _start(task: Task, spec: StepSpec, signals: Sequence[str]) -> Step:
         try:
             return start_step(task.node_rank, spec)
         except Refused as refusal:
+            if NO_CONTAINER in str(refusal):
+                with failing_the_job():
+                    raise
             if refusal.code != "retry_later":
                 raise
             if signals:

@@ -82,9 +82,9 @@ def test_a_named_container_keeps_its_files_and_takes_new_mounts(server, schedule
         srun --container-name=one --container-mounts=$PWD/file:/file cat /kept /file
         echo piped | srun -n2 --container-name=one cat /file - | sort
         ! srun --container-name=two true"""
-    *lines, refusal = lines_of(server, scheduler, script)
-    assert lines == ["0", "0", *["mounted"] * 3, *["piped"] * 2]
-    assert "no container is named two" in refusal
+    scheduler.desire(server.job("1", "", **batch_fields(server, script)))
+    assert "none is named two" in scheduler.exit_of("1").detail, scheduler.log("1")
+    assert scheduler.log("1").splitlines()[:-1] == ["0", "0", *["mounted"] * 3, *["piped"] * 2]
 
 
 @either_runtime
@@ -121,6 +121,12 @@ def test_enroots_file_gives_its_variables_and_its_folder(server, scheduler):
         "cuda>=12 brand=$x",
         "/in-the-image",
     ]
+
+
+def test_a_named_container_that_could_not_be_made_is_tried_again(server, scheduler):
+    step = "srun $IN --container-name=one --container-mounts=./late:/late cat /late"
+    script = f"{step} 2>errors; echo $?; echo there >late; {step}"
+    assert lines_of(server, scheduler, script) == ["125", "there"]
 
 
 def test_it_is_inside_the_jobs_limits_and_gets_sruns_signals(server, scheduler):

@@ -61,7 +61,8 @@ START = {
         printf '[engine]\nlock_type="file"\n' >"$HOME/.config/containers/containers.conf"
         set -- --log-level=error --events-backend=none --root="$folder/storage" \
             --cgroup-manager=cgroupfs "$@"
-        general=$(printf '%s\n' "$@" | grep -E '^--(log-l|events|root=|cgroup-m|storage|runtime)')
+        general=$(printf '%s\n' "$@" | sed -E '/^--(storage|runtime)[a-z-]*$/{N;s/\n/=/}' |
+            grep -E '^--(log-level|events-backend|root=|cgroup-manager|storage|runtime)')
         # Podmans that start together would each make a store, and a helper process.
         [ -z "$number" ] || flock -o "$folder" "$program" $general unshare true || exit
         if [ "$is_sqsh" ]; then
@@ -122,16 +123,20 @@ START = {
     """,
 }
 
-# Runs one of those for a step, until its input ends. It then stays for as long as it has adopted
-# a process, such as Podman's helper, which would otherwise count as the job's.
+# Runs one of those for a step, until its input ends. It closes that if the container ends first.
+# It stays while it has adopted a process, such as Podman's helper, which would count as the job's.
 KEEP = """
 own=$0/$HOCKET_CONTAINER_NUMBER
 cd / && mkdir "$own" || exit
-{ "$@" >"$own/output" 2>&1 </dev/null; : >"$own/failed"; } &
-read -r _
-until [ -s "$own/shared/pid" -o -e "$own/failed" ]; do sleep 1; done
-[ -e "$own/failed" ] || kill -KILL "$(cat "$own/shared/pid")"
-wait $!
+exec 3<&0 </dev/null
+{
+    read -r _ <&3
+    until [ -s "$own/shared/pid" ]; do sleep 1; done
+    kill -KILL "$(cat "$own/shared/pid")"
+} &
+exec 3<&-
+"$@" >"$own.output" 2>&1
+kill $!; wait $!; : >"$own.over"
 [ "$HOCKET_CONTAINER_NAME" ] || { chmod -R u+rwX "$own"; rm -rf --one-file-system "$own"; }
 while read -r adopted </proc/$$/task/$$/children; [ "$adopted" ]; do sleep 10; done
 """

@@ -54,9 +54,9 @@ exec nsenter {_NSENTER.format(shlex.quote(_INSIDE))} "$0" "$@"
 # $1 is the keeper's process id, and $2 the container's number. The PATH is the job's by now.
 _ENTER_STEP = f"""
 keeper=$1 folder=$0/$2; shift 2
-while [ ! -s "$folder/shared/pid" -o -e "$folder/failed" ]; do
-    if [ -e "$folder/failed" ] || ! kill -0 "$keeper" 2>/dev/null; then
-        echo "hocket: the container failed ($(command -p tail -n 1 "$folder/output"))" >&2
+while [ ! -s "$folder/shared/pid" -o -e "$folder.over" ]; do
+    if [ -e "$folder.over" ] || ! kill -0 "$keeper" 2>/dev/null; then
+        echo "hocket: the container failed ($(command -p tail -n 1 "$folder.output"))" >&2
         exit 125
     fi
     command -p sleep 0.05

@@ -6,6 +6,7 @@ need them to read its files while it saves.
 
 import itertools
 import os
+import select
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -35,6 +36,15 @@ def _keep(orders: Orders, stdin: int | None, output: int) -> int:
         adopt_orphans()
         become_job(orders, {}, (stdin, output, output), None)
     return pid
+
+
+def _refusal(why: str) -> ValueError:
+    return ValueError(f"it can have no container: {why}")  # see `model.steps.NO_CONTAINER`
+
+
+def _is_unread(pipe: int) -> bool:
+    (poll := select.poll()).register(pipe, select.POLLERR)
+    return bool(poll.poll(0))
 
 
 class Container:
@@ -69,16 +79,16 @@ class StepContainers:
     def provide(self, asked: Json, own_name: str) -> tuple[int, list[str]]:
         """For a `model.steps.StepContainer`, its keeper and the command that enters it."""
         if not (commands := self._orders["step_containers"]):
-            raise ValueError("the server has no container runtime, or the job has no srun")
+            raise _refusal("the server has no container runtime, or the job has no srun")
         name = asked.get("name") or f"/{own_name}"
         keeper, before = self._latest.get(name, (0, {}))
         wish = before | {it: asked[it] for it in asked.keys() & {"image", "name"}}
         wish |= {it: value for it, value in asked.get("options", {}).items() if it != "workdir"}
         if "image" not in wish:
-            raise ValueError(f"no container is named {name} on this server; give its image")
-        if wish != before or keeper not in self.keepers:
+            raise _refusal(f"none is named {name} on this server; give its image")
+        if wish != before or _is_unread(self._inputs[keeper]):
             if len(self._inputs) >= _MOST_CONTAINERS:
-                raise ValueError(f"the job has {_MOST_CONTAINERS} containers on this server")
+                raise _refusal(f"the job has {_MOST_CONTAINERS} on this server")
             wish["number"] = next(self._numbers)
             keeper = self._start(commands, wish)
             self._latest[name] = keeper, wish
