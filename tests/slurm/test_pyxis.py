@@ -34,7 +34,7 @@ def test_lines_and_variables_describe_a_jobs_container(monkeypatch):
     monkeypatch.setenv("PYXIS_CONTAINER_REMAP_ROOT", "1")
     spec = job(
         "--container-image=a --container-mounts=/a,/b/:/c:ro+rbind --container-env=PATH\n"
-        "#SBATCH --container-mounts=/d:/e:rw --container-workdir=/c --container-readonly"
+        "--container-mounts=/d:/e:rw --container-workdir=/c --container-readonly"
     )
     assert spec.container == ContainerOptions("/a:/a,/b:/c:ro,/d:/e", "/c", False, True, False)
     assert spec.pass_env == ("PATH",)

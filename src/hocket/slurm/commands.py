@@ -1,7 +1,7 @@
 """Applies the table of options to what `sbatch` or `srun` was given."""
 
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Literal
 
 from hocket.model.errors import HocketError
@@ -38,7 +38,9 @@ class Command:
             self._check(name, value, f"--{name}")
         return options, others
 
-    def from_variables(self, environment: Mapping[str, str], given: Options) -> Options:
+    def from_variables(
+        self, environment: Mapping[str, str], given: Options, weaker: Iterable[str] = ()
+    ) -> Options:
         """The options that the input variables stand for, apart from those that are `given`."""
         options: Options = {}
         for variable, option in self.variables.items():
@@ -53,7 +55,7 @@ class Command:
                 continue
             self._check(option.name, value, variable)
             options[option.name] = value
-        has_container = {"container-image", "container-name"} & {*options, *given}
+        has_container = {"container-image", "container-name"} & {*options, *given, *weaker}
         return options if has_container else pyxis.without(options)  # as defaults that are unused
 
     def check_together(self, options: Options) -> None:

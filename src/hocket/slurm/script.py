@@ -62,7 +62,7 @@ def options_of(script: str, given: Options) -> Options:
             options.pop("no-requeue", None)
         again = found.keys() & options.keys() & {*pyxis.REPEATABLE}
         options |= found | {name: f"{options[name]},{found[name]}" for name in again}
-    outside = overridden(SBATCH.from_variables(os.environ, given), given)
+    outside = overridden(SBATCH.from_variables(os.environ, given, weaker=options), given)
     if not (options or "ignore-pbs" in outside) and any(_directives(script, _OF_ANOTHER_SCHEDULER)):
         raise cannot_honour("#PBS and #BSUB lines", "write #SBATCH lines, or give --ignore-pbs")
     return overridden(options, outside)
