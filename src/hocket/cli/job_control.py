@@ -15,7 +15,7 @@ from hocket.cli.jobs import JOBS_A_PAGE, exit_as, time_taken
 from hocket.cli.options import ByName, ByState, ByTenant, ByUser, JobIds, SiteFolder, duration_s
 from hocket.cli.output import AsJson, after_a_change, note, print_json, tell_of
 from hocket.client import Client
-from hocket.client.several import for_each
+from hocket.client.several import cancel_each, for_each
 from hocket.model import routes
 from hocket.model.api import FINISHED, Done, Input, JobQuery, JobSummary, StateFilter
 from hocket.model.errors import HocketError
@@ -75,7 +75,7 @@ def cancel(
     query = _filters(jobs, state, name, user, tenant)
     with Client.for_site(site) as client:
         chosen = _to_cancel(client, query) if query else jobs or []
-        for answer in for_each(chosen, partial(client.cancel, state=state)):
+        for answer in cancel_each(client, chosen, state):
             with after_a_change():
                 if as_json:
                     print_json(answer)

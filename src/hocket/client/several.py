@@ -1,15 +1,40 @@
 """One change to each of several jobs or servers, as a command that names them makes it."""
 
+import itertools
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from typing import TypeVar
 
+from hocket.client.client import Client
 from hocket.client.errors import OutcomeUnknown, Refused, Unavailable
-from hocket.model import words
+from hocket.model import routes, words
+from hocket.model.api import JobSummary, StateFilter
 from hocket.model.errors import HocketError
+from hocket.model.job_control import MOST_CANCELLATIONS, Cancellations
 
 MOST_NAMED = 20
 
 Answer = TypeVar("Answer")
+
+
+def cancel_each(
+    client: Client, jobs: Sequence[str], state: StateFilter | None = None
+) -> Iterator[JobSummary]:
+    """As `for_each`, but many go in one request. One that is refused there is then sent alone."""
+    done: dict[str, JobSummary] = {}
+    places = itertools.count()
+
+    def cancel(job: str) -> JobSummary:
+        if (place := next(places)) % MOST_CANCELLATIONS == 0 and len(jobs) > MOST_NAMED:
+            some = Cancellations(state, tuple(jobs[place : place + MOST_CANCELLATIONS]))
+            try:
+                with suppress(Refused):
+                    done.update(client.call(routes.CANCEL_SEVERAL, some).jobs)
+            except OutcomeUnknown as error:
+                raise OutcomeUnknown(f"{error}, nor for those up to {some.jobs[-1]}") from None
+        return done.pop(job, None) or client.cancel(job, state)
+
+    return for_each(jobs, cancel)
 
 
 def for_each(

@@ -1,13 +1,27 @@
 """What the HTTP API takes to change a job, an array or one of its elements."""
 
-from hocket.model.api import Input, StateFilter
-from hocket.model.spec import Line, Priority, Program, TimeLimit
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from hocket.model.api import Input, JobSummary, StateFilter
+from hocket.model.spec import Line, Name, Priority, Program, TimeLimit
+
+MOST_CANCELLATIONS = 64
 
 
 class Cancellation(Input, frozen=True):
     """With a state, only a job that is then in it is cancelled, or such elements of an array."""
 
     state: StateFilter | None = None
+
+
+class Cancellations(Cancellation, frozen=True):
+    jobs: Annotated[tuple[Name, ...], Meta(max_length=MOST_CANCELLATIONS)] = ()  # in this order
+
+
+class Cancelled(Struct, frozen=True):
+    jobs: dict[str, JobSummary]  # without those that were refused; cancel one alone to learn why
 
 
 class JobUpdate(Input, frozen=True):

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from hocket.client import Client
-from hocket.client.several import for_each
+from hocket.client.several import cancel_each, for_each
 from hocket.gate.job_servers import listed
 from hocket.model import hostlist
 from hocket.model.api import PENDING, JobQuery, StateFilter
@@ -43,7 +43,7 @@ def scancel(arguments: Sequence[str]) -> int:
         )
         is_filtered = not options.keys().isdisjoint([*FILTERS, "me"])
         jobs = _chosen(client, options, words, only) if is_filtered else job_ids(words)
-        list(for_each(jobs, lambda job: client.cancel(job, None if only == "active" else only)))
+        list(cancel_each(client, jobs, None if only == "active" else only))
     return 0
 
 

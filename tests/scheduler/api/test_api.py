@@ -7,11 +7,13 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
-from hocket.client import Refused
+from hocket.client import Refused, errors
+from hocket.client.several import cancel_each
 from hocket.model import api, routes
 from hocket.model.job import Profile, Report
 from hocket.model.messages import (
@@ -122,6 +124,22 @@ def test_a_late_try_to_cancel_by_state_spares_a_job_that_has_come_to_be_in_it(
     client.hold(job)
     assert cancel_if_held("first") == "held"
     assert cancel_if_held("second") == "cancelled"
+
+
+@pytest.mark.parametrize("state", [None, "pending"])
+def test_many_jobs_are_cancelled_in_few_requests_but_not_anothers(served, state) -> None:
+    alice, admin = served.client("alice"), served.client("admin")
+    held = JobSpec(("train",), hold=True)
+    jobs, others = [alice.submit(held).job for _ in range(70)], admin.submit(held).job
+    with (
+        patch.object(alice, "cancel", wraps=alice.cancel) as alone,
+        pytest.raises(
+            errors.OutcomeUnknown, match=f"{others} is another user's; job 999: .*done for"
+        ),
+    ):
+        list(cancel_each(alice, [others, *jobs, "999"], state))
+    assert alone.call_count == 2 and not admin.status(others).cancelled
+    assert {alice.status(job).state for job in jobs} == {"cancelled"}
 
 
 def test_nobody_gets_more_than_their_credentials_give(served: Served) -> None:

@@ -112,11 +112,11 @@ class Call(Generic[Takes]):
                 recall.judge(await recall.find(self.replica.history, job.id), command)
             raise
 
-    def once(self, command: Command) -> Command:
+    def once(self, command: Command, *part: str) -> Command:
         """The command, such that retries that carry one idempotency key take effect once."""
         if not (key := self.request.headers.get(KEY_HEADER)):
             return command
-        target = ascii((self.request.method, self.request.raw_path, key))
+        target = ascii((self.request.method, self.request.raw_path, key, *part))
         call = json.encode((self.caller.name, target, self.input))
         digest = blake2b(call, digest_size=16).digest()
         return Once(self.caller.role, digest, command, self.caller.name)

@@ -1,6 +1,7 @@
 """The routes about jobs."""
 
 import asyncio
+from contextlib import suppress
 from typing import Literal
 
 from msgspec.structs import asdict, replace
@@ -9,7 +10,7 @@ from hocket.model import api, routes
 from hocket.model.arrays import split_id
 from hocket.model.batch import LOST_SCRIPT
 from hocket.model.flows import describe_outflows
-from hocket.model.job_control import Cancellation, JobUpdate
+from hocket.model.job_control import Cancellation, Cancellations, Cancelled, JobUpdate
 from hocket.model.messages import LogChunk, ReadLog
 from hocket.model.planning import Running, Waiting
 from hocket.model.spec import JobSpec
@@ -63,12 +64,40 @@ def _check_checkpoint(spec: JobSpec) -> None:
 async def cancel(call: Call[Cancellation]) -> api.JobSummary:
     job = await call.job()
     if not (job.is_finished or job.cancelled):
-        if _is_from_a_backup(call.replica, job):
-            check_agents_have_called(call.replica)
-        command = commands.Cancel(job.id, call.caller.name, call.input.state)
-        await call.replica.write(call.once(command) if command.only else command)
+        await _write_cancellation(call, job)
         job = await recall.find(call.replica.history, job.id)
     return summary(call.replica.state, job)
+
+
+@handlers.of(routes.CANCEL_SEVERAL)
+async def cancel_several(call: Call[Cancellations]) -> Cancelled:
+    replica, found = call.replica, dict[str, Job]()
+    await replica.read()
+    for name in call.input.jobs:
+        with suppress(Refused):
+            if call.may_touch(job := await recall.find(replica.history, name)):
+                found[name] = job
+    due = [name for name, job in found.items() if not (job.is_finished or job.cancelled)]
+    writes = (_write_cancellation(call, found[name]) for name in due)
+    errors = await asyncio.gather(*writes, return_exceptions=True)
+    try:
+        for name, error in zip(due, errors, strict=True):
+            if isinstance(error, Refused) and error.problem.code != "unknown":
+                del found[name]
+            elif error:
+                raise error
+            else:
+                found[name] = await recall.find(replica.history, name)
+    except Refused as refusal:  # which must not claim that nothing has changed
+        raise Refused("unknown", refusal.problem.message) from None
+    return Cancelled({name: summary(replica.state, job) for name, job in found.items()})
+
+
+async def _write_cancellation(call: Call[Cancellation] | Call[Cancellations], job: Job) -> None:
+    if _is_from_a_backup(call.replica, job):
+        check_agents_have_called(call.replica)
+    command = commands.Cancel(job.id, call.caller.name, call.input.state)
+    await call.replica.write(call.once(command, job.id) if command.only else command)
 
 
 def _is_from_a_backup(replica: Replica, job: Job) -> bool:

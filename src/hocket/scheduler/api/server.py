@@ -121,6 +121,8 @@ def _kind(label: str, request: web.Request) -> Kind:
     if label == f"{routes.SUBMIT.method} {routes.SUBMIT.path}":
         size_bytes = request.content_length
         return "bulky" if size_bytes is None or size_bytes > BULKY_BYTES else "plain"
+    if label == f"{routes.CANCEL_SEVERAL.method} {routes.CANCEL_SEVERAL.path}":
+        return "bulky"
     return "survey" if label in SURVEYS else "plain"
 
 
