@@ -5,10 +5,12 @@ import os
 import subprocess
 import sysconfig
 import tarfile
+from pathlib import Path
 from textwrap import dedent
 
 import pytest
 
+from hocket.agent.executor.containers import ContainerRuntime
 from hocket.model.batch import GPUS_VARIABLE, Batch
 from hocket.model.containers import ContainerOptions
 from hocket.model.resources import ServerSize
@@ -127,6 +129,16 @@ def test_a_named_container_that_could_not_be_made_is_tried_again(server, schedul
     step = "srun $IN --container-name=one --container-mounts=./late:/late cat /late"
     script = f"{step} 2>errors; echo $?; echo there >late; {step}"
     assert lines_of(server, scheduler, script) == ["125", "there"]
+
+
+def test_a_task_waits_for_a_keeper_that_has_yet_to_become_its_account(server):
+    folder = server.home / "containers"
+    enter = ContainerRuntime(Path("podman"), []).for_steps(folder, [], {})["enter"]
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as keeper:
+        task = subprocess.Popen([*enter, str(keeper.pid), "1", "", "true"], user=ALICE)
+        with pytest.raises(subprocess.TimeoutExpired):
+            task.wait(0.5)
+    assert task.wait() == 125
 
 
 def test_it_is_inside_the_jobs_limits_and_gets_sruns_signals(server, scheduler):

@@ -78,14 +78,16 @@ START = {
             echo "$number" >>"$files/earlier"
         fi
         if [ "$number" ]; then set -- --name="step$number" "$@"; else set -- --workdir=/ "$@"; fi
-        for_good=exec; [ -z "$number" -o -n "$name" ] || for_good=
+        # Attached, it would take 20 s to notice the container's end.
+        for_good=exec; [ -z "$number" ] || { for_good=; set -- --detach --pidfile="$own/pid" "$@"; }
         [ "$as_root" ] || set -- --userns=keep-id --user="$(id -u):$(id -g)" "$@"
         [ "$writable" != False ] || set -- --read-only "$@"
         $for_good "$program" run --quiet --log-driver=none --cgroups=no-conmon --user=0:0 \
             --security-opt=label=disable --network=host --pid=host --ipc=host --uts=host \
             --no-healthcheck --entrypoint=/bin/sh $(mounts --volume=%s /dev) "$@" -- \
-            "$image" -c "$pause" "$shared" $is_sqsh
-        "$program" $general rm --volumes "step$number" >/dev/null 2>&1  # --rm would wait for 20 s
+            "$image" -c "$pause" "$shared" $is_sqsh >/dev/null || exit
+        while [ -d "/proc/$(cat "$own/pid")/fd" ]; do sleep 1; done
+        [ "$name" ] || "$program" $general rm --force --volumes "step$number" >/dev/null 2>&1
     """,
     # Apptainer brings in the server's /dev unless the site says otherwise, and would mount
     # a second one with nodev. It would also share the server's /tmp and /var/tmp. It looks

@@ -51,11 +51,13 @@ read -r pid <"$0/pid"
 exec nsenter {_NSENTER.format(shlex.quote(_INSIDE))} "$0" "$@"
 """
 
-# $1 is the keeper's process id, and $2 the container's number. The PATH is the job's by now.
+# $1 is the id of the keeper, which may still be root's, and $2 the container's number. The PATH is
+# the job's by now.
 _ENTER_STEP = f"""
 keeper=$1 folder=$0/$2; shift 2
+is_gone() {{ case $(LC_ALL=C; kill -0 "$keeper" 2>&1) in *"No such"*) ;; *) false; esac; }}
 while [ ! -s "$folder/shared/pid" -o -e "$folder.over" ]; do
-    if [ -e "$folder.over" ] || ! kill -0 "$keeper" 2>/dev/null; then
+    if [ -e "$folder.over" ] || is_gone; then
         echo "hocket: the container failed ($(command -p tail -n 1 "$folder.output"))" >&2
         exit 125
     fi
