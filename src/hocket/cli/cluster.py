@@ -14,6 +14,7 @@ from hocket.cli.pools import print_pools
 from hocket.client import Client
 from hocket.model import routes, words
 from hocket.model.api import ClusterView, ReplicaView, ServerState, ServerView, TokenRequest
+from hocket.model.cluster import EARLY_STOP_S
 from hocket.model.dates import parse_period
 from hocket.model.pool import DEFAULT_POOL
 from hocket.site.config import find_site
@@ -173,10 +174,15 @@ def _summary(view: ClusterView) -> dict[str, object]:
         and words.count(view.unread_accelerators, "held accelerator"),
         "Network": f"{_switches(view)}, {view.routing} routing",
         "Policy": f"{view.policy}, with timing {'on' if view.timing else 'off'}",
-        "Stops": f"allowed after {words.duration(view.min_run_s)}" if view.stops else "off",
+        "Stops": _stops(view),
         "Max delay": f"{words.duration(view.max_delay_s)}, for the first job in the queue",
         "Epoch": str(view.epoch),
     }
+
+
+def _stops(view: ClusterView) -> str:
+    early = f", or after {words.duration(EARLY_STOP_S)} to move a first attempt" * view.early_stop
+    return f"allowed after {words.duration(view.min_run_s)}{early}" if view.stops else "off"
 
 
 def _switches(view: ClusterView) -> str:

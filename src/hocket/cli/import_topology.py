@@ -78,6 +78,7 @@ def import_topology(
         accelerators_per_server=accelerators,
         routing=routing,
         hash_known=False,  # a real switch's hash is its own
+        early_stop=True,
     )
     typer.echo(format_cluster(cluster), nl=False)
     for each in notes:

@@ -167,6 +167,10 @@ def stops(
         float | None,
         Option(parser=duration_s, metavar="DURATION", help="Spare younger jobs. At first 30m."),
     ] = None,
+    early: Annotated[
+        bool | None,
+        Option(help="Let a first attempt move after 2m. --min-run without this forbids it."),
+    ] = None,
     max_save_limit: Annotated[
         float | None,
         Option(parser=duration_s, metavar="DURATION", help="Refuse jobs that ask for more."),
@@ -179,7 +183,7 @@ def stops(
 ) -> None:
     """Let the planner move jobs that were submitted as stoppable, or forbid it."""
     with Client.for_site(site) as client:
-        settings = api.StopSettings(switch == "on", min_run, max_save_limit, max_grace)
+        settings = api.StopSettings(switch == "on", min_run, max_save_limit, max_grace, early)
         tell_of(client.call(routes.STOPS, settings), as_json)
 
 

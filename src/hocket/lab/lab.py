@@ -67,6 +67,7 @@ def lab_cluster(
         hash_known=hash_known,
         flows_per_pair=flows_per_pair,
         flows_seen=flows_seen,
+        early_stop=True,
     )
     if not racks_per_pod:
         return cluster
@@ -176,7 +177,8 @@ class Lab:
             return
         with self.client() as client:
             if cluster.min_run_s != usual.min_run_s:
-                client.call(routes.STOPS, api.StopSettings(min_run_s=cluster.min_run_s))
+                stops = api.StopSettings(min_run_s=cluster.min_run_s, early_stop=cluster.early_stop)
+                client.call(routes.STOPS, stops)
             if cluster.max_delay_s != usual.max_delay_s:
                 client.call(routes.MAX_DELAY, api.MaxDelay(cluster.max_delay_s))
         self._is_set_up = True

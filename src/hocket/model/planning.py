@@ -231,6 +231,8 @@ StopReason = Literal[
     "room",  # its servers complete a good placement for a larger job, `for_job`
     "placement",  # it would run faster elsewhere, or slow its neighbours less
     "priority",  # `for_job` has a higher priority
+    "emptying",  # it fits beside other small jobs, and would leave its server empty
+    "growth",  # it has fewer servers than it asked for, and more are idle
 ]
 
 

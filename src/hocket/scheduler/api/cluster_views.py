@@ -106,6 +106,7 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
         unread_accelerators=replica.uses.unread,
         stops=ledger.stops,
         min_run_s=ledger.cluster.min_run_s,
+        early_stop=ledger.cluster.spared_s(True) < ledger.cluster.min_run_s,
         max_delay_s=ledger.cluster.max_delay_s,
         restored_s=ledger.restored_s,
         unheard_server=replica.state.unheard_server() or "",

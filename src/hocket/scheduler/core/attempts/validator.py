@@ -55,6 +55,8 @@ _STOP_REASONS: dict[StopReason, str] = {
     "room": "its servers complete a good place for {other}",
     "placement": "another place would lose less time to the network",
     "priority": "{other} has a higher priority",
+    "emptying": "it fits on another server, which leaves a whole one for the waiting jobs",
+    "growth": "it can now have more of the servers that it asked for",
 }
 
 

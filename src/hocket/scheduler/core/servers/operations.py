@@ -216,6 +216,10 @@ def set_stops(state: State, command: commands.SetStops) -> Done:
     if min_run_s not in (None, ledger.cluster.min_run_s):
         ledger.cluster = replace(ledger.cluster, min_run_s=min_run_s)
         ledger.generation += 1
+    early = command.settings.early_stop
+    if (early, min_run_s) != (None, None) and bool(early) != ledger.cluster.early_stop:
+        ledger.cluster = replace(ledger.cluster, early_stop=bool(early))
+        ledger.generation += 1
     if command.settings.most_save_limit_s is not None:
         ledger.most_save_limit_s = command.settings.most_save_limit_s
     if command.settings.most_grace_s is not None:
@@ -224,6 +228,8 @@ def set_stops(state: State, command: commands.SetStops) -> Done:
         words.duration, (ledger.cluster.min_run_s, ledger.most_save_limit_s, ledger.most_grace_s)
     )
     stops = f"may stop jobs that allow it, once they have run for {least}"
+    if (early_s := ledger.cluster.spared_s(is_first_attempt=True)) < ledger.cluster.min_run_s:
+        stops += f", and move a first attempt after {words.duration(early_s)}"
     return Done(
         f"The planner {stops if ledger.stops else 'stops no jobs'}. "
         f"A new job may ask for a save limit of {save_limit}, and a grace of {grace}."

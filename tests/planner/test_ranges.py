@@ -1,0 +1,144 @@
+"""The size with which a job starts, and the stops that make better use of idle accelerators."""
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.cluster import Cluster
+from hocket.model.job import Request
+from hocket.model.mesh import Dimension, replicas_at, servers_in, with_fewer_replicas
+from hocket.model.plan import Placement, Plan
+from hocket.model.planning import JobAdopted, JobGone, JobQueued, QuotaSet, Stop
+from hocket.planner.traffic.matrix import matrix_of
+from hocket.planner.traffic.replicas import with_replicas
+from tests.planner.driver import Driver, loop, one_spine
+from tests.planner.test_learning import seen
+from tests.planner.test_stops import HOUR_S, run, save
+
+RANGED = Request("ranged", 64, time_limit_s=10 * HOUR_S, min_accelerators=32, size_step=16)
+
+
+def size(driver, name="ranged"):
+    return len(driver.placements[name].servers) if name in driver.placements else 0
+
+
+def beside(limit_s, policy="hocket"):
+    driver = Driver(one_spine(1, 8), policy)
+    driver.adopt("other", range(3), None, limit_s)
+    return driver
+
+
+@pytest.mark.parametrize(("limit_s", "servers"), [(600, 0), (500 * HOUR_S, 6)])
+def test_alone_in_the_queue_a_job_shrinks_only_if_it_would_end_sooner(limit_s, servers):
+    driver = Driver(one_spine(1, 10))
+    driver.adopt("other", range(3), None, limit_s)
+    driver.tell(JobQueued(RANGED))
+    assert size(driver) == servers
+
+
+def test_behind_a_deep_queue_a_job_takes_what_is_idle():
+    driver = beside(600)
+    driver.tell(JobQueued(RANGED), JobQueued(Request("whole", 64, 1.0)))
+    assert size(driver) == 4
+
+
+@pytest.mark.parametrize("policy", ["hocket", "best-fit", "switches"])
+def test_a_job_that_asks_for_more_than_its_pool_or_quota_runs_within_them(policy):
+    driver = Driver(one_spine(1, 7), policy)
+    driver.tell(JobQueued(RANGED))
+    assert size(driver) == 6
+    driver = Driver(one_spine(1, 16), policy)
+    driver.adopt("other", range(1), None)
+    driver.tell(QuotaSet("default", 48), JobQueued(RANGED))
+    assert size(driver) == 4
+
+
+def test_the_latest_start_is_that_of_the_least_size_and_is_kept():
+    driver = Driver(replace(one_spine(1, 10), max_delay_s=HOUR_S))
+    driver.adopt("short", range(5), None, HOUR_S)
+    driver.adopt("long", range(5, 10), None, 3 * HOUR_S)
+    driver.tell(JobQueued(replace(RANGED, time_limit_s=500 * HOUR_S)))
+    assert driver.planner.explain("ranged").latest_start_s == 2 * HOUR_S
+    driver.end("short", after_s=HOUR_S / 2)
+    assert size(driver) == 0
+    driver.tell(after_s=HOUR_S)
+    assert size(driver) == 4
+
+
+@pytest.mark.parametrize(("quota", "grown"), [(None, 8), (32, 4)])
+def test_a_shrunk_job_grows_when_nobody_waits_and_its_quota_allows(quota, grown):
+    driver, request = beside(500 * HOUR_S), replace(RANGED, stoppable=True)
+    driver.tell(JobQueued(request))
+    driver.tell(QuotaSet("default", quota), JobGone("other", HOUR_S, False), after_s=HOUR_S)
+    assert driver.stops == [Stop("ranged", "growth")] * (grown == 8)
+    if driver.stops:
+        again = replace(request, ran_s=HOUR_S / 2, stops=1)
+        driver.tell(JobGone("ranged", HOUR_S + 30, finished=False), JobQueued(again), after_s=30)
+    assert size(driver) == grown
+
+
+def scattered(sizes, stoppable=True):
+    driver = Driver(one_spine(1, len(sizes) + 1))
+    run(driver, Request("fixed", 8), [len(sizes)])
+    for server, slots in enumerate(sizes):
+        request = Request(f"on {server}", slots, time_limit_s=99 * HOUR_S, stoppable=stoppable)
+        driver.tell(JobAdopted(request, Placement((server,), tuple(range(slots))), 0, Plan(), None))
+    return driver
+
+
+def test_a_part_used_server_is_emptied_while_a_job_waits():
+    driver = scattered([2, 5])
+    driver.tell(after_s=HOUR_S)
+    assert driver.stops == []
+    driver.tell(JobQueued(Request("all", 24)), after_s=HOUR_S)
+    assert driver.stops == [Stop("on 0", "emptying")]
+    assert save(driver, "on 0") == ["on 0"]
+    assert driver.placements["on 0"].servers == (1,)
+
+
+@pytest.mark.parametrize(("sizes", "stoppable"), [([2, 5], False), ([5, 5, 5], True)])
+def test_no_server_is_emptied_whose_jobs_cannot_go_elsewhere(sizes, stoppable):
+    driver = scattered(sizes, stoppable)
+    driver.tell(JobQueued(Request("all", 8 * len(sizes) + 8)), after_s=HOUR_S)
+    assert driver.stops == []
+
+
+@pytest.mark.parametrize(("allowed", "is_first"), [(True, True), (True, False), (False, True)])
+def test_a_job_that_was_placed_on_a_wrong_guess_is_moved_early_once(allowed, is_first):
+    driver = Driver(replace(Cluster.regular(2, 8, routing="sprayed"), early_stop=allowed))
+    grid = Request("grid", 128, declared=loop(500), stoppable=True, is_first_attempt=is_first)
+    run(driver, grid, range(16))
+    driver.tell(seen("grid", range(16), "grid", 2), after_s=60)
+    assert driver.stops == []
+    driver.tell(after_s=90)
+    assert driver.stops == [Stop("grid", "placement")] * (allowed and is_first)
+
+
+def test_no_job_is_stopped_early_for_another():
+    driver = Driver(replace(one_spine(1, 1), early_stop=True))
+    run(driver, Request("young", 8, stoppable=True), [0])
+    driver.tell(JobQueued(Request("urgent", 8, priority=1)), after_s=600)
+    assert driver.stops == []
+
+
+@pytest.mark.parametrize(
+    "dimensions",
+    [
+        [(8, "ring", 1.0)],
+        [(8, "tree", 0.3), (4, "all_to_all", 0.7)],
+        [(4, "ring", 0.8), (4, "ring", 0.2)],
+        [(4, "ring", 0.2), (4, "ring", 0.8)],
+        [(3, "chain", 0.1), (8, "ring", 0.2), (2, "all_to_all", 0.7)],
+    ],
+)
+@pytest.mark.parametrize("wanted", [1, 2, 3, 9])
+def test_a_seen_matrix_tells_what_other_numbers_of_replicas_send(dimensions, wanted):
+    mesh = tuple(Dimension(*each) for each in dimensions)
+    replicas = mesh[replicas_at(mesh)].size
+    truth = matrix_of(with_fewer_replicas(mesh, wanted / replicas))
+    found = with_replicas(matrix_of(mesh), servers_in(mesh) // replicas, wanted)
+    assert found.servers == truth.servers
+    assert found.overlap(truth) == pytest.approx(truth.overlap(truth), abs=0.1)
+
+
+def test_a_matrix_without_replicas_tells_nothing():
+    assert with_replicas(matrix_of((Dimension(8, "all_to_all", 1.0),)), 1, 4) is None
