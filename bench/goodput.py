@@ -8,13 +8,13 @@ from pathlib import Path
 from statistics import median
 
 from bench.runs import (
+    adjusted_workload,
     losses_text,
     median_losses,
     middle_and_range,
     parser,
     run_all,
     within,
-    workload_for,
 )
 from hocket.cli.output import print_table
 from hocket.sim import SimulatedPolicy
@@ -60,7 +60,9 @@ def row(runs: list[Summary], best_fit: list[Summary]) -> list[str]:
 def main() -> None:
     options = parser(__doc__, WORKLOADS, 5, POLICIES).parse_args()
     stops = not options.no_stops
-    workloads = (workload_for(each, 0) for name in options.workloads for each in within(name))
+    workloads = (
+        adjusted_workload(options, each, 0) for name in options.workloads for each in within(name)
+    )
     settings = [s for w in workloads for s in settings_for(w if stops else w.without_stops())]
     table = run_all(options, dict.fromkeys([*options.policies, *settings]))
 

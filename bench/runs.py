@@ -13,6 +13,7 @@ from typing import NamedTuple, get_args
 from bench.tiny import add_tiny
 from hocket.sim import DEFAULT_STRIDE, SimulatedPolicy
 from hocket.sim.generator import generate
+from hocket.sim.habits import with_levers
 from hocket.sim.presets import PRESETS, VARIED
 from hocket.sim.simulation import Summary, simulate
 from hocket.sim.sites import random_site
@@ -48,6 +49,7 @@ def add_run_options(options: argparse.ArgumentParser, seeds: int) -> None:
     options.add_argument("--stride", type=int, default=DEFAULT_STRIDE)
     options.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
     options.add_argument("--checkpoint-s", type=float, help="every job's time to save, and to load")
+    options.add_argument("--levers", action="store_true", help="add flows, ranges and early stops")
 
 
 def seeds_of(options: argparse.Namespace) -> range:
@@ -59,6 +61,12 @@ def workload_for(name: str, seed: int) -> Workload:
     if drawn := re.fullmatch(r"random-(\d+)", name):
         return random_site(int(drawn[1]))
     return generate(PRESETS[name], seed) if name in PRESETS else load_workload(Path(name))
+
+
+def adjusted_workload(options: argparse.Namespace, name: str, seed: int) -> Workload:
+    workload, seconds = workload_for(name, seed), options.checkpoint_s
+    workload = with_levers(workload) if options.levers else workload
+    return workload if seconds is None else workload.with_checkpoint_s(seconds)
 
 
 def within(name: str) -> list[str]:
@@ -104,7 +112,5 @@ def losses_text(summaries: Sequence[Summary]) -> str:
 
 
 def _summarise(options: argparse.Namespace, run: Run) -> Summary:
-    workload, stops = workload_for(run.workload, run.seed), not options.no_stops
-    if options.checkpoint_s is not None:
-        workload = workload.with_checkpoint_s(options.checkpoint_s)
+    workload, stops = adjusted_workload(options, run.workload, run.seed), not options.no_stops
     return simulate(workload, run.policy, seed=run.seed, stride=options.stride, stops=stops).summary

@@ -17,16 +17,15 @@ import msgspec
 from msgspec.structs import replace
 
 from bench import suites
-from bench.runs import add_run_options, losses_text, seeds_of, within, workload_for
+from bench.runs import add_run_options, adjusted_workload, losses_text, seeds_of, within
 from bench.tiny import add_tiny
 from hocket.cli.output import note, print_table
 from hocket.sim import SimulatedPolicy
 from hocket.sim.comparison import Standing
 from hocket.sim.limit import goodput_limit, loss_won_back
-from hocket.sim.policies import settings_for, tuned_slurm
+from hocket.sim.policies import as_run_by, settings_for, tuned_slurm
 from hocket.sim.simulation import Summary, simulate
 from hocket.sim.sites import HELD_OUT_SEED
-from hocket.sim.workload import Workload
 
 RANDOM_SITES = 24
 NEW_LEADER_S = 6 * 3600.0
@@ -75,9 +74,11 @@ class Site(NamedTuple):
 
 
 def run_once(options: argparse.Namespace, name: str, mode: Mode, seed: int) -> Summary:
-    workload, kept = _workload(options, name, seed), None
+    workload, kept = adjusted_workload(options, name, seed), None
     if options.keep and not mode.policy.startswith("hocket"):
-        run = msgspec.msgpack.encode([workload, mode.policy, seed, options.stride])
+        run = msgspec.msgpack.encode(
+            [as_run_by(mode.policy, workload), mode.policy, seed, options.stride]
+        )
         kept = options.keep / f"{hashlib.sha256(run).hexdigest()}.json"
         if kept.exists():
             return msgspec.json.decode(kept.read_bytes(), type=Summary)
@@ -98,12 +99,9 @@ def run_once(options: argparse.Namespace, name: str, mode: Mode, seed: int) -> S
 
 
 def limit_of(options: argparse.Namespace, name: str) -> float:
-    return median(goodput_limit(_workload(options, name, seed)) for seed in seeds_of(options))
-
-
-def _workload(options: argparse.Namespace, name: str, seed: int) -> Workload:
-    workload, seconds = workload_for(name, seed), options.checkpoint_s
-    return workload if seconds is None else workload.with_checkpoint_s(seconds)
+    return median(
+        goodput_limit(adjusted_workload(options, name, seed)) for seed in seeds_of(options)
+    )
 
 
 def run_sites(options: argparse.Namespace, names: list[str], pool: Executor) -> list[Site]:
@@ -112,7 +110,7 @@ def run_sites(options: argparse.Namespace, names: list[str], pool: Executor) -> 
     runs: dict[str, dict[Mode, list[Future[Summary]]]] = {name: {} for name in names}
     limits = {name: pool.submit(limit_of, options, name) for name in names}
     for name in names:
-        for mode in *ours, *map(Mode, settings_for(workload_for(name, 0))):
+        for mode in *ours, *map(Mode, settings_for(adjusted_workload(options, name, 0))):
             runs[name][mode] = [
                 pool.submit(run_once, options, name, mode, seed) for seed in seeds_of(options)
             ]

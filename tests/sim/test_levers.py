@@ -7,6 +7,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.mesh import Dimension
 from hocket.sim.events import Finished, Started, Stopped
 from hocket.sim.generator import generate
+from hocket.sim.habits import with_levers
 from hocket.sim.playback import BadDecision
 from hocket.sim.policies import settings_for
 from hocket.sim.presets import PRESETS
@@ -99,9 +100,7 @@ def test_slurm_is_tuned_over_the_levers_that_a_workload_has():
 
 @pytest.mark.parametrize("policy", ["hocket", "tidy+ranges"])
 def test_a_run_with_ranges_scores_the_same_from_its_log(policy):
-    workload = generate(PRESETS["tiny"], 3)
-    jobs = tuple(replace(job, min_accelerators=-(-job.accelerators // 2)) for job in workload.jobs)
-    workload = replace(workload, jobs=jobs, cluster=replace(workload.cluster, early_stop=True))
+    workload = with_levers(generate(PRESETS["tiny"], 3))
     result = simulate(workload, policy, stride=1, new_leader_s=3600)
     assert any(each.scale < 1 for attempts in result.playback.attempts for each in attempts)
     replayed = replay(workload, result.playback.events)

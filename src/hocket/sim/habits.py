@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.job import Pattern
 from hocket.sim.layouts import Layout
-from hocket.sim.workload import JobSpec
+from hocket.sim.workload import JobSpec, Workload
 
 T = TypeVar("T")
 
@@ -24,6 +24,7 @@ POPULAR_MODELS = 12
 ONE_OFF_SHARE = 0.2  # of jobs: their recipe is never seen again, though their traffic may be
 MISLEADING_SHARE = 0.05  # of jobs: they have the recipe of some unrelated job
 SAVE_S, SAVE_S_PER_DOUBLING, LOAD_OVER_SAVE = 30, 10, 3
+MOST_FLOWS = 16
 
 
 class Traffic(NamedTuple):
@@ -77,6 +78,19 @@ def with_checkpoints(
         return replace(job, save_s=save_s, load_s=load_s)
 
     return [stoppable(job) if random.random() < share else job for job in jobs]
+
+
+def with_levers(workload: Workload) -> Workload:
+    """Early stops, more flows where they are hashed, and a third of the recipes can be halved."""
+
+    def ranged(job: JobSpec) -> JobSpec:
+        is_drawn = zlib.crc32((job.recipe or job.name).encode()) % 3 == 0
+        return replace(job, min_accelerators=-(-job.accelerators // 2)) if is_drawn else job
+
+    cluster = replace(workload.cluster, early_stop=True)
+    if cluster.routing in ("hashed", "probed"):
+        cluster = replace(cluster, most_flows_per_pair=max(MOST_FLOWS, cluster.flow_counts[-1]))
+    return replace(workload, cluster=cluster, jobs=tuple(map(ranged, workload.jobs)))
 
 
 def _recipe(job: JobSpec, random: Random) -> str:
