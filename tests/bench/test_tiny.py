@@ -19,6 +19,7 @@ SLOW = {
     "ecmp",
     "failures",
     "faults",
+    "flows",
     "framework_scripts",
     "hangs",
     "history",
@@ -39,6 +40,7 @@ IN_NAMESPACES = {
     "fabric",
     "failures",
     "faults",
+    "flows",
     "hangs",
     "lab",
     "mesh",
@@ -49,6 +51,7 @@ IN_NAMESPACES = {
 }
 PACKAGES = {
     "framework_scripts": ["lightning", "transformers"],
+    "flows": ["torch"],
     "mesh": ["torch"],
     "pods": ["torch"],
     "torch": ["torch"],

@@ -68,6 +68,7 @@ CHANGES: dict[routes.Route[Any, Any], api.Input] = {
     routes.FAIR_SHARE: sharing.FairShareSettings(True),
     routes.STOPS: api.StopSettings(),
     routes.MAX_DELAY: api.MaxDelay(0),
+    routes.MAX_FLOWS: api.MaxFlows(1),
 }
 SANE: dict[routes.Route[Any, Any], api.Input] = {  # so that no extreme ends the run's jobs for good
     routes.STOPS: api.StopSettings(True, 0.0, 3600.0, 3600.0),

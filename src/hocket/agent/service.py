@@ -34,7 +34,7 @@ from hocket.agent.executor.runner import ProcessRunner
 from hocket.agent.executor.shim_code import shim_code
 from hocket.agent.executor.use_meter import UseMeter
 from hocket.agent.network.namespace import Namespace
-from hocket.agent.network.own_address import own_ipv4
+from hocket.agent.network.own_address import own_interfaces, own_ipv4
 from hocket.agent.network.rdma import uncounted_ports
 from hocket.agent.network.runner import NetworkRunner
 from hocket.agent.shim.cgroups import Cgroup, folder_of, own_cgroup
@@ -93,6 +93,7 @@ async def serve(settings: AgentSettings) -> None:
         routes = Routes(settings.route_hook)
         group.create_task(routes.run())
         network = Namespace(settings.enter_network)
+        interfaces = await own_interfaces(network, ipv4 or settings.address)
         processes = ProcessRunner(host, routes, audit_lines.written, group, network.open)
         runner = NetworkRunner(processes, network, settings.server, settings.spine_addresses, group)
         replicas = [(replica.host, replica.agent_port) for replica in site.replicas]
@@ -115,7 +116,9 @@ async def serve(settings: AgentSettings) -> None:
             stalls=Stalls(processes, runner.progress, time.monotonic()),
             steps=processes,
             use=UseMeter(processes, runner.progress, host.devices, use_record),
-            machine=structs.replace(_machine(host), ipv4=ipv4, board=_board()),
+            machine=structs.replace(
+                _machine(host), ipv4=ipv4, interfaces=interfaces, board=_board()
+            ),
             relays=relays,
         )
         noting = group.create_task(_recall_earlier_tasks(host, agent))

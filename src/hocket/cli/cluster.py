@@ -173,6 +173,8 @@ def _summary(view: ClusterView) -> dict[str, object]:
         "Use unknown": view.unread_accelerators
         and words.count(view.unread_accelerators, "held accelerator"),
         "Network": f"{_switches(view)}, {view.routing} routing",
+        "Flows": view.most_flows_per_pair > view.flows_per_pair
+        and f"{view.flows_per_pair} to {view.most_flows_per_pair} between two servers of a job",
         "Policy": f"{view.policy}, with timing {'on' if view.timing else 'off'}",
         "Stops": _stops(view),
         "Max delay": f"{words.duration(view.max_delay_s)}, for the first job in the queue",

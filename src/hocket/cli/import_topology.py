@@ -11,7 +11,7 @@ from hocket.cli.output import note
 from hocket.model.cluster import Routing
 from hocket.model.errors import HocketError
 from hocket.model.topology import MOST_CORES
-from hocket.site.cluster_file import MOST_SPINES, format_cluster
+from hocket.site.cluster_file import MOST_SPINES, format_cluster, with_usual_most_flows
 from hocket.site.files import YAML_SUFFIXES
 from hocket.site.topology_import import kubernetes, slurm
 from hocket.site.topology_import.building import Given, build
@@ -80,6 +80,6 @@ def import_topology(
         hash_known=False,  # a real switch's hash is its own
         early_stop=True,
     )
-    typer.echo(format_cluster(cluster), nl=False)
+    typer.echo(format_cluster(with_usual_most_flows(cluster)), nl=False)
     for each in notes:
         note(each)

@@ -49,6 +49,9 @@ def up(
     flows_per_pair: Annotated[
         int, typer.Option(min=1, max=64, help="Connections from one server of a job to another.")
     ] = 1,
+    most_flows_per_pair: Annotated[
+        int | None, typer.Option(min=1, max=64, help="That the planner may give a job.")
+    ] = None,
     flows_seen: Annotated[
         bool, typer.Option(help="Whether agents see sockets. Without, it is as on RoCE.")
     ] = True,
@@ -79,6 +82,7 @@ def up(
             routing=routing,
             link_gbps=link_mbps / 1000,
             flows_per_pair=flows_per_pair,
+            most_flows_per_pair=most_flows_per_pair or 0,
             flows_seen=flows_seen,
             racks_per_pod=racks_per_pod or 0,
             cores=cores or 0,

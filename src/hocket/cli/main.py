@@ -42,6 +42,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
             "timing",
             "stops",
             "max-delay",
+            "max-flows",
             "quota",
             "fair-share",
             "set-shares",

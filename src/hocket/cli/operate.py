@@ -15,6 +15,7 @@ from hocket.client.errors import OutcomeUnknown, Refused
 from hocket.client.several import for_each
 from hocket.model import api, routes, words
 from hocket.model.errors import HocketError
+from hocket.model.flow_settings import MOST_FLOWS
 from hocket.model.routes import Route, Takes
 
 Servers = Annotated[list[str], Argument(metavar="SERVER", help="Names, numbers, or gpu[01-04].")]
@@ -195,6 +196,16 @@ def max_delay(
     """Bound how long packing may delay the first job in the queue. 0s is plain backfill."""
     with Client.for_site(site) as client:
         tell_of(client.call(routes.MAX_DELAY, api.MaxDelay(delay)), as_json)
+
+
+def max_flows(
+    flows: Annotated[int, Argument(min=1, max=MOST_FLOWS, help="Between two servers of a job.")],
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Bound the flows over which the planner spreads a job. At flows_per_pair it adds none."""
+    with Client.for_site(site) as client:
+        tell_of(client.call(routes.MAX_FLOWS, api.MaxFlows(flows)), as_json)
 
 
 def trust_keys(site: SiteFolder = None, as_json: AsJson = False) -> None:

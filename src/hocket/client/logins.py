@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from hocket.model.batch import TORCHRUN_VARIABLE
 from hocket.model.errors import complain
+from hocket.model.flow_settings import GIVEN_VARIABLE, assigned_in, factor_of, in_file
 from hocket.model.launchers import SEPARATE_VARIABLE, SORTED_VARIABLE, STARTS_VARIABLE
 from hocket.model.spec import JobSpec
 
@@ -54,12 +55,22 @@ def from_here(spec: JobSpec) -> JobSpec:
     if spec.interactive:  # it gets a terminal of its own, whose size these would override
         login = {name: value for name, value in login.items() if name not in ("COLUMNS", "LINES")}
     workdir = "" if spec.workdir == "" else str(Path(spec.workdir or "").absolute())
-    return replace(spec, login_env=login, workdir=workdir, login_digest=_digest(spec, login))
+    spec = replace(spec, login_env=login, workdir=workdir, login_digest=_digest(spec, login))
+    return replace(spec, flow_factor=spec.flow_factor or _own_flow_factor(spec))
+
+
+def _own_flow_factor(spec: JobSpec) -> int:
+    """A variable from the agent would prevail over the user's nccl.conf, so that counts too."""
+    variables = spec.whole_env
+    file = variables.get("NCCL_CONF_FILE") or f"{variables.get('HOME', '')}/.nccl.conf"
+    text = "\n".join([spec.batch.script if spec.batch else "", *spec.command])
+    return factor_of(in_file(Path(file)) | variables | assigned_in(text))
 
 
 def own_variables() -> dict[str, str]:
     """The caller's variables, but for those that are true only of its own process or server."""
-    given = given_by_hocket()
+    flow_settings = assigned_in(os.environ.get(GIVEN_VARIABLE, "")).items()
+    given = given_by_hocket() + [name for name, it in flow_settings if os.environ.get(name) == it]
     return {
         name: value
         for name, value in _as_given().items()

@@ -27,6 +27,7 @@ from hocket.lab.teardown import claim_folder
 from hocket.model import api, routes
 from hocket.model.cluster import Cluster, Routing
 from hocket.model.errors import HocketError
+from hocket.model.flow_settings import INTERFACES
 from hocket.model.planning import Policy
 from hocket.model.relays import RelayAddress
 from hocket.model.topology import Topology, pods_problem
@@ -51,6 +52,7 @@ def lab_cluster(
     accelerators_per_server: int = 8,
     hash_known: bool = False,
     flows_per_pair: int = 1,
+    most_flows_per_pair: int = 0,
     flows_seen: bool = True,
     racks_per_pod: int = 0,
     cores: int = 0,
@@ -66,6 +68,7 @@ def lab_cluster(
         routing=routing,
         hash_known=hash_known,
         flows_per_pair=flows_per_pair,
+        most_flows_per_pair=most_flows_per_pair,
         flows_seen=flows_seen,
         early_stop=True,
     )
@@ -212,19 +215,18 @@ class Lab:
             network = {"address": self._loopback_address(server)}
         else:
             in_server = self.fabric.enter(f"server{server}")
-            flows = self.cluster.flows_per_pair  # gloo connects once for each interface it is given
-            gloo = f"GLOO_SOCKET_IFNAME={','.join([wiring.SERVER_INTERFACE] * flows)}"
             network = {
                 "address": wiring.address(server),
-                "launcher": shlex.join(
-                    [*self.fabric.launcher(server), "env", gloo, f"{wiring.FLOWS_VARIABLE}={flows}"]
-                ),
+                "launcher": shlex.join(self.fabric.launcher(server)),
                 "enter-network": shlex.join(in_server),
                 "route-hook": shlex.join(self.fabric.route_hook(server)),
             }
         node = self._node(f"server{server}", "agent", server=server, **network)
         node.command += ["--single-user", "--no-cgroups", f"--runtime={node.runtime}"]
         node.environment |= {power.SERVER_VARIABLE: str(server), LAB_VARIABLE: "1"}
+        if self.fabric:
+            interfaces = [wiring.SERVER_INTERFACE] * self.cluster.flows_per_pair
+            node.environment[INTERFACES] = ",".join(interfaces)
         return node
 
     def _missing(self, client: Client, with_agents: bool) -> str | None:

@@ -27,7 +27,6 @@ from hocket.model.cluster import Cluster
 from hocket.model.topology import DOWN, UP, flow_hash
 
 SERVER_INTERFACE = "fabric0"
-FLOWS_VARIABLE = "HOCKET_FLOWS_PER_PAIR"  # tells emulated jobs how many connections to open
 # Only sockets with this type of service have their tiny packets skip the queue. On a connection
 # that sends both ways, as gloo's do, TCP drops data that its own acknowledgements have overtaken.
 PROMPT_TOS = 0x10

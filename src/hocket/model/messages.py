@@ -121,6 +121,14 @@ class SaveAdvice(Struct, frozen=True, array_like=True, gc=False):
     fault_every_s: int
 
 
+class Spread(Struct, frozen=True, array_like=True, gc=False):
+    """The flows between two of an attempt's servers."""
+
+    flows: int = 1
+    factor: int = 1  # to give its library; see `flow_settings`
+    interfaces: str = ""  # this server's, if all have some: Gloo hangs unless the counts agree
+
+
 class Launch(Struct, frozen=True, gc=False):
     """One task of one attempt. The agent itself enforces the spec's time limit."""
 
@@ -152,6 +160,7 @@ class Launch(Struct, frozen=True, gc=False):
     core_switches: int = 0  # as `spines`
     withdrawn: int = 0  # earlier attempts that never ran
     advice: SaveAdvice | None = None  # if it is stoppable
+    spread: Spread = Spread()
     unless_begun: bool = False  # with `stop`: a task that has begun runs on
     detours: tuple[Link, ...] = ()  # bad cables, which none of its flows should cross
     false_starts: int = 0  # attempts in a row that hung before they looped

@@ -128,6 +128,7 @@ class Machine(Struct, frozen=True, omit_defaults=True, gc=False):
     uncounted_ports: Line = ""  # the RDMA ports whose bytes sent cannot be read
     ipv4: Annotated[str, Meta(max_length=15)] = ""  # of the name that it goes by, if it is known
     board: Annotated[str, Meta(max_length=16)] = ""  # a hash of its firmware's UUID, likewise
+    interfaces: Annotated[str, Meta(max_length=1024)] = ""  # as Gloo should name them, likewise
 
 
 UNMEASURED = Machine()

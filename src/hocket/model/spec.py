@@ -15,6 +15,7 @@ from hocket.model.batch import Batch, WarningSignal
 from hocket.model.containers import FOLDER, MOUNTS, ContainerOptions
 from hocket.model.dependencies import parse_dependencies
 from hocket.model.errors import HocketError
+from hocket.model.flow_settings import MOST_FLOWS
 from hocket.model.job import Pattern, Profile
 from hocket.model.launchers import find_launchers
 from hocket.model.mesh import Mesh, mesh_of
@@ -148,6 +149,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     login_env: Annotated[dict[Variable, LongText], Meta(max_length=MOST_VARIABLES)] | None = None
     pass_env: Annotated[tuple[Variable, ...], Meta(max_length=512)] = ()  # of those, asked by name
     login_digest: Line = ""  # set by the client; stands for `login_env` when a key is sent again
+    flow_factor: Annotated[int, Meta(ge=0, le=MOST_FLOWS)] = 0  # by its own settings, if it has any
     sorted_ranks: bool = False  # it numbers its servers by name, so Hocket plans for that order
     segment: Count = 1  # each run of this many servers, in rank order, must lie in one rack
     min_accelerators: Count | None = None  # it may start with so few; see `size_range`

@@ -12,7 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.batch import Batch
-from hocket.model.messages import Exit, Launch
+from hocket.model.messages import Exit, Launch, Spread
 from hocket.model.resources import ServerSize
 from hocket.model.spec import JobSpec, Window
 from hocket.site.config import Site
@@ -368,3 +368,11 @@ def test_what_a_container_uses_is_seen(server, scheduler):
     script = "dd if=/dev/urandom of=/dev/null bs=200M iflag=fullblock"
     scheduler.desire(server.job("1", script))
     eventually(lambda: any(it.use.memory_mib >= 200 and it.use.millicores for it in scheduler.uses))
+
+
+@either_runtime
+def test_a_container_gets_the_number_of_flows(server, scheduler):
+    script = "echo $NCCL_IB_QPS_PER_CONNECTION $GLOO_SOCKET_IFNAME $HOCKET_FLOWS_PER_PAIR"
+    scheduler.desire(server.job("1", script, spread=Spread(16, 2, "lo")))
+    assert scheduler.exit_of("1").is_success, scheduler.log("1")
+    assert scheduler.log("1") == "2 lo,lo 16\n"

@@ -23,7 +23,7 @@ from hocket.gate.sent_counter import SentCounter
 from hocket.lab.emulated import gates
 from hocket.lab.emulated.collective import Collective, ExchangeError, Flow, Gang
 from hocket.lab.emulated.record import Exited, Looped, Recorder, Started
-from hocket.lab.wiring import FLOWS_VARIABLE
+from hocket.model.flow_settings import FLOWS_VARIABLE
 from hocket.model.job import DEFAULT_JITTER, Pattern, Profile
 from hocket.model.mesh import Dimension, Mesh, edges, mesh_of, servers_in
 

@@ -107,6 +107,8 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
         stops=ledger.stops,
         min_run_s=ledger.cluster.min_run_s,
         early_stop=ledger.cluster.spared_s(True) < ledger.cluster.min_run_s,
+        flows_per_pair=ledger.cluster.flows_per_pair,
+        most_flows_per_pair=ledger.cluster.flow_counts[-1],
         max_delay_s=ledger.cluster.max_delay_s,
         restored_s=ledger.restored_s,
         unheard_server=replica.state.unheard_server() or "",

@@ -295,6 +295,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
     track = replica.telemetry.tracks.get(job.id)
     size = resources.smallest(replica.state, replica.state.ledger.cluster.pool(job.spec.pool))
     slots = min(job.accelerators, size.slots)
+    own_flows = job.spec.flow_factor * replica.state.ledger.cluster.flows_per_pair
     return api.JobDetail(
         **asdict(with_use(replica.uses, summary(replica.state, job, with_nodes=True))),
         spec=job.spec.as_shown(),
@@ -318,6 +319,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         outages=job.latest.outages.count,
         outage_s=job.latest.outages.total_s(replica.state.ledger.uptime_s),
         latest_outages=tuple(_outage(replica.state, each) for each in job.latest.outages.latest),
+        flows_per_pair=own_flows or job.placement.flows,
         save_every_s=job.latest.advice.every_s if job.latest.advice else 0,
         save_stall_s=job.latest.save_stall_s,
         failed_save=replica.state.ledger.failed_save(job),

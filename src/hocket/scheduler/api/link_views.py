@@ -97,7 +97,11 @@ class LinkLoads:
             key = job.id, job.version, outflows
             mesh = with_fewer_replicas(job.mesh(cluster), job.scale)
             shares = self._shares[key] = known.get(key) or seen_link_shares(
-                cluster, job.placement.servers, mesh, job.plan.pins, outflows
+                replace(cluster, flows_per_pair=job.placement.flows or cluster.flows_per_pair),
+                job.placement.servers,
+                mesh,
+                job.plan.pins,
+                outflows,
             )
             for number, share in shares.items():
                 loads[number].append(Load(job, share * job.profile.gbps if job.profile else 0.0))

@@ -322,7 +322,14 @@ def _place(why: Why) -> str:
         crossed, paths = "the spines and the core", "paths"
     pairs = words.count(len(job.plan.pins), "pair")
     pinned = f" Hocket chose the {paths} for {pairs} of its servers." if job.plan.pins else ""
-    return f"{opening}. These are in {where}, so its bursts cross {crossed}.{pinned}"
+    return f"{opening}. These are in {where}, so its bursts cross {crossed}.{_flows(job)}{pinned}"
+
+
+def _flows(job: JobDetail) -> str:
+    flows = f"{words.count(job.flows_per_pair, 'flow')} between two servers"
+    if job.spec and job.spec.flow_factor:
+        return f" Its own settings give it {flows}."
+    return f" Hocket gave it {flows}, to load the links evenly." if job.flows_per_pair else ""
 
 
 def _network(why: Why, cluster: Circumstances) -> Iterator[str]:

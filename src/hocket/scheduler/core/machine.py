@@ -120,6 +120,7 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.SetMembers: operations.set_members,
     commands.SwitchTiming: operations.switch_timing,
     commands.SetStops: operations.set_stops,
+    commands.SetMaxFlows: operations.set_max_flows,
     commands.SetMaxDelay: operations.set_max_delay,
     commands.SetFairShare: operations.set_fair_share,
     commands.SetShares: operations.set_shares,

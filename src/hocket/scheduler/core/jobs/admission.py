@@ -117,6 +117,7 @@ def duplicate(job: Job, command: Submit) -> Acknowledgement:
     first, spec = job.submitted_spec.without_secrets(), command.spec.without_secrets()
     if command.shared and scripts.name_in(first) != scripts.name_in(spec):
         first, _ = scripts.split(job.user, first)
+    spec = replace(spec, flow_factor=first.flow_factor)  # which may come of the environment
     if spec not in (first, replace(first, tenant=DEFAULT_TENANT)):
         raise Refused("conflict", f"the key {job.key} already made job {job.id}, which differs")
     return Acknowledgement(job.id, duplicate=True, spare_slots=job.spare_slots)

@@ -246,6 +246,16 @@ def set_max_delay(state: State, command: commands.SetMaxDelay) -> Done:
     )
 
 
+def set_max_flows(state: State, command: commands.SetMaxFlows) -> Done:
+    ledger, most = state.ledger, command.most_flows_per_pair
+    if most < (usual := ledger.cluster.flows_per_pair):
+        raise Refused("malformed", f"it must be at least the site's flows_per_pair, {usual}")
+    if most != ledger.cluster.flow_counts[-1]:
+        ledger.cluster = replace(ledger.cluster, most_flows_per_pair=most)
+        ledger.generation += 1
+    return Done(f"Jobs that start from now on get at most {words.count(most, 'flow')} a pair.")
+
+
 def hand_over(state: State, command: commands.HandOver) -> Done:
     if command.to != state.ledger.leader:
         state.ledger.successor = command.to

@@ -131,6 +131,7 @@ def _launch(state: State, task: Task) -> Launch:
         awaits_peers=standby.processes_must_wait(job, task.node_rank),
         advice=attempt.advice,
         limit_version=attempt.limit_version,
+        spread=job.spread(cluster, state.servers[row.server].machine.interfaces),
         size=ServerSize.of(cluster.pool(spec.pool)),
     )
 

@@ -180,6 +180,10 @@ class SetStops(_Command, frozen=True):
     settings: StopSettings
 
 
+class SetMaxFlows(_Command, frozen=True):
+    most_flows_per_pair: int
+
+
 class SetMaxDelay(_Command, frozen=True):
     max_delay_s: float
 
@@ -471,6 +475,7 @@ Command = (
     | SwitchTiming
     | SetStops
     | SetMaxDelay
+    | SetMaxFlows
     | Decided
     | AbortGang
     | RestartHung

@@ -16,7 +16,7 @@ from hocket.model.dependencies import Dependency
 from hocket.model.job import Profile, Request
 from hocket.model.job_control import JobUpdate
 from hocket.model.mesh import Mesh
-from hocket.model.messages import RELEASED_ATTEMPTS
+from hocket.model.messages import RELEASED_ATTEMPTS, Spread
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Standing
 from hocket.model.spec import LONGEST_LIMIT_S, JobSpec
@@ -307,6 +307,14 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         except ValueError:
             return ()
 
+    def spread(self, cluster: Cluster, interfaces: str) -> Spread:
+        """For the task of its latest attempt on a server with these interfaces."""
+        usual = cluster.flows_per_pair
+        if self.spec.flow_factor or not self.placement.flows:
+            return Spread(usual * max(1, self.spec.flow_factor))
+        flows = self.placement.flows
+        return Spread(flows, -(-flows // usual), interfaces * self.latest.has_interfaces)
+
     def killed_s(self, start_s: float) -> float:
         """When the agents will have killed its present attempt, if that started then."""
         return self.request.at_size(self.accelerators).killed_s(start_s)
@@ -345,4 +353,5 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             may_run_again=not spec.accelerators and self.may_run_again,
             reservation=spec.reservation,
             has_restarts=spec.restarts > 0,
+            flow_factor=spec.flow_factor,
         )

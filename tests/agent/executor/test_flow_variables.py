@@ -1,0 +1,133 @@
+"""How the planner's number of flows reaches a job's library, and when a user's own prevails."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.agent.executor import flow_variables as module
+from hocket.agent.executor.flow_variables import flow_variables
+from hocket.agent.network.namespace import Namespace
+from hocket.agent.network.own_address import own_interfaces
+from hocket.client.logins import from_here
+from hocket.model.batch import Batch
+from hocket.model.cluster import Cluster
+from hocket.model.flow_settings import INTERFACES, QUEUE_PAIRS, SETTINGS, SOCKETS, THREADS
+from hocket.model.messages import Spread, Status
+from hocket.model.plan import Placement, Plan
+from hocket.model.planning import Start
+from hocket.model.resources import Machine
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.core.state import commands
+from hocket.site.cluster_file import format_cluster, load_cluster, load_one_pool
+from tests.scheduler.core.driver import WHOLE, Driver
+
+SITE = replace(Cluster.regular(2, 1, spines=2, flows_per_pair=2), most_flows_per_pair=16)
+
+
+@pytest.fixture(autouse=True)
+def no_settings(monkeypatch, tmp_path):
+    monkeypatch.setattr(module, "SITE_FILE", tmp_path / "nccl.conf")
+    monkeypatch.setenv("HOME", str(tmp_path))
+    for name in (*SETTINGS, "NCCL_CONF_FILE"):
+        monkeypatch.delenv(name, raising=False)
+
+
+def started(flows, interfaces=("eth0", "ens1"), own=0):
+    site = Driver(SITE)
+    for server, name in enumerate(interfaces):
+        status = Status("again", "boot", f"host{server}", 9000, machine=Machine(interfaces=name))
+        site.do(commands.Reported(server, 0, status))
+    job = site.submit(JobSpec(("train",), 16, flow_factor=own))
+    site.decide(Start(job, Placement((0, 1), WHOLE, flows), Plan(), None))
+    return site
+
+
+def spreads(site):
+    return [launch.spread for server in (0, 1) for launch in desired(site.state, server).launches]
+
+
+def test_each_server_is_told_the_factor_and_its_own_interface():
+    assert spreads(started(8)) == [Spread(8, 4, "eth0"), Spread(8, 4, "ens1")]
+
+
+def test_gloo_is_left_alone_everywhere_if_one_server_has_no_interface():
+    assert spreads(started(8, ("eth0", ""))) == [Spread(8, 4)] * 2
+    assert INTERFACES not in flow_variables(Spread(8, 4), 16)
+
+
+def test_a_job_with_settings_of_its_own_is_given_none():
+    (spread,) = set(spreads(started(8, own=4)))
+    assert flow_variables(spread, 16) == {}
+
+
+@pytest.mark.parametrize("flows", [1, 17])
+def test_a_start_outside_the_site_s_bounds_is_refused(flows):
+    assert spreads(started(flows)) == []
+
+
+def test_a_new_bound_leaves_running_jobs_as_they_are():
+    site = started(8)
+    assert site.refusal(commands.SetMaxFlows(1)) == "malformed"
+    site.do(commands.SetMaxFlows(2))
+    assert list(site.state.ledger.cluster.flow_counts) == [2]
+    assert spreads(site)[0].flows == 8
+
+
+def test_the_site_s_own_settings_are_multiplied(monkeypatch):
+    module.SITE_FILE.write_text(f"#{THREADS}=9\r\n{QUEUE_PAIRS}=2\r\n")
+    monkeypatch.setenv(THREADS, "3")
+    given = flow_variables(Spread(4, 4, "a,b"), 16)
+    assert (given[QUEUE_PAIRS], given[THREADS]) == ("8", "12")
+    assert given[INTERFACES] == "a,b,a,b,a,b,a,b"
+
+
+def test_no_library_is_given_more_than_it_can_take():
+    given = flow_variables(Spread(64, 64, "eth0"), 64)
+    assert (given[THREADS], given[SOCKETS]) == ("16", "4")
+    assert given[INTERFACES] == "eth0,eth0,eth0,eth0"
+    assert INTERFACES not in flow_variables(Spread(64, 64, "eth0"), 1024)
+
+
+@pytest.mark.parametrize(
+    ("fields", "factor"),
+    [
+        ({}, 0),
+        ({"env": {QUEUE_PAIRS: "4"}}, 4),
+        ({"login_env": {THREADS: "2", SOCKETS: "3"}}, 6),
+        ({"env": {INTERFACES: "eth0"}}, 0),
+        ({"env": {INTERFACES: "eth0,eth1"}}, 2),
+        ({"env": {QUEUE_PAIRS: "9" * 5000}}, 1),
+        ({"batch": Batch(f'export {QUEUE_PAIRS}="2" # was {QUEUE_PAIRS}=8')}, 2),
+        ({"batch": Batch(f"export {QUEUE_PAIRS}=$N")}, 1),
+    ],
+)
+def test_a_user_s_own_setting_is_found(fields, factor):
+    assert from_here(JobSpec(("train",), **fields)).flow_factor == factor
+
+
+def test_a_user_s_file_for_nccl_counts(tmp_path):
+    (tmp_path / ".nccl.conf").write_text(f"{QUEUE_PAIRS}=3\n")
+    assert from_here(JobSpec(("train",))).flow_factor == 3
+
+
+def test_a_job_passes_on_only_the_settings_that_it_has_changed(monkeypatch):
+    for name, value in flow_variables(Spread(4, 4, "eth0"), 16).items():
+        monkeypatch.setenv(name, value)
+    assert from_here(JobSpec(("train",))).whole_env.keys().isdisjoint(SETTINGS)
+    monkeypatch.setenv(QUEUE_PAIRS, "2")
+    assert from_here(JobSpec(("train",))).flow_factor == 2
+
+
+@pytest.mark.parametrize(("address", "name"), [("127.0.0.1", "lo"), ("127.0.0.2", "")])
+def test_an_interface_is_named_only_if_gloo_would_take_the_agent_s_address(address, name):
+    assert asyncio.run(own_interfaces(Namespace(), address)) == name
+
+
+def test_only_a_live_site_has_more_flows_by_default(tmp_path):
+    file = tmp_path / "cluster.toml"
+    file.write_text("[cluster]\nracks = 2\nservers_per_rack = 2\nspines = 2\nlink_gbps = 100\n")
+    assert load_cluster(file).flow_counts == range(1, 5)
+    file.write_text(format_cluster(load_one_pool(file)))
+    assert load_cluster(file).flow_counts == range(1, 2)
