@@ -15,6 +15,8 @@ from collections import defaultdict
 from importlib.util import find_spec
 from statistics import fmean, median
 
+from msgspec.structs import replace
+
 from bench.lab import Figures, open_lab, print_parts
 from bench.mesh.jobs import LINK_GBPS, TRAIN, WARM_UP_STEPS, submit
 from bench.tiny import add_tiny
@@ -44,6 +46,7 @@ def step_ms(client: Client, job: str, steps: int) -> float:
 
 def gain(starts: int, steps: int) -> Figures:
     cluster = lab_cluster(2, 1, spines=SPINES, link_gbps=LINK_GBPS, accelerators_per_server=1)
+    cluster = replace(cluster, server_gbps=SPINES * LINK_GBPS)
     runs: dict[str, list[float]] = defaultdict(list)
     with open_lab(cluster, "hocket") as lab, lab.client() as client:
         assert lab.fabric
