@@ -34,6 +34,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [a-record-for-each-attempt](a-record-for-each-attempt.md) | An attempt has a row for each task, and its outcome is one function of them. |
 | [old-formats](old-formats.md) | All that opens a released format lives in one folder. |
 | [a-year-of-history](a-year-of-history.md) | Finished jobs move to SQLite, and a hash chain tells which disks hold them. |
+| [jobs-without-gpus](jobs-without-gpus.md) | Trainings are placed as if there were no CPU jobs, which get what no training holds. |
 | [what-a-job-uses](what-a-job-uses.md) | Agents decide which accelerators are unused, and a job is named only on evidence. |
 | [hearing-of-finished-jobs](hearing-of-finished-jobs.md) | The log holds only how far through the history the site's command has got. |
 | [porters](porters.md) | TLS is ended in processes beside the replica. |
