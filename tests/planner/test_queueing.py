@@ -68,6 +68,40 @@ def test_a_stream_of_small_jobs_overtakes_a_large_one_but_cannot_starve_it() -> 
     assert overtakers > 2
 
 
+def overdue_behind_a_job_with_no_limit() -> Driver:
+    driver = Driver(one_spine(1, 7))
+    driver.adopt("old", range(4), None)
+    driver.tell(JobQueued(Request("first", 32, priority=1)))
+    driver.tell(after_s=driver.cluster.max_delay_s)
+    return driver
+
+
+def test_an_overdue_job_leaves_over_the_idle_servers_that_it_will_not_need() -> None:
+    driver = overdue_behind_a_job_with_no_limit()
+    driver.tell(JobQueued(Request("later", 24, driver.now_s, priority=1)))
+    assert "later" in driver.placements
+    assert [decision.job for decision in driver.end("old")] == ["first"]
+
+
+@pytest.mark.parametrize(("priority", "after_s"), [(0, 0.0), (1, 100 * HOUR_S)])
+def test_it_leaves_none_to_a_lower_priority_or_a_much_later_job(priority, after_s) -> None:
+    driver = overdue_behind_a_job_with_no_limit()
+    later = Request("later", 8, driver.now_s + after_s, priority=priority)
+    assert driver.tell(JobQueued(later), after_s=after_s) == []
+
+
+def test_servers_that_the_head_leaves_over_go_to_the_strongest_claim() -> None:
+    driver = Driver(one_spine(1, 40))
+    driver.adopt("old", range(30), None, limit_s=200 * HOUR_S)
+    driver.tell(JobQueued(Request("first", 240)))
+    driver.tell(
+        JobQueued(Request("small", 16, HOUR_S)),
+        JobQueued(Request("larger", 72, 20 * HOUR_S)),
+        after_s=20 * HOUR_S,
+    )
+    assert set(driver.placements) == {"old", "small"}
+
+
 def waiting_for_a_better_hole() -> Driver:
     driver = Driver(one_spine(2, 3))
     driver.adopt("stranger", (0, 3), loop(1300, 0.6), limit_s=90 * HOUR_S)

@@ -95,6 +95,25 @@ def test_a_smaller_job_gives_way_if_idle_servers_would_cost_more_than_its_stop()
     assert save(driver, "single") == ["larger"]
 
 
+def test_a_new_job_stops_nobody_while_older_work_waits() -> None:
+    driver = full()
+    driver.end("fixed", after_s=12 * HOUR_S)
+    older = Request("older", 32, driver.now_s - 60)
+    driver.tell(JobQueued(older), JobQueued(Request("larger", 16, driver.now_s)))
+    assert [each.job for each in driver.standings if each.held_s] == ["larger"]
+    assert driver.stops == []
+
+
+def test_many_small_jobs_are_not_made_to_wait_in_place_of_one() -> None:
+    driver = Driver(one_spine(1, 32))
+    run(driver, Request("fixed", 128), range(16))
+    for server in range(16, 32):
+        run(driver, Request(f"small{server}", 8, stoppable=True), (server,))
+    large = Request("large", 128, 99 * HOUR_S, time_limit_s=99 * HOUR_S)
+    driver.tell(JobQueued(large), after_s=99 * HOUR_S)
+    assert driver.stops == []
+
+
 def test_a_smaller_job_that_will_soon_have_left_is_not_stopped() -> None:
     driver = Driver(one_spine(1, 2))
     run(driver, Request("single", 8, time_limit_s=HOUR_S + 120, stoppable=True), (0,))

@@ -172,7 +172,18 @@ def test_a_planted_bug_is_caught(
 
 
 def test_a_start_that_takes_the_first_jobs_quota_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:
-    """In this stream the first job loses its place for a reason that would excuse it."""
+    """The start itself is caught, since the first job may lose its place with a good excuse."""
     let_later_jobs_take_the_quota(monkeypatch)
+    monkeypatch.setattr(Referee, "judge", excusing_a_lost_place(Referee.judge))
     with pytest.raises(AssertionError, match="P14: its quota was taken"):
-        Adversary(Random(107), max_delay_s=0.0).play()
+        for seed in range(107, 200):
+            Adversary(Random(seed), max_delay_s=0.0).play()
+
+
+def excusing_a_lost_place(judge: Callable[[Referee], None]) -> Callable[[Referee], None]:
+    def excusing(referee: Referee) -> None:
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Referee, "_must_yield", lambda *_: True)
+            judge(referee)
+
+    return excusing
