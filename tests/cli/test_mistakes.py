@@ -22,7 +22,7 @@ from tests.cli.shell import Shell
         ("submit", "say what to run"),
         ("submit job.toml", "--file job.toml"),
         ("submit --file job.toml", "job.toml: No such file"),
-        ("submit -n 0 -- true", "accelerators: expected at least 1"),
+        ("submit -n 0 --servers 0 -- true", "servers: expected at least 1"),
         ("squeue -u me", "use `hocket jobs`"),
         ("submit --gpus=2 -- true", "use --accelerators"),
         ("exec 1 ls -l", "put -- before the command"),

@@ -35,6 +35,11 @@ def submit(job: str, **order: Any) -> Call:
     return Call("submit", job, 1.0, 1.1, order=Order(**order), job=job)
 
 
+def cpu_job(key, cores, from_s, to_s):
+    started, *rest = ran(key, from_s, to_s)
+    return [submit(key, cores=cores), replace(started, slots=()), *rest]
+
+
 def ran(job: str, from_s: float, to_s: float, code: int = 0, server: int = 0) -> list[Record]:
     return [Started(job, from_s, job, job, 1, 0, server, (server,), (0,)), Exited(job, to_s, code)]
 
@@ -121,6 +126,9 @@ CASES: list[tuple[str, str, Sequence[Record]]] = [
     ("P16", "", [submit("1", pool="narrow", exclude=(0,)), *ran("1", 2, 5, server=1)]),
     ("P16", "outside its pool", [submit("1"), *ran("1", 2, 5, server=1)]),
     ("P16", "that it excludes", [submit("1", exclude=(0,)), *ran("1", 2, 5)]),
+    ("cores", "", [*cpu_job("1", 2, 2, 5), *cpu_job("2", 2, 3, 4), *cpu_job("3", 4, 6, 7)]),
+    ("cores", "to 6 cores", [*cpu_job("1", 2, 2, 5), *cpu_job("2", 4, 3, 4)]),
+    ("cores", "given a slot", [submit("1", cores=1), *ran("1", 2, 5)]),
     ("shares", "", [*PARENT, ENDING, CHARGED]),
     ("shares", "as off", [replace(CHARGED, on=False)]),
     ("shares", "usage fell", [Charged("default", 9.0, 9.1, 5.0), CHARGED]),

@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from hocket.model.cluster import Cluster
+from hocket.model.messages import Exit
 from hocket.model.planning import Start, Waiting
 from hocket.model.sharing import FairShareSettings
 from hocket.model.spec import JobSpec
@@ -87,6 +88,17 @@ def test_a_job_goes_beside_a_training_rather_than_on_an_idle_server():
     second = site.submit(cpu(64), Conduct(DAY_S))
     site.run(1)
     assert site.state.jobs[second].placement.servers == site.state.jobs[first].placement.servers
+
+
+@pytest.mark.parametrize(("servers", "then"), [(1, (2,)), (2, (2, 3))])
+def test_a_restart_avoids_the_server_where_it_failed_unless_it_needs_it(servers, then):
+    site = CpuSite()
+    job = site.submit(cpu(servers=servers, pool="cpu", restarts=1), Conduct(DAY_S))
+    site.run(1)
+    site.end_task(3, job, Exit("exited", 1))
+    site.run(5)
+    assert site.state.jobs[job].state == "running"
+    assert site.state.jobs[job].placement.servers == then
 
 
 def play(seed, with_cpu_jobs):

@@ -198,10 +198,9 @@ class CpuPool:
             return [request.closed]
         names = hostlist.excluded(request.exclude) if request.exclude else ()
         excluded = {self._by_name[name] for name in names if name in self._by_name}
-        return [
-            excluded.union(self._own[n] for n in request.avoid if n in self._own),
-            request.closed,
-        ]
+        avoided = excluded.union(self._own[n] for n in request.avoid if n in self._own)
+        has_others = self._room.usable_but(avoided | request.closed) >= request.servers
+        return [avoided if has_others else excluded, request.closed]
 
     def _is_shut_out(self, request: Request) -> bool:
         return len(self._servers) - len(request.closed) < request.servers

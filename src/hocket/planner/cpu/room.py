@@ -86,6 +86,9 @@ class Room:
         self._usable[server] = usable
         self._note_release([server // BLOCK])
 
+    def usable_but(self, servers: Collection[int]) -> int:
+        return int(np.count_nonzero(self._usable) - np.count_nonzero(self._usable[list(servers)]))
+
     def resize(self, servers: Sequence[int], cores: int, memory_gib: float) -> None:
         """It empties them too, since what a job holds depends on its server's size."""
         size, at = self._declared.capped(cores, memory_gib), list(servers)
