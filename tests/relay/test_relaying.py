@@ -117,7 +117,7 @@ class Home:
         if self.up.closed:
             self.link.connection_lost(None)
         self.link.data_received(self.up.take())
-        self.relays.tend()
+        self.relays.tend(self.ready)
         self.sessions.sweep()
         self.uplink.data_received(self.down.take())
 
@@ -287,6 +287,15 @@ async def test_an_agent_that_keeps_coming_to_a_replica_is_sent_away_ever_less_of
             home.sessions.open(0, connection)
     assert timeouts.RELAY_CALM_S < times[0] < 2 * timeouts.RELAY_CALM_S
     assert times[2] < 900 <= times[3] < 900 + timeouts.RELAY_CALM_S
+
+
+@in_a_scene
+async def test_a_replica_that_is_just_back_leaves_agents_to_their_relays_for_a_moment(scene):
+    home = scene.homes[1]
+    home.relays.tend(is_ready=False)
+    assert [home.relays.go_first_for(server) for server in (2, 3)] == [True, False]
+    await scene.wait(timeouts.RELAYS_FIRST_S + STEP_S)
+    assert not home.relays.go_first_for(2)
 
 
 def test_a_dead_relays_agents_spread_evenly_over_the_others():

@@ -6,6 +6,7 @@ from hocket.scheduler.transport.connections import AgentConnection
 
 def test_a_replica_that_has_stopped_does_not_go_on_answering_a_late_agent() -> None:
     replica = Mock(ready=True)
+    replica.relays.go_first_for.return_value = False
     connection = AgentConnection(replica, authenticator=Mock())
     connection.close = close = Mock()  # type: ignore[method-assign]
     assert connection.opened(Mock(identity=Mock(role="server")))

@@ -14,6 +14,7 @@ from hocket.scheduler.timeouts import (
     LONGEST_ASTRAY_S,
     RELAY_CALM_S,
     RELAY_LOST_S,
+    RELAYS_FIRST_S,
     STRAYS_EVERY_S,
     now_s,
 )
@@ -44,10 +45,16 @@ class Relays:
         self._calm: set[int] = set()
         self._strays: list[Session] = []
         self._peace_s: dict[int, float] = {}  # by server: how long its next session is left alone
-        self._searched_s = now_s()
+        self._searched_s = self._unready_s = now_s()
 
-    def tend(self) -> None:
+    def go_first_for(self, server: int) -> bool:
+        """After an outage, agents are already waiting at the replicas when their relays open."""
+        return now_s() - self._unready_s < RELAYS_FIRST_S and bool(self._choices_of(server))
+
+    def tend(self, is_ready: bool) -> None:
         """Call it before each greeting."""
+        if not is_ready:
+            self._unready_s = now_s()
         for link in list(self.links.values()):
             link.tend()
         self._peers.relays = tuple(FIRST_RELAY + n for n, it in self.links.items() if it.is_home)
