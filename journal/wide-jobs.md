@@ -154,3 +154,19 @@ Each agent looked up every peer, to tell its job's sockets from others, so a sta
 width. Looking up fewer would miss traffic, and a replica may not see the names that servers do. So each agent looks up its own name
 as it starts, and the list of peers carries the answer. Where that is loopback, as on Debian, it takes the address by which it reaches
 a replica, if that address has its name. Otherwise its peers look it up as before. An address that changes needs the agent restarted.
+
+## The list of peers, once for each proxy
+
+A replica copied the list of peers to its proxies once for each of its agents, which is the square of the width. Both ends of the mux now keep the last 32 large pieces,
+and a repeat is sent as a number. These runs at 17,000 servers were made in this order, with other work on the machine. A second run of the old code was stopped to make room,
+so there are not three of each.
+
+| | load at its end | `wide_start_s` | `wide_restart_s` | `wide_restart_cpu_s` | `replica_mib` |
+| --- | --- | --- | --- | --- | --- |
+| once for each proxy | 40 | 4.31 | 8.33 | 6.40 | 972 |
+| once for each agent | 55 | **133, at the fifth attempt** | **not in 180** | | |
+| through three relays, while 14,000 agents were sent back to them | 33 | 4.13 | **10.57** | 8.18 | 743, and 723 in a relay |
+| once for each proxy | 29 | 4.32 | 8.27 | 6.46 | 951 |
+
+In the failed run agents lost 240,000 connections, most for unanswered pings, and there were three elections. The others had no election and no violation.
+What is left of a restart is flat: applying entries is a fifth of the thread's samples, and no other function is over a tenth.

@@ -41,10 +41,11 @@ class Relays:
         self._sessions = sessions
         self._choices_of = cache(partial(relays_of, relays=addresses))
         self._homeless_s: dict[int, float] = {}  # since when, by holder
-        self._homed_s: dict[int, float] = {}  # since when, by relay
+        self._homed_s: dict[int, float] = {}  # since when, by relay, apart from its moves
+        self._seen_s: dict[int, float] = {}  # when each last had a home
         self._calm: set[int] = set()
         self._strays: list[Session] = []
-        self._peace_s: dict[int, float] = {}  # by server: how long its next session is left alone
+        self._peace_s: dict[int, float] = {}  # by server: how long it is left where it is
         self._searched_s = self._unready_s = now_s()
 
     def go_first_for(self, server: int) -> bool:
@@ -85,7 +86,9 @@ class Relays:
         An agent may be unable to reach it, so each is sent ever less often.
         """
         numbers = range(len(self.addresses))
-        homed = (n for n in numbers if self._peers.home_of(FIRST_RELAY + n) is not None)
+        seen = (n for n in numbers if self._peers.home_of(FIRST_RELAY + n) is not None)
+        self._seen_s |= dict.fromkeys(seen, now_s())
+        homed = (n for n, at_s in self._seen_s.items() if now_s() - at_s < RELAY_LOST_S)
         self._homed_s = {relay: self._homed_s.get(relay, now_s()) for relay in homed}
         calm = {n for n, since_s in self._homed_s.items() if now_s() - since_s > RELAY_CALM_S}
         returned, self._calm = calm - self._calm, calm
@@ -96,17 +99,18 @@ class Relays:
                 del self._peace_s[server]
         if calm and not self._strays and now_s() - self._searched_s > STRAYS_EVERY_S:
             self._searched_s = now_s()
-            self._strays = list(filter(self._is_stray, self._sessions))
+            self._strays = [each for each in self._sessions if self._is_stray(state, each)]
         some, self._strays = self._strays[:SHED_A_SWEEP], self._strays[SHED_A_SWEEP:]
-        for session in filter(self._is_stray, some):
+        for session in filter(partial(self._is_stray, state), some):
             peace_s = self._peace_s.get(session.server, RELAY_CALM_S)
             self._peace_s[session.server] = min(4 * peace_s, LONGEST_ASTRAY_S)
             self._sessions.send_away(session)
 
-    def _is_stray(self, session: Session) -> bool:
+    def _is_stray(self, state: State, session: Session) -> bool:
         for relay in self._choices_of(session.server):
             if session.holder == FIRST_RELAY + relay:
                 return False
             if relay in self._calm:
-                return now_s() - session.opened_s > self._peace_s.get(session.server, RELAY_CALM_S)
+                stayed_s = state.ledger.uptime_s - state.servers[session.server].connected_s
+                return stayed_s > self._peace_s.get(session.server, RELAY_CALM_S)
         return False
