@@ -28,6 +28,7 @@ Everything runs under the job's account. A test mounts root's files, with `--con
 - **A task took a starting keeper for a dead one,** in 1 of 8 steps that started at once. `kill -0` also fails while the keeper is still root's.
 - **Podman took 20 s to notice a container's end.** We blamed `--rm`, and removing that changed nothing. It now runs detached.
 - **Without a runtime the step was refused, but a script that went on succeeded.** Such a refusal now fails the job, as `srun`'s own do.
+  A script that is sure to reach that step is refused at submission.
 - **`PYXIS_` variables were dropped** if only an `#SBATCH` line named the image.
 
 ## What it costs

@@ -71,7 +71,9 @@ def test_srun_gives_a_terminal(client, commands):
 def test_a_step_with_an_image_never_runs_outside_a_container(client, commands):
     done = shell("srun --container-image=a touch ran </dev/null")
     assert done.returncode and "no container runtime" in done.stderr
-    done = shell("sbatch --wait -o out --wrap 'srun --container-image=a touch ran; true'")
+    done = shell("sbatch --wrap 'srun --container-image=a touch ran'")
+    assert done.returncode and "has a container runtime" in done.stderr
+    done = shell("sbatch --wait -o out --wrap 'cd . && srun --container-image=a touch ran; true'")
     assert done.returncode and "no container runtime" in Path("out").read_text()
     assert not Path("ran").exists()
 

@@ -46,3 +46,4 @@ class Batch(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True,
     requeue: bool = True  # it may be sent back to the queue while it runs, by itself or its user
     only_if_lost: bool = False  # it uses its restarts if a server is lost, but not if it fails
     notice: Notice | None = None
+    needs_runtime: bool = False  # it is sure to start a step in a container

@@ -17,7 +17,7 @@ from hocket.model.spec import MOST_PRIORITY, JobSpec, to_spec
 from hocket.slurm import pyxis
 from hocket.slurm.allocation import Allocation, variables_of
 from hocket.slurm.commands import SBATCH
-from hocket.slurm.early_checks import check_steps
+from hocket.slurm.early_checks import check_steps, needs_runtime
 from hocket.slurm.environment import exported, job_named, umask_variable
 from hocket.slurm.node_ranges import allocate_range
 from hocket.slurm.options import Options, number, time_limit_s
@@ -76,6 +76,7 @@ def job_fields(
         "append": options.get("open-mode", "").lower().startswith("a"),
         "requeue": "no-requeue" not in options,
         "only_if_lost": "requeue" in options,
+        "needs_runtime": needs_runtime(script),
         "notice": _notice(options["signal"]) if "signal" in options else None,
     }
     usual_output = "slurm-%A_%a.out" if "array" in options else "slurm-%j.out"

@@ -8,6 +8,7 @@ from pathlib import PurePath
 from hocket.model.errors import HocketError
 from hocket.slurm.allocation import Allocation
 from hocket.slurm.commands import SRUN, UNKNOWN, check_one_component
+from hocket.slurm.options import Options
 from hocket.slurm.shape import gpu_counts, node_range
 from hocket.slurm.shell import commands_of
 
@@ -21,7 +22,7 @@ def check_steps(
     script: str, allocation: Allocation, has_image: bool, tell: Callable[[str], object]
 ) -> None:
     """Refuses a script that is sure to run a step that srun refuses, and warns if it only may."""
-    if _NOT_A_SHELL.match(script) or _HAS_ITS_OWN_SRUN.search(script):
+    if not _can_be_read(script):
         return
     for line, words, is_sure in commands_of(script):
         where = f"line {line} of the script"
@@ -47,14 +48,32 @@ def check_steps(
         tell(f"The job will fail if srun gets this variable of yours: {error}")
 
 
-def _check(words: list[str], allocation: Allocation) -> None:
+def needs_runtime(script: str) -> bool:
+    """Whether it is sure to start a step in a container."""
+    if "--container-image" not in script or not _can_be_read(script):
+        return False
+    return any(
+        is_sure and words[0] == "srun" and _known_options(words[1:])[0].get("container-image")
+        for _, words, is_sure in commands_of(script)
+    )
+
+
+def _can_be_read(script: str) -> bool:
+    return not (_NOT_A_SHELL.match(script) or _HAS_ITS_OWN_SRUN.search(script))
+
+
+def _known_options(words: list[str]) -> tuple[Options, list[str]]:
     if words[:1] in (["--help"], ["-h"], ["--usage"], ["--version"], ["-V"]):
-        return
+        return {}, []
     # A word such as $OPTIONS may become any number of words, so nothing after it can be judged.
     doubts = [
         at for at, word in enumerate(words) if UNKNOWN in word and not _KNOWN_OPTION.match(word)
     ]
-    options, command = SRUN.parse([*words[: doubts[0]], UNKNOWN] if doubts else words)
+    return SRUN.parse([*words[: doubts[0]], UNKNOWN] if doubts else words)
+
+
+def _check(words: list[str], allocation: Allocation) -> None:
+    options, command = _known_options(words)
     check_one_component(command)
     if command[:1] == [UNKNOWN] or not command:  # later options may override these
         return

@@ -136,7 +136,9 @@ def _run(options: Options, wanted: StepSpec, tasks: list[Task], streams: Streams
         before_closing.callback(all_started.wait)
 
         def start(group: list[Task]) -> Step:
-            step = _start(group[0], _step_spec(options, wanted, group), steps.received)
+            command, container = list(wanted.command), wanted.container
+            spec = _step_spec(options, command, group, wanted.input, wanted.env, container)
+            step = _start(group[0], spec, steps.received)
             tasks_of[step] = group
             steps.append(step)
             return step
@@ -212,16 +214,22 @@ def _start(task: Task, spec: StepSpec, signals: Sequence[str]) -> Step:
         time.sleep(LOOK_AGAIN_S)
 
 
-def _step_spec(options: Options, wanted: StepSpec, group: list[Task]) -> StepSpec:
+def _step_spec(
+    options: Options,
+    command: list[str],
+    group: list[Task],
+    has_input: bool,
+    variables: dict[str, str],
+    container: StepContainer | None = None,
+) -> StepSpec:
     """A step's variables are laid over the job's, so any that the script unset are removed."""
     workdir = Path(options.get("chdir", "")).absolute()
-    command, variables = list(wanted.command), wanted.env
-    if container := wanted.container:  # entering it unsets all that yield
+    if container:  # entering it unsets all that yield
         yielding = (name for name in container.yielding if name not in group[0].variables)
         container = replace(container, yielding=tuple(yielding))
     else:
         if "/" not in (name := command[0]) and not shutil.which(name, path=variables.get("PATH")):
-            command[0] = f"./{name}" if shutil.which(workdir / name) else name
+            command = [f"./{name}" if shutil.which(workdir / name) else name, *command[1:]]
         kept = variables.keys() | group[0].variables.keys() | {"", "PATH", "TMPDIR", GPUS_VARIABLE}
         if unset := sorted(set(os.environ[EXPORTED_VARIABLE].split(",")) - kept):
             command = through_env([*(f"--unset={name}" for name in unset), "--"], command)
@@ -238,7 +246,7 @@ def _step_spec(options: Options, wanted: StepSpec, group: list[Task]) -> StepSpe
             {name: it for name, it in task.variables.items() if name not in common}
             for task in group
         ),
-        input=wanted.input,
+        input=has_input,
         claims=group[0].claims,
         container=container,
     )

@@ -113,7 +113,7 @@ def give_back_slots(state: State, job: Job) -> None:
 
 
 def check_image(state: State, spec: JobSpec) -> None:
-    if not spec.image:
+    if not (spec.image or (spec.batch and spec.batch.needs_runtime)):
         return
     if not state.counters.of_pool[state.ledger.cluster.pool(spec.pool).name].with_runtime:
         advice = "an operator names one in site.toml, as `container_runtime`"
