@@ -129,10 +129,10 @@ def test_the_queue_and_the_nodes_are_shown_as_jobs_know_them(client, commands):
     def submit(options, script="true"):
         return printed(f"sbatch --parsable -t 10 {options} --wrap '{script}'")
 
-    first = submit("-J first -N2", "scontrol show hostnames >tmp; mv tmp hosts; sleep 600")
+    first = submit("-J first -G16", "scontrol show hostnames >tmp; mv tmp hosts; sleep 600")
     eventually(Path("hosts").exists)
     hosts = Path("hosts").read_text().split()
-    second, sweep = submit("-J second -N2"), submit(f"--array=1-3,7 -d afterok:{first}")
+    second, sweep = submit("-J second -G16"), submit(f"--array=1-3,7 -d afterok:{first}")
     held = submit("--hold")
     assert printed("squeue -h -S i -o '%i %t %l %D %r' -u $(id -un)").splitlines()[::2] == [
         f"{first} R 10:00 2 None",
