@@ -92,7 +92,7 @@ def heard(connection: ssl.SSLSocket) -> Iterator[ToAgent]:
 def every_route(job: str) -> Iterator[tuple[str, str, bool, str]]:
     for route in HANDLERS:
         path = route.path.format(
-            job=job, server=0, link=0, tenant="default", pool="default", step="s"
+            reservation="r", job=job, server=0, link=0, tenant="default", pool="default", step="s"
         )
         yield route.method, path, route.operator, LEAST_BODIES.get(route.takes, b"{}").decode()
 

@@ -76,6 +76,7 @@ def _every_route(job: str) -> list[bytes]:
         "tenant": TENANT,
         "step": "step",
         "pool": "default",
+        "reservation": "none",
     }
     others = "/metrics", "/openapi.json", "/healthz", "/readyz", "/", "/static/app.js", "/nowhere"
     return [

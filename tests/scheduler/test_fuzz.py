@@ -92,7 +92,9 @@ def test_the_api(served: Served) -> None:
     @given(st.sampled_from(ROUTES), parts, st.data())
     def attack(route: routes.Route[Any, Any], part: str, data: st.DataObject) -> None:
         path = route.path.format_map(
-            dict.fromkeys(("job", "server", "link", "tenant", "pool", "step"), quote(part))
+            dict.fromkeys(
+                ("job", "server", "link", "tenant", "pool", "step", "reservation"), quote(part)
+            )
         )
         sent = msgspec.to_builtins(VALID.get(route.takes, {}))
         sent = mutate(data, sent) if data.draw(st.integers(0, 4)) else sent

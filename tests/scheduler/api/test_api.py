@@ -149,7 +149,7 @@ def test_nobody_gets_more_than_their_credentials_give(served: Served) -> None:
     bob = served.http(Identity("user", "bob"))
     for route in ROUTES:
         path = route.path.format(
-            job=job, server=0, link=0, tenant="default", pool="default", step="s"
+            job=job, server=0, link=0, tenant="default", pool="default", step="s", reservation="r"
         )
         body = LEAST_BODIES.get(route.takes)
         assert request(stranger, route.method, path, body)[0] == 401

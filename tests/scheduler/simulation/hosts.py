@@ -89,12 +89,14 @@ class Process:
     ending: bool = False
     asked: int = 0  # the proposed stop that its shim has
     answer: events.TaskAnswered | None = None  # to that stop
+    began_s: float = 0.0
 
 
 class Host:
     def __init__(self, number: int, network: Network, checks: Checks) -> None:
         self.number = number
         self.name = f"server{number}"
+        self._limits: dict[TaskId, tuple[int, float]] = {}  # the newest, with its version
         self.network = network
         self.loop = Loop(network.timeline)
         self.agent: AgentState | None = None
@@ -194,6 +196,8 @@ class Host:
                     self._apply(launch)
                 case events.PrepareStop() | events.CallOffStop() | events.StopTask():
                     self._stop(agent, instruction)
+                case events.SetTimeLimit(name, version, float() | int() as limit_s):
+                    self._set_limit(name, version, limit_s)
                 case events.ForgetTask(name):
                     self.disk.pop(name, None)
                     self._table.pop(name, None)
@@ -233,15 +237,25 @@ class Host:
         name = TaskId(launch.job, launch.attempt)
         self._checks.started(self.number, launch)
         self.disk[name] = self._table[name] = Survivor(name, launch.places, launch.version)
-        self.processes[name] = Process(launch, launch.version)
+        self.processes[name] = Process(launch, launch.version, began_s=self.loop.time())
         self._apply(launch)
         code = int(self.network.timeline.chance(0.1))
         self.loop.call_later(float(launch.spec.command[1]), self._end, name, code)
         if limit_s := launch.spec.time_limit_s:
-            self.loop.call_later(limit_s + launch.spec.grace_s, self._end, name, AT_ITS_LIMIT)
+            self._set_limit(name, *self._limits.get(name, (launch.limit_version, limit_s)))
         self._handle(events.TaskStarted(name))
         if launch.spec.name == LOOPS:
             self.loop.call_later(1.0, self._loop, name)
+
+    def _set_limit(self, name: TaskId, version: int, limit_s: float) -> None:
+        def enforce() -> None:
+            if self._limits[name][0] == version:
+                self._end(name, AT_ITS_LIMIT)
+
+        self._limits[name] = max(self._limits.get(name, (0, 0.0)), (version, limit_s))
+        if process := self.processes.get(name):
+            left_s = process.began_s + limit_s - self.loop.time()
+            self.loop.call_later(max(0.0, left_s) + process.launch.spec.grace_s, enforce)
 
     def _loop(self, name: TaskId) -> None:
         if process := self.processes.get(name):

@@ -50,10 +50,16 @@ class LatestStarts:
         self._avoided: dict[str, set[int]] = {}
         self._avoided_lately: dict[str, tuple[float, set[int]]] = {}  # until when, and which
         self._promised: dict[str, Standing] = {}
+        self._may_be_put_off: set[str] = set()
         self._due_s: dict[str, float] = {}  # of each pool's first job, if the site has been calm
 
     def faults_are_over(self) -> None:
         self._calm = True
+
+    def _note_extension(self) -> None:
+        """That may put off each promise once, and no further than limits then give."""
+        self._may_be_put_off |= self._promised.keys()
+        self._due_s.clear()
 
     def written(self, uptime_s: float, true_s: float) -> None:
         """An entry was stamped at some moment since the one before it was written."""
@@ -72,8 +78,10 @@ class LatestStarts:
             now_s = state.ledger.uptime_s
             self._refused.append((now_s, killed_s(job, now_s), start.placement))
 
-    def check(self, state: State, demoted: set[str]) -> None:
+    def check(self, state: State, demoted: set[str], has_extended: bool = False) -> None:
         """`demoted` has the jobs whose users have just given up their promises, by an update."""
+        if has_extended:
+            self._note_extension()
         for job in map(state.job, state.changes.ended):
             until_s = killed_s(job, job.latest.placed_uptime_s)
             self._ended.append((state.ledger.uptime_s, until_s, job.placement))
@@ -87,7 +95,10 @@ class LatestStarts:
         for name in before.keys() & queued.keys():
             old, new = before[name], self._promised.get(name, Standing(name))
             assert old.first_s == new.first_s, "P14: a job lost its place"
-            assert _latest_s(new) <= _latest_s(old), "P14: a promise was put off"
+            if _latest_s(new) > _latest_s(old):
+                assert name in self._may_be_put_off, "P14: a promise was put off"
+                self._may_be_put_off.remove(name)
+                del before[name]  # so that it is judged as a new one
             if _latest_s(new) < _latest_s(old):
                 self._counts["latest starts brought forward"] += 1
                 if name in self._due_s:

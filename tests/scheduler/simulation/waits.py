@@ -4,6 +4,7 @@ What should is worked out from the commands and their answers, and not from the 
 of holds and dependencies.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
@@ -37,9 +38,10 @@ class Waits:
         self._attempts: Counter[str] = Counter()
         self._before: dict[str, str] = {}  # each job's state
         self.demoted: set[str] = set()  # jobs that the last command may have cost their promise
+        self.has_extended = False  # it gave a running job a longer limit
 
     def before(self, command: Command | None) -> None:
-        self.demoted = set()
+        self.demoted, self.has_extended = set(), False
         if isinstance(command, commands.Update | commands.Cancel) and command.job in self._specs:
             self._before = {job: self._shown(job).state for job in self._reached(command.job)}
 
@@ -90,6 +92,12 @@ class Waits:
     def _updated(self, update: commands.Update) -> None:
         change = update.change
         waiting = [job for job, state in self._before.items() if state in ("queued", "held")]
+        if self._before.get(update.job) in ("starting", "running") and not waiting:
+            assert change.priority is None, "P9: a job was updated after its start"
+            old = self._specs[update.job]
+            self._specs[update.job] = replace(old, time_limit_s=change.time_limit_s)
+            self.has_extended = (change.time_limit_s or 0) > (old.time_limit_s or math.inf)
+            return
         assert waiting, "P9: a job was updated after its start"
         self._counts["updates"] += 1
         for job in waiting:
