@@ -19,6 +19,7 @@ COPY = "cp -r saves kept"
 FULL_DISK = "Path('/dev/full').write_text('weights')"
 
 ALONE = {"peers": [], "node_rank": 0, "awaits_peers": False, "trainer": ""}  # of a shim's orders
+ALONE |= {"limit_version": 0, "time_limit_s": None, "batch": None, "environment": {}}
 
 _NUMBERS = itertools.count(1)
 
