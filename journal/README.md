@@ -38,6 +38,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [what-a-job-uses](what-a-job-uses.md) | Agents decide which accelerators are unused, and a job is named only on evidence. |
 | [hearing-of-finished-jobs](hearing-of-finished-jobs.md) | The log holds only how far through the history the site's command has got. |
 | [porters](porters.md) | TLS is ended in processes beside the replica. |
+| [relays](relays.md) | The log names the relay that holds an agent, so a lost replica costs no connection. |
 | [warm-planners](warm-planners.md) | A follower's planner is kept as a briefing would leave it, and an added server is a fact. |
 | [simulating-the-replicas](simulating-the-replicas.md) | The production replicas and agents run on simulated time, and each seed replays. |
 | [pods-in-real-bytes](pods-in-real-bytes.md) | How a running site gets pods, and how probes number its cores. |

@@ -1,0 +1,78 @@
+# Relays
+
+## The problem
+
+At 100,000 full servers a replica's thread used 0.9 of a core, and a killed follower left 45,100 servers silent after a minute. Three costs grow with the site.
+A ping costs the thread 27 µs, every 2 s. A report of loops costs 35 µs on every replica. And a dead replica costs each of its agents a handshake and an entry.
+
+## What was chosen
+
+Only the chosen design was built. The others were rejected by the reasons and sums given here.
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| Is a relay a proxy that runs elsewhere? | It shares the proxies' listener, TLS, rate limit and framing, and reaches a replica through a proxy, as one caller at the agents' port. One class serves an agent either way. | The mux itself passes bytes, and its streams end with it. A relay must read messages, and outlive its connection. |
+| Small sites | They have no relays, and nothing changes. | Proxies as relays would die with their replica, and gain little below 30,000 servers. |
+| Whom does the log name? | The relay. Replicas say in their greetings whose home they are. | Naming the replica costs an entry for each agent at each move. |
+| Who merges a job's loops? | One relay, by the hash of the job. It tells every replica. | Merging only a relay's own agents gains nothing for a job that is spread over relays. Workers would be one more kind of process. |
+| Who finds stragglers? | The replicas, from four numbers a loop. | In the relay, a job's record of its best burst would die with it, and a slow link could be blamed on a server. |
+| Which relay does an agent use? | Two that follow from its number, and then a replica. | With no way round, two dead relays would have sound servers switched off. With random choices, nobody could tell which agents to send back. |
+| Who vouches for a relay? | The callers' authority, whose other certificates are no good for serving. | The replicas' would let a relay pose as one to users. A fourth authority would have to be added to every site. |
+
+A replica used each ping to look again at a status that the log lacked, and as proof of life. It now asks the relay for an agent's next ping while that
+session is unsettled. So a relay's stored status alone does not bring back a server that the log has as silent, unless the agent was heard within the last ping.
+
+A new home that is a few entries behind would make every agent hang up, since its orders would be older. So a relay waits for one that has passed its last home.
+
+## The replica's cost of a report
+
+With pings gone, reports of loops were 16% of the thread's samples at 12,000 servers, and 29% in the jobs' first minute. These are processor times, alternately, on a machine with a load of 50 to 60.
+
+| change | before | after |
+| --- | --- | --- |
+| Stragglers get a report's 25 loops at once, as one array; a job of two servers, µs | 71, 92, 63 | 38, 36, 30 |
+| A measurement as an array, without its fields' names; one server, µs | 11, 13, 14 | 13, 14, 10 |
+| the same, bytes | 267 | 216 |
+| One record a job for goodput in place of five, and one buffer of samples; one server, 60,000 jobs, µs | 21, 16, 25 | 17, 16, 19 |
+| A digest walks 180,000 unchanged jobs in step, and looks none up, ms | 193, 144, 165 | 50, 49, 99 |
+
+The second and the fourth rows are within the noise.
+
+## Runs on one machine
+
+`bench/run scale --parts relays` ran once for each column, on 32 cores that had a load of 30 to 100 from other work. The benchmark's agents sent no reports of use yet.
+"Busy" is with 10 short jobs a second. Jobs of 8 servers (`--job-size 64`) are the workload of the figure of 0.9. There is no run of the old code beside these.
+
+| | 12,000 servers, the usual mix | 40,000, jobs of 8 servers |
+| --- | --- | --- |
+| the changes above | none | all |
+| relays; running jobs | 3; 21,382 | 5; 4,500 |
+| the busiest replica, cores | | 0.10 |
+| the same when busy | 0.28 | 0.24 |
+| a relay, cores; MiB | 0.23; 243 | 0.34; 337 |
+| agents that reconnect when the leader is killed | 0 | 0 |
+| until every agent has the new epoch, s | 1.1 | 2.4 |
+| until a killed relay's agents are all elsewhere, s | 5.8 | 6.1 |
+| jobs lost; violations | 0; 0 | 0; 0 |
+
+In proportion, 100,000 servers would cost a replica 0.25 of a core, and 0.39 when busy. That is an estimate.
+
+## What went wrong
+
+- **40,000 servers with the usual mix of jobs never filled.** The planner started 100 to 180 small jobs a second, and a batch outlasted the benchmark's 180 s.
+  Half the planner's time went to the first job's latest start, which reads every server, and a quarter to learning from reports. The benchmark now waits while there is progress.
+- **100,000 servers were stopped at 50,000,** when other work took the load to 170. The starved replicas held three elections, and relays changed homes back and forth,
+  each time with 4,000 sessions. No relay dropped its agents. Whether such moves can keep a slow replica slow is not known.
+- **The storm took 40 s** at 3,000 servers with three relays, at that load. The replicas needed 25 s of it to elect a leader. No job was disturbed. It was not repeated.
+- **The fault run found agents that did not return.** An agent that may be unable to reach its relay is sent back ever less often. That wait stayed long after a return that had worked,
+  so after `cut-off-relay` and then `mute-relay` a relay had no agents for over 60 s. The wait is now forgotten once the log shows the agent at its relay.
+  A later run failed likewise after `cut-off-relay`: a relay's move to another home began its 30 s of calm anew. Now only 3 s without a home do, and an agent's stay is dated by the log.
+- **After a cold start about half of 17,000 agents were at the replicas,** where they had waited while the relays still refused them. Sending them on took 14,241 reconnections and 40 s.
+  At 100,000 that half is what overloads a replica. One that is just back now turns such agents away for 1.5 s. In a cold start of 6,000, 449 then had to be sent on from a replica.
+- The first run on separate addresses reported P1 and P9 for one job. The benchmark had submitted it as a user whose jobs its last look does not list.
+
+## The question for separate machines
+
+On one machine the agents, relays and replicas take each other's cores and caches, and no packet crosses a network. With cores of its own, does a replica of 100,000 full servers use at most 0.3 of a core,
+and does no agent reconnect when the leader dies? And how much more does it use with the usual mix, which has 180,000 jobs in place of 11,000? By the costs above that adds about 0.2.
+`python -m bench.scale.relays_apart` answers both, on nine machines of 8 cores: one for the users, three replicas, two with six relays each, and three for the agents.
