@@ -300,6 +300,28 @@ async def test_a_replica_that_is_just_back_leaves_agents_to_their_relays_for_a_m
     assert not home.relays.go_first_for(2)
 
 
+@in_a_scene
+async def test_a_relay_gets_time_to_find_a_home_before_its_servers_are_doubted(scene):
+    relays = scene.homes[1].relays
+    assert relays.lost([0, 1, FIRST_RELAY]) == [0]
+    await scene.wait(timeouts.RELAY_LOST_S + STEP_S)
+    assert relays.lost([0, 1, FIRST_RELAY]) == [0, FIRST_RELAY]
+
+
+@in_a_scene
+async def test_agents_hear_of_a_second_lost_peer_though_it_changes_none_of_their_records(scene):
+    site = scene.site
+    site.run(JobSpec(("train",), 24), 0, 1, 2)
+    for server in 2, 1:
+        scene.hosts.pop().end.connection_lost(None)
+        await scene.wait(1)
+        it = site.state.servers[server]
+        site.do(commands.Fence(server, it.incarnation, "off", it.silent_since_s))
+        scene.homes[0].sessions.changed(site.state.changes)
+        await scene.wait(3)
+    assert scene.hosts[0].got(Desired)[-1].launches[0].lost_peers == (1, 2)
+
+
 def test_a_dead_relays_agents_spread_evenly_over_the_others():
     relays = [RelayAddress(f"relay{n}") for n in range(5)]
     pairs = Counter(tuple(relays_of(server, relays)) for server in range(2000))

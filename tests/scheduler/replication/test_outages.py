@@ -11,6 +11,7 @@ from hocket.model.messages import Status, TaskStatus
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Start
 from hocket.model.spec import JobSpec
+from hocket.scheduler.agents.relays import Relays
 from hocket.scheduler.agents.sessions import Sessions
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Command, Proposal
@@ -99,7 +100,12 @@ def test_the_servers_of_a_replica_that_has_left_the_site_become_silent() -> None
     site = Driver()
     site.do(commands.Reported(0, 4, ALIVE))
     replica = MagicMock(state=site.state, peers=Peers(0, 3, Mock()))
-    with patch("hocket.scheduler.replica.now_s"), patch(f"{Peers.__module__}.now_s", lambda: 0.0):
+    with (
+        patch("hocket.scheduler.replica.now_s"),
+        patch(f"{Peers.__module__}.now_s", lambda: 0.0),
+        patch(f"{Relays.__module__}.now_s", lambda: 0.0),
+    ):
+        replica.relays = Relays((), replica.peers, replica.sessions)
         replica._watchdog.overdue.return_value = []
         Replica._sweep(replica)
     assert 4 in replica._watchdog.overdue.call_args.args[1]
