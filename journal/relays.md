@@ -57,12 +57,15 @@ The second and the fourth rows are within the noise.
 
 In proportion, 100,000 servers would cost a replica 0.25 of a core, and 0.39 when busy. That is an estimate.
 
+The fault run's cluster with relays then played its ten schedules with no violation: 22 faults, 3,992 jobs and two power-offs.
+Its hostile user had ended at the start, for an unrelated bug. The schedules are by the relays' author, and have had no independent check.
+
 ## What went wrong
 
 - **40,000 servers with the usual mix of jobs never filled.** The planner started 100 to 180 small jobs a second, and a batch outlasted the benchmark's 180 s.
   Half the planner's time went to the first job's latest start, which reads every server, and a quarter to learning from reports. The benchmark now waits while there is progress.
 - **100,000 servers were stopped at 50,000,** when other work took the load to 170. The starved replicas held three elections, and relays changed homes back and forth,
-  each time with 4,000 sessions. No relay dropped its agents. Whether such moves can keep a slow replica slow is not known.
+  each time with 4,000 sessions. No relay dropped its agents, but 8,236 handshakes timed out, and as many agents were later sent on. Whether such moves can keep a slow replica slow is not known.
 - **The storm took 40 s** at 3,000 servers with three relays, at that load. The replicas needed 25 s of it to elect a leader. No job was disturbed. It was not repeated.
 - **The fault run found agents that did not return.** An agent that may be unable to reach its relay is sent back ever less often. That wait stayed long after a return that had worked,
   so after `cut-off-relay` and then `mute-relay` a relay had no agents for over 60 s. The wait is now forgotten once the log shows the agent at its relay.
