@@ -32,6 +32,7 @@ from tests.scheduler.simulation.world import (
     simulate,
     simulate_limits,
     simulate_pools,
+    simulate_ranges,
     simulate_rooms,
 )
 
@@ -44,6 +45,7 @@ KINDS: dict[str, Callable[[int], Checks]] = {
     "history": simulate_history,
     "racks": simulate_racks,
     "rooms": simulate_rooms,
+    "ranges": simulate_ranges,
     "moves": simulate_moves,
 }
 

@@ -132,6 +132,8 @@ class Clients:
             process_per="server" if gang else "accelerator",
             env={"PYTHONPATH": PYTHON_PATH},
             pattern="ring",
+            min_accelerators=order.least_servers * slots or None,
+            resizable=order.resizable,
             declared=profile if gang else None,
             priority=order.priority,
             tenant=order.tenant,

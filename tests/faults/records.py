@@ -87,6 +87,8 @@ class Order(Struct, frozen=True, omit_defaults=True):
     after: tuple[tuple[DependencyKind, str], ...] = ()  # each with a job's id
     hold: bool = False
     time_limit_s: float | None = None  # it takes the warning as a failure, and exits with 1
+    least_servers: int = 0  # it has a range of sizes, up to `servers`
+    resizable: bool = False
     pool: str | None = None
     reservation: str | None = None
     exclude: tuple[int, ...] = ()

@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterable
 from itertools import combinations, permutations
 
+from hocket.model.plan import Placement
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
@@ -11,11 +12,14 @@ from hocket.scheduler.core.state.state import State
 Claims = list[list[tuple[float, int]]]  # by server: when each task is killed, and its slots
 
 
-def killed_s(job: Job, start_s: float) -> float:
+def killed_s(job: Job, start_s: float, placement: Placement | None = None) -> float:
     spec = job.spec
     if spec.time_limit_s is None:
         return math.inf
     left_s = max(0.1, spec.time_limit_s - job.limit_used_s)
+    if spec.min_accelerators:
+        placement = placement or job.placement
+        left_s *= spec.accelerators / (len(placement.servers) * len(placement.slots))
     return start_s + left_s + max(spec.grace_s, spec.save_limit_s * spec.stoppable)
 
 
@@ -87,6 +91,8 @@ def sure_room_s(state: State, job: Job, claims: Claims) -> float:
     cluster, now_s = state.ledger.cluster, state.ledger.uptime_s
     pool, usable = cluster.pool(job.spec.pool), open_to(state, job)
     width, needed = pool.accelerators_per_server, pool.servers_for(job.spec.accelerators)
+    if job.spec.min_accelerators:
+        needed = pool.servers_for(job.sizes(cluster)[-1])
     segment = job.spec.segment
     if len(usable) - len(job.backoff.avoid) >= needed:
         usable = [number for number in usable if number not in job.backoff.avoid]

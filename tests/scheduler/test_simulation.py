@@ -29,6 +29,7 @@ from hocket.scheduler.core.attempts import (
 )
 from hocket.scheduler.core.servers import presence
 from hocket.scheduler.core.state import commands, pools
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.planning.planner_host import PlannerHost
@@ -47,6 +48,7 @@ from tests.scheduler.simulation.world import (
     simulate,
     simulate_limits,
     simulate_pools,
+    simulate_ranges,
     simulate_rooms,
     simulate_segments,
 )
@@ -82,6 +84,19 @@ def test_failed_jobs_keep_their_servers_through_changes_of_leader() -> None:
     counts = sum((simulate_rooms(seed).counts for seed in range(4)), Counter())
     assert counts["restarts in place"] and counts["restarts with a swap"]
     assert counts["rooms that outlasted a leader"]
+
+
+def test_promises_hold_with_ranges_of_sizes() -> None:
+    """Each kind of world runs, and seeds are added until a job has changed its size."""
+    totals = enumerate(accumulate(simulate_ranges(seed).counts for seed in range(40)))
+    assert any(seed >= 4 and counts["resized tasks"] for seed, counts in totals)
+
+
+def test_a_size_that_changes_unasked_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Job, "keeps_its_size", False)
+    with pytest.raises(AssertionError, match="did not keep its size"):
+        for seed in range(0, 200, 5):
+            simulate_ranges(seed)
 
 
 def test_jobs_leave_sick_servers_and_bad_links_under_faults() -> None:

@@ -40,6 +40,7 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "reservations": settings.reservations_hold,
     "cores": sharing.cpu_jobs_keep_to_the_margin,
     "steps": steps.steps_belong_to_their_attempts,
+    "sizes": sharing.sizes_are_of_the_range,
     "shares": sharing.usage_is_charged_once,
     "saves": stops.saves_are_real,
     "declines": declines.declined_stops_harm_nothing,

@@ -39,6 +39,16 @@ def cpu_jobs_keep_to_the_margin(history: History) -> Iterator[str]:
                 yield f"{process} was given a slot"
 
 
+def sizes_are_of_the_range(history: History) -> Iterator[str]:
+    """A job has a size that it asked for, and keeps the first unless it is resizable."""
+    for key, order in history.orders.items():
+        sizes = sorted({len(process.started.servers) for process in history.processes_of[key]})
+        if not all((order.least_servers or order.servers) <= it <= order.servers for it in sizes):
+            yield f"{key} ran on {sizes} servers, which it did not ask for"
+        elif len(sizes) > 1 and not order.resizable:
+            yield f"{key} ran on {sizes} servers, and is not resizable"
+
+
 def usage_is_charged_once(history: History) -> Iterator[str]:
     """No failover or outage switches fair share off, forgets usage or charges it twice."""
     for tenant, charges in grouped(history.charges, lambda charge: charge.tenant).items():

@@ -168,6 +168,7 @@ class Checks:
         assert self._placements.setdefault((key, attempt), placement) == placement, "P2: placement"
         assert launch.key not in self.refused, "P8: a refused job ran"
         self._check_pool(server, launch)
+        self._check_size(key, launch)
         for where, launches in self._alive.items():
             for other in launches.values():
                 is_same = _run_key(other.key, other.job) == key
@@ -180,6 +181,20 @@ class Checks:
     def _is_free(self, job_id: str, attempt: int) -> bool:
         """Whether the attempt uses none of the job's restarts."""
         return (job_id, attempt) in self._stopped or (job_id, attempt) in self._withdrawn
+
+    def _check_size(self, key: str, launch: Launch) -> None:
+        if not launch.spec.min_accelerators:
+            return
+        asked, size = self.truth.jobs[launch.job].spec, len(launch.slots) * len(launch.peers)
+        assert asked.min_accelerators <= size <= asked.accelerators, "sizes: it is out of range"
+        if asked.time_limit_s:
+            most_s = asked.time_limit_s * asked.accelerators / size
+            assert launch.spec.time_limit_s <= most_s + 1e-6, "sizes: it has too much time"
+            assert launch.attempt > 1 or launch.spec.time_limit_s > most_s - 1e-6, "sizes: limit"
+        self.counts["shrunk tasks"] += size < asked.accelerators
+        widths = {len(placed[1]) for (run, _), placed in self._placements.items() if run == key}
+        assert len(widths) == 1 or asked.resizable, "sizes: it did not keep its size"
+        self.counts["resized tasks"] += len(widths) > 1
 
     def _check_pool(self, server: int, launch: Launch) -> None:
         spec, width = launch.spec, self.truth.ledger.cluster.pool_of(server).accelerators_per_server
@@ -250,6 +265,7 @@ class Checks:
             key = _run_key(job.key, job_id)
             tasks = self.truth.ledger.cluster.pool(job.spec.pool).servers_for(job.spec.accelerators)
             tasks = tasks or job.spec.servers
+            tasks = job.latest.width if job.spec.min_accelerators and job.attempt else tasks
             ran = all((key, job.attempt, node_rank) in self._started for node_rank in range(tasks))
             assert ran or job.cancelled or job.state == "failed", "P1: a job vanished"
             done = all(

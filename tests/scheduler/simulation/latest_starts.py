@@ -76,7 +76,7 @@ class LatestStarts:
         if (job := state.jobs.get(start.job)) and not job.is_placed:
             self._counts["refused starts"] += 1
             now_s = state.ledger.uptime_s
-            self._refused.append((now_s, killed_s(job, now_s), start.placement))
+            self._refused.append((now_s, killed_s(job, now_s, start.placement), start.placement))
 
     def check(self, state: State, demoted: set[str], has_extended: bool = False) -> None:
         """`demoted` has the jobs whose users have just given up their promises, by an update."""

@@ -20,7 +20,7 @@ from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication import compaction
 from hocket.scheduler.timeouts import until
 from hocket.site.power import Power
-from tests.scheduler.pooled_jobs import POOLS, in_any_pool, in_segments
+from tests.scheduler.pooled_jobs import POOLS, in_any_pool, in_segments, with_a_range
 from tests.scheduler.simulation.checks import Checks
 from tests.scheduler.simulation.hosts import LOOPS, Host
 from tests.scheduler.simulation.loops import Loop, Timeline
@@ -57,6 +57,22 @@ def simulate_rooms(seed: int) -> Checks:
 
 def simulate_segments(seed: int) -> Checks:
     with closing(PodWorld(seed)) as world:
+        world.run()
+    return world.checks
+
+
+def simulate_ranges(seed: int) -> Checks:
+    """Seeds take turns: stops, time limits, kept servers, segments and pools, each with ranges."""
+    kind = (World, LimitedWorld, LoopingWorld, PodWorld, LimitedPools)[seed % 5]
+
+    class Ranged(kind):
+        def _spec(self) -> JobSpec:
+            spec = super()._spec()
+            if spec.stoppable:  # so that many stops are of gangs
+                spec = replace(spec, accelerators=self.random.choice([16, 32, 48]))
+            return with_a_range(spec, self.cluster, self.random)
+
+    with closing(Ranged(seed, stops=kind is World)) as world:
         world.run()
     return world.checks
 
