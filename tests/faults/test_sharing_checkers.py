@@ -124,6 +124,8 @@ CASES: list[tuple[str, str, Sequence[Record]]] = [
         [RESERVED, submit("1", reservation="paper"), *ran("1", 2, 5, 0, 1)],
     ),
     ("P16", "", [submit("1", pool="narrow", exclude=(0,)), *ran("1", 2, 5, server=1)]),
+    ("sizes", "", [submit("1", servers=2, least_servers=1), *ran("1", 2, 5)]),
+    ("sizes", "did not ask for", [submit("1", servers=3, least_servers=2), *ran("1", 2, 5)]),
     ("P16", "outside its pool", [submit("1"), *ran("1", 2, 5, server=1)]),
     ("P16", "that it excludes", [submit("1", exclude=(0,)), *ran("1", 2, 5)]),
     ("cores", "", [*cpu_job("1", 2, 2, 5), *cpu_job("2", 2, 3, 4), *cpu_job("3", 4, 6, 7)]),

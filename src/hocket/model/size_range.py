@@ -42,6 +42,12 @@ def has_range(spec: JobSpec) -> bool:
     return spec.min_accelerators not in (None, spec.accelerators)
 
 
+def least_scale(spec: JobSpec, accelerators_per_server: int) -> float:
+    if not has_range(spec):
+        return 1.0
+    return sizes_of(spec, accelerators_per_server)[-1] / spec.accelerators
+
+
 def only(accelerators: int) -> range:
     return range(accelerators, accelerators - 1, -1)
 

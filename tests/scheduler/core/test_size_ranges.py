@@ -3,7 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from hocket.model.api import Problem
+from hocket.model.api import PoolSettings, Problem
+from hocket.model.job_control import JobUpdate
 from hocket.model.planning import JobAdopted, JobQueued, ServersKept
 from hocket.model.size_range import sizes_of
 from hocket.model.spec import JobSpec
@@ -138,3 +139,16 @@ def test_an_attempt_that_never_ran_fixes_no_size(site):
     site.place(job, 0, 1, 2, 3)
     site.fence(3)
     assert list(told(site, JobQueued).sizes) == [32, 24, 16]
+
+
+def test_no_size_outlasts_the_pool_s_longest_limit(site):
+    site.do(commands.SetPool("default", PoolSettings(longest_limit_s=15_000)))
+    assert "at its least size" in site.do(commands.Submit("alice", "key", RANGE)).message
+    site.run(ranged(16, 32), 0, 1)
+    assert limit_s(site) == 15_000
+
+
+def test_an_updated_limit_is_for_the_full_size_too(site):
+    job = site.run(RANGE, 0, 1)
+    answer = site.do(commands.Update(job, "alice", JobUpdate(time_limit_s=3600)))
+    assert "that is 2h" in answer.message and limit_s(site) == 7200

@@ -13,7 +13,7 @@ from collections.abc import Mapping
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from hocket.model import words
+from hocket.model import size_range, words
 from hocket.model.api import Acknowledgement, Problem
 from hocket.model.arrays import parse_array
 from hocket.model.job_control import JobUpdate
@@ -125,16 +125,20 @@ def duplicate(job: Job, command: Submit) -> Acknowledgement:
 
 def check_time_limit(state: State, spec: JobSpec, limit_s: float | None) -> None:
     pool = state.ledger.cluster.pool(spec.pool)
-    if limit_s and 0 < pool.longest_limit_s < limit_s:
-        most, wanted = words.duration(pool.longest_limit_s), words.duration(limit_s)
+    scale = size_range.least_scale(spec, pool.accelerators_per_server)
+    if limit_s and 0 < pool.longest_limit_s < round(limit_s / scale, 3):
+        most, wanted = words.duration(pool.longest_limit_s), words.duration(limit_s / scale)
         allows = f"allows a time limit of {most}, and not {wanted}"
+        allows += ", which the job would have at its least size" * (scale < 1)
         raise Refused("forbidden", f"the pool {pool.name} {allows}")
 
 
 def _with_a_time_limit(state: State, job: Job) -> Job:
-    spec = job.spec
-    if spec.time_limit_s or not (limit_s := state.ledger.cluster.pool(spec.pool).limit_if_none_s):
+    spec, pool = job.spec, state.ledger.cluster.pool(job.spec.pool)
+    if spec.time_limit_s or not (limit_s := pool.limit_if_none_s):
         return job
+    scale = size_range.least_scale(spec, pool.accelerators_per_server)
+    limit_s = min(limit_s, pool.longest_limit_s * scale or limit_s)
     first = JobUpdate(spec.priority, None, spec.name, spec.trainer)
     return replace(
         job, stored_spec=replace(spec, time_limit_s=max(1.0, limit_s)), as_submitted=first

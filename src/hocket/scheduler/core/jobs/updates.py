@@ -62,7 +62,13 @@ def update(state: State, command: Update) -> Done:
     if silent := sorted(state.silent.intersection(servers)):
         names = words.listing(list(map(state.server_name, silent)))
         sequel = f" But the old limit holds on {names}, until the agent there is heard again."
-    return Done(f"Job {job.id} has {_in_words(change)}.{sequel}")
+    return Done(f"Job {job.id} has {_in_words(change)}.{_at_its_size(job, change)}{sequel}")
+
+
+def _at_its_size(job: Job, change: JobUpdate) -> str:
+    if not change.time_limit_s or job.scale == 1:
+        return ""
+    return f" At its present size, that is {words.duration(change.time_limit_s / job.scale)}."
 
 
 def _check_running(state: State, job: Job, limit_s: float, by_user: bool) -> None:
@@ -73,7 +79,8 @@ def _check_running(state: State, job: Job, limit_s: float, by_user: bool) -> Non
     changed = replace(job, stored_spec=replace(job.spec, time_limit_s=limit_s))
     ran_s = state.ledger.uptime_s - job.latest.placed_uptime_s
     if (changed.time_left_s or math.inf) <= ran_s:
-        used = words.duration(job.limit_used_s + ran_s)
+        used = words.duration(job.limit_used_s + ran_s * job.scale)
+        used += " at its full size" * (job.scale < 1)
         raise Refused("conflict", f"job {job.id} has already run for {used}; cancel it to end it")
     if limit_s <= (job.spec.time_limit_s or math.inf):
         return
