@@ -1,0 +1,54 @@
+# A range of sizes in the live system
+
+Servers that no waiting job fits are a large part of the lost goodput, and a job that may start smaller can use them.
+This entry is about what the scheduler and the job must do for that. Which size to choose is the planner's matter.
+
+## What is recorded
+
+The spec describes the job at its most, and each attempt records its `scale`. Quotas, usage and views read the attempt.
+Saved work and the used part of the time limit are kept in seconds at the full size, so attempts of different sizes add up.
+Agents get a spec of the attempt's size and limit, and know nothing of ranges.
+
+At first the pool's longest limit was checked only against the limit as asked. `--accelerators 8-1000000 --time-limit 1h`
+could then have run for a year. Cutting the grown limit would kill a job that had asked for enough time, and dropping the small
+sizes would silently undo the range. So such a job is refused, and a default limit is shortened to fit.
+
+## May the size change at a stop?
+
+The first plan was that it always may. Reading what jobs do on resuming showed that most would train wrongly, in silence:
+
+| job | its saved place | at twice the size |
+| --- | --- | --- |
+| the manual's three recipes | a step | it skips as many samples as it had used |
+| Lightning with `SaveOnSignal` | batches of each process | the same within the epoch, and the callback turned its replay off |
+| the Trainer with `SaveOnSignal` | `global_step` | the same, and its epoch and schedule jump too |
+
+Options:
+
+1. **Convert the place in the callbacks.** Samples could be counted, but the batch, the schedule, each rank's generators and
+   the state in `keep` have no right translation. Not built.
+2. **Let the library report that its size is fixed.** That leaves out jobs with only a signal handler or with restarts, and a
+   server can die before the report comes. Not built.
+3. **Keep the first size unless the user says `--resizable`.** Chosen. It is derived from the attempts, so it needs no message,
+   and it holds across faults and failovers. An attempt that was withdrawn before it ran fixes nothing.
+
+The cost is that a job which started small stays small, and one that loses a server waits for another, unless its user opts in.
+The simulator's jobs are resizable, so its figures are for users who do.
+The callbacks refuse a resizable job before its first step, and any unfinished checkpoint of another size.
+
+`examples/train_any_size.py` keeps its global batch. In the lab it ran on 2, 3 and then 1 servers under torchrun, took each of 300
+steps once, and ended within 5.1e-7 of the weights of a run that was never stopped (`tests/end_to_end/test_size_ranges.py`).
+
+## Slurm's `--nodes`
+
+A real Slurm with four idle nodes of 8 GPUs gave:
+
+| options | Slurm's nodes | Hocket's |
+| --- | --- | --- |
+| `-N2-9 --gres=gpu:8`, `-N2-4 --exclusive`, or with `--ntasks-per-node` | 4 | a range |
+| `-N2-4 --use-min-nodes` | 2 | 2 |
+| `-N1-4 -G12`, `-N1-4 -n12 --gpus-per-task=1` | 2 | 2 |
+| `-N2-4 -n6` | 4 | 2 |
+
+The last differs on purpose: a job holds whole servers here, and six tasks do no more work on four. Unlike Slurm's, the time
+limit grows. That Slurm is too old for `2-8:2`, so steps were not compared. A job without GPUs takes the fewest nodes.
