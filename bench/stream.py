@@ -5,6 +5,9 @@ Jobs are meshes with four flows a pair. They declare nothing, and half have no t
 workload is made to fit a machine: 42 servers, rates 6,000 times lower, and arrivals, lengths and
 time limits 60 times shorter. Loops keep their length. It offers more work than the cluster can do.
 
+Every policy may use up to 16 flows a pair, and the ranges of sizes that a third of the recipes have.
+Most jobs are stoppable, and a run is so short that each stop is an early one.
+
 The simulator runs the very same workload, with another hash and other jitter. `sim_error` is how
 far its median goodput under `hocket` is from the lab's, and `worst_sim_error` takes in the other
 policies. With several streams, each headline is their median.
@@ -15,8 +18,10 @@ import json
 import math
 import statistics
 import time
+import zlib
 from collections.abc import Mapping
 from functools import partial
+from typing import cast
 
 from msgspec.structs import replace
 
@@ -25,12 +30,15 @@ from bench.tiny import add_tiny
 from hocket.lab.lab import lab_cluster
 from hocket.lab.trial import GBPS, Emulation, Trial
 from hocket.model.planning import Policy
+from hocket.sim import SimulatedPolicy
 from hocket.sim.generator import generate
+from hocket.sim.policies import FLOWS, RANGES
 from hocket.sim.presets import PRESETS
 from hocket.sim.simulation import simulate
 from hocket.sim.workload import JobSpec, Workload
 
-CLUSTER = lab_cluster(racks=7, servers_per_rack=6, spines=2, link_gbps=GBPS, flows_per_pair=4)
+PLAIN = lab_cluster(racks=7, servers_per_rack=6, spines=2, link_gbps=GBPS, flows_per_pair=4)
+CLUSTER = replace(PLAIN, most_flows_per_pair=16, early_stop=True)
 SIZES = {8: 10, 16: 7, 32: 26, 40: 6, 64: 30, 80: 9}
 RATE_SCALE = GBPS / 300
 TIME_SCALE = 1 / 60
@@ -49,7 +57,6 @@ def draw_workload(seed: int, warm_up_minutes: float, minutes: float) -> Workload
         load=1.1,
         backlog=10,
         meshes=True,
-        stoppable_share=0,  # the emulated job writes no checkpoints
     )
     full = generate(preset, seed)
     jobs = tuple(map(_shrunk, full.jobs))
@@ -57,8 +64,12 @@ def draw_workload(seed: int, warm_up_minutes: float, minutes: float) -> Workload
 
 
 def _shrunk(job: JobSpec) -> JobSpec:
+    has_range = zlib.crc32(f"{job.recipe}".encode()) % 3 == 0
     return replace(
         job,
+        min_accelerators=job.accelerators // 2 if has_range else None,
+        save_s=job.save_s and job.save_s * TIME_SCALE,
+        load_s=job.load_s and job.load_s * TIME_SCALE,
         submit_s=job.submit_s * TIME_SCALE,
         iterations=math.ceil(job.iterations * TIME_SCALE),
         gbps=job.gbps * RATE_SCALE,
@@ -77,6 +88,9 @@ def _emulation(job: JobSpec, seed: int) -> Emulation:
         mesh=job.layout(CLUSTER.servers_for(job.accelerators)),
         declared=False,
         recipe=job.recipe,
+        sizes=job.sizes(CLUSTER),
+        save_s=job.save_s,
+        load_s=job.load_s or 0.0,
     )
 
 
@@ -92,27 +106,39 @@ def run(policy: Policy, workload: Workload) -> dict[str, float]:
 
 
 def _from_records(trial: Trial, from_s: float, to_s: float) -> dict[str, float]:
-    worth_s = held_s = 0.0
+    worth_s = held_s = shrunk = 0.0
     for job in trial.ids:
-        if record := trial.record(job):
+        for record in trial.attempts(job):
+            shrunk += (servers := len(record.started.servers)) < job.servers
             ends_s = ((loop.began_ms + loop.burst_ms) / 1000 for loop in record.loops)
             loops = sum(from_s <= end_s < to_s for end_s in ends_s)
-            worth_s += job.servers * loops * job.profile.iteration_ms / 1000
+            worth_s += servers * loops * job.profile.iteration_ms / 1000
             exited_s = record.exited.at_ms / 1000 if record.exited else to_s
             inside_s = min(exited_s, to_s) - max(record.started.at_ms / 1000, from_s)
-            held_s += job.servers * max(0, inside_s)
+            held_s += servers * max(0, inside_s)
     all_s = CLUSTER.servers * (to_s - from_s)
-    return {"goodput": worth_s / all_s, "occupancy": held_s / all_s, "efficiency": worth_s / held_s}
+    return {
+        "goodput": worth_s / all_s,
+        "occupancy": held_s / all_s,
+        "efficiency": worth_s / held_s,
+        "shrunk_starts": shrunk,
+    }
 
 
 def _from_scheduler(trial: Trial, from_s: float, to_s: float) -> dict[str, float]:
     jobs = [trial.status(job) for job in trial.ids]
-    starts_s = [(job.submitted_s, min(job.started_s or to_s, to_s)) for job in jobs]
+    records = map(trial.record, trial.ids)
+    starts_s = [
+        (job.submitted_s, min(first.started.at_ms / 1000 if first else to_s, to_s))
+        for job, first in zip(jobs, records, strict=True)
+    ]
     for job in jobs:
         if job.state == "failed":
             print(f"{job.name} failed: {job.reason}")
     return {
         "wait_mean_s": statistics.mean(at - since for since, at in starts_s if at >= from_s),
+        "stops": sum(len(job.stops) for job in jobs),
+        "with_more_flows": sum(job.flows_per_pair > CLUSTER.flows_per_pair for job in jobs),
         "succeeded": sum(job.state == "succeeded" for job in jobs),
         "failed": sum(job.state == "failed" for job in jobs),
     }
@@ -120,7 +146,8 @@ def _from_scheduler(trial: Trial, from_s: float, to_s: float) -> dict[str, float
 
 def live_and_simulated(policy: Policy, workload: Workload) -> Figures:
     measured = run(policy, workload)
-    runs = (simulate(workload, policy, seed=seed, stride=1) for seed in range(SIMULATIONS))
+    name = cast(SimulatedPolicy, policy if policy == "hocket" else policy + FLOWS + RANGES)
+    runs = (simulate(workload, name, seed=seed, stride=1) for seed in range(SIMULATIONS))
     summaries = [each.summary for each in runs]
     goodputs = [each.goodput for each in summaries]
     return measured | {

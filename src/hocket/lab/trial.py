@@ -32,6 +32,9 @@ class Emulation(NamedTuple):
     declared: bool = True  # its user gives the true profile, and says so if it is a ring
     recipe: str | None = None
     flags: tuple[str, ...] = ()  # more options for `hocket-emulate`
+    sizes: range = range(0)  # the accelerators with which it may start, the most first
+    save_s: float | None = None  # it is stoppable
+    load_s: float = 0.0
 
     @property
     def layout(self) -> Mesh:
@@ -71,9 +74,13 @@ class Trial:
             "jitter": job.profile.jitter,
             "dimensions": ",".join(f"{d.size}:{d.collective}:{d.share}" for d in job.layout),
             "loops": job.loops,
+            "most-servers": job.servers,
             "seed": job.seed,
             "record": self._records,
         }
+        checkpoint = None if job.save_s is None else f"{self._records / job.name}.checkpoint"
+        if checkpoint:
+            options |= {"checkpoint": checkpoint, "save-s": job.save_s, "load-s": job.load_s}
         flags = (*(f"--{name}={value}" for name, value in options.items()), *job.flags)
         spec = JobSpec(
             command=("hocket-emulate", *flags),
@@ -82,7 +89,11 @@ class Trial:
             process_per="server",
             time_limit_s=job.time_limit_s,
             recipe=job.recipe or job.name,
+            stoppable=bool(checkpoint),
+            checkpoint=checkpoint,
         )
+        if len(sizes := job.sizes) > 1:
+            spec = replace(spec, min_accelerators=sizes[-1], size_step=-sizes.step, resizable=True)
         if job.declared:
             spec = replace(spec, declared=job.profile, pattern=None if job.mesh else "ring")
         self.ids[job] = self._client.submit(spec).job
@@ -117,7 +128,11 @@ class Trial:
 
     def record(self, job: Emulation) -> Record | None:
         """The record of the job's first task."""
-        return next(read_records(self._records, f"{self.ids[job]}.*.0"), None)
+        return next(self.attempts(job), None)
+
+    def attempts(self, job: Emulation) -> Iterator[Record]:
+        """The record of the first task of each."""
+        return read_records(self._records, f"{self.ids[job]}.*.0")
 
     def status(self, job: Emulation) -> JobDetail:
         return self._client.status(self.ids[job])

@@ -5,6 +5,7 @@ It runs as one process a server, or as one an accelerator. Then the first on eac
 
 import argparse
 import itertools
+import math
 import os
 import random
 import signal
@@ -25,7 +26,7 @@ from hocket.lab.emulated.collective import Collective, ExchangeError, Flow, Gang
 from hocket.lab.emulated.record import Exited, Looped, Recorder, Started
 from hocket.model.flow_settings import FLOWS_VARIABLE
 from hocket.model.job import DEFAULT_JITTER, Pattern, Profile
-from hocket.model.mesh import Dimension, Mesh, edges, mesh_of, servers_in
+from hocket.model.mesh import Dimension, Mesh, edges, mesh_of, servers_in, with_fewer_replicas
 
 LOOPS_A_LINE = 20
 
@@ -63,6 +64,7 @@ def _parse_options() -> argparse.Namespace:
     add("--dimensions", type=_mesh, help="its mesh, outermost first: 2:chain:0.1,4:all_to_all:0.9")
     add("--pattern", choices=get_args(Pattern), default="ring", help="short for a simple mesh")
     add("--stages", type=int, default=1, help="the rows of a grid")
+    add("--most-servers", type=int, help="of its range, for which the mesh and loops are given")
     flows = _number(FLOWS_VARIABLE, 1)
     add("--flows-per-pair", type=int, default=flows, help="connections from one server to another")
     add("--report-traffic", action="store_true", help="tell the agent, as a framework can")
@@ -78,6 +80,9 @@ def _parse_options() -> argparse.Namespace:
         parser.error("the loop and the rate must be above 0, and the burst's share from 0 to 1")
     if not 0 < options.wire_share <= 1:
         parser.error("--wire-share must be above 0, and at most 1")
+    options.scale = _servers() / max(options.most_servers or 0, _servers())
+    options.dimensions = with_fewer_replicas(options.dimensions or (), options.scale)
+    options.loops = math.ceil(options.loops / options.scale)
     if options.stages < 1 or _servers() % options.stages:
         parser.error(f"--stages must divide the number of servers, which is {_servers()}")
     if options.dimensions and servers_in(options.dimensions) != _servers():
@@ -157,18 +162,18 @@ def _train(options: argparse.Namespace, recorder: Recorder) -> None:
 
 
 def _load(options: argparse.Namespace) -> int:
-    """The loops that earlier attempts have done."""
+    """The loops that earlier attempts have done. They are saved as of the full size."""
     if not (options.checkpoint and options.checkpoint.exists()):
         return 0
     time.sleep(options.load_s)
-    return int(options.checkpoint.read_text())
+    return round(float(options.checkpoint.read_text()) / options.scale)
 
 
 def _save(options: argparse.Namespace, gang: Gang, loops: int) -> None:
     time.sleep(options.save_s)
     if gang.rank == 0:
         draft = Path(f"{options.checkpoint}.new")
-        draft.write_text(str(loops))
+        draft.write_text(f"{loops * options.scale:.15g}")
         draft.replace(options.checkpoint)
         print(f"saved after {loops} loops", flush=True)
 
