@@ -5,7 +5,7 @@ Jobs are meshes with four flows a pair. They declare nothing, and half have no t
 workload is made to fit a machine: 42 servers, rates 6,000 times lower, and arrivals, lengths and
 time limits 60 times shorter. Loops keep their length. It offers more work than the cluster can do.
 
-Every policy may use up to 16 flows a pair, and the ranges of sizes that a third of the recipes have.
+Every policy may use up to 16 flows a pair, and a third of the recipes have ranges of sizes.
 Most jobs are stoppable, and a run is so short that each stop is an early one.
 
 The simulator runs the very same workload, with another hash and other jitter. `sim_error` is how

@@ -52,3 +52,26 @@ A real Slurm with four idle nodes of 8 GPUs gave:
 
 The last differs on purpose: a job holds whole servers here, and six tasks do no more work on four. Unlike Slurm's, the time
 limit grows. That Slurm is too old for `2-8:2`, so steps were not compared. A job without GPUs takes the fewest nodes.
+
+## Under faults
+
+The first seeds of `bench/run simulation --ranges` broke P14: the first job was promised its least size, and the planner did
+not yet shrink it at its latest start. Once it did, 120 seeds passed, in which 70 tasks ran at a changed size.
+The fault run's `ranges` schedule ran once, with 397 jobs and no violation.
+
+## The stream in real bytes
+
+`bench/run stream` now has ranges, up to 16 flows and early stops. **The simulator was not within 3 points of it.** All runs were
+shorter than the default, four labs at a time, on 32 cores that other work kept at a load of 70 to 100 during the longer ones.
+They came before the queue's last changes, and the shorter ones after.
+
+| minutes | policy | most flows | stream 0: lab, simulator | stream 1: lab, simulator |
+| --- | --- | --- | --- | --- |
+| 8 | `hocket` | 16 | 86.3, 92.9 | 91.2, 96.9 |
+| 8 | `switches` | 16 | 83.1, 91.4 | 91.8, 91.8 |
+| 3.5 | `hocket` | 16 | 93.5, 87.6 | 95.2, 97.1 |
+| 3.5 | `hocket` | 4 | 94.1, 92.3 | 94.8, 94.5 |
+
+The gap is in efficiency. The load may explain the longer runs, but not the short one in which the simulator was 5.9 points lower.
+Without more flows the two agreed within 1.8 points, and in the lab more flows gained nothing (-0.6 and +0.4).
+One to five starts of a run were shrunk. The planner made no stop, so early stops were allowed but not exercised.
