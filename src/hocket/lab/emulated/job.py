@@ -166,7 +166,7 @@ def _load(options: argparse.Namespace) -> int:
     if not (options.checkpoint and options.checkpoint.exists()):
         return 0
     time.sleep(options.load_s)
-    return round(float(options.checkpoint.read_text()) / options.scale)
+    return round(float(options.checkpoint.read_text()) / float(options.scale))
 
 
 def _save(options: argparse.Namespace, gang: Gang, loops: int) -> None:
