@@ -38,6 +38,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [jobs-without-gpus](jobs-without-gpus.md) | Trainings are placed as if there were no CPU jobs, which get what no training holds. |
 | [what-a-job-uses](what-a-job-uses.md) | Agents decide which accelerators are unused, and a job is named only on evidence. |
 | [hearing-of-finished-jobs](hearing-of-finished-jobs.md) | The log holds only how far through the history the site's command has got. |
+| [more-flows](more-flows.md) | Each start gets the number of flows that loses least, and its library is given a factor. |
 | [porters](porters.md) | TLS is ended in processes beside the replica. |
 | [relays](relays.md) | The log names the relay that holds an agent, so a lost replica costs no connection. |
 | [warm-planners](warm-planners.md) | A follower's planner is kept as a briefing would leave it, and an added server is a fact. |
