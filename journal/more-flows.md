@@ -52,13 +52,26 @@ Trials on those two, with all levers, without stops, as the mean of two seeds ea
 | as above, with ranges | 97.67 | 1.43 | 0.48 | 0.24 |
 | **the fullest lane as a distribution (kept)** | 97.60 | 1.43 | 0.47 | 0.31 |
 | and `FEAR` 1.5 for 3 | 97.38 | 1.40 | 0.57 | 0.47 |
-TRIALS
+| or a fragment priced 2.5 times as high | 97.77 | 1.44 | 0.48 | 0.15 |
+| or held servers lent more freely (`DELAY` 1 for 4) | 97.81 | 1.38 | 0.42 | 0.22 |
 
 The guess was that a planner which idles a point to avoid a tenth in collisions is too careful. It is not: less fear wins no idleness back.
+The last two are within the noise, and were not kept.
 
 With many flows, the fullest lane had been priced at its mean alone, so a job that fitted on average was thought to lose nothing.
 Against 1,000 random draws for each of ten shapes, that mean was also up to 6% off, and the new one is within 2.3%. It gains nothing
 that these runs can show. It is kept because the number of flows then follows `flow_cost`: before, a job got 8 however cheap 16 were.
+
+With all levers, as medians of three seeds, the four fall short of the aim of 98.6 and 99.1. They are also below the single runs with flows alone,
+and the cause of that was not found. The slowest p99 of a decision was 36 ms.
+
+| | no stops | stops |
+| --- | --- | --- |
+| `tallow-blind` | 97.86 | 98.41 |
+| `tallow-mesh` | 98.65 | 99.11 |
+| `tallow-mesh-flows` | 96.97 | 98.88 |
+| `tallow-mesh-probed` | 98.57 | 99.25 |
+| mean | 98.01 | 98.91 |
 
 ## The libraries
 
@@ -103,7 +116,7 @@ only 1.28 times as fast as a link, and the planner guessed that the job would fi
 
 A new live site allows four times its usual flows, and a workload none unless it says so. Four is the number of threads that NCCL's guide suggests for sockets, and
 keeps small what a wrong `flow_cost` can lose. An upgraded site keeps its jobs' settings until an operator runs `hocket max-flows`.
-FOUR
+On `tallow-mesh` without stops, a bound of 4 made 98.47, against 98.88 with 16.
 
 ## New ports were not built
 
