@@ -20,6 +20,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [when-a-stop-pays](when-a-stop-pays.md) | When it pays to stop a job and move it. |
 | [how-often-to-save](how-often-to-save.md) | Each attempt is advised an interval, which the library corrects by the stalls that it measures. |
 | [a-range-of-sizes](a-range-of-sizes.md) | A job keeps the size at which it first ran, unless its user says that it can resume at any. |
+| [ranges-of-sizes-in-the-planner](ranges-of-sizes-in-the-planner.md) | Behind a deep queue a job competes at the size that fits. Emptying servers pays, and an early stop hardly does. |
 | [launches-and-incarnations](launches-and-incarnations.md) | How the scheduler knows what a server runs, without trusting its disk. |
 | [proving-a-job-gone](proving-a-job-gone.md) | A slot is freed only on proof that every process of its job is gone. |
 | [fencing-without-a-person](fencing-without-a-person.md) | When a silent server may be switched off. |
