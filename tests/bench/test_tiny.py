@@ -24,6 +24,7 @@ SLOW = {
     "hangs",
     "history",
     "lab",
+    "maintenance",
     "mesh",
     "pods",
     "scale",
