@@ -63,8 +63,7 @@ def _own_flow_factor(spec: JobSpec) -> int:
     """A variable from the agent would prevail over the user's nccl.conf, so that counts too."""
     variables = spec.whole_env
     file = variables.get("NCCL_CONF_FILE") or f"{variables.get('HOME', '')}/.nccl.conf"
-    text = "\n".join([spec.batch.script if spec.batch else "", *spec.command])
-    return factor_of(in_file(Path(file)) | variables | assigned_in(text))
+    return factor_of(in_file(Path(file)) | variables | assigned_in(spec.code))
 
 
 def own_variables() -> dict[str, str]:

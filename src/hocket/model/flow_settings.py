@@ -19,13 +19,18 @@ GIVEN_VARIABLE = "HOCKET_FLOW_SETTINGS"  # those that the agent set, as NAME=val
 
 MOST_FLOWS = 64
 
-_ASSIGNMENT = re.compile(rf"\b({'|'.join(SETTINGS)})=[\"']?([^\s\"';]*)")
+_NAME = rf"\b({'|'.join(SETTINGS)})\b"
+# NAME=4, ${NAME:-4} or ${NAME:=4}. NAME=$NAME only shows it, or passes it on.
+_ASSIGNMENT = re.compile(_NAME + r"""(?::?=|:?-)(?!["']?\$\{?\1\b|\})["']?([^\s"';}]*)""")
+_UNSETTING = re.compile(r"\bunset [\w -]*")
 _COMMENT = re.compile(r"(?<!\S)#.*")
 
 
 def assigned_in(text: str) -> dict[str, str]:
-    """The settings in a script, a command or an nccl.conf."""
-    return dict(_ASSIGNMENT.findall(_COMMENT.sub("", text)))
+    """The settings in a script, a command or an nccl.conf. One that is only unset is empty."""
+    code = _COMMENT.sub("", text)
+    unset = re.findall(_NAME, " ".join(_UNSETTING.findall(code)))
+    return dict.fromkeys(unset, "") | dict(_ASSIGNMENT.findall(code))
 
 
 def in_file(path: Path) -> dict[str, str]:
@@ -42,9 +47,14 @@ def count_in(settings: Mapping[str, str], name: str) -> int:
 
 
 def factor_of(settings: Mapping[str, str]) -> int:
-    """0 if the settings leave it open. One interface says where to send, and not in what parts."""
+    """0 if the settings leave it open. One interface says where to send, and not in what parts.
+
+    A job that names queue pairs sends by RDMA, whatever it says of sockets.
+    """
+    if QUEUE_PAIRS in settings:
+        return min(MOST_FLOWS, count_in(settings, QUEUE_PAIRS))
     interfaces = settings.get(INTERFACES, "").count(",") + 1
-    if interfaces == 1 and settings.keys().isdisjoint((QUEUE_PAIRS, THREADS, SOCKETS)):
+    if interfaces == 1 and settings.keys().isdisjoint((THREADS, SOCKETS)):
         return 0
     sockets = count_in(settings, THREADS) * count_in(settings, SOCKETS)
-    return min(MOST_FLOWS, max(count_in(settings, QUEUE_PAIRS), sockets, interfaces))
+    return min(MOST_FLOWS, max(sockets, interfaces))

@@ -126,7 +126,7 @@ class Spread(Struct, frozen=True, array_like=True, gc=False):
 
     flows: int = 1
     factor: int = 1  # to give its library; see `flow_settings`
-    interfaces: str = ""  # this server's, if all have some: Gloo hangs unless the counts agree
+    interfaces: str = ""  # if all servers have the same: Gloo hangs unless the counts agree
 
 
 class Launch(Struct, frozen=True, gc=False):

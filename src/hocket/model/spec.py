@@ -226,6 +226,11 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     def whole_env(self) -> dict[str, str]:
         return (self.login_env or {}) | self.env
 
+    @property
+    def code(self) -> str:
+        """Its batch script and its command."""
+        return "\n".join([self.batch.script if self.batch else "", *self.command])
+
     def without_secrets(self) -> "JobSpec":
         """What is kept of a finished job, and what is compared when its key is sent again."""
         return self if self.login_env is None else replace(self, login_env=None)

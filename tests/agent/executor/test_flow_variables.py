@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.agent.executor import flow_variables as module
+from hocket.agent.executor.environment import default_variables
 from hocket.agent.executor.flow_variables import flow_variables
 from hocket.agent.network.namespace import Namespace
 from hocket.agent.network.own_address import own_interfaces
@@ -34,7 +35,7 @@ def no_settings(monkeypatch, tmp_path):
         monkeypatch.delenv(name, raising=False)
 
 
-def started(flows, interfaces=("eth0", "ens1"), own=0):
+def started(flows, interfaces=("eth0", "eth0"), own=0):
     site = Driver(SITE)
     for server, name in enumerate(interfaces):
         status = Status("again", "boot", f"host{server}", 9000, machine=Machine(interfaces=name))
@@ -48,12 +49,18 @@ def spreads(site):
     return [launch.spread for server in (0, 1) for launch in desired(site.state, server).launches]
 
 
-def test_each_server_is_told_the_factor_and_its_own_interface():
-    assert spreads(started(8)) == [Spread(8, 4, "eth0"), Spread(8, 4, "ens1")]
+def test_each_server_is_told_the_factor_and_the_interface():
+    assert spreads(started(8)) == [Spread(8, 4, "eth0")] * 2
 
 
-def test_gloo_is_left_alone_everywhere_if_one_server_has_no_interface():
-    assert spreads(started(8, ("eth0", ""))) == [Spread(8, 4)] * 2
+def test_a_library_is_not_taken_past_the_site_s_bound():
+    assert spreads(started(5))[0].factor == 2
+
+
+@pytest.mark.parametrize("other", ["", "ens1", "eth0,eth1"])
+def test_gloo_is_left_alone_everywhere_unless_all_servers_have_one_interface(other):
+    """Some launchers, such as MPICH's, give every rank the first server's variables."""
+    assert spreads(started(8, ("eth0", other))) == [Spread(8, 4)] * 2
     assert INTERFACES not in flow_variables(Spread(8, 4), 16)
 
 
@@ -84,10 +91,43 @@ def test_the_site_s_own_settings_are_multiplied(monkeypatch):
 
 
 def test_no_library_is_given_more_than_it_can_take():
-    given = flow_variables(Spread(64, 64, "eth0"), 64)
-    assert (given[THREADS], given[SOCKETS]) == ("16", "4")
-    assert given[INTERFACES] == "eth0,eth0,eth0,eth0"
-    assert INTERFACES not in flow_variables(Spread(64, 64, "eth0"), 1024)
+    given = flow_variables(Spread(64, 64, "eth0"), 16)
+    assert (given[QUEUE_PAIRS], given[THREADS], given[SOCKETS]) == ("16", "16", "4")
+
+
+@pytest.mark.parametrize(
+    ("ranks", "settings"),
+    [
+        (64, {QUEUE_PAIRS: "16", THREADS: "16", INTERFACES: "eth0,eth0,eth0,eth0"}),
+        (256, {QUEUE_PAIRS: "16", THREADS: "4"}),
+        (2048, {QUEUE_PAIRS: "8"}),
+        (131_072, {QUEUE_PAIRS: "4"}),
+    ],
+)
+def test_a_wider_job_gets_fewer_for_each_peer(ranks, settings):
+    given = flow_variables(Spread(16, 16, "eth0"), ranks)
+    assert {name: given[name] for name in SETTINGS if name in given} == settings
+
+
+def test_no_bound_lowers_the_site_s_own_settings():
+    module.SITE_FILE.write_text(f"{THREADS}=8\n{QUEUE_PAIRS}=32\n")
+    assert flow_variables(Spread(4, 4), 256) == {}
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        f'if [ "$SLURM_NODEID" = 0 ]; then export {INTERFACES}=eth0; fi',
+        f"export {INTERFACES}=${{{INTERFACES}:-ib0}}",
+        f"unset NCCL_DEBUG {INTERFACES}",
+    ],
+)
+def test_no_rank_is_given_interfaces_if_the_script_may_name_its_own(script):
+    for server in 0, 1:
+        (launch,) = desired(started(8).state, server).launches
+        assert INTERFACES in default_variables(launch)
+        given = default_variables(replace(launch, spec=JobSpec(("sh", "-c", script), 16)))
+        assert INTERFACES not in given and given[QUEUE_PAIRS] == "4"
 
 
 @pytest.mark.parametrize(
@@ -101,6 +141,11 @@ def test_no_library_is_given_more_than_it_can_take():
         ({"env": {QUEUE_PAIRS: "9" * 5000}}, 1),
         ({"batch": Batch(f'export {QUEUE_PAIRS}="2" # was {QUEUE_PAIRS}=8')}, 2),
         ({"batch": Batch(f"export {QUEUE_PAIRS}=$N")}, 1),
+        ({"batch": Batch(f"export {QUEUE_PAIRS}=${{{QUEUE_PAIRS}:-4}}")}, 4),
+        ({"batch": Batch(f': "${{{QUEUE_PAIRS}:=2}}"')}, 2),
+        ({"batch": Batch(f"unset {QUEUE_PAIRS}")}, 1),
+        ({"batch": Batch(f'echo {QUEUE_PAIRS}=${QUEUE_PAIRS} {THREADS}="${{{THREADS}:-}}"')}, 0),
+        ({"env": {QUEUE_PAIRS: "1", THREADS: "4", SOCKETS: "4"}}, 1),
     ],
 )
 def test_a_user_s_own_setting_is_found(fields, factor):
@@ -131,3 +176,10 @@ def test_only_a_live_site_has_more_flows_by_default(tmp_path):
     assert load_cluster(file).flow_counts == range(1, 5)
     file.write_text(format_cluster(load_one_pool(file)))
     assert load_cluster(file).flow_counts == range(1, 2)
+
+
+def test_a_saved_workload_names_only_the_levers_that_it_has():
+    plain = format_cluster(Cluster.regular(2, 1, spines=2), is_live=False)
+    full = format_cluster(replace(SITE, early_stop=True), is_live=False)
+    for lever in "early_stop", "most_flows_per_pair":
+        assert lever in full and lever not in plain

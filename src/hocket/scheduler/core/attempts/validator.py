@@ -212,7 +212,7 @@ def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> 
         peers.append(Peer(number, server.address, port, rack, pod, server.machine.ipv4))
         task = Task(job.id, attempt, node_rank, placement.slots, seat)
         state.put_server(number, replace(server, tasks=(*server.tasks, task)))
-    machines = (state.servers[number].machine for number in placement.servers)
+    interfaces = {state.servers[number].machine.interfaces for number in placement.servers}
     return Attempt(
         attempt,
         placement,
@@ -222,7 +222,7 @@ def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> 
         gang_port=gang_ports.take(state, job.id, placement.servers[0]) if is_gang else 0,
         withdrawn=job.latest.withdrawn + (job.stop_cause == "withdrawal"),
         untimed=untimed,
-        has_interfaces=bool(placement.flows) and all(each.interfaces for each in machines),
+        has_interfaces=bool(placement.flows) and len(interfaces) == 1 and all(interfaces),
         expected_startup_s=job.latest.startup_s or job.latest.expected_startup_s,
         false_starts=hangs.false_starts(job),
         detours=detours.of(state, peers) if is_gang and placement.slots else (),

@@ -192,7 +192,7 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     ran: bytes = b""  # from then on: for each task, its index in `TASK_PROGRESS`
     peers: tuple[Peer, ...] = ()  # where its tasks listen, by node rank, until it is over
     gang_port: int = 0  # if it has several servers; see `gang_ports`
-    has_interfaces: bool = False  # it has more flows, and every server has `Machine.interfaces`
+    has_interfaces: bool = False  # it has more flows, and all have the same `Machine.interfaces`
     withdrawn: int = 0  # how many earlier attempts never ran
     untimed: bool = False  # it was placed while the planner loaded, which has not planned it since
 

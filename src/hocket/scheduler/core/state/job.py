@@ -313,7 +313,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         if self.spec.flow_factor or not self.placement.flows:
             return Spread(usual * max(1, self.spec.flow_factor))
         flows = self.placement.flows
-        return Spread(flows, -(-flows // usual), interfaces * self.latest.has_interfaces)
+        return Spread(flows, flows // usual, interfaces * self.latest.has_interfaces)
 
     def killed_s(self, start_s: float) -> float:
         """When the agents will have killed its present attempt, if that started then."""
