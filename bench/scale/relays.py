@@ -15,9 +15,11 @@ from bench.scale.users import Users
 from hocket.lab.node import Node
 from hocket.lab.processes import kill
 from hocket.model import routes
+from hocket.model.use import USE_REPEATED_S
 
 SETTLE_S = 70.0  # new jobs report five times as often in their first minute
 STEP_S, LEAST_STEP_S = 30.0, 4.0
+AIM_S = 1.0  # before the kill, or another machine could find the next leader, and kill that too
 JOBS_PER_S = 10  # as many as the busiest known site of 100,000 servers would start
 
 
@@ -30,8 +32,10 @@ class Timetable(NamedTuple):
 
 
 def timetable(full_s: float, load: float = 1.0) -> Timetable:
-    step_s = max(LEAST_STEP_S, load * STEP_S)
-    return Timetable(*(full_s + load * SETTLE_S + steps * step_s for steps in range(5)))
+    """The site is left alone for so long that every task reports its use once."""
+    steady_s, step_s = full_s + load * SETTLE_S, max(LEAST_STEP_S, load * STEP_S)
+    jobs_s = steady_s + max(LEAST_STEP_S, load * USE_REPEATED_S)
+    return Timetable(steady_s, *(jobs_s + steps * step_s for steps in range(4)))
 
 
 async def relays(rig: Rig, replicas: Replicas) -> dict[str, float]:
@@ -44,9 +48,10 @@ async def inflict(replicas: Replicas, operator: Users, when: Timetable) -> dict[
     """Returns the cores that the busiest of this machine's nodes used, before any fault."""
     await _until(when.steady_s)
     figures = await _cores(replicas, "full", when.jobs_s)
-    figures |= await _cores(replicas, "full_and_busy", when.leader_s)
+    figures |= await _cores(replicas, "full_and_busy", when.leader_s - AIM_S)
     replicas.note_memory()
     view = (await operator.call(routes.CLUSTER)).result
+    await _until(when.leader_s)
     kill(replicas.processes([n for n in replicas.nodes if view.replicas[n].leader], store=True))
     await _until(when.relay_s)
     if 0 in replicas.relays:
@@ -98,6 +103,7 @@ async def observe(rig: Rig, when: Timetable) -> dict[str, float]:
         return sum(from_s <= record.at_s < to_s for record in left)
 
     return {
+        "full_epoch": view.epoch,
         "full_measured_share": round(1 - shares.not_measured / (1 - shares.idle), 3),
         "full_reconnects_unprovoked": reconnects(when.steady_s, when.leader_s),
         "full_reconnects_leader_killed": reconnects(when.leader_s, when.relay_s),

@@ -14,7 +14,6 @@ import gc
 import io
 import itertools
 import json
-import math
 import tarfile
 import tempfile
 from contextlib import closing, suppress
@@ -37,13 +36,12 @@ from hocket.site.config import ReplicaAddress, Site, load_site
 
 SITE_PORT, RECORDS_PORT, FIRST_RELAY_PORT = 7458, 7459, 7466
 REPLICAS = 3
-RELAYS_A_MACHINE = 6
 LOOK_S = 2.0
 MARK = "site-is-full"
 
 
 def _relay_machines(options: argparse.Namespace) -> range:
-    return range(1 + REPLICAS, 1 + REPLICAS + math.ceil(options.relays / RELAYS_A_MACHINE))
+    return range(1 + REPLICAS, 1 + REPLICAS + options.relay_machines)
 
 
 async def _users(options: argparse.Namespace, folder: Path, reaper: Reaper) -> object:
@@ -92,7 +90,7 @@ async def _other(options: argparse.Namespace, folder: Path, reaper: Reaper) -> o
     with closing(writer):
         archive = await reader.readexactly(int.from_bytes(await reader.readexactly(4)))
         with tarfile.open(fileobj=io.BytesIO(archive)) as tar:
-            tar.extractall(folder)
+            tar.extractall(folder, filter="data")
         role = _nodes if options.me < _relay_machines(options).stop else _agents
         work = asyncio.create_task(role(options, load_site(folder / "site"), folder, reaper))
         await reader.read()
@@ -166,6 +164,7 @@ def main() -> None:
     parser.add_argument("--me", type=int, required=True, help="this machine's place among those")
     parser.add_argument("--servers", type=int, default=100_000)
     parser.add_argument("--relays", type=int, default=12)
+    parser.add_argument("--relay-machines", type=int, default=6)
     parser.add_argument("--policy", default="hocket", help="best-fit fills a large site sooner")
     parser.add_argument("--job-size", type=int, help="fill it with jobs of so many accelerators")
     parser.add_argument("--seed", type=int, default=0, help="the same on every machine")
