@@ -90,7 +90,7 @@ def test_it_leaves_none_to_a_lower_priority_or_a_much_later_job(priority, after_
     assert driver.tell(JobQueued(later), after_s=after_s) == []
 
 
-def test_servers_that_the_head_leaves_over_go_to_the_strongest_claim() -> None:
+def test_held_servers_are_lent_to_the_strongest_claim() -> None:
     driver = Driver(one_spine(1, 40))
     driver.adopt("old", range(30), None, limit_s=200 * HOUR_S)
     driver.tell(JobQueued(Request("first", 240)))
