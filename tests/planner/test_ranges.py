@@ -35,6 +35,14 @@ def test_alone_in_the_queue_a_job_shrinks_only_if_it_would_end_sooner(limit_s, s
     assert size(driver) == servers
 
 
+def test_a_job_does_not_shrink_to_pass_an_older_one_that_fits():
+    driver = Driver(one_spine(1, 10))
+    driver.adopt("other", range(6), None, 500 * HOUR_S)
+    older = Request("older", 24, time_limit_s=10 * HOUR_S)
+    driver.tell(JobQueued(older), JobQueued(replace(RANGED, submit_s=1.0, time_limit_s=HOUR_S)))
+    assert set(driver.placements) == {"other", "older"}
+
+
 def test_behind_a_deep_queue_a_job_takes_what_is_idle():
     driver = beside(600)
     driver.tell(JobQueued(RANGED), JobQueued(Request("whole", 64, 1.0)))
