@@ -141,11 +141,20 @@ def test_the_shim_is_told_if_a_launcher_may_be_only_a_check(folder: Path) -> Non
         ("torchrun --nnodes 3:4 train.py", False),
         ("sh -c 'cd . && torchrun --nnodes 4 train.py'", False),
         ("accelerate launch --num_machines 4 train.py", False),
+        ("accelerate launch --multi_gpu --num_processes=32 train.py", False),
+        ("accelerate launch train.py --num_processes 32", True),
+        ("mpirun -np 32 ./train", False),
+        ("mpirun --mca btl tcp -x A --oversubscribe -n 16 python train.py", False),
+        ("sh -c 'mpirun -np 32 ./train'", False),
+        ("sh -c 'mpirun -np 1 ./check && mpirun -np $SLURM_NTASKS ./train'", True),
+        ("mpirun --oversubscribe ./train -n 32", True),
+        ("mpirun -N 8 train -n 32", True),
     ],
 )
 def test_a_launcher_must_fit_every_size_of_a_range(folder: Path, command: str, fits: bool) -> None:
     if fits:
-        assert fitted(folder, command, 32, min_accelerators=16).one_process_for_each() == "server"
+        each = "job" if "mpirun" in command else "server"
+        assert fitted(folder, command, 32, min_accelerators=16).one_process_for_each() == each
     else:
         with pytest.raises(Refused, match="does not fit every size of 16-32"):
             fitted(folder, command, 32, min_accelerators=16)

@@ -103,11 +103,15 @@ def _check_range(spec: JobSpec, launchers: Sequence[Launcher], width: int) -> No
         low, high, option = launcher.allowed_servers() or (least, most, "")
         if (least < low or most > high) and (high > 1 or launcher.is_direct):
             cure = "use torchrun in its place" if launcher.kind == "deepspeed" else "leave it out"
-            raise Refused(
-                "impossible",
-                f"{launcher.kind} {option} does not fit every size of {size_range.as_text(spec)} "
-                f"accelerators; {'give it $SLURM_NNODES' if spec.batch else cure}",
-            )
+            raise _misfit(spec, launcher, option, "give it $SLURM_NNODES" if spec.batch else cure)
+        if (fixed := launcher.fixed_processes()) and (fixed[0] > width or launcher.is_direct):
+            raise _misfit(spec, launcher, fixed[1], "leave it out")
+
+
+def _misfit(spec: JobSpec, launcher: Launcher, option: str, cure: str) -> Refused:
+    sizes = f"{size_range.as_text(spec)} accelerators"
+    problem = f"{launcher.kind} {option} does not fit every size of {sizes}"
+    return Refused("impossible", f"{problem}; {cure}")
 
 
 def _check_servers(
