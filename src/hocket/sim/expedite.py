@@ -32,6 +32,7 @@ class ExpeditedBestFit(BestFit):
             if is_whole or now_s + TICK_S > until_s:
                 self._set_kept(self._failed.pop(name)[0], False)
             if is_whole and (request := self.queue.get(name)):
+                request = request.up_to(len(servers) * self.slots.width)
                 starts.append(self._start_on(request, servers, now_s))
         return starts + super().decide(now_s)
 
