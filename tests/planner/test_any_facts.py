@@ -49,14 +49,14 @@ class AnyFacts(RuleBasedStateMachine):
         if has_pods:
             cluster = replace(cluster, link_gbps=(400.0,) * ALL_LINKS, pod_of=POD_OF, cores=4)
         self.driver = Driver(cluster)
-        self.sizes: dict[str, int] = {}
+        self.sizes: dict[str, range] = {}
         self.unusable: set[int] = set()
 
     def tell(self, *facts: Fact, after_s: float = 0.0) -> None:
         for decision in self.driver.tell(*facts, after_s=after_s):
             if isinstance(decision, Start):
                 servers, slots = decision.placement.servers, decision.placement.slots
-                assert len(set(servers)) * len(slots) == self.sizes[decision.job]
+                assert len(set(servers)) * len(slots) in self.sizes[decision.job]
                 assert self.unusable.isdisjoint(servers)
                 segment = self.driver.planner.running[decision.job].request.segment
                 assert self.driver.cluster.keeps_segments(servers, segment)
@@ -77,10 +77,12 @@ class AnyFacts(RuleBasedStateMachine):
         priority: int,
     ) -> None:
         name, stages = str(len(self.sizes)), 2 if pattern == "grid" and accelerators > 8 else 1
-        self.sizes[name] = accelerators
         mesh = mesh_of(pattern, accelerators // 8, stages) if pattern and accelerators > 8 else ()
         request = Request(name, accelerators, 0.0, profile, limit_s, priority, mesh=mesh)
         request = replace(request, segment=2 if accelerators > 8 and name[-1] in "147" else 1)
+        if accelerators > 16 and pattern != "all_to_all" and name[-1] in "01248":
+            request = replace(request, min_accelerators=16, size_step=16)
+        self.sizes[name] = request.sizes
         self.tell(JobQueued(replace(request, recipe=name[-1], stoppable=name[-1] != "1")))
 
     @precondition(lambda self: self.driver.stops)
@@ -88,7 +90,7 @@ class AnyFacts(RuleBasedStateMachine):
     def save(self) -> None:
         if job := self.driver.planner.running.get(self.driver.stops.pop().job):
             assert job.request.stoppable
-            again = JobQueued(replace(job.request, ran_s=1800.0))
+            again = JobQueued(replace(job.request.whole, ran_s=1800.0))
             self.tell(JobGone(job.request.name, self.driver.now_s, finished=False), again)
 
     @precondition(lambda self: self.driver.placements)

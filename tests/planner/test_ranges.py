@@ -7,9 +7,11 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.mesh import Dimension, replicas_at, servers_in, with_fewer_replicas
 from hocket.model.plan import Placement, Plan
-from hocket.model.planning import JobAdopted, JobGone, JobQueued, QuotaSet, Stop
+from hocket.model.planning import JobAdopted, JobGone, JobQueued, JobStopping, QuotaSet, Stop
+from hocket.planner.policies.baselines import StandIn
 from hocket.planner.traffic.matrix import matrix_of
 from hocket.planner.traffic.replicas import with_replicas
+from hocket.sim.expedite import ExpeditedBestFit
 from tests.planner.driver import Driver, loop, one_spine
 from tests.planner.test_learning import seen
 from tests.planner.test_stops import HOUR_S, run, save
@@ -84,6 +86,85 @@ def test_a_shrunk_job_grows_when_nobody_waits_and_its_quota_allows(quota, grown)
     assert size(driver) == grown
 
 
+SHRUNK = replace(RANGED, stoppable=True).at_size(32)
+
+
+def after_growth(driver, request, *facts):
+    run(driver, request, range(4))
+    driver.tell(*facts, after_s=HOUR_S)
+    if driver.stops:
+        assert driver.stops == [Stop("ranged", "growth")]
+        requeue(driver, request)
+        assert size(driver) > 4, "it was stopped for nothing"
+    return size(driver)
+
+
+def requeue(driver, request):
+    again = replace(request.whole, stops=1, is_first_attempt=False)
+    driver.tell(JobGone(request.name, driver.now_s + 30, False), JobQueued(again), after_s=30)
+
+
+def test_a_job_that_keeps_its_size_is_not_stopped_to_grow():
+    assert after_growth(Driver(one_spine(1, 8)), replace(SHRUNK, keeps_its_size=True)) == 4
+
+
+def test_a_job_grows_as_far_as_its_quota_allows():
+    assert after_growth(Driver(one_spine(1, 8)), SHRUNK, QuotaSet("default", 56)) == 6
+
+
+def test_a_job_grows_into_those_servers_that_it_can_use():
+    cluster = one_spine(1, 8)
+    excluding = replace(SHRUNK, exclude=cluster.server_name(7))
+    assert after_growth(Driver(cluster), excluding) == 6
+    driver = Driver(one_spine(4, 2))
+    driver.adopt("other", [5], None)
+    in_pairs = replace(SHRUNK, segment=2)
+    assert after_growth(driver, in_pairs) == 6
+    driver = Driver(one_spine(5, 2))
+    driver.adopt("other", [5, 7], None)
+    assert after_growth(driver, in_pairs) == 6
+
+
+@pytest.mark.parametrize("successor", ["hocket", "stand-in"])
+def test_a_growth_outlasts_its_planner_and_a_job_that_comes_meanwhile(successor):
+    old, new = Driver(one_spine(1, 7)), Driver(one_spine(1, 7))
+    if successor == "stand-in":
+        new.planner = StandIn(new.cluster)
+    for driver in old, new:
+        run(driver, SHRUNK, range(4))
+    old.tell(after_s=HOUR_S)
+    later = JobQueued(Request("later", 16, HOUR_S))
+    new.tell(JobStopping("ranged", HOUR_S), *old.rooms, later, after_s=HOUR_S)
+    requeue(new, replace(SHRUNK, time_limit_s=10 * HOUR_S))  # or it would break a promise
+    assert (size(new), size(new, "later")) == (6, 0)
+
+
+def test_a_job_with_a_priority_stops_others_though_it_cannot_have_its_full_size():
+    driver = Driver(one_spine(1, 8))
+    driver.adopt("fixed", range(2), None)
+    run(driver, Request("low", 48, stoppable=True), range(2, 8))
+    driver.tell(JobQueued(replace(RANGED, priority=1)), after_s=HOUR_S)
+    assert driver.stops == [Stop("low", "priority", "ranged")]
+    assert save(driver, "low") == ["ranged"]
+    assert size(driver) == 6
+
+
+def test_slurm_expedites_a_shrunk_job_at_the_size_that_it_had():
+    driver = Driver(one_spine(1, 5))
+    driver.planner = ExpeditedBestFit(driver.cluster)
+    driver.tell(JobQueued(RANGED))
+    driver.tell(JobStopping("ranged", 0, saving=False))
+    requeue(driver, RANGED)
+    assert driver.planner.running["ranged"].request.time_limit_s == 20 * HOUR_S
+    assert driver.planner.held["default"] == 32
+
+
+def test_a_job_that_waits_for_a_larger_size_is_told_so():
+    driver = beside(600)
+    driver.tell(JobQueued(replace(RANGED, accelerators=48)))
+    assert driver.planner.explain("ranged").reason == "size"
+
+
 def scattered(sizes, stoppable=True):
     driver = Driver(one_spine(1, len(sizes) + 1))
     run(driver, Request("fixed", 8), [len(sizes)])
@@ -101,6 +182,23 @@ def test_a_part_used_server_is_emptied_while_a_job_waits():
     assert driver.stops == [Stop("on 0", "emptying")]
     assert save(driver, "on 0") == ["on 0"]
     assert driver.placements["on 0"].servers == (1,)
+
+
+def test_the_slots_to_which_a_job_is_moved_are_kept_for_it():
+    driver = scattered([2, 5])
+    driver.tell(JobQueued(Request("all", 24)), after_s=HOUR_S)
+    assert driver.stops == [Stop("on 0", "emptying")]
+    driver.tell(JobQueued(Request("newcomer", 3, HOUR_S, time_limit_s=HOUR_S)), after_s=1)
+    assert "on 0" in save(driver, "on 0")
+    assert driver.placements["on 0"].servers == (1,)
+
+
+def test_two_servers_are_not_emptied_into_each_other_or_into_the_same_slots():
+    for sizes in [2, 2], [4, 4, 4]:
+        driver = scattered(sizes)
+        driver.tell(JobQueued(Request("all", 8 * len(sizes) + 8)), after_s=HOUR_S)
+        driver.tell(after_s=200)
+        assert len(driver.stops) == 1
 
 
 @pytest.mark.parametrize(("sizes", "stoppable"), [([2, 5], False), ([5, 5, 5], True)])

@@ -256,6 +256,7 @@ class Waiting(Struct, frozen=True, tag=True):
         "behind",  # the free slots are kept for `behind`, which goes first
         "share",  # the free slots are for jobs that fair share puts first, such as `behind`
         "fit",  # the free slots would lose `loss` of its time, so it waits for better ones
+        "size",  # a smaller size of its range would fit, but is expected to end later
         "stops",  # other jobs are saving checkpoints, to leave it their servers
         "quota",  # its tenant holds all that it may, counting its jobs that go first
         "cores",  # it has no accelerators, and other such jobs hold the cores or memory

@@ -152,3 +152,9 @@ def test_an_updated_limit_is_for_the_full_size_too(site):
     job = site.run(RANGE, 0, 1)
     answer = site.do(commands.Update(job, "alice", JobUpdate(time_limit_s=3600)))
     assert "that is 2h" in answer.message and limit_s(site) == 7200
+
+
+@pytest.mark.parametrize("resizable", [False, True])
+def test_the_planner_is_told_whether_a_job_will_keep_its_first_size(site, resizable):
+    site.submit(replace(STOPPABLE, resizable=resizable))
+    assert told(site, JobQueued).keeps_its_size != resizable

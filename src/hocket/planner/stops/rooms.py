@@ -148,9 +148,10 @@ class Rooms:
                 continue
             request, leaving = queue.get(name), self.leaving.get(name)
             since_s, until_s = room.span_s = room.span_s or self._span_s(room, now_s)
-            wanted = min(slots.width, request.accelerators) if request else slots.width
+            coming = request or (leaving.job.request if leaving and leaving.saving else None)
+            wanted = min(slots.width, coming.accelerators) if coming else 0
             if (
-                not (request or (leaving and leaving.saving))
+                not coming
                 or not slots.are_usable(room.servers)
                 or not since_s - LONGEST_S <= now_s <= until_s + LONGEST_S
                 or any(slots.free_on(s) + being_left[s] < wanted for s in room.servers)

@@ -239,6 +239,8 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
             spread = f", but {how} that it cannot use" if free >= least else ""
             where = "its pool" if cluster.has_pools else "the cluster"
             return f"{opening} for room. It needs {needs}, and {where} has {free:,} free{spread}."
+        case Waiting("size"):
+            return f"{opening} for more servers. It would fit now, but would probably end later."
         case Waiting("stops"):
             return f"{opening} for other jobs to save checkpoints and leave it their servers."
         case Waiting("behind", behind):

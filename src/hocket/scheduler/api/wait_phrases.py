@@ -17,6 +17,7 @@ _PHRASES = {
     "behind": "behind job {}",
     "share": "behind job {}, by fair share",
     "fit": "for a better place",
+    "size": "for a larger size",
     "stops": "for other jobs to save and leave",
     "quota": "for its tenant's quota",
     "cores": "for cores or memory",

@@ -63,7 +63,8 @@ def _request(job: Job, ledger: Ledger) -> Request:
         return request
     if len(sizes := job.sizes(ledger.cluster)) == 1:
         return replace(request.at_size(sizes[0]), asked=0, asked_mesh=())
-    return replace(request, min_accelerators=sizes[-1], size_step=-sizes.step)
+    request = replace(request, min_accelerators=sizes[-1], size_step=-sizes.step)
+    return replace(request, keeps_its_size=not job.spec.resizable)
 
 
 def _at_its_size(job: Job, ledger: Ledger) -> Request:
