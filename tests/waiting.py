@@ -7,9 +7,9 @@ Value = TypeVar("Value")
 DEADLINE_S = 120.0
 
 
-def eventually(look: Callable[[], Value | None]) -> Value:
+def eventually(look: Callable[[], Value | None], due_in_s: float = 0.0) -> Value:
     """The first true value that `look` gives. The deadline is for a hang, and never for speed."""
-    deadline_s = time.monotonic() + DEADLINE_S
+    deadline_s = time.monotonic() + due_in_s + DEADLINE_S
     while not (value := look()):
         assert time.monotonic() < deadline_s, f"still {value!r} after {DEADLINE_S:g} s"
         time.sleep(0.1)
