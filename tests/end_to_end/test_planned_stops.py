@@ -36,6 +36,8 @@ def hocket(namespaces, tmp_path_factory):
 
 @pytest.fixture
 def client(hocket):
+    hocket.run("stops on --min-run 30m")
+    hocket.run("quota default 99")
     with Client.for_site(hocket.site) as client:
         yield client
         for job in client.jobs().jobs:
@@ -56,7 +58,6 @@ def await_steps(client, job, attempt, due_in_s=0):
     said = "".join(log(client, job, attempt=each + 1) for each in range(attempt))
     steps, processes = zip(*re.findall(r"step (\d+) on (\d+) ", said), strict=True)
     assert list(map(int, steps)) == list(range(1, len(steps) + 1))
-    print(client.status(job).stops, said[-200:])
     return int(processes[-1])
 
 
@@ -67,29 +68,27 @@ def assert_saved_once(client, job, reason):
 
 
 def test_a_job_that_was_placed_on_a_wrong_guess_is_moved_early(hocket, client, tmp_path):
-    hocket.run("stops on --min-run 30m --early")
+    hocket.run("stops on --early")
     job = hocket.run(f"submit -n 8 {STOPPABLE} --workdir {tmp_path} --checkpoint run -- {PAIRED}")
     await_steps(client, job, 1)
     await_steps(client, job, 2, EARLY_STOP_S + TICK_S)
     assert_saved_once(client, job, "less time to the network")
-    print(log(client, job, attempt=1)[-200:], hocket.run(f"status {job}"))
 
 
 def test_a_shrunk_job_grows_once_servers_are_idle(hocket, client, tmp_path):
-    hocket.run("stops on --min-run 1s")
     hocket.run("quota default 6")
     other = hocket.run("submit -n 4 --time-limit 999h -- sleep 9999")
     options = f"-n 2-8 --resizable {STOPPABLE} --workdir {tmp_path} --checkpoint last.pt"
     job = hocket.run(f"submit {options} -- {TRAIN}")
     assert await_steps(client, job, 1) == 1
     client.cancel(other)
+    client.wait(other)
+    hocket.run("stops on --min-run 1s")
     assert await_steps(client, job, 2, RETRY_S + TICK_S) == 3
     assert_saved_once(client, job, "more of the servers")
 
 
 def test_a_server_is_emptied_and_its_job_goes_on_at_once(hocket, client, tmp_path):
-    hocket.run("stops on --min-run 1s")
-    hocket.run("quota default 99")
     sleep = "--time-limit 999h -- sleep 9999"
     job = hocket.run(
         f"submit -n 1 {STOPPABLE} --workdir {tmp_path} --checkpoint last.pt -- {TRAIN}"
@@ -98,7 +97,9 @@ def test_a_server_is_emptied_and_its_job_goes_on_at_once(hocket, client, tmp_pat
     await_steps(client, job, 1)
     before = client.status(job).tasks[0].server
     client.cancel(beside)
+    client.wait(beside)
     hocket.run(f"submit -n 8 {sleep}")
+    hocket.run("stops on --min-run 1s")
     await_steps(client, job, 2, RETRY_S + TICK_S)
     assert_saved_once(client, job, "fits on another server")
     assert client.status(job).tasks[0].server != before

@@ -3,11 +3,21 @@
 import pytest
 from msgspec.structs import replace
 
+from hocket.model.calendar import Reservation
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.mesh import Dimension, replicas_at, servers_in, with_fewer_replicas
 from hocket.model.plan import Placement, Plan
-from hocket.model.planning import JobAdopted, JobGone, JobQueued, JobStopping, QuotaSet, Stop
+from hocket.model.planning import (
+    CalendarSet,
+    JobAdopted,
+    JobGone,
+    JobQueued,
+    JobStopping,
+    LinkChanged,
+    QuotaSet,
+    Stop,
+)
 from hocket.planner.policies.baselines import StandIn
 from hocket.planner.traffic.matrix import matrix_of
 from hocket.planner.traffic.replicas import with_replicas
@@ -147,6 +157,42 @@ def test_a_job_with_a_priority_stops_others_though_it_cannot_have_its_full_size(
     assert driver.stops == [Stop("low", "priority", "ranged")]
     assert save(driver, "low") == ["ranged"]
     assert size(driver) == 6
+
+
+def test_a_job_grows_beside_a_reservation():
+    booked = CalendarSet((Reservation("booked", 0, 999 * HOUR_S, "7", users=("other",)),))
+    assert after_growth(Driver(one_spine(1, 8)), SHRUNK, booked) == 6
+
+
+def test_a_job_shrinks_to_its_reservation():
+    driver = Driver(one_spine(1, 16))
+    own = Reservation("own", 0, 999 * HOUR_S, "9-15", tenants=("default",))
+    driver.tell(CalendarSet((own,)), JobQueued(replace(RANGED, reservation="own")))
+    assert size(driver) == 6
+    assert min(driver.placements["ranged"].servers) >= 9
+
+
+@pytest.mark.parametrize(("hours", "servers"), [(15, 0), (25, 4)])
+def test_a_job_takes_no_size_at_which_it_would_run_into_maintenance(hours, servers):
+    driver = beside(500 * HOUR_S)
+    work = Reservation("work", hours * HOUR_S, 99 * HOUR_S, maintenance=True)
+    driver.tell(CalendarSet((work,)), JobQueued(RANGED))
+    assert size(driver) == servers
+
+
+def test_a_job_starts_and_grows_only_where_links_reach():
+    cut_off = LinkChanged(6, 0.0), LinkChanged(7, 0.0)
+    assert after_growth(Driver(one_spine(4, 2)), SHRUNK, *cut_off) == 6
+    driver = Driver(one_spine(4, 2))
+    driver.tell(*cut_off, JobQueued(RANGED))
+    assert sorted(driver.placements["ranged"].servers) == list(range(6))
+
+
+def test_a_range_beyond_its_pool_has_an_expected_start():
+    driver = Driver(one_spine(1, 6))
+    driver.adopt("other", range(6), None, HOUR_S)
+    driver.tell(JobQueued(RANGED))
+    assert 0 < driver.planner.forecast({}).starts_s["ranged"] <= HOUR_S
 
 
 def test_slurm_expedites_a_shrunk_job_at_the_size_that_it_had():

@@ -52,4 +52,5 @@ def with_a_range(spec: JobSpec, cluster: Cluster, random: Random) -> JobSpec:
     if not 0 < 2 * step <= spec.accelerators or random.random() < 0.25:
         return spec
     least = spec.accelerators - step * random.randint(1, spec.accelerators // step // 2)
-    return replace(spec, min_accelerators=least, resizable=random.random() < 0.5)
+    spec = replace(spec, min_accelerators=least, resizable=random.random() < 0.5)
+    return replace(spec, size_step=least) if spec.accelerators == 2 * least else spec

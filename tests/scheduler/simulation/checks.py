@@ -187,6 +187,7 @@ class Checks:
             return
         asked, size = self.truth.jobs[launch.job].spec, len(launch.slots) * len(launch.peers)
         assert asked.min_accelerators <= size <= asked.accelerators, "sizes: it is out of range"
+        assert not (asked.accelerators - size) % (asked.size_step or 1), "sizes: between steps"
         if asked.time_limit_s:
             most_s = asked.time_limit_s * asked.accelerators / size
             assert launch.spec.time_limit_s <= most_s + 1e-6, "sizes: it has too much time"
