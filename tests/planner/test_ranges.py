@@ -55,6 +55,12 @@ def test_a_job_does_not_shrink_to_pass_an_older_one_that_fits():
     assert set(driver.placements) == {"other", "older"}
 
 
+def test_a_job_does_not_make_the_queue_deep_by_itself():
+    driver = beside(600)
+    driver.tell(JobQueued(RANGED))
+    assert size(driver) == 0
+
+
 def test_behind_a_deep_queue_a_job_takes_what_is_idle():
     driver = beside(600)
     driver.tell(JobQueued(RANGED), JobQueued(Request("whole", 64, 1.0)))

@@ -19,6 +19,6 @@ def shrunk(entry: Entry, window: Window, loans: Loans, promise: Promise) -> Entr
         return entry
     is_overdue = promise.is_overdue and promise.first.name == request.name
     longer_s = window.run_s(entry) * (request.accelerators / fitted.accelerators - 1)
-    if is_overdue or window.is_deep or longer_s < loans.until_room_s(entry):
+    if is_overdue or window.is_deep_without(request) or longer_s < loans.until_room_s(entry):
         return window.up_to(entry, slots.servers_for(fitted.accelerators))
     return entry
