@@ -101,6 +101,16 @@ def test_a_restart_avoids_the_server_where_it_failed_unless_it_needs_it(servers,
     assert site.state.jobs[job].placement.servers == then
 
 
+def test_a_job_starts_though_its_tenant_holds_more_accelerators_than_its_quota():
+    site = CpuSite()
+    site.submit(JobSpec(("train",), 16), Conduct(DAY_S))
+    site.run(1)
+    site.do(commands.SetQuota("default", 8))
+    job = site.submit(cpu(pool="cpu"), Conduct(DAY_S))
+    site.run(1)
+    assert job in site.started_s
+
+
 def play(seed, with_cpu_jobs):
     """When and where the trainings start. Every end falls on a minute, so both runs wake alike."""
     site, random, other = CpuSite((0, 0, 1, 0, 0, 1, 0, 0)), Random(seed), Random(-seed - 1)

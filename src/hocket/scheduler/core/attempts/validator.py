@@ -3,8 +3,6 @@
 A decision that fails the check goes back to the planner.
 """
 
-import math
-
 from msgspec.structs import replace
 
 from hocket.model import dates, size_range
@@ -137,9 +135,11 @@ def _size(placement: Placement) -> int:
 
 def _over_quota(state: State, job: Job, placement: Placement) -> str | None:
     tenant = job.spec.tenant
-    if tenant in state.ledger.quotas and state.quotas_in_doubt:
+    if tenant not in state.ledger.quotas or not placement.slots:
+        return None
+    if state.quotas_in_doubt:
         return f"the tenant {tenant} may hold its quota on {state.unheard_server()}"
-    room = state.ledger.quotas.get(tenant, math.inf) - state.held_by[tenant]
+    room = state.ledger.quotas[tenant] - state.held_by[tenant]
     room -= state.held_by_orphans[tenant]
     return f"the tenant {tenant} would be over its quota" if _size(placement) > room else None
 
