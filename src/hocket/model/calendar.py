@@ -29,6 +29,7 @@ class Reservation(Struct, frozen=True, omit_defaults=True, gc=False):
     tenants: tuple[str, ...] = ()  # whose jobs may run in it, as may those of `users`
     users: tuple[str, ...] = ()
     by_count: bool = False  # the scheduler chose its servers, and replaces those that break
+    among: str | None = None  # the numbers that it chooses from; none: those of the pool
     sizes: dict[str, int] = {}  # by pool, how many `servers` has
     reason: str = ""
 

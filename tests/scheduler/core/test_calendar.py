@@ -13,6 +13,7 @@ from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.calendar import upkeep
+from hocket.scheduler.core.calendar.changes import in_the_way
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands, snapshot
@@ -221,3 +222,46 @@ def test_a_pool_has_a_usual_and_a_longest_limit(site: Driver) -> None:
     assert site.refusal(commands.Submit("alice", "key", LONG)) == "forbidden"
     assert site.refusal(limit(job, 2 * HOUR_S, by_user=True)) == "forbidden"
     assert site.refusal(limit(job, 2 * HOUR_S)) is None
+
+
+def test_a_job_that_must_leave_cannot_stay_by_taking_a_time_limit(site: Driver) -> None:
+    site.do(maintenance(2 * LOAN_S))
+    job = site.run(replace(ENDLESS, restarts=1), 0)
+    assert site.refusal(limit(job, 30 * LOAN_S, by_user=True)) == "conflict"
+    assert site.refusal(limit(job, LOAN_S, by_user=True)) is None
+
+
+def test_a_count_avoids_servers_that_will_be_under_maintenance(site: Driver) -> None:
+    site.do(maintenance(60, servers="server[0-1]"), paper(count=2))
+    assert site.state.ledger.calendar[0].servers == "2-3"
+
+
+def test_a_count_of_listed_servers_keeps_to_the_list(site: Driver) -> None:
+    site.do(paper(count=1, servers="server[1-2]"))
+    site.fence(1)
+    keep_up(site, 40)
+    assert site.state.ledger.calendar[0].servers == "2"
+    more = commands.ChangeReservation("paper", ReservationChange(count=3))
+    assert site.refusal(more) == "impossible"
+
+
+def test_a_restore_keeps_the_calendar_and_ends_no_job_for_it(site: Driver) -> None:
+    site.do(maintenance(2 * LOAN_S), paper(count=1, duration_s=LOAN_S))
+    on_loan, extended = site.run(replace(ENDLESS, restarts=1), 1), site.run(SHORT, 2)
+    backup, before = snapshot.encode(site.state), site.state.ledger.calendar
+    site.do(limit(extended, 900), limit(extended, 1000), commands.Unreserve("tuesday"))
+    forgotten = desired(site.state, 2).launches[0].limit_version
+
+    site.state = loaded(backup)
+    site.do(commands.Restored(int(site.now_s)))
+    site.wait(60)
+    for server, job in (3, None), (2, extended), (1, on_loan), (0, None):
+        site.report(server, job, replaces=desired(site.state, server).incarnation)
+    keep_up(site, 5)
+    assert site.state.ledger.calendar == before
+    assert desired(site.state, 2).launches[0].limit_version < forgotten
+    site.do(limit(extended, 2000))
+    assert desired(site.state, 2).launches[0].limit_version > forgotten
+    keep_up(site, 2 * LOAN_S)
+    assert site.state_of(on_loan) == "running"
+    assert on_loan in in_the_way(site.state, site.state.ledger.calendar[0])

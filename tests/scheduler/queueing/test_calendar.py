@@ -13,6 +13,7 @@ from hocket.model.calendar_api import NewReservation, ReservationChange
 from hocket.model.cluster import Cluster
 from hocket.model.job import LOAN_S
 from hocket.model.job_control import JobUpdate
+from hocket.model.plan import Placement
 from hocket.model.planning import Decision, Start
 from hocket.model.pool import Pool
 from hocket.model.sharing import FairShareSettings
@@ -223,16 +224,17 @@ class WithCalendar(PoolsAdversary):
         if not isinstance(decision, Start):
             return
         job = state.jobs[decision.job]
-        own = self._judge_start(job, set(decision.placement.servers))
+        own = self._judge_start(job, decision.placement)
         name, _ = self._promised.get(pool := pool_of(state, job), (job.id, 0))
         if own or name == job.id or job.spec.priority > state.jobs[name].spec.priority:
             self._promised.pop(pool, None)
 
-    def _judge_start(self, job: Job, servers: set[int]) -> Reservation | None:
+    def _judge_start(self, job: Job, placement: Placement) -> Reservation | None:
+        servers = set(placement.servers)
         ledger, spec, now_s = self.site.state.ledger, job.spec, self.site.now_s
         own = next((each for each in ledger.calendar if each.name == spec.reservation), None)
         assert not own or (own.start_s <= now_s and servers <= self._servers(own)), "P18: outside"
-        gone_s = killed_s(job, now_s)
+        gone_s = killed_s(job, now_s, placement)
         if ledger.stops and spec.stoppable:
             gone_s = min(gone_s, now_s + ledger.cluster.min_run_s + spec.save_limit_s)
         elif spec.restarts and not spec.time_limit_s:

@@ -38,7 +38,8 @@ def change(state: State, command: ChangeReservation) -> Done:
         pool = None if asked.servers else old.pool or next(iter(old.sizes), None)
         new = NewReservation(old.name, servers=asked.servers, pool=pool, count=asked.count)
         had = frozenset[int]() if asked.servers else choosing.servers_of(state, old)
-        entry = _with_servers(state, entry, new, had)
+        among = None if asked.servers else old.among
+        entry = _with_servers(state, replace(entry, among=among), new, had)
     return _enter(state, entry)
 
 
@@ -108,11 +109,13 @@ def _with_servers(
     pool = pools.named(cluster, new.pool).name if new.pool or new.count else None
     if not (new.servers or new.count or new.pod is not None):
         return replace(entry, servers=None, pool=pool, sizes={})
-    numbers = choosing.of_pool(state, pool)
+    numbers = choosing.candidates(state, entry, pool)
     if new.servers:
         numbers = sorted(_listed(state, new.servers).intersection(numbers))
     if new.pod is not None:
         numbers = [n for n in numbers if cluster.pod_of and cluster.place_of(n)[1] == new.pod]
+    if new.count and (new.servers or new.pod is not None):
+        entry = replace(entry, among=words.ranges(numbers))
     if new.count:
         kept = frozenset(choosing.choose(state, entry, had & {*numbers}, new.count, frozenset()))
         numbers = [*kept, *choosing.choose(state, entry, numbers, new.count - len(kept), kept)]

@@ -79,9 +79,8 @@ def _swaps(state: State, entry: Reservation) -> dict[int, int]:
     numbers = numbers_in(entry.servers or "")
     if not (broken := sorted(number for number in numbers if _is_broken(state, number))):
         return {}
-    usable = (
-        n for n in choosing.of_pool(state, next(iter(entry.sizes))) if state.servers[n].usable
-    )
+    among = choosing.candidates(state, entry, next(iter(entry.sizes)))
+    usable = (number for number in among if state.servers[number].usable)
     found = choosing.choose(state, entry, usable, len(broken), numbers)
     in_time = (number for number in found if _is_free_by(state, number, entry.end_s))
     return dict(zip(broken, in_time, strict=False))

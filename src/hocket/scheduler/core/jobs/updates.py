@@ -82,15 +82,15 @@ def _check_running(state: State, job: Job, limit_s: float, by_user: bool) -> Non
         used = words.duration(job.limit_used_s + ran_s * job.scale)
         used += " at its full size" * (job.scale < 1)
         raise Refused("conflict", f"job {job.id} has already run for {used}; cancel it to end it")
-    if limit_s <= (job.spec.time_limit_s or math.inf):
-        return
-    if by_user:
+    is_longer = limit_s > (job.spec.time_limit_s or math.inf)
+    if is_longer and by_user:
         raise Refused("forbidden", f"job {job.id} is running, so only an operator can extend it")
-    if (job.time_left_s or math.inf) < ran_s + AGENT_SILENT_S:
+    if is_longer and (job.time_left_s or math.inf) < ran_s + AGENT_SILENT_S:
         raise Refused(
             "conflict", f"job {job.id} is too near its limit for its agents to hear in time"
         )
-    if not state.ledger.planner_may_stop(job) and (hit := calendar.ahead_of(state, changed)):
+    stays_longer = calendar.free_s(state, changed) > calendar.free_s(state, job)
+    if stays_longer and (hit := calendar.ahead_of(state, changed)):
         into = f"{calendar.title(hit)}, {calendar.period(hit)}"
         raise Refused("conflict", f"job {job.id} would run into {into}")
 
