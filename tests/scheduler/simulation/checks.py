@@ -95,7 +95,7 @@ class Checks:
             self.latest_starts.decided(self.truth, command.decision)
         self.kept_servers.check(command)
         self.on_applied(command, next(iter(results.values()), None))
-        self.latest_starts.check(self.truth, self._waits.demoted, self._waits.has_extended)
+        self.latest_starts.check(self.truth, self._waits.demoted, self._waits.extended)
         for job in self.truth.placed():
             first = self._plans.setdefault((job.id, job.version), job.plan)
             assert first == job.plan, "P5: the log gives one version two plans"

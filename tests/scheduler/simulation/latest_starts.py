@@ -56,10 +56,14 @@ class LatestStarts:
     def faults_are_over(self) -> None:
         self._calm = True
 
-    def _note_extension(self) -> None:
-        """That may put off each promise once, and no further than limits then give."""
-        self._may_be_put_off |= self._promised.keys()
-        self._due_s.clear()
+    def _note_extension(self, state: State, job: Job) -> None:
+        """That may put off, once, each promise in its pool that it could now outlast."""
+        until_s = killed_s(job, job.latest.launched_uptime_s) + LAUNCH_S
+        for name, standing in self._promised.items():
+            is_near = pool_of(state, state.job(name)) == pool_of(state, job)
+            if is_near and _latest_s(standing) < until_s:
+                self._may_be_put_off.add(name)
+                self._due_s.pop(name, None)
 
     def written(self, uptime_s: float, true_s: float) -> None:
         """An entry was stamped at some moment since the one before it was written."""
@@ -78,10 +82,10 @@ class LatestStarts:
             now_s = state.ledger.uptime_s
             self._refused.append((now_s, killed_s(job, now_s, start.placement), start.placement))
 
-    def check(self, state: State, demoted: set[str], has_extended: bool = False) -> None:
+    def check(self, state: State, demoted: set[str], extended: str | None = None) -> None:
         """`demoted` has the jobs whose users have just given up their promises, by an update."""
-        if has_extended:
-            self._note_extension()
+        if extended:
+            self._note_extension(state, state.job(extended))
         for job in map(state.job, state.changes.ended):
             until_s = killed_s(job, job.latest.placed_uptime_s)
             self._ended.append((state.ledger.uptime_s, until_s, job.placement))
@@ -92,6 +96,7 @@ class LatestStarts:
             for job in queued.values()
             if job.standing and job.standing.latest_start_s is not None
         }
+        self._may_be_put_off &= before.keys()
         for name in before.keys() & queued.keys():
             old, new = before[name], self._promised.get(name, Standing(name))
             assert old.first_s == new.first_s, "P14: a job lost its place"

@@ -38,10 +38,10 @@ class Waits:
         self._attempts: Counter[str] = Counter()
         self._before: dict[str, str] = {}  # each job's state
         self.demoted: set[str] = set()  # jobs that the last command may have cost their promise
-        self.has_extended = False  # it gave a running job a longer limit
+        self.extended: str | None = None  # the running job that it gave a longer limit
 
     def before(self, command: Command | None) -> None:
-        self.demoted, self.has_extended = set(), False
+        self.demoted, self.extended = set(), None
         if isinstance(command, commands.Update | commands.Cancel) and command.job in self._specs:
             self._before = {job: self._shown(job).state for job in self._reached(command.job)}
 
@@ -93,10 +93,11 @@ class Waits:
         change = update.change
         waiting = [job for job, state in self._before.items() if state in ("queued", "held")]
         if self._before.get(update.job) in ("starting", "running") and not waiting:
-            assert change.priority is None, "P9: a job was updated after its start"
+            assert change.priority is change.name is None, "P9: a job was updated after its start"
             old = self._specs[update.job]
             self._specs[update.job] = replace(old, time_limit_s=change.time_limit_s)
-            self.has_extended = (change.time_limit_s or 0) > (old.time_limit_s or math.inf)
+            if (change.time_limit_s or 0) > (old.time_limit_s or math.inf):
+                self.extended = update.job
             return
         assert waiting, "P9: a job was updated after its start"
         self._counts["updates"] += 1
