@@ -161,6 +161,18 @@ def test_an_outage_is_shown_with_its_cost(page: Page, lab: Lab, capsys) -> None:
     assert "accelerator-hours)" in shown and "when attempt 1 failed" in shown
 
 
+def test_the_overview_has_the_calendar(page: Page, lab: Lab) -> None:
+    site = ["--site", str(lab.folder)]
+    terms = ["--maintenance", "--start", "2099-03-02T08:00", "--duration", "8h", "--reason", MARKUP]
+    assert run(["reservation", "add", "tuesday", *terms, *site]) == 0
+    visit(page, lab, "alice")
+    calendar = page.locator(".card", has=page.get_by_role("heading", name="Calendar"))
+    cells = ["tuesday", "maintenance", "2099-03-02 08:00:00", "2099-03-02 16:00:00", "6", MARKUP]
+    expect(calendar.locator("td")).to_contain_text(cells)
+    assert run(["reservation", "remove", "tuesday", *site]) == 0
+    expect(calendar).to_have_count(0)
+
+
 def test_a_stop_is_shown_with_its_reason(page: Page, lab: Lab) -> None:
     site = ["--site", str(lab.folder)]
     with lab.client() as client:
