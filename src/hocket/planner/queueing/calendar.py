@@ -88,26 +88,29 @@ class Calendar:
 
     def phases(self, request: Request, now_s: float) -> Iterator[Phase]:
         """From the present one on."""
-        closings_s = [self._closing_s(request, each) for each in self.entries]
+        lead_s = self.lead_s(request)
+        closings_s = [each.start_s - lead_s for each in self.entries]
         turns_s = sorted({at_s for at_s in self._turns_s(request) if at_s > now_s})
         for since_s, until_s in pairwise([now_s, *turns_s, math.inf]):
             closes_s = min((at_s for at_s in closings_s if at_s > since_s), default=math.inf)
             yield Phase(since_s, until_s, self.closed_to(request, since_s), closes_s)
 
-    def _closing_s(self, request: Request, entry: Reservation) -> float:
-        return entry.start_s - request.least.stay_s(self._min_run_s) - DECIDING_S
+    def lead_s(self, request: Request) -> float:
+        """So long before an entry begins, its servers are closed to the job."""
+        return request.least.stay_s(self._min_run_s) + DECIDING_S
 
     def _turns_s(self, request: Request) -> Iterator[float]:
+        lead_s = self.lead_s(request)
         for each in self.entries:
-            yield from (self._closing_s(request, each), each.end_s)
+            yield from (each.start_s - lead_s, each.end_s)
             if each.name == request.reservation:
                 yield each.start_s
 
     def closed_to(self, request: Request, at_s: float) -> frozenset[int]:
         """Jobs that get the same answer share it, since it may be long."""
         own = own_of(request, self.entries, at_s)
-        others = binding(own, self.entries)
-        key = tuple(it.servers for it in others if self._closing_s(request, it) <= at_s < it.end_s)
+        others, lead_s = binding(own, self.entries), self.lead_s(request)
+        key = tuple(it.servers for it in others if it.start_s - lead_s <= at_s < it.end_s)
         inside = own.servers if own else None
         if None in key or (own and at_s < own.start_s):
             inside, key = "", ()
