@@ -108,10 +108,13 @@ class Planner(ABC):
 
     def _follow_calendar(self, now_s: float) -> None:
         for name in self.calendar.advance(now_s, chain(self.running, self.queue.names)):
-            job = self.running.get(name)
-            request = job.request if job else self.queue.get(name)
-            if request and (marked := self.calendar.marked(request)) is not request:
-                self._bar(name, closed=marked.closed, reserved=marked.reserved)
+            self._mark(name)
+
+    def _mark(self, name: str) -> None:
+        job = self.running.get(name)
+        request = job.request if job else self.queue.get(name)
+        if request and (marked := self.calendar.marked(request)) is not request:
+            self._bar(name, closed=marked.closed, reserved=marked.reserved)
 
     def tell(self, fact: Fact) -> None:
         match fact:
@@ -185,8 +188,10 @@ class Planner(ABC):
                 self._amend(name, timing=on)
             case StoppableChanged(name, stoppable):
                 self._amend(name, stoppable=stoppable)
+                self._mark(name)
             case LimitChanged(name, time_limit_s) if name in self.running:
                 self._set_limit(self.running[name], time_limit_s)
+                self._mark(name)
 
     def _set_limit(self, job: Job, time_limit_s: float | None) -> None:
         job.request = replace(job.request, time_limit_s=time_limit_s)
@@ -257,10 +262,18 @@ class Planner(ABC):
         return request
 
     def _withdraw_promises(self, eligible: Container[str]) -> None:
-        """A job that its quota holds back loses its promise, so that it cannot break the next."""
+        """A job that its quota holds back loses its promise, so that it cannot break the next.
+
+        So does one that the calendar shuts out for long.
+        """
         for request in self._promises.promised(self.queue):
-            if self._could_fit(request) and request.name not in eligible:
+            if request.name not in eligible and (self._could_fit(request) or self._is_far(request)):
                 self._promises.change(request.name, first_s=None, latest_start_s=None)
+
+    def _is_far(self, request: Request) -> bool:
+        """Whether only the calendar keeps a job from fitting, and will for over a day."""
+        would_fit = bool(request.closed) and self._could_fit(replace(request, closed=frozenset()))
+        return would_fit and not self._promises.is_let_in_soon(request, self.calendar.now_s)
 
     def _may_start(self, request: Request) -> bool:
         """Once there is room. One that could not must hold up nobody."""

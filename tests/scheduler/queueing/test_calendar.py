@@ -138,6 +138,16 @@ def test_a_job_that_a_long_reservation_shuts_out_holds_up_nobody(site: Site) -> 
     assert started_h(site, submit(site, 3, None)) == 0
 
 
+def test_a_job_that_was_shut_out_for_days_does_not_displace_the_first(site: Site) -> None:
+    submit(site, 2, 30)
+    submit(site, 4, 100)
+    reserve(site, "tuesday", 40, 1, maintenance=True)
+    wide = submit(site, 4, 1)
+    promised = site.first()
+    site.run(18 * HOUR_S)
+    assert promised and promised[0] == wide and site.first() == promised
+
+
 def test_jobs_without_accelerators_keep_to_the_calendar(site: Site) -> None:
     reserve(site, "paper", 0, 10, servers="server0", tenants=("vision",))
     reserve(site, "tuesday", 1, 1, maintenance=True)
@@ -152,6 +162,34 @@ def test_jobs_without_accelerators_keep_to_the_calendar(site: Site) -> None:
 def test_a_range_starts_at_a_size_that_ends_in_time(site: Site) -> None:
     reserve(site, "tuesday", 1.5, 1, maintenance=True)
     assert started_h(site, submit(site, 4, 1, min_accelerators=8)) == 0
+
+
+def test_a_job_is_let_in_once_its_recipe_is_known_to_save_again(site: Site) -> None:
+    saving = JobSpec(("train",), 8, stoppable=True, checkpoint="/run", save_limit_s=60)
+    stubborn, willing = (site.submit(saving, Conduct(1e9, it)) for it in (True, False))
+    site.run(60)
+    reserve(site, "tuesday", 24, 1, maintenance=True)
+    for job, state in (stubborn, "queued"), (willing, "running"):
+        site.do(commands.Requeue(job, "alice"))
+        site.run(300)
+        assert site.state.jobs[stubborn].state == state
+
+
+@pytest.mark.parametrize("site", [False], indirect=True)
+@pytest.mark.parametrize("is_fair", [False, True])
+def test_estimated_starts_go_by_the_calendar(site: Site, is_fair: bool) -> None:
+    site.do(commands.SetShares("vision", 1), commands.SetFairShare(FairShareSettings(is_fair)))
+    submit(site, 2, 0.5)
+    reserve(site, "paper", 0, 2, count=2, tenants=("vision",))
+    reserve(site, "tuesday", 5, 1, maintenance=True)
+    reserve(site, "thesis", 50, 9, count=1, tenants=("vision",))
+    long, wide, short = submit(site, 1, 10), submit(site, 4, 1), submit(site, 1, 0.1)
+    reserved = submit(site, 1, 1, tenant="vision", reservation="thesis")
+    estimated_s = site.planner.forecast({}).starts_s
+    site.run(51 * HOUR_S)
+    assert START_S < estimated_s[short] <= site.started_s[short] + TICK_S
+    for job in long, wide, reserved:
+        assert estimated_s[job] == pytest.approx(site.started_s[job], abs=TICK_S)
 
 
 class WithCalendar(PoolsAdversary):
