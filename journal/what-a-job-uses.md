@@ -15,6 +15,9 @@ Nobody could find a job that held GPUs and did not use them: it was "not measure
 These were weighed on the cases in `test_activity.py`, and only the last was built. Its thresholds, 3% of a core and 250 KB a second, are
 judgement, and were not fitted to real jobs. An idle Ray cluster probably exceeds them, and is then named after the hour.
 
+An independent check found that one busy sample in three minutes, such as a monitor's 0.2 s of processor, hid a sleeper. Work must now get
+a minute ahead of the thresholds.
+
 A server cannot know that it waits for a peer that compiles. A first design sent a count of preparing accelerators, which would have
 named such a job whenever that one report was missing, as on a replica that has just started. So a job is named only on evidence:
 all its accelerators are unused, or some are seen to work.
@@ -27,8 +30,8 @@ never called unused, since a program that waits for long kernels may use no proc
 | way | why not |
 | --- | --- |
 | NVIDIA's binding in a thread | A hung call cannot be ended, a crash takes the agent, and the open driver prevents a reset |
-| `nvidia-smi` for each sample | Each start initializes NVML, and a reading covers at most a second of the five |
-| **One `nvidia-smi --loop=1`, while jobs run** | Built. The health check already needs that program |
+| **`nvidia-smi` every 2.5 s, while jobs run** | Built. Each start initializes NVML, at a cost not yet measured, and a reading covers a sixth of a second to one |
+| One `nvidia-smi --loop=1` | Built first. An independent check found no word from NVIDIA that it flushes a pipe, and public scripts wrap it in `stdbuf` |
 
 The tests use a made-up `nvidia-smi`. `bench/run gpu --only use` checks the real one.
 

@@ -61,11 +61,11 @@ class FakeNvidia:
         (self.bin / "nvidia-smi").chmod(0o755)
 
     def reads(self, fields: Sequence[str]) -> None:
-        """After `has`: each GPU's utilization and memory, as a query in a loop prints them."""
+        """After `has`: each GPU's utilization and memory, as a query prints them."""
         lines = "".join(f"{uuid(place)}, {its}\n" for place, its in enumerate(fields))
-        loop = f"case $* in *--loop=*) while printf '{lines}'; do sleep 0.2; done; exit; esac"
+        query = f"case $* in *utilization.gpu*) printf '{lines}'; exit; esac"
         program = self.bin / "nvidia-smi"
-        program.write_text(program.read_text().replace("\n", f"\n{loop}\n", 1))
+        program.write_text(program.read_text().replace("\n", f"\n{query}\n", 1))
 
     @property
     def in_an_agent(self) -> str:

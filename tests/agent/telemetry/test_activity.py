@@ -90,3 +90,12 @@ def test_a_gate_file_that_cannot_be_read_for_a_moment_is_no_loop():
     for gate in None, task.activity.tokens[0]:
         task.activity.take(Sample(5.0, task.activity.counts, None, gate))
     assert task.activity.latest.unused == 8
+
+
+@pytest.mark.parametrize("twitch", [{"cores": 0.1}, {"rate": 1e6}])
+def test_a_sleeper_that_runs_a_monitor_each_minute_is_named(twitch):
+    task = Task()
+    for _ in range(3):
+        task.run(5, **twitch)
+        task.run(55)
+    assert task.run(5, **twitch) == [8]

@@ -75,17 +75,7 @@ def test_each_job_is_judged_by_its_own_gpus(unstarted, scheduler, nvidia):
         uses = (latest(scheduler, job) for job in slots)
         return [use and (use.unused, use.working, use.unread, use.gpu_memory_mib) for use in uses]
 
-    def watches():
-        children = psutil.Process(unstarted.process.pid).children()
-        return [one for one in psutil.process_iter(["name"]) if one in children and is_watch(one)]
-
-    def is_watch(process):
-        return process.info["name"] == "nvidia-smi"
-
     eventually(lambda: verdicts() == [(1, 0, 0, 9), (1, 1, 0, 7400), (0, 0, 1, 0)])
-    assert watches()
-    scheduler.desire()
-    eventually(lambda: not watches())
 
 
 @pytest.mark.parametrize("ending", ["exec sleep 600", "echo GPU is lost; exit 15"])
@@ -112,3 +102,29 @@ def test_a_driver_that_hangs_or_fails_leaves_no_reading_and_is_asked_again(
 
     wanted, others = [True], psutil.Process().children()
     asyncio.run(run())
+
+
+def test_gpus_are_read_though_output_is_buffered_and_others_are_lost_or_in_mig_mode(nvidia, caplog):
+    lines = [
+        "Unable to determine the device handle for GPU0000:17:00.0: Unknown Error",
+        f"{uuid(1)}, [GPU is lost], [GPU is lost]",
+        f"{uuid(2)}, [N/A], 13",
+        f"{uuid(3)}, [Not Supported], 13",
+        f"{uuid(0)}, 50, 7",
+    ]
+    nvidia.says("")
+    (nvidia.bin / "nvidia-smi").write_text(
+        f'#!/bin/sh\ncase "$*" in *loop*) exec sleep 600; esac\nprintf "%s\\n" {shlex.join(lines)}'
+    )
+
+    async def run():
+        running = asyncio.create_task((watch := GpuWatch()).run(lambda: wanted))
+        await asyncio.to_thread(eventually, lambda: len(watch._readings.get(uuid(0), ())) > 1)
+        assert [watch.since(uuid(n), 0) for n in range(4)] == [(0.5, 7), None, None, None]
+        wanted.clear()
+        await asyncio.to_thread(eventually, lambda: psutil.Process().children() == others)
+        running.cancel()
+
+    wanted, others = [True], psutil.Process().children()
+    asyncio.run(run())
+    assert "Cannot tell" not in caplog.text

@@ -24,6 +24,7 @@ FIRST_REPORT_S = 9.0  # so that short jobs cost no message
 # What a monitor or an idle notebook does stays well below these.
 BUSY_CORES = 0.03
 BUSY_BYTES_A_SECOND = 250_000
+TWITCH_S = 60.0  # at those rates: the work that a monitor may do at once
 
 
 class Sample(NamedTuple):
@@ -43,6 +44,7 @@ class Activity(Struct):
     tokens: tuple[int | None, int | None] = (None, None)
     consumed: Consumed = Consumed()
     latest: TaskUse = TaskUse()  # without its rates
+    effort_s: float = 0.0  # how far its recent work is ahead of the rates that count as busy
 
     def take(self, sample: Sample) -> None:
         passed_s, counts, gpus, gate, traffic = sample
@@ -79,9 +81,13 @@ class Activity(Struct):
                 self.has_worked.add(n)
             else:
                 self.quiet_s[n] += passed_s
+        work_s = max(
+            abs(counts.cpu_s - self.counts.cpu_s) / BUSY_CORES,
+            abs(counts.moved_bytes - self.counts.moved_bytes) / BUSY_BYTES_A_SECOND,
+        )
+        self.effort_s = max(0.0, min(self.effort_s, TWITCH_S) + work_s - passed_s)
         is_busy = (
-            abs(counts.cpu_s - self.counts.cpu_s) > BUSY_CORES * passed_s
-            or abs(counts.moved_bytes - self.counts.moved_bytes) > BUSY_BYTES_A_SECOND * passed_s
+            self.effort_s > TWITCH_S
             or gate not in (None, self.tokens[0])
             or traffic not in (None, 0, self.tokens[1])  # a new agent counts that from 0
         )

@@ -1,7 +1,8 @@
-"""How busy NVIDIA's GPUs are, from one `nvidia-smi` that asks NVML every second.
+"""How busy NVIDIA's GPUs are, from `nvidia-smi`, which asks NVML.
 
 It is a process of its own, so a call that hangs in the driver costs only its readings. It runs only
-beside jobs, since it keeps the driver open, and a GPU could not be reset.
+beside jobs, so that a GPU can be reset. It runs anew for each reading: NVIDIA does not say that
+`--loop` writes to a pipe at once, or finds a GPU that has come back.
 """
 
 import asyncio
@@ -21,7 +22,6 @@ COMMAND = (
     "nvidia-smi",
     "--query-gpu=uuid,utilization.gpu,memory.used",
     "--format=csv,noheader,nounits",
-    "--loop=1",
 )
 
 # A field that cannot be read is some words in brackets. Memory is, where it is the host's.
@@ -54,7 +54,7 @@ class GpuWatch:
                 before, trouble = trouble, await self._watch(is_wanted)
                 if trouble and trouble != before:
                     log.warning("Cannot tell what jobs use of the GPUs: nvidia-smi %s.", trouble)
-            await asyncio.sleep(GPUS_AGAIN_S if trouble else USE_SAMPLE_S / 5)
+            await asyncio.sleep(GPUS_AGAIN_S if trouble else USE_SAMPLE_S / 2)
 
     async def _watch(self, is_wanted: Callable[[], bool]) -> str:
         """Returns what went wrong, once the process is gone. So hung ones never pile up."""
@@ -74,7 +74,7 @@ class GpuWatch:
         return trouble
 
     async def _read(self, output: asyncio.StreamReader, is_wanted: Callable[[], bool]) -> str:
-        last = b""
+        last, has_read = b"", False
         while is_wanted():
             try:
                 async with asyncio.timeout(GPUS_SILENT_S):
@@ -82,11 +82,12 @@ class GpuWatch:
             except (TimeoutError, ValueError):
                 return "does not answer"
             if not line:
-                return f"has ended, and said {last.decode(errors='replace')[:200]!r}"
+                return "" if has_read else f"said {last.decode(errors='replace')[:200]!r}"
             if found := _READING.match(line):
                 sample = GpuSample(min(1.0, int(found[2]) / 100), int(found[3] or 0))
                 readings = self._readings.setdefault(found[1].decode(), deque(maxlen=30))
                 readings.append((time.monotonic(), sample))
+                has_read = True
             else:
                 last = line.strip() or last
         return ""
