@@ -28,6 +28,8 @@ async def run_program(
     """Runs a program under timeout(1), so that the limit holds even if this process is paused."""
     loop = asyncio.get_running_loop()
     began_s = loop.time()
+    if signal.getsignal(signal.SIGCHLD) == signal.SIG_IGN:  # inherited; every code would read as 0
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     try:
         with _file_in_memory() as given, _file_in_memory() as printed:
             os.pwrite(given.fileno(), stdin.encode(), 0)
