@@ -101,9 +101,10 @@ submitted again, where the script's name, which begins with `#`, would have succ
 ## A quota
 
 A fixed quota would be too large for a small disk, or stop an honest user on a large one. Dropping a flooder's oldest jobs would break the chain.
-So the history has the state's rule: nobody may hold more than is left free. Each replica counts its own disk, scripts included, and most
+So nobody may hold more than nine times what is left free. Each replica counts its own disk, scripts included, and most
 must agree. Under 1 GB nobody is refused, or a disk that something else fills would keep everyone out. Jobs that were already
-accepted still finish and are stored. A site of one user can use only half of its disk.
+accepted still finish and are stored. At first it was no more than is free, so a site of one user could use only half of its disk.
+An independent check found that the room which expiry frees inside the file was not counted as free.
 
 ## Listing a year, again
 

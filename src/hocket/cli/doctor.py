@@ -263,7 +263,7 @@ def _cluster(site: Site) -> Iterator[Finding]:
 
 def _finished_jobs(view: ClusterView) -> Iterator[Finding]:
     if users := words.listing(view.over_history_quota):
-        why = "their history takes more of the replicas' disks than is free; enlarge those"
+        why = "their history has nearly filled the replicas' disks; enlarge those"
         yield Finding("problem", f"{users} cannot submit, since {why}")
     if view.finished_job_command:
         yield from _finished_job_command(view.finished_job_command)

@@ -247,19 +247,23 @@ def test_a_script_is_lost_only_with_its_last_copy_and_the_answer_says_so(
     assert shown(2) == ("cancelled", SCRIPT, False)
 
 
-def test_a_flood_leaves_half_of_the_disk_to_the_others(site, monkeypatch):
+def test_a_flood_leaves_room_for_others_and_loses_no_accepted_job(site, monkeypatch):
     monkeypatch.setattr(keeper, "HISTORY_QUOTA_S", 0.0)
     monkeypatch.setattr(disk, "LEAST_QUOTA_BYTES", 0)
     site.client("bob").cancel(site.client("bob").submit(spec := JobSpec(("x",), **HELD)).job)
     (first, submission), *_ = finish(site, monkeypatch, 8).items()
+    accepted = site.client("alice").submit(spec).job
     with monkeypatch.context() as patch:
-        patch.setattr(disk.shutil, "disk_usage", lambda _: SimpleNamespace(free=3000))
+        patch.setattr(disk.shutil, "disk_usage", lambda _: SimpleNamespace(free=333))
         eventually(lambda: site.client().cluster().over_history_quota == ["alice"])
-        with pytest.raises(Refused, match="more of the replicas' disks than is left"):
+        with pytest.raises(Refused, match="nearly filled the replicas' disks"):
             site.client("alice").submit(spec)
         assert site.client("alice").call(routes.SUBMIT, submission).job == first
         site.client("bob").cancel(site.client("bob").submit(spec).job)
+        site.client("alice").cancel(accepted)
         store_all(site, monkeypatch)
+        for job in first, accepted:
+            assert {site.client("alice", n).status(job).state for n in range(3)} == {"cancelled"}
     eventually(lambda: not site.client().cluster().over_history_quota)
     assert site.client("alice").submit(spec)
 
@@ -273,3 +277,18 @@ def test_a_share_counts_a_record_once_and_until_it_expires(tmp_path):
         assert (database.users_over(before - 1), database.users_over(before)) == (("alice",), ())
         database.expire(span.head.serial)
         assert not database.users_over(0)
+
+
+def test_a_lone_user_may_fill_most_of_a_disk_and_room_in_the_file_is_free(tmp_path, monkeypatch):
+    monkeypatch.setattr(disk, "LEAST_QUOTA_BYTES", 0)
+    monkeypatch.setattr(disk, "SPARED_BYTES", 0)
+    monkeypatch.setattr(disk.shutil, "disk_usage", lambda _: usage)
+    folder, usage = disk.Disk(tmp_path), SimpleNamespace()
+    folder.file, *_ = written(tmp_path, 3, "#script")
+    with closing(Database.open(folder.file, "rwc")) as database:
+        (held,) = database.sql.execute("SELECT bytes FROM shares").fetchone()
+        for usage.free, over in (held // 8, ()), (held // 10, ("alice",)):
+            assert folder.users_over_quota(database) == over
+        database.sql.execute("INSERT INTO damaged VALUES (1, zeroblob(100000))")
+        database.sql.execute("DELETE FROM damaged")
+        assert not folder.users_over_quota(database)

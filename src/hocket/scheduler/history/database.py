@@ -273,6 +273,10 @@ class Database:
                     _NOTE_SHARE, [job.user, serial // PART_RECORDS, serial, size_bytes]
                 )
 
+    def reusable_bytes(self) -> int:
+        query = "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size"
+        return int(self.sql.execute(query).fetchone()[0])
+
     def users_over(self, size_bytes: int) -> tuple[str, ...]:
         query = "SELECT user FROM shares GROUP BY user HAVING sum(bytes) > ? ORDER BY user"
         return tuple(str(user) for (user,) in self.sql.execute(query, [size_bytes]))

@@ -26,6 +26,7 @@ Lane = Literal["writes", "lookups", "surveys"]
 FILE = "history.db"
 SPARED_BYTES = 500_000_000  # of the disk, for the store's member, without which nothing works
 LEAST_QUOTA_BYTES = 1_000_000_000  # so that a disk which something else fills keeps few users out
+TIMES_THE_FREE = 9  # that one user may hold, which is nine tenths of what the others leave
 
 _THREADS: dict[Lane, int] = {"writes": 1, "lookups": 2, "surveys": 2}
 _STEPS_BETWEEN_LOOKS = 1_000_000  # of a query, at whether anyone still waits for it
@@ -70,9 +71,10 @@ class Disk:
             raise OSError(f"its disk has only {free_bytes // 10**6} MB free")
 
     def users_over_quota(self, database: Database) -> tuple[str, ...]:
-        """Nobody may hold more than is left free, so one user's flood leaves room for others."""
+        """So that one user's flood leaves room for others. The file never shrinks."""
         free_bytes = shutil.disk_usage(self.file.parent).free - SPARED_BYTES
-        quota_bytes = max(LEAST_QUOTA_BYTES, free_bytes)
+        free_bytes = max(0, free_bytes) + database.reusable_bytes()
+        quota_bytes = max(LEAST_QUOTA_BYTES, TIMES_THE_FREE * free_bytes)
         return database.users_over(quota_bytes) if self.file.stat().st_size > quota_bytes else ()
 
     def close(self) -> None:

@@ -99,7 +99,7 @@ async def _check_quota(history: Keeper, user: str, key: str) -> None:
     if user not in history.users_over_quota() or key in history.state.by_key.get(user, ()):
         return
     if not await history.ask("lookups", lambda it: it.made_by(user, key), bool):
-        why = f"the finished jobs of {user} take more of the replicas' disks than is left free"
+        why = f"the finished jobs of {user} have nearly filled the replicas' disks"
         raise Refused("store_full", f"{why}; an operator can enlarge those")
 
 
