@@ -25,8 +25,9 @@ Only the last was built. A job is told within about a second, from the state, an
 
 uvloop starts a process by `fork`. In a process of 1 GB that took 2.6 ms of the thread, and `subprocess.Popen`, which uses `vfork`, took 0.5
 (ten starts of each, at a load of 50). So all of a site's programs are now started that way.
+An independent check found that `Popen` reads every exit as 0 if SIGCHLD is inherited as ignored, so that is now undone first.
 
 ## Under faults
 
 On a real lab, 1,287 jobs finished while the leader was killed four times and paused twice, and all replicas were killed twice. The command
-failed one run in twenty. It heard of every job, in 1,366 successful runs. That was one run by hand, and the fault run does not yet cover it.
+failed one run in twenty. It heard of every job, in 1,366 successful runs. That was one run by hand. The fault run checks it too.

@@ -120,7 +120,10 @@ def _run(campaign: Campaign, folder: Path) -> None:
                 break
     while whole and time.monotonic() < end_s:
         whole = not _play(scene, scene.draws.choice(RANDOM)).ailing
-    rig.journal.append(load.end())
+    ending = load.end()
+    with suppress(Missed):  # the checker names the jobs
+        expect("the site's command to hear of every job", rig.has_told_all)
+    rig.journal.append(ending)
 
 
 def _play(scene: Scene, name: str) -> Episode:

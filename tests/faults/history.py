@@ -25,6 +25,7 @@ from tests.faults.records import (
     Fault,
     FaultKind,
     Finished,
+    Heard,
     Lingered,
     Looped,
     Order,
@@ -80,6 +81,7 @@ class History:
         self.settings: list[Setting] = by_type[Setting]
         self.faults: list[Fault] = by_type[Fault]
         self.power_offs: list[SwitchedOff] = by_type[SwitchedOff]
+        self.heard: list[Heard] = by_type[Heard]
         self.episodes: list[Episode] = by_type[Episode]
         self._windows: list[Window] = by_type[Window]
         self.calls_of = grouped(self.calls, lambda call: call.key)
@@ -240,6 +242,7 @@ def read_history(folder: Path) -> History:
     records += _read(folder / "asides.jsonl", Aside)
     records += _read(folder / "usage.jsonl", Charged)
     records += read_power_offs(folder)
+    records += (one for path in folder.glob("heard/*") for one in _read(path, Heard))
     origins_s = {path.name: float(path.read_text()) for path in folder.glob("origin-*")}
     for name, kinds in ("processes", _Sign), ("audit", Verdict):
         for path in folder.glob(f"{name}-*.jsonl"):

@@ -308,6 +308,13 @@ class SwitchedOff(Record, frozen=True):
     silent_s: float  # for which the settings say that it must have been silent
 
 
+class Heard(Record, frozen=True):
+    """What the site's `finished_job_command` was given, in a run that succeeded."""
+
+    job: str
+    state: JobState
+
+
 class Verdict(Struct, frozen=True):
     """A line of an agent's audit file."""
 
@@ -397,6 +404,7 @@ class Setup(Record, frozen=True):
     slack_s: float = 0.0  # how far apart the clocks of separate machines may be
     fencing: bool = False  # the replicas have a power command, and nobody fences by hand
     pool_of: tuple[str | None, ...] = ()  # by server; none, or no entry, for the default pool
+    announces: bool = False  # the replicas have a `finished_job_command`
 
 
 class RecordFile:

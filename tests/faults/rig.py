@@ -64,7 +64,9 @@ class Rig:
         (self.records / "locks").mkdir(parents=True)
         self.journal = RecordFile(self.records / "faults.jsonl")
         pool_of = tuple(cluster.pools[n].name if n else None for n in cluster.pool_numbers)
-        self.journal.append(Setup(cluster.rack_of, fencing=bool(fence_after_s), pool_of=pool_of))
+        self.journal.append(
+            Setup(cluster.rack_of, fencing=bool(fence_after_s), pool_of=pool_of, announces=True)
+        )
         self.network = network.Network(replicas + relays)
         addresses = [ReplicaAddress(network.host_of(number)) for number in range(replicas)]
         self.lab = lab = Lab(
@@ -78,6 +80,7 @@ class Rig:
         )
         del lab.agents[agents:]
         self.expected_servers = agents
+        self._hear_of_finished_jobs()
         self.power = PowerStrip(lab, self.records)
         if fence_after_s:
             self.power.configure(fence_after_s)
@@ -126,6 +129,17 @@ class Rig:
 
     def _client(self, replica: int | None) -> Client:
         return self.clients.operator if replica is None else self.clients.of_replica[replica]
+
+    def _hear_of_finished_jobs(self) -> None:
+        """Each run has a file of its own, since a fault may cut it short."""
+        (heard := self.records / "heard").mkdir()
+        command = ["sh", "-c", 'read -r name </proc/sys/kernel/random/uuid; exec cat >"$0/$name"']
+        file = self.lab.site.site_file
+        file.write_text(f"finished_job_command = {[*command, str(heard)]}\n{file.read_text()}")
+
+    def has_told_all(self) -> bool:
+        told = self.clients.operator.cluster().finished_job_command
+        return bool(told and not told.waiting)
 
     def _wire(self, each: Node, bug: str, prefix: list[str]) -> None:
         wired = [sys.executable, "-m", node.__name__, str(self.records), each.name, bug]

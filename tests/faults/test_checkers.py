@@ -19,6 +19,7 @@ from tests.faults.records import (
     Episode,
     Exited,
     Fault,
+    Heard,
     Lingered,
     Looped,
     Order,
@@ -101,6 +102,7 @@ DROPPED = replace(accept(5.5), launches=())
 IN_ONE_RACK = replace(FIRST, servers=(0, 1))
 RESTORE = Fault("old disk", 3.0, 9.0, replicas=(0, 1, 2), detail="a restore")
 NOT_FOUND = Call("status", "k", 2.0, 2.1, "refused", "not_found")
+ANNOUNCING = Setup((0, 0, 1, 1, 2, 2, 3, 3), announces=True)
 FENCING = Setup((0, 0, 1, 1, 2, 2, 3, 3), fencing=True)
 OFF = SwitchedOff(0, 19.0, silent_s=12.0)
 CUT_OFF = Fault("partition", 2.5, 20.0, servers=(0,))
@@ -272,6 +274,8 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("full store", "reads with []", [], FULL),
     ("full store", "'unavailable'", [], [*FULL, READ, replace(READ, code="unavailable")]),
     ("full store", "never said", [], [FULL[0], READ]),
+    ("announcements", "never heard", GOOD[:1], [ANNOUNCING]),
+    ("announcements", "never heard", GOOD[:1], [ANNOUNCING, Heard("1", "failed")]),
     ("restores", "was lost", [], [NOT_FOUND, Window("forgettable", 1.2, 1.5)]),
     ("restores", "was lost", [], [NOT_FOUND, Window("forgettable", 0.2, 0.5)]),
     ("revocations", "user who was revoked", [], [replace(READ, kind="revoked")]),
@@ -342,6 +346,7 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("full store", [], [*FULL, READ]),
     ("P12", [FIRST], [IN_ONE_RACK, RESTORE, loop(4.6, 2)]),
     ("P12", [], [*STORM, NEWCOMER, loop(3.5, process="c")]),
+    ("announcements", GOOD[:1], [ANNOUNCING, Heard("1", "succeeded")]),
     ("restores", [], [NOT_FOUND, Window("forgettable", 0.5, 1.5)]),
     ("revocations", [], [REVOCATION, accept(3.0)]),
     ("settings", [], [replace(DRAIN, outcome="unknown"), UNDRAIN, SHOWN_DRAINED]),

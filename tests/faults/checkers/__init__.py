@@ -37,6 +37,7 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "P13": stops.stops_lose_nothing,
     "P15": waits.waits_are_kept,
     "P16": sharing.jobs_keep_to_their_servers,
+    "announcements": jobs.every_end_is_heard_of,
     "reservations": settings.reservations_hold,
     "cores": sharing.cpu_jobs_keep_to_the_margin,
     "steps": steps.steps_belong_to_their_attempts,

@@ -228,3 +228,20 @@ def one_job_a_slot(history: History) -> Iterator[str]:
                 yield f"{process} started on slot {slot} while {holder} held it"
             if holder is None or holder.last_sign_s < process.last_sign_s:
                 holders[started.server, slot] = process
+
+
+def every_end_is_heard_of(history: History) -> Iterator[str]:
+    """The site's command hears of each end that a user saw, unless a restore took it back."""
+    if not (history.setup.announces and history.windows("ending")):
+        return
+    heard = {(one.job, one.state) for one in history.heard}
+    forgettable = history.windows("forgettable")
+    ends = {
+        (call.job, call.seen.state)
+        for call in history.calls
+        if call.job and call.seen and call.seen.state in FINISHED
+        if call.seen.servers or "_" not in call.job  # an array stands for elements that never ran
+        if not any(w.began_s < call.answered_s and call.sent_s < w.ended_s for w in forgettable)
+    }
+    for job, state in sorted(ends - heard):
+        yield f"the site's command never heard that job {job} had ended as {state}"
