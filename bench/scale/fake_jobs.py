@@ -11,6 +11,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import cache
+from typing import NoReturn
 
 from msgspec import Struct, json
 
@@ -27,6 +28,7 @@ from hocket.agent.core.events import (
     TaskLooped,
     TaskStarted,
 )
+from hocket.agent.telemetry.activity import Activity, Reported
 from hocket.agent.telemetry.loops import LOOPS_TO_A_HABIT, summarise, timing_of
 from hocket.gate.channel import Loop
 from hocket.gate.rule import NO_TURN, next_turn
@@ -43,7 +45,9 @@ from hocket.model.messages import (
     Measurement,
     RackChecked,
     ReadLog,
+    TaskStatus,
 )
+from hocket.model.use import Consumed, TaskUse, UseReport
 
 TERMINATED = 143
 
@@ -60,6 +64,8 @@ class _Task:
         self.truth = json.decode(launch.spec.command[-1], type=Truth)
         self._timing = timing_of(launch)
         self.flows = _flows_of(launch)
+        self.began_s, self.reported = time.monotonic(), Reported()
+        self.activity = Activity([], latest=TaskUse(working=len(launch.slots), memory_mib=900_000))
         self._turn = NO_TURN
         self._loop = self._loop_after(0, time.time() * 1000)
 
@@ -118,7 +124,7 @@ class FakeRunner:
     def __init__(self, server: int, recorder: Recorder) -> None:
         self._server = server
         self._recorder = recorder
-        self._tasks: dict[TaskId, _Task] = {}
+        self.tasks: dict[TaskId, _Task] = {}
         self._tell: Callable[[Event], None]
 
     async def adopt(self, tell: Callable[[Event], None]) -> Sequence[Survivor]:
@@ -130,20 +136,20 @@ class FakeRunner:
             case StartTask(launch):
                 self._start(launch)
             case ApplyPlan(launch):
-                self._tasks[TaskId(launch.job, launch.attempt)].replan(launch)
+                self.tasks[TaskId(launch.job, launch.attempt)].replan(launch)
                 self._record_plan(launch)
             case StopTask(name):
                 asyncio.get_running_loop().call_soon(self._end, name, TERMINATED)
 
     def measure(self, name: TaskId) -> Measurement | None:
-        task = self._tasks.get(name)
+        task = self.tasks.get(name)
         loops = task.loops_until(time.time() * 1000) if task else []
         if any(loop.number == LOOPS_TO_A_HABIT for loop in loops):
             asyncio.get_running_loop().call_soon(self._tell, TaskLooped(name))
         return summarise(name, loops) if loops else None
 
     def flows(self) -> list[Flows]:
-        return [task.flows for task in self._tasks.values() if task.flows]
+        return [task.flows for task in self.tasks.values() if task.flows]
 
     def take_link_checks(self) -> list[LinksChecked]:
         return []
@@ -156,7 +162,7 @@ class FakeRunner:
 
     def _start(self, launch: Launch) -> None:
         loop, name = asyncio.get_running_loop(), TaskId(launch.job, launch.attempt)
-        task = self._tasks[name] = _Task(launch)
+        task = self.tasks[name] = _Task(launch)
         servers = self._recorder.servers_of(launch.peers)
         place = launch.key, launch.node_rank, servers, launch.slots
         self._recorder.write(Began(time.time(), self._server, name.job, name.attempt, *place))
@@ -170,6 +176,34 @@ class FakeRunner:
         self._recorder.write(Planned(time.time(), self._server, *plan))
 
     def _end(self, name: TaskId, code: int) -> None:
-        if self._tasks.pop(name, None):
+        if self.tasks.pop(name, None):
             self._recorder.write(Ended(time.time(), self._server, name.job, name.attempt, code))
             self._tell(TaskGone(name, Exit("exited", code)))
+
+
+class FakeMeter:
+    """Every task works. It reports when a real one would."""
+
+    def __init__(self, runner: FakeRunner) -> None:
+        self._tasks = runner.tasks
+        self._repeats = False
+
+    async def run(self) -> NoReturn:
+        while True:
+            await asyncio.Event().wait()
+
+    def connected(self) -> None:
+        self._repeats = True
+
+    def reports(self) -> tuple[UseReport, ...]:
+        repeats, self._repeats, due = self._repeats, False, []
+        for name, task in self._tasks.items():
+            task.activity.watched_s = time.monotonic() - task.began_s
+            task.reported = (new := task.reported.following(task.activity)) or task.reported
+            if new or (repeats and task.reported.watched_s):
+                due.append(UseReport(*name, task.reported.use))
+        return tuple(due)
+
+    def consumed(self, statuses: Sequence[TaskStatus]) -> tuple[tuple[str, int, Consumed], ...]:
+        totals = Consumed(9e4, 900_000, 8e3, 7e3, 70_000)
+        return tuple((one.job, one.attempt, totals) for one in statuses if one.exit)

@@ -14,7 +14,7 @@ from pathlib import Path
 import uvloop
 from msgspec import Struct, json
 
-from bench.scale.fake_jobs import FakeRunner
+from bench.scale.fake_jobs import FakeMeter, FakeRunner
 from bench.scale.records import Audited, Left, Recorder
 from hocket.agent.agent import Agent
 from hocket.agent.connection import Connection, Door
@@ -60,6 +60,7 @@ async def serve(orders: Orders) -> None:
             runner,
             lambda audit: recorder.write(Audited(time.time(), server, audit)),
             network=runner,
+            use=FakeMeter(runner),
             relays=[Door(it.host, it.port, tls, Identity.relay(n)) for n, it in relays.items()],
         )
         agent.left = lambda: recorder.write(Left(time.time(), server))
