@@ -4,6 +4,7 @@ import re
 from collections.abc import Iterator
 
 import pytest
+from msgspec import to_builtins
 from playwright.sync_api import Browser, Dialog, Page, expect
 
 from hocket.client import JobSpec
@@ -54,6 +55,18 @@ def test_jobs_are_found_by_name_command_number_user_and_tenant(page: Page, lab: 
     expect(page.locator(".empty")).to_contain_text("cannot be looked for")
     look_for(page, "Tenant", "default")
     expect_jobs(page, "4", "1")
+
+
+def test_an_idle_job_has_a_badge_and_a_filter(page: Page, lab: Lab) -> None:
+    with lab.client("alice") as alice:
+        job = to_builtins(alice.status("1")) | {"unused_accelerators": 7}
+    answer = {"jobs": [job], "more": False}
+    page.route(re.compile("idle=true"), lambda route: route.fulfill(json=answer))
+    visit(page, lab, "alice", "jobs")
+    page.get_by_role("link", name="Idle", exact=True).click()
+    expect_jobs(page, "1")
+    expect(page.locator("tbody .badge")).to_have_text(["running", "idle"])
+    expect(page.locator("tbody")).to_contain_text("7 accelerators unused")
 
 
 def test_a_search_finds_no_job_of_another_user(page: Page, lab: Lab) -> None:

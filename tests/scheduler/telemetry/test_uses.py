@@ -5,6 +5,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import astuple
 
+from hocket.cli.main import run
 from hocket.model import api, messages
 from hocket.model.job import Report
 from hocket.model.messages import Desired, Exit, Measurement, Status, TaskStatus, Uses
@@ -123,7 +124,7 @@ def test_the_record_keeps_each_tasks_totals_once_across_attempts():
     assert shown == ["02:01.000", "2097152K", "gres/gpuutil=25", "gres/gpumem=512M"]
 
 
-def test_every_replica_names_an_idle_element_and_its_array(tmp_path, monkeypatch):
+def test_every_replica_names_an_idle_element_and_its_array(tmp_path, monkeypatch, capsys):
     monkeypatch.setattr(messages, "AGENT_SILENT_S", 1e6)
     with Served(tmp_path, replicas=3) as site:
         agent = site.agent(0)
@@ -145,3 +146,6 @@ def test_every_replica_names_an_idle_element_and_its_array(tmp_path, monkeypatch
         metrics = request(site.http(site.site.person("admin")), "GET", "/metrics")[1].decode()
         assert f'hocket_job_unused_accelerators{{job_id="{job}"}} 7.0' in metrics
         assert 'hocket_tenant_unused_accelerators{tenant="default"} 7.0' in metrics
+        assert run(["jobs", "--idle", "--site", str(site.site.folder)]) == 0
+        line = capsys.readouterr().out.splitlines()[-1]
+        assert "running, idle" in line and "7 accelerators unused for" in line
