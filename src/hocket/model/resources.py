@@ -5,9 +5,9 @@ many slots as cover what it asks, and no server can be oversubscribed, wherever 
 
 A *CPU job* has no accelerators, and so no slots. It gets cores and memory that no other job holds.
 A training holds what it asks for. If it names no amount, it may use its whole share, but holds only
-seven eighths. The last eighth of a server is its *margin*: a training comes first there, but ends
-no CPU job to have it. A CPU job that cannot run again is ended only for memory, since it can do
-with fewer cores. So it keeps to the margin's memory, unless it asks for more than that.
+seven eighths. The last eighth of a server is its *margin*. A training comes first there, but ends
+no CPU job to have it, whatever it asks for. So CPU jobs that cannot run again keep to the margin.
+One that asks for more cores than that has the margin to itself, and borrows the rest.
 """
 
 import math
@@ -110,12 +110,9 @@ class ServerSize(Struct, frozen=True, array_like=True, gc=False):
         whole, held = self.whole, self.held(0, 0.0, self.slots) if self.slots else Amount(0, 0)
         return Amount(whole.cores - held.cores, whole.memory_mib - held.memory_mib)
 
-    @property
-    def margin_memory(self) -> Amount:
-        return Amount(_PLENTY, self.margin.memory_mib)
-
     def keeps_to_margin(self, held: Amount, may_run_again: bool) -> bool:
-        return not may_run_again and held.fits(self.margin_memory)
+        """One that can do neither is refused, unless a restore or a smaller server makes it so."""
+        return not may_run_again and held.memory_mib <= self.margin.memory_mib
 
 
 class Machine(Struct, frozen=True, omit_defaults=True, gc=False):

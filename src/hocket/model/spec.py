@@ -272,6 +272,11 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
         return mesh_of(self.pattern, servers, self.stages) if self.pattern and servers > 1 else ()
 
     @property
+    def may_run_again(self) -> bool:
+        """Whether its user has said that it safely can. `--no-requeue` allows only its restarts."""
+        return bool(self.checkpoint or self.restarts) and (not self.batch or self.batch.requeue)
+
+    @property
     def runs_once(self) -> bool:
         """Whether the command runs on the first server alone, while the others wait for steps."""
         return self.process_per == "job" or self.interactive is not None or bool(self.batch)

@@ -9,8 +9,10 @@ from collections import deque
 from collections.abc import Iterable
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from hocket.model.planning import Decision, Fact, JobStopping, ServerChanged
+from hocket.model.resources import ServerSize
 from hocket.model.spec import JobSpec
 from hocket.planner.cpu.planner import CpuPlanner
 from hocket.scheduler.core.attempts import tasks
@@ -31,8 +33,8 @@ FIRST_NUMBER = 10**12  # above any training's
 class CpuSummary(Struct, frozen=True):
     submitted: int
     succeeded: int
-    failed: int  # with their servers, or for a training that needed their place
-    ran_again: int  # further attempts, for the same reasons
+    failed: int  # with their servers
+    ran_again: int  # further attempts, for that reason or for a training that needed their place
     wait_s: Spread  # until the first start, or the end of the run
 
 
@@ -103,6 +105,9 @@ class CpuJobs:
         self._jobs[name] = job
         asks = {field: getattr(job, field) for field in ("cores", "memory_gib", "servers")}
         spec = JobSpec(("simulated",), 0, tenant=job.tenant, restarts=job.restarts, **asks)
+        size = ServerSize.of(state.ledger.cluster.pool(None))
+        if not size.keeps_to_margin(size.held(job.cores, job.memory_gib or 0.0, 0), False):
+            spec = replace(spec, restarts=job.restarts or 1)  # as its user would, once refused
         state.ledger.accounts.setdefault(job.user, Account()).spent.setdefault(job.tenant, Spent())
         record = Job(
             name, job.user, name, spec, 0, job.submit_s, False, queued_uptime_s=job.submit_s

@@ -196,3 +196,9 @@ def test_cpu_jobs_get_no_core_that_a_training_holds(data, slots, eighth) -> None
     had = data.draw(st.permutations(range(size.cores)))[: free // 2]
     old, new = shared_out(limits.cores, used, lent, [(len(had), had), (free - len(had), [])])
     assert sorted([*old, *new, *held]) == [*limits.cores]
+
+
+@pytest.mark.parametrize("asked", [113, 120, 127, 128])
+def test_cpu_jobs_in_the_margin_keep_their_cores_whatever_a_training_asks_for(asked) -> None:
+    one, other = shared_out(range(128), range(asked), (), [(8, range(8)), (8, range(8, 16))])
+    assert len({*one, *other}) == 16

@@ -7,7 +7,12 @@ from unittest.mock import ANY, AsyncMock, Mock
 import pytest
 
 from hocket.agent.network import netlink
-from hocket.agent.network.counters import SOCKETS_A_TURN, PortCounters, TcpCounters
+from hocket.agent.network.counters import (
+    SOCKETS_A_TURN,
+    InterfaceCounter,
+    PortCounters,
+    TcpCounters,
+)
 from hocket.agent.network.meter import Meter
 from hocket.agent.network.packets import Ends
 from hocket.agent.network.paths import FIRST_PROBES, REPEATED_PROBES, Paths
@@ -95,3 +100,13 @@ def test_a_cpu_job_s_connections_are_not_taken_for_a_training_s() -> None:
             return any(each.ends.source_port == port for each in asyncio.run(counters.survey()))
 
         assert is_counted(own + 1) and not is_counted(own)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an interface has one counter")
+def test_nor_are_its_bytes_where_flows_are_unseen() -> None:
+    with ExitStack() as stack, socket.create_server(("127.0.0.1", 0)) as listener:
+        routes = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, netlink.ROUTE)
+        counter = InterfaceCounter(stack.enter_context(routes), socket.inet_aton("127.0.0.1"))
+        before = asyncio.run(counter.survey())
+        stack.enter_context(socket.create_connection(listener.getsockname())).sendall(bytes(9000))
+        assert asyncio.run(counter.survey()) == before

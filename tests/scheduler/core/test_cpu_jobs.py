@@ -47,9 +47,13 @@ def test_what_its_pool_could_never_hold_is_refused(site, spec):
 @pytest.mark.parametrize(
     ("beside", "fits", "too_much"),
     [
-        (training(), cpu(16), cpu(1)),
-        (training(cores=64, memory_gib=400.0), cpu(64, memory_gib=1.0), cpu(1)),
-        (training(cores=8, memory_gib=400.0), cpu(memory_gib=624.0), cpu(memory_gib=0.5)),
+        (training(), cpu(16), cpu(1, restarts=1)),
+        (training(cores=64, memory_gib=400.0), cpu(64, memory_gib=1.0), cpu(1, restarts=1)),
+        (
+            training(cores=8, memory_gib=400.0),
+            cpu(memory_gib=624.0, restarts=1),
+            cpu(memory_gib=0.5),
+        ),
     ],
 )
 def test_no_core_or_memory_is_given_twice(site, beside, fits, too_much):
@@ -65,41 +69,55 @@ def test_only_a_job_that_can_run_again_leaves_the_margin(site):
 
 
 def test_a_training_is_placed_at_once_and_ends_only_those_in_its_way(site):
-    specs = cpu(32, restarts=1), cpu(memory_gib=512.0)
+    specs = cpu(32, restarts=1), cpu(memory_gib=512.0, restarts=1)
     specs += cpu(8, restarts=1), cpu(8), cpu(8, restarts=1)
     jobs = [start(site, spec, 0) for spec in specs]
     assert site.state_of(site.run(training(), 0)) == "running"
+    assert "needs its cores or memory" in site.state.jobs[jobs[1]].reason
     for job in (each for each in jobs if site.state_of(each) == "stopping"):
         site.report(0, job, Exit("exited", 143, cut_short="told"))
-    assert [*map(site.state_of, jobs)] == ["queued", "failed", "running", "running", "queued"]
+    assert [*map(site.state_of, jobs)] == ["queued", "queued", "running", "running", "queued"]
     assert site.state.jobs[jobs[0]].restarts_used == 0
-    assert "needs its cores or memory" in site.state.jobs[jobs[1]].reason
 
 
-@pytest.mark.parametrize(
-    ("spec", "state"), [(training(cores=128), "running"), (training(memory_gib=1024.0), "stopping")]
-)
-def test_a_job_in_the_margin_is_ended_for_memory_but_not_for_cores(site, spec, state):
-    job = start(site, cpu(96), 0)
-    site.run(spec, 0)
-    assert site.state_of(job) == state
+@pytest.mark.parametrize("spec", [training(cores=128), training(memory_gib=1024.0)])
+def test_no_training_ends_a_job_that_cannot_run_again(site, spec):
+    jobs = start(site, cpu(96), 0), site.run(spec, 0)
+    assert [*map(site.state_of, jobs)] == ["running", "running"]
+
+
+def test_a_job_that_any_training_would_make_fail_is_refused(site):
+    assert site.refusal(commands.Submit("alice", "key", cpu(memory_gib=129.0))) == "impossible"
+    assert site.state_of(start(site, cpu(memory_gib=128.0), 0)) == "running"
+    assert site.state_of(start(site, cpu(memory_gib=512.0, pool="cpu"), 3)) == "running"
+
+
+@pytest.mark.parametrize(("first", "second"), [(16, 1), (96, 1), (1, 96)])
+def test_jobs_that_cannot_run_again_never_have_to_share_cores(site, first, second):
+    assert site.state_of(start(site, cpu(first, memory_gib=1.0), 0)) == "running"
+    assert site.state_of(start(site, cpu(second, memory_gib=1.0), 0)) == "queued"
 
 
 def test_a_gang_that_has_not_begun_goes_back_to_the_queue(site):
-    site.place(job := site.submit(cpu(servers=2, memory_gib=512.0)), 0, 1, slots=())
+    site.place(job := site.submit(cpu(servers=2, memory_gib=512.0, restarts=1)), 0, 1, slots=())
     site.run(training(), 1)
     assert site.state_of(job) == "queued"
     assert not site.state.servers[0].tasks
 
 
-def test_it_is_charged_in_cores_and_against_no_quota(site):
+def test_a_site_can_make_them_name_a_tenant(site):
     site.do(commands.SetQuota("default", 0))
-    job = start(site, cpu(4, servers=2), 0, 1)
+    assert site.refusal(commands.Submit("alice", "key", cpu())) == "forbidden"
+
+
+def test_it_is_charged_in_cores_and_against_no_quota(site):
+    site.do(commands.SetQuota("data", 0))
+    job = start(site, cpu(4, servers=2, tenant="data"), 0, 1)
     assert (site.busy_slots, site.state.counters.of_pool["gpu"].idle) == ([0] * 4, 3)
     site.wait(100)
     site.report(0, job, OK)
     site.report(1, job, OK)
-    spent = site.state.ledger.accounts["alice"].spent["default"]
+    spent = site.state.ledger.accounts["alice"].spent["data"]
     assert (spent.accelerator_s, spent.core_s) == (0, 800)
 
 

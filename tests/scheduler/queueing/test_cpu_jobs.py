@@ -60,6 +60,17 @@ def test_a_stream_of_small_jobs_does_not_starve_a_large_one(has_elections):
     assert site.started_s[large] == START_S + 450
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it would delay a training")
+def test_a_job_larger_than_the_margin_starts_among_endless_trainings():
+    site = CpuSite()
+    trainings = [site.submit(JobSpec(("train",), 16), Conduct(100)) for _ in range(8)]
+    site.run(1)
+    large = site.submit(cpu(96, restarts=1), Conduct(10))
+    trainings.append(site.submit(JobSpec(("train",), 16), Conduct(100)))
+    site.run(HOUR_S, until=lambda: site.state.jobs[large].is_finished)
+    assert trainings[-1] not in site.started_s
+
+
 def test_a_short_job_fills_the_servers_that_are_kept():
     site = CpuSite()
     site.submit(cpu(64, pool="cpu", time_limit_s=HOUR_S), Conduct(HOUR_S))
@@ -124,10 +135,10 @@ def play(seed, with_cpu_jobs):
         for _ in range(3 * with_cpu_jobs):
             spec = cpu(
                 other.choice([None, 4, 16, 96]),
-                memory_gib=other.choice([None, 1.0, 100.0, 500.0]),
+                memory_gib=(memory_gib := other.choice([None, 1.0, 100.0, 500.0])),
                 servers=other.choice([1, 1, 2]),
                 pool=other.choice([None, None, "cpu"]),
-                restarts=other.choice([0, 1]),
+                restarts=other.choice([int(memory_gib == 500), 1]),
                 exclude=other.choice([None, "server0"]),
                 array=other.choice([None, None, "0-3%2"]),
                 priority=other.choice([0, 0, -1]),
@@ -137,7 +148,7 @@ def play(seed, with_cpu_jobs):
             site.elect()
         site.run(60 * random.randint(0, 3))
     site.run(DAY_S, until=lambda: all(job.is_finished for job in site.state.jobs.values()))
-    assert all(job.is_finished for job in site.state.jobs.values())
+    assert all(job.state == "succeeded" for job in site.state.jobs.values())
     validate(site.state)
     return [(site.started_s[job], site.state.jobs[job].placement) for job in trainings]
 

@@ -25,18 +25,23 @@ def check_amounts(state):
     """P3 for cores and memory, worked out afresh from the documented rule."""
     for number, server in enumerate(state.servers):
         pool, cores, memory = state.ledger.cluster.pool_of(number), 0.0, 0.0  # as parts of all
+        in_margin = []
         for task in server.tasks:
             spec = (job := state.jobs[task.job]).spec
             usual = len(task.slots) and 7 / 8 * len(task.slots) / pool.accelerators_per_server
             own_cores = (spec.cores or not task.slots) / pool.cores_per_server or usual
             by_cores = min(own_cores, 1 / 8 if pool.accelerators_per_server else 1)
             own_memory = (spec.memory_gib or 0) / pool.memory_gib or usual or by_cores
-            can_shrink = not (task.slots or spec.restarts or spec.checkpoint)
+            margin = 1 / 8 if pool.accelerators_per_server else 1
+            if stays := not (task.slots or job.may_run_again) and own_memory <= margin:
+                in_margin.append((min(own_cores, margin) / margin, own_memory / margin))
             is_overtaken = any(it.slots for it in server.tasks[server.tasks.index(task) :])
-            if task.slots or job.state != "stopping" or not is_overtaken:
-                cores += 0 if can_shrink and is_overtaken else own_cores
+            if task.slots or not (is_overtaken and (stays or job.state == "stopping")):
+                cores += own_cores
                 memory += own_memory
         assert max(cores, memory) <= 1 + 1e-9, "P3: cores or memory are given twice"
+        for parts in zip(*in_margin, strict=True):
+            assert sum(parts) <= 1 + 1e-9, "P3: the margin is given twice"
 
 
 class CpuChecks(Checks):
@@ -53,7 +58,11 @@ class CpuChecks(Checks):
                 overtaken |= {(task.job, task.attempt) for task in tasks if task.seat}
         self._harmed |= overtaken
         self._unheard |= overtaken
+        jobs = (self.truth.jobs[name] for name, _ in overtaken)
+        staying = {job.id: job.state for job in jobs if not job.spec.may_run_again}
         super()._apply(entry)
+        for name, state in staying.items() if len(entry.proposals) == 1 else ():
+            assert self.truth.jobs[name].state == state, "P3: a training ended it for good"
         for name, attempt in overtaken:
             if (job := self.truth.jobs[name]).stop_cause == "requeue":
                 assert job.spec.restarts or job.spec.checkpoint, "P2: it may not run twice"
@@ -75,6 +84,7 @@ class CpuWorld(World):
         if self.timeline.chance(0.5):
             return spec
         needs = {"cores": choice([None, 4, 8, 40]), "memory_gib": choice([None, 8.0, 300.0])}
+        needs["restarts"] = spec.restarts or int(needs["memory_gib"] == 300)
         return replace(spec, accelerators=0, servers=choice([1, 1, 2]), **needs)
 
 

@@ -6,6 +6,7 @@ is read from their cgroups, so a new agent carries on where the last left off.
 """
 
 import itertools
+import math
 from collections.abc import Collection, Sequence
 
 
@@ -18,12 +19,14 @@ def shared_out(
     """Each job wants so many cores, and has these. It keeps them if none are better.
 
     `cores` are in the hardware's order. Trainings run on those `used`, and hold all but those
-    `lent`. If too few are left the jobs share them, and only if none is do they get held ones.
+    `lent`. The jobs always get an eighth of all, even if those are held, and share any shortage.
     """
     left = [core for core in cores if core not in used]
-    if sum(wanted for wanted, _ in jobs) > len(left):
+    if (in_all := sum(wanted for wanted, _ in jobs)) > len(left):
         left += [core for core in cores if core in lent]
-    free = dict.fromkeys(left := left or list(cores[-len(cores) // 8 :]))
+    lacking = min(in_all, math.ceil(len(cores) / 8)) - len(left)
+    left += [core for core in reversed(cores) if core not in left][: max(0, lacking)]
+    free = dict.fromkeys(left)
     given = []
     for wanted, own in jobs:
         given.append({*itertools.islice((core for core in own if core in free), wanted)})

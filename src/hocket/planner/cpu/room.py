@@ -73,7 +73,7 @@ class Room:
     def add_servers(self, count: int, usable: bool) -> None:
         whole, margin = (
             np.tile(np.array([*amount, len(SEATS)])[:, None], count)
-            for amount in (self._declared.whole, self._declared.margin_memory)
+            for amount in (self._declared.whole, self._declared.margin)
         )
         self._size_of = np.append(self._size_of, np.zeros(count, np.int64))
         self._usable = np.append(self._usable, np.full(count, usable))
@@ -94,7 +94,7 @@ class Room:
         size, at = self._declared.capped(cores, memory_gib), list(servers)
         self._size_of[at] = self._sizes.setdefault(size, len(self._sizes))
         self._beside_trainings[:, at] = np.array([*size.whole, len(SEATS)])[:, None]
-        self._margin[:, at] = np.array([*size.margin_memory, len(SEATS)])[:, None]
+        self._margin[:, at] = np.array([*size.margin, len(SEATS)])[:, None]
         self._taken[:, at] = 0
         self._note_release({server // BLOCK for server in servers})
 
@@ -134,12 +134,18 @@ class Room:
         needs, keeps_to_margin = self._needs(request, 0, slice(None))
         (able,) = np.nonzero(self._usable & (self._beside_trainings >= needs).all(axis=0))
         free = self._beside_trainings - self._taken
-        free = np.where(keeps_to_margin, np.minimum(free, self._margin), free)
+        free = np.where(keeps_to_margin, self._within_margin(free, slice(None)), free)
         lack = (needs - free) / np.maximum(needs, 1)
         lack[:, list(kept)] = -np.inf
         found: list[int] = []
         in_order = able[np.argsort(lack.max(axis=0)[able], kind="stable")]
         return found if _fill(found, map(int, in_order), request.servers, barred) else None
+
+    def _within_margin(self, free: Numbers, at: slice) -> Numbers:
+        """A job that has a margin to itself may borrow further cores."""
+        within = np.minimum(free, self._margin[:, at])
+        within[0] = np.where(self._margin[2, at] == len(SEATS), free[0], within[0])
+        return within
 
     def _note_release(self, blocks: Iterable[int]) -> None:
         self._releases += 1
@@ -166,7 +172,7 @@ class Room:
     def _summarise(self, number: int) -> _Summary:
         at = slice(number * BLOCK, (number + 1) * BLOCK)
         free = self._beside_trainings[:, at] - self._taken[:, at]
-        in_margin = np.minimum(free, self._margin[:, at])
+        in_margin = self._within_margin(free, at)
         is_open = self._usable[at] & (free[0] > 0) & (free[2] > 0)
         return [
             (size, _Frontier(free[:, own]), _Frontier(in_margin[:, own]))
@@ -181,15 +187,15 @@ class Room:
         """
         at = slice(number * BLOCK, (number + 1) * BLOCK)
         needs, keeps_to_margin = self._needs(request, 0, at)
-        left = self._beside_trainings[:, at] - self._taken[:, at] - needs
-        fits = (left >= 0) & (self._margin[:, at] >= needs * keeps_to_margin)
+        free = self._beside_trainings[:, at] - self._taken[:, at]
+        fits = np.where(keeps_to_margin, self._within_margin(free, at), free) >= needs
         (able,) = np.nonzero(self._usable[at] & fits.all(axis=0))
         size_of = self._size_of[at][able]
         margins = np.array([size.margin for size in self._sizes]).T[:, size_of]
         wholes = np.array([size.whole.cores for size in self._sizes])[size_of]
         overflows = ((self._taken[:2, at] + needs[:2])[:, able] > margins).any(axis=0)
         is_idle = self._beside_trainings[0, at][able] == wholes
-        best = able[np.lexsort((-able, left[0, able], is_idle, overflows))] + at.start
+        best = able[np.lexsort((-able, free[0, able], is_idle, overflows))] + at.start
         return list(best.tolist())
 
     def _needs(self, request: Request, slots: int, at: Numbers | slice) -> tuple[Numbers, Numbers]:

@@ -20,7 +20,7 @@ def waiting(job: JobDetail, why: Waiting) -> str:
             return f"for room. {needs}, and trainings leave less on the servers that it may use."
         case "margin":
             return (
-                f"for room. {needs}, within the eighth of a server's memory that trainings leave. "
+                f"for room. {needs}, within the eighth of a server that trainings leave. "
                 "With --restarts, or sbatch's --requeue, it could use other memory that is free."
             )
     return f"for room. {needs}, which other jobs without accelerators hold."

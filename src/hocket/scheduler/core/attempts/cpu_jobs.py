@@ -1,9 +1,8 @@
 """CPU jobs, which have no accelerators: where one may be put, and how it gives way to a training.
 
 A CPU job is never given a core or memory that another job holds. A training is placed as if there
-were no CPU jobs, and those for which it leaves no room are stopped in the same entry. But one that
-cannot run again is not ended for cores alone: its agent moves it to those that are left.
-`model.resources` says what each job holds.
+were no CPU jobs, and those for which it leaves no room are stopped in the same entry, unless they
+keep to the margin. `model.resources` says what each job holds.
 """
 
 from itertools import chain
@@ -35,8 +34,8 @@ def objection(state: State, job: Job, number: int) -> str | None:
     if not Amount.total([wanted, *(amount for _, amount in others)]).fits(size.whole):
         return f"other jobs hold the cores or memory of server {number}"
     seated = [(other, amount) for other, amount in others if not other.placement.slots]
-    in_margin = (held for it, held in seated if size.keeps_to_margin(held, it.may_run_again))
-    is_over = not Amount.total([wanted, *in_margin]).fits(size.margin_memory)
+    in_margin = [held for it, held in seated if size.keeps_to_margin(held, it.may_run_again)]
+    is_over = in_margin and not Amount.total([wanted, *in_margin]).fits(size.margin)
     if is_over and size.keeps_to_margin(wanted, job.may_run_again):
         return f"other jobs hold the margin of server {number}"
     return f"server {number} has no seat left" if len(seated) >= len(SEATS) else None
@@ -58,7 +57,7 @@ def make_way(state: State, training: Job, placement: Placement) -> None:
 
 
 def _in_the_way(state: State, number: int) -> list[Job]:
-    """Those that would lose most stay: first those in the margin, and any that cannot run again."""
+    """Those in the margin always stay, and then as many as fit of those that would lose most."""
     size, jobs = size_of(state, number), holders(state, number)
 
     def claim(holder: tuple[Job, Amount]) -> tuple[bool, bool, int]:
@@ -71,7 +70,7 @@ def _in_the_way(state: State, number: int) -> list[Job]:
     leaving = []
     for job, amount in sorted(seated, key=claim):
         with_it = Amount.total([held, amount])
-        if (with_it if job.may_run_again else with_it._replace(cores=0)).fits(size.whole):
+        if size.keeps_to_margin(amount, job.may_run_again) or with_it.fits(size.whole):
             held = with_it
         else:
             leaving.append(job)

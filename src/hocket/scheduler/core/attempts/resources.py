@@ -46,6 +46,25 @@ def spare_slots(state: State, spec: JobSpec) -> int:
     return max(0, slots - spec.accelerators)
 
 
+def check_margin(state: State, spec: JobSpec) -> str:
+    """Refuses a CPU job that any training could make fail. Says so if one could slow it."""
+    if spec.accelerators or spec.may_run_again:
+        return ""
+    size = smallest(state, state.ledger.cluster.pool(spec.pool))
+    held, margin = size.held(spec.cores or 0, spec.memory_gib or 0.0, 0), size.margin
+    if not size.keeps_to_margin(held, may_run_again=False):
+        raise Refused(
+            "impossible",
+            f"a job without a GPU can keep only {words.size(margin.memory_mib / 1024)} of memory "
+            "when a training comes; ask for less, for a GPU or for a pool that has none, or let it "
+            f"start again with {'--requeue' if spec.batch else '--restarts'}",
+        )
+    kept = words.count(margin.cores, "core")
+    return f"It has no GPU, so beside a training it is sure of only {kept}." * (
+        held.cores > margin.cores
+    )
+
+
 @replaceable
 def is_too_small(state: State, job: Job, placement: Placement) -> bool:
     """Whether one of these servers cannot hold the job at all. The planner is about to hear so."""

@@ -66,11 +66,13 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     shared_bytes = shared_by_elements(state, spec, size_bytes)
     _check_key(state, account, key, command.recalled.serial)
     _check_shared(state, command, script)
+    _check_tenant_is_named(state, spec)
     pools.check_fit(state, spec)
     calendar.check_fit(state, spec, user)
     check_time_limit(state, spec, spec.time_limit_s)
     resources.check_image(state, spec)
     spare_slots = resources.spare_slots(state, spec)
+    of_cores = resources.check_margin(state, spec)
     _check_time_to_leave(state, spec)
     if command.limited:
         check_priority(state, spec.tenant, spec.priority)
@@ -109,7 +111,8 @@ def submit(state: State, command: Submit) -> Acknowledgement:
         dependencies.begin(state, state.jobs[job.id], command.recalled)
     else:
         state.changes.facts += introduce(state.put_job(job), ledger)
-    return Acknowledgement(job_id, False, spare_slots, job.may_repeat, calendar.notice(state, job))
+    notice = " ".join(filter(None, [calendar.notice(state, job), of_cores]))
+    return Acknowledgement(job_id, False, spare_slots, job.may_repeat, notice)
 
 
 def duplicate(job: Job, command: Submit) -> Acknowledgement:
@@ -171,6 +174,13 @@ def _under_tenant(state: State, user: str, spec: JobSpec) -> JobSpec:
     if own and spec.tenant == DEFAULT_TENANT:
         return replace(spec, tenant=own[0])
     raise Refused("forbidden", f"{user} is not a member of the tenant {spec.tenant}")
+
+
+def _check_tenant_is_named(state: State, spec: JobSpec) -> None:
+    """A site demands that by a quota of 0 for the default one, which would hold back no CPU job."""
+    is_closed = spec.tenant == DEFAULT_TENANT and state.ledger.quotas.get(DEFAULT_TENANT) == 0
+    if is_closed and not spec.accelerators:
+        raise Refused("forbidden", f"the tenant {DEFAULT_TENANT} has a quota of 0; name your own")
 
 
 def tenants_open_to(state: State, user: str) -> tuple[str, ...]:

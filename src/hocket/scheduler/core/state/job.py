@@ -291,13 +291,8 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def may_run_again(self) -> bool:
-        """Whether its user has said that it can safely run again.
-
-        A release after a restore allows one run, and `--no-requeue` no more than its restarts.
-        """
-        spec = self.spec
-        is_barred = self.attempt >= RELEASED_ATTEMPTS or (spec.batch and not spec.batch.requeue)
-        return bool(spec.checkpoint or spec.restarts) and not is_barred
+        """A release after a restore allows one run."""
+        return self.spec.may_run_again and self.attempt < RELEASED_ATTEMPTS
 
     def mesh(self, cluster: Cluster) -> Mesh:
         """Its declared mesh. Empty if that no longer fits, because servers have changed in size."""
