@@ -50,3 +50,13 @@ def test_servers_without_gpus_take_tasks_by_their_cores(client, commands):
     assert "128 cores" in shell(f"hocket why {job}")
     shell("squeue && scontrol show node && hocket shares && hocket servers && hocket cluster")
     assert eventually(lambda: client.usage().rows[0].core_hours)
+
+
+def test_sbatch_says_what_a_job_without_a_gpu_cannot_count_on(client, commands):
+    def said(options):
+        return shell(f"sbatch --hold {options} --wrap true 2>&1 >/dev/null || echo refused")
+
+    assert "gets none" in said("-N2")
+    assert "only 16 cores" in said("-c 32")
+    assert said("--mem=200G").endswith("--requeue\nrefused\n")
+    assert not any(map(said, ["-p cpu -c 32 --mem=200G", "--gpus=0 --mem=200G --requeue", "-G1"]))

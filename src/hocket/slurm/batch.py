@@ -22,7 +22,7 @@ from hocket.slurm.environment import exported, job_named, umask_variable
 from hocket.slurm.node_ranges import allocate_range
 from hocket.slurm.options import Options, number, time_limit_s
 from hocket.slurm.script import check_text, options_of, read_script
-from hocket.slurm.shape import GPU_OPTIONS, gpu_counts, gpu_type
+from hocket.slurm.shape import GPU_OPTIONS, gpu_counts, gpu_type, wants_no_gpus
 
 RESTARTS = 3  # what --requeue allows, after servers are lost
 
@@ -70,6 +70,9 @@ def job_fields(
     check_text(script)
     fields, allocation = allocation_fields(command, options, pools, tell)
     check_steps(script, allocation, bool(options.get("container-image")), tell)
+    is_unsaid = not (allocation.accelerators or wants_no_gpus(options))
+    if is_unsaid and _pool(options, pools).accelerators_per_server and "parsable" not in options:
+        tell("It names no GPU, so it gets none. Ask for them with --gpus-per-node.")
     batch = {
         "script": script,
         "gpus": allocation.gpus[0],
