@@ -131,6 +131,8 @@ CASES: list[tuple[str, str, Sequence[Record]]] = [
     ("cores", "", [*cpu_job("1", 2, 2, 5), *cpu_job("2", 2, 3, 4), *cpu_job("3", 4, 6, 7)]),
     ("cores", "to 6 cores", [*cpu_job("1", 2, 2, 5), *cpu_job("2", 4, 3, 4)]),
     ("cores", "given a slot", [submit("1", cores=1), *ran("1", 2, 5)]),
+    ("P11", "", [Window("tolerable", 0.5, 30.0), submit("1"), *ran("1", 2, 5)]),
+    ("P11", "with a quorum", [Window("tolerable", 0.5, 30.0), *cpu_job("1", 2, 2, 5)]),
     ("shares", "", [*PARENT, ENDING, CHARGED]),
     ("shares", "as off", [replace(CHARGED, on=False)]),
     ("shares", "usage fell", [Charged("default", 9.0, 9.1, 5.0), CHARGED]),

@@ -28,7 +28,8 @@ def work_proceeds(history: History) -> Iterator[str]:
 
 
 def until_a_new_job_runs_s(history: History, from_s: float) -> float:
-    for process in history.processes:
+    """CPU jobs have their own planner, so counting them would hide a stuck one of trainings."""
+    for process in (each for each in history.processes if each.started.slots):
         calls = history.calls_of[process.started.key]
         if process.started.at_s > from_s and calls and min(c.sent_s for c in calls) > from_s:
             return process.started.at_s - from_s
