@@ -12,7 +12,7 @@ from hocket.slurm.batch import batch_job
 from tests.waiting import DEADLINE_S, eventually
 
 SCRIPT = """#!/bin/bash
-#SBATCH --nodes=2 --requeue
+#SBATCH --nodes=2 --gpus-per-node=1 --requeue
 [ $HOCKET_ATTEMPT = 1 ] || exit 0
 srun sh -c ': >up$SLURM_PROCID; until [ -e crash ]; do sleep 0.1; done; exit 1'
 """

@@ -100,7 +100,7 @@ class Trial:
         (folder / "task.sh").write_text(f"{TRAIN} && {PUBLISH}")
         if self._is_polite:
             (folder / "polite").touch()
-        (folder / "job.sh").write_text(f"#!/bin/bash\n#SBATCH --nodes=2 --export=NONE\n{script}")
+        (folder / "job.sh").write_text(f"#!/bin/bash\n#SBATCH -N2 -G2 --export=NONE\n{script}")
         spec = JobSpec(("bash", "-c", script), accelerators=2, process_per="server")
         if "srun" in wrapper:
             spec = batch_job(folder / "job.sh", self._client.pools())

@@ -84,7 +84,7 @@ class Pair:
         if script == TRAIN:
             spec = replace(spec, command=tuple(TRAIN.split()))
         if script.startswith("srun"):
-            (folder / "job.sh").write_text(f"#!/bin/bash\n#SBATCH --nodes=2\n{script}")
+            (folder / "job.sh").write_text(f"#!/bin/bash\n#SBATCH -N2 --gpus=2\n{script}")
             spec = replace(batch_job(folder / "job.sh", client.pools()), grace_s=600.0)
         self.id = client.submit(replace(spec, workdir=str(folder), **options)).job
         tasks = eventually(lambda: client.status(self.id).tasks)

@@ -51,6 +51,8 @@ LOOP = Profile(500, 0.5, 400)
 MACHINE = Machine(64, 512.0, container_runtime="podman")
 SPECS = [
     JobSpec(("train",), memory_gib=4.0, cores=2),
+    JobSpec(("prepare",), 0),
+    JobSpec(("prepare",), 0, servers=2, cores=40, memory_gib=300.0, restarts=1),
     JobSpec(("train",), 16, declared=LOOP, time_limit_s=600.0),
     JobSpec(("train",), 32, declared=LOOP, pattern="ring", restarts=1),
     JobSpec(("train",), 32, stoppable=True, checkpoint="/saved", time_limit_s=60.0),

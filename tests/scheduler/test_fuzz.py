@@ -18,6 +18,7 @@ from hocket.model.formats import AGENT_PROTOCOL, STATE
 from hocket.model.frames import FrameError, FrameReader, frame
 from hocket.model.job import Profile, Report
 from hocket.model.plan import Plan
+from hocket.model.resources import SEATS
 from hocket.model.spec import JobSpec
 from hocket.site.identity import Identity
 from tests.scheduler.served import Served, request
@@ -31,6 +32,7 @@ ROUTES = [
 ]
 
 SPEC = JobSpec(("train",), 16, "name", "server", {"A": "b"}, "/", "grid", 2, Profile(9, 0.4, 1))
+CPU_SPEC = JobSpec(("prepare",), 0, servers=2)
 VALID: dict[type, object] = {
     api.Submission: api.Submission("key", SPEC),
     api.NewServer: api.NewServer("new", 2, 10.0),
@@ -97,6 +99,8 @@ def test_the_api(served: Served) -> None:
             )
         )
         sent = msgspec.to_builtins(VALID.get(route.takes, {}))
+        if route is routes.SUBMIT and data.draw(st.booleans()):
+            sent = msgspec.to_builtins(api.Submission(f"key{data.draw(st.integers())}", CPU_SPEC))
         sent = mutate(data, sent) if data.draw(st.integers(0, 4)) else sent
         if route.method == "GET" and isinstance(sent, dict):
             path += f"?{urlencode(sent)[:7000]}"
@@ -119,6 +123,8 @@ def test_bad_bodies(served: Served) -> None:
         (spec + b'["\\ud800"]}}', 400),
         (spec + b'["x"], "declared": {"ignored": ' + b"[" * 100_000, 400),
         (spec + b'["x"], "accelerators": 64}}', 422),
+        (spec + b'["x"], "accelerators": 0, "servers": 0}}', 400),
+        (spec + b'["x"], "accelerators": 0, "servers": 64}}', 422),
         (b" " * (api.MAX_BODY_BYTES + 1), 413),
     ]:
         assert request(served.http(ADMIN), "POST", "/v1/jobs", body)[0] == status, body[:60]
@@ -175,7 +181,8 @@ def test_the_peer_port_survives_what_is_not_its_protocol(served: Served) -> None
 def test_an_agent_takes_whatever_decodes(data: st.DataObject) -> None:
     agent = AgentState("boot", "host", 9000)
     reader = FrameReader(messages.TO_AGENT, messages.MAX_TO_AGENT_BYTES)
-    launch = messages.Launch("1", 1, 0, "key", "alice", SPEC, (0,), (), 1, Plan())
+    spec, slots, seat = data.draw(st.sampled_from([(SPEC, (0,), 0), (CPU_SPEC, (), SEATS[0])]))
+    launch = messages.Launch("1", 1, 0, "key", "alice", spec, slots, (), 1, Plan(), seat=seat)
     honest = [messages.Desired(1, 1, 0, agent.incarnation, (launch,)), messages.Pong(0.0, 0.0, 1)]
     with suppress(FrameError):
         for message in honest * 2:

@@ -38,3 +38,9 @@ def commands(client: Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) ->
     """Slurm's commands are on the PATH."""
     assert run(["slurm-commands", str(tmp_path / "bin")]) == 0
     monkeypatch.setenv("PATH", str(tmp_path / "bin"), prepend=os.pathsep)
+
+
+@pytest.fixture
+def as_trainings(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Scripts that name no GPU get one on each node, by the changelog's step."""
+    monkeypatch.setenv("SBATCH_GPUS_PER_NODE", "1")

@@ -8,6 +8,8 @@ from hocket.client import Client
 from hocket.lab.lab import Lab, lab_cluster
 from tests.slurm.test_scripts import output, submit
 
+pytestmark = pytest.mark.usefixtures("as_trainings")
+
 TASK = """bash -c 'trap "echo told; exit" USR1; touch ready; sleep 600 & wait'"""
 
 

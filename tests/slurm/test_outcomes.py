@@ -14,6 +14,8 @@ from tests.end_to_end.test_peers import is_ending
 from tests.slurm.test_scripts import output, printed, submit
 from tests.waiting import DEADLINE_S, eventually
 
+pytestmark = pytest.mark.usefixtures("as_trainings")
+
 # It leaves well once any task has had SIGTERM, as trainers that agree on a step do.
 TRAIN = """
 [ "$SLURM_RESTART_COUNT" ] && exec touch trained

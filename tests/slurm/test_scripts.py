@@ -152,7 +152,7 @@ def test_steps_side_by_side_get_different_gpus_and_the_rest_wait(client: Client)
 def test_a_script_requeues_itself_on_its_notice_and_gets_a_new_limit(client: Client) -> None:
     job = submit(
         """
-        #SBATCH -N2 --time=10:03 --signal=B:USR1@600
+        #SBATCH -N2 -G2 --time=10:03 --signal=B:USR1@600
         export HOCKET_SITE=/nowhere
         trap 'scontrol requeue $SLURM_JOB_ID; [ $SLURM_RESTART_COUNT ] && exit 1; wait' USR1
         echo run ${SLURM_RESTART_COUNT:-0}
@@ -169,7 +169,7 @@ def test_a_script_requeues_itself_on_its_notice_and_gets_a_new_limit(client: Cli
 
 def test_a_notice_reaches_the_tasks_alone_and_ends_nothing(client: Client) -> None:
     job = submit("""
-        #SBATCH -N2 --time=10:08 --signal=USR2@600
+        #SBATCH -N2 -G2 --time=10:08 --signal=USR2@600
         srun bash -c 'trap "echo told; exit" USR2; sleep 600 & wait'
         echo went on
         """)
@@ -178,7 +178,7 @@ def test_a_notice_reaches_the_tasks_alone_and_ends_nothing(client: Client) -> No
 
 def test_a_notice_that_is_due_before_the_start_still_comes(client: Client) -> None:
     job = submit("""
-        #SBATCH --time=0:16 --signal=B:USR1@600
+        #SBATCH -G1 --time=0:16 --signal=B:USR1@600
         trap 'echo told; exit 0' USR1
         sleep 600 & wait
         """)
@@ -199,7 +199,7 @@ def test_a_stoppable_script_saves_on_its_signal_and_does_not_go_on(client: Clien
         """)
     )
     script = """
-        #SBATCH -N2 --signal=USR1@60 -t 10
+        #SBATCH -N2 -G2 --signal=USR1@60 -t 10
         srun python train.py
         echo published
         """
@@ -214,7 +214,7 @@ def test_a_stoppable_script_saves_on_its_signal_and_does_not_go_on(client: Clien
 @pytest.mark.slow
 def test_with_requeue_a_script_survives_the_loss_of_a_server(client: Client) -> None:
     job = submit("""
-        #SBATCH -N2 --requeue
+        #SBATCH -N2 -G2 --requeue
         [ $SLURM_RESTART_COUNT ] && exec srun echo again
         srun sh -c '[ $SLURM_PROCID = 0 ] || kill -9 $HOCKET_SHIM_PID; exec sleep 600'
         """)

@@ -5,6 +5,8 @@ from pathlib import Path
 from hocket.client import Client
 from tests.slurm.test_scripts import output, submit
 
+pytestmark = pytest.mark.usefixtures("as_trainings")
+
 # Runs a command on a pipe that does not block, and that is full until the command's task has run.
 ON_A_FULL_PIPE = """
 import os, subprocess, sys, time

@@ -182,3 +182,18 @@ def test_the_list_shows_the_time_left_and_why_jobs_wait(page: Page, lab: Lab) ->
     expect(page.locator("tbody tr:last-child td").nth(column)).to_have_text(
         re.compile(r"\d\dm\d\ds")
     )
+
+
+def test_a_job_without_gpus_is_shown_with_its_cores(page: Page, lab: Lab) -> None:
+    with lab.client("alice") as alice:
+        job = alice.submit(JobSpec(("sleep", "900"), 0, "shard")).job
+        eventually(lambda: alice.status(job).state == "running")
+    visit(page, lab, "alice", "jobs")
+    expect(page.locator("tbody tr").first).to_contain_text("shard")
+    page.get_by_role("link", name=job, exact=True).click()
+    expect(page.locator("main")).to_contain_text("1 core")
+    expect(page.locator("main")).not_to_contain_text(re.compile("NaN|undefined|Infinity|null"))
+    page.get_by_role("link", name="Servers", exact=True).click()
+    expect(page.get_by_text("Busy cores")).to_be_visible()
+    column = page.locator("th").all_text_contents().index("Busy cores")
+    assert int(page.locator("tbody tr td").nth(column).inner_text()) >= 1
