@@ -160,7 +160,8 @@ class Site:
                 agent.speak()
             await asyncio.sleep(2)
             for route in self.draws.sample(VIEWS, 4):
-                await self._ask(route, stretched(route.takes(), self.draws))
+                query = sharing.WaitsQuery("1,2,3") if route is routes.WAITS else route.takes()
+                await self._ask(route, stretched(query, self.draws))
             if step % 20 == 19:
                 await self._look_at_all()
 
