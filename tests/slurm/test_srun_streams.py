@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from hocket.client import Client
 from tests.slurm.test_scripts import output, submit
 

@@ -8,7 +8,7 @@ from typing import Any
 from hocket.cli.output import note
 from hocket.client import Client
 from hocket.model.errors import HocketError
-from hocket.slurm.batch import job_fields, resized
+from hocket.slurm.batch import job_fields, resized, tell_if_no_gpu
 from hocket.slurm.script import is_batch_script, options_of, read_script
 
 # The options that change how the script's lines are read.
@@ -49,7 +49,9 @@ def script_fields(given: dict[str, Any], site: Path | None) -> dict[str, Any]:
         raise HocketError("with a range of sizes, use --ntasks-per-node in place of --ntasks")
     options |= {name: given[field] for field, name in _SLURM_NAMES.items() if field in given}
     with Client.for_site(site) as client:
-        fields = job_fields(script, command, options, client.cluster().pools, note)
+        pools = client.cluster().pools
+    fields = job_fields(script, command, options, pools, note)
+    tell_if_no_gpu(fields["accelerators"], options, pools, note)
     if "restarts" in given:
         fields["batch"]["only_if_lost"] = False
     if "stoppable" in given and (notice := fields["batch"].pop("notice")):

@@ -70,9 +70,6 @@ def job_fields(
     check_text(script)
     fields, allocation = allocation_fields(command, options, pools, tell)
     check_steps(script, allocation, bool(options.get("container-image")), tell)
-    is_unsaid = not (allocation.accelerators or wants_no_gpus(options))
-    if is_unsaid and _pool(options, pools).accelerators_per_server and "parsable" not in options:
-        tell("It names no GPU, so it gets none. Ask for them with --gpus-per-node.")
     batch = {
         "script": script,
         "gpus": allocation.gpus[0],
@@ -84,6 +81,13 @@ def job_fields(
     }
     usual_output = "slurm-%A_%a.out" if "array" in options else "slurm-%j.out"
     return fields | {"batch": batch, "output": options.get("output", usual_output)}
+
+
+def tell_if_no_gpu(accelerators: int, options: Options, pools: Sequence[Pool], tell: Tell) -> None:
+    """A training would run on processors. Tools that say --parsable may read stderr for the id."""
+    is_silent = accelerators or wants_no_gpus(options) or "parsable" in options
+    if not is_silent and _pool(options, pools).accelerators_per_server:
+        tell("It names no GPU, so it gets none. Ask for them with --gpus-per-node.")
 
 
 def allocation_fields(

@@ -9,7 +9,7 @@ from hocket.client.caller import one_deadline
 from hocket.client.errors import naming_the_key, submitted
 from hocket.model.errors import HocketError
 from hocket.model.spec import to_spec
-from hocket.slurm.batch import job_fields
+from hocket.slurm.batch import job_fields, tell_if_no_gpu
 from hocket.slurm.commands import SBATCH, check_one_component
 from hocket.slurm.script import options_of, read_script
 
@@ -35,9 +35,11 @@ def sbatch(arguments: Sequence[str]) -> int:
 
     with Client.for_site() as client:
         with one_deadline(), naming_the_key():
-            spec = to_spec(job_fields(script, command, options, client.cluster().pools, tell))
+            pools = client.cluster().pools
+            spec = to_spec(job_fields(script, command, options, pools, tell))
             answer = client.submit(spec)
         with submitted(job := answer.job):
+            tell_if_no_gpu(spec.accelerators, options, pools, tell)
             if answer.notice:
                 tell(answer.notice)
             print(job if "parsable" in options else f"Submitted batch job {job}", flush=True)
