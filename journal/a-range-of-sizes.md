@@ -75,3 +75,17 @@ They came before the queue's last changes, and the shorter ones after.
 The gap is in efficiency. The load may explain the longer runs, but not the short one in which the simulator was 5.9 points lower.
 Without more flows the two agreed within 1.8 points, and in the lab more flows gained nothing (-0.6 and +0.4).
 One to five starts of a run were shrunk. The planner made no stop, so early stops were allowed but not exercised.
+
+## An independent check
+
+The planner's own stops were tried on PyTorch jobs in the lab (`tests/end_to_end/test_planned_stops.py`). No step was lost or repeated.
+
+| stop | saving and leaving | then queued | effect |
+| --- | --- | --- | --- |
+| early, 121 s after the start | 3.4 s | 0.10 s | a step took 0.99 s before, and the first after it 0.39 s |
+| growth | 0.8 s | 0.02 s | from 1 server to the 3 that its quota allowed |
+| emptying | 0.5 s | 0.02 s | it joined another job's server |
+
+Growth failed at first: the planner tried only the size that all idle servers would give, and the quota forbade that one.
+It also stopped jobs to grow that were not resizable, since nothing told it which were.
+`mpirun -np 32` and Accelerate's `--num_processes` were accepted beside a range, and are now refused.
