@@ -252,7 +252,7 @@ class Planner(ABC):
         if not self.calendar.entries:
             return jobs
         jobs.sort(key=lambda each: not each.reserved)
-        return list(contenders(jobs, slots, self._promises, now_s))
+        return list(contenders(jobs, slots, self._promises, self.calendar, now_s))
 
     def _in_time(self, request: Request) -> Request:
         """Smaller sizes take longer, so the calendar may leave room only for the larger."""
@@ -264,14 +264,17 @@ class Planner(ABC):
     def _withdraw_promises(self, eligible: Container[str]) -> None:
         """A job that its quota holds back loses its promise, so that it cannot break the next.
 
-        So does one that the calendar shuts out for long.
+        So does one that the calendar shuts out for long, or takes into a reservation.
         """
         for request in self._promises.promised(self.queue):
-            if request.name not in eligible and (self._could_fit(request) or self._is_far(request)):
+            is_aside = request.reserved or request.name not in eligible
+            if is_aside and (self._could_fit(request) or self._is_far(request)):
                 self._promises.change(request.name, first_s=None, latest_start_s=None)
 
     def _is_far(self, request: Request) -> bool:
-        """Whether only the calendar keeps a job from fitting, and will for over a day."""
+        """Whether only the calendar keeps a job from being first."""
+        if request.reserved:
+            return True
         would_fit = bool(request.closed) and self._could_fit(replace(request, closed=frozenset()))
         return would_fit and not self._promises.is_let_in_soon(request, self.calendar.now_s)
 

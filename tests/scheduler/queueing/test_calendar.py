@@ -148,6 +148,30 @@ def test_a_job_that_was_shut_out_for_days_does_not_displace_the_first(site: Site
     assert promised and promised[0] == wide and site.first() == promised
 
 
+def test_a_job_that_is_shut_out_for_days_hides_none_of_its_size(site: Site) -> None:
+    site.do(commands.SetMaxDelay(0))
+    reserve(site, "today", 0, 1, maintenance=True)
+    reserve(site, "friday", 72, 1, maintenance=True)
+    submit(site, 4, None)
+    assert (submit(site, 4, 1), START_S + HOUR_S) == site.first()
+
+
+def test_a_job_that_joins_a_reservation_gives_up_the_first_place(site: Site) -> None:
+    terms: dict[str, Any] = {"count": 1, "tenants": ("vision",)}
+    submit(site, 4, 5)
+    reserve(site, "paper", 1, 1, **terms)
+    submit(site, 1, 1, tenant="vision", reservation="paper")
+    wide = submit(site, 4, 1)
+    site.do(commands.Unreserve("paper"))
+    site.do(commands.Update(wide, "alice", JobUpdate(time_limit_s=2 * HOUR_S)))
+    site.run(60)
+    reserve(site, "paper", 1, 1, **terms)
+    site.run(60)
+    promised = site.first()
+    site.run(3 * HOUR_S)
+    assert promised and promised[0] == wide and site.first() == promised
+
+
 def test_jobs_without_accelerators_keep_to_the_calendar(site: Site) -> None:
     reserve(site, "paper", 0, 10, servers="server0", tenants=("vision",))
     reserve(site, "tuesday", 1, 1, maintenance=True)

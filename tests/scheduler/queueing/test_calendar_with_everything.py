@@ -15,6 +15,7 @@ from tests.scheduler.queueing.site import TICK_S, Conduct
 from tests.scheduler.queueing.test_calendar import WithCalendar
 from tests.scheduler.queueing.test_failing_streams import Failures
 from tests.scheduler.simulation.cpu_jobs import check_amounts
+from tests.scheduler.sure_room import pool_of
 
 
 class WithEverything(WithCalendar):
@@ -55,13 +56,15 @@ class WithEverything(WithCalendar):
             self._break(random.choice(placed))
 
     def _break(self, job):
-        site = self.site
+        """A job may step aside for a silent server, and is first again once that is heard."""
+        site, pool = self.site, pool_of(self.site.state, job)
         self._fail(job)
         if site.silent:
-            self._promised.clear()
+            self._promised.pop(pool, None)
         site.run(self._random.choice([0.1, 2, 60]))
         for server in list(site.silent):
             site.hear(server)
+            self._promised.pop(pool, None)
 
     def _before_commit(self, decision):
         super()._before_commit(decision)
@@ -73,6 +76,11 @@ class WithEverything(WithCalendar):
             self.counts["smaller"] += size < job.spec.accelerators
             self.counts["kept"] += bool(job.keeps_until_s)
 
+    def _add_server(self):
+        super()._add_server()
+        cluster = self.site.state.ledger.cluster
+        self._promised.pop(cluster.pool_of(cluster.servers - 1).name, None)
+
     def _switch_stops(self):
         super()._switch_stops()
         self._known.clear()
@@ -81,6 +89,9 @@ class WithEverything(WithCalendar):
         super()._after_round()
         site, ledger = self.site, self.site.state.ledger
         check_amounts(site.state)
+        for job in site.state.placed():
+            if job.spec.stoppable and ledger.failed_save(job):  # so it is not asked to leave
+                self._known.pop(job.id, None)
         for entry in (each for each in ledger.calendar if each.start_s + TICK_S < site.now_s):
             servers = self._servers(entry) & set(range(len(site.state.servers))) - site.silent
             for task in (task for number in servers for task in site.state.servers[number].tasks):

@@ -12,22 +12,26 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 
 from hocket.model.job import Request
+from hocket.planner.queueing.calendar import Calendar
 from hocket.planner.queueing.promise import Promises
 from hocket.planner.slots import Slots
 
 
 def contenders(
-    jobs: Iterable[Request], slots: Slots, promises: Promises, now_s: float
+    jobs: Iterable[Request], slots: Slots, promises: Promises, calendar: Calendar, now_s: float
 ) -> Iterator[Request]:
     """Of these, which are in order."""
-    has_first, hopeless = False, set[object]()
+    has_first, hopeless_s = False, dict[object, float]()  # by kind, a lead that is too long
     claimed, sure_s = Counter[str | None](), dict[str | None, float]()  # by reservation
     for job in jobs:
         if slots.is_shut_out(job):
-            if has_first or slots.is_choosy(job) or (kind := _kind(job)) in hopeless:
+            if has_first or slots.is_choosy(job):
+                continue
+            kind, lead_s = _kind(job), calendar.lead_s(job)
+            if kind in hopeless_s and lead_s >= hopeless_s[kind]:
                 continue
             if not promises.is_let_in_soon(job, now_s):
-                hopeless.add(kind)
+                hopeless_s[kind] = lead_s
                 continue
         elif job.reserved:
             if job.reservation in sure_s:
@@ -41,7 +45,7 @@ def contenders(
 
 
 def _kind(job: Request) -> object:
-    return job.accelerators, job.closed
+    return job.fewest, job.closed, job.exclude, job.too_small, job.segment
 
 
 def _has_room(job: Request, claimed: int, slots: Slots) -> bool:
