@@ -12,6 +12,7 @@ from hocket.model.job import LOAN_S
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
+from hocket.scheduler.api.calendar import explain
 from hocket.scheduler.core.calendar import upkeep
 from hocket.scheduler.core.calendar.changes import in_the_way
 from hocket.scheduler.core.servers.presence import desired
@@ -245,6 +246,13 @@ def test_a_count_of_listed_servers_keeps_to_the_list(site: Driver) -> None:
     assert site.refusal(more) == "impossible"
 
 
+def test_a_job_is_told_that_its_reservation_has_become_too_small(site: Driver) -> None:
+    site.do(paper(count=2))
+    job = site.submit(replace(OURS, accelerators=16))
+    site.do(commands.ChangeReservation("paper", ReservationChange(count=1)))
+    assert "needs 2 servers" in " ".join(explain(site.state, site.state.jobs[job]))
+
+
 def test_a_restore_keeps_the_calendar_and_ends_no_job_for_it(site: Driver) -> None:
     site.do(maintenance(2 * LOAN_S), paper(count=1, duration_s=LOAN_S))
     on_loan, extended = site.run(replace(ENDLESS, restarts=1), 1), site.run(SHORT, 2)
@@ -260,6 +268,8 @@ def test_a_restore_keeps_the_calendar_and_ends_no_job_for_it(site: Driver) -> No
     keep_up(site, 5)
     assert site.state.ledger.calendar == before
     assert desired(site.state, 2).launches[0].limit_version < forgotten
+    keep_up(site, 700)
+    assert extended in in_the_way(site.state, before[-1])
     site.do(limit(extended, 2000))
     assert desired(site.state, 2).launches[0].limit_version > forgotten
     keep_up(site, 2 * LOAN_S)

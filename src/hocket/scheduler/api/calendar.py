@@ -64,6 +64,8 @@ def explain(state: State, job: Job) -> Iterator[str]:
         return
     if own := calendar.own(state, job.request):
         yield f"It runs only in {calendar.title(own)}, {calendar.period(own)}."
+        if not job.is_placed and (reason := calendar.why_too_small(state, own, job.spec)):
+            yield f"It waits until that grows or ends, since {reason}."
     elif name := job.spec.reservation:
         yield f"The reservation {name} is over or no longer for it, so it is a job like any other."
     if job.is_placed:

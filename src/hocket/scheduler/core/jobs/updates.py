@@ -85,7 +85,7 @@ def _check_running(state: State, job: Job, limit_s: float, by_user: bool) -> Non
     is_longer = limit_s > (job.spec.time_limit_s or math.inf)
     if is_longer and by_user:
         raise Refused("forbidden", f"job {job.id} is running, so only an operator can extend it")
-    if is_longer and (job.time_left_s or math.inf) < ran_s + AGENT_SILENT_S:
+    if is_longer and not job.restored and (job.time_left_s or math.inf) < ran_s + AGENT_SILENT_S:
         raise Refused(
             "conflict", f"job {job.id} is too near its limit for its agents to hear in time"
         )

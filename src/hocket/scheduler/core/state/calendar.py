@@ -66,8 +66,12 @@ def first_hit(
 
 
 def killed_s(state: State, job: Job) -> float:
-    """The date by which its time limit ends a placed job."""
-    return state.ledger.date_of(job.killed_s(job.latest.launched_uptime_s))
+    """The date by which its time limit ends a placed job.
+
+    One that outlives it after a restore has an extension that was forgotten.
+    """
+    date_s = state.ledger.date_of(job.killed_s(job.latest.launched_uptime_s))
+    return math.inf if job.restored and date_s < state.ledger.date_s else date_s
 
 
 def ahead_of(state: State, job: Job) -> Reservation | None:
@@ -91,12 +95,19 @@ def check_fit(state: State, spec: JobSpec, user: str) -> None:
     """Refuses a job that could never run in the reservation that it names."""
     if spec.reservation is None:
         return
-    entry, pool = named(state, spec.reservation), state.ledger.cluster.pool(spec.pool)
+    entry = named(state, spec.reservation)
     if not entry.admits(spec.tenant, user):
         raise Refused("forbidden", f"{title(entry)} is not for {user}, or the tenant {spec.tenant}")
+    if reason := why_too_small(state, entry, spec):
+        raise Refused("impossible", reason)
+
+
+def why_too_small(state: State, entry: Reservation, spec: JobSpec) -> str | None:
+    pool = state.ledger.cluster.pool(spec.pool)
     if (has := size_in(state, entry, pool.name)) < (wanted := _fewest_servers(pool, spec)):
         needs = f"{words.count(wanted, 'server')} of the pool {pool.name}"
-        raise Refused("impossible", f"the job needs {needs}, and {title(entry)} has {has}")
+        return f"the job needs {needs}, and {title(entry)} has {has}"
+    return None
 
 
 def _fewest_servers(pool: Pool, spec: JobSpec) -> int:
