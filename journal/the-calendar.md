@@ -30,6 +30,30 @@ idle accelerators that a queued job could lawfully have used: 0.16 hours on `med
 are idle because no waiting job can be sure to leave in time. Those sites' queues are short, and their limits are 2 to 4 times the run.
 With no limit, the loss grows with the notice. In Theta's week 7 only 0.5 hours more were idle. 2.2 went to jobs that overload their own links.
 
+### No order of starts wins it back
+
+An independent check asked whether that loss can be avoided. With these jobs it cannot: nearly every job that may lawfully start does.
+A model with no network, which only counts accelerators, gives these idle hours in the 48, for seeds 0, 1 and 2. (It has 0.1 to 0.7 with no maintenance.)
+The last column is a bound for any scheduler: from the announcement on, the site has endless servers, and every lawful job starts as it arrives.
+
+| site | backfill, as Slurm's | the longest stay first | the bound |
+| --- | --- | --- | --- |
+| `medium` | 5.06, 4.12, 1.84 | 5.10, 4.17, 1.47 | 5.10, 4.16, 1.44 |
+| `no-limits` | 9.62, 8.60, 6.54 | 9.64, 8.63, 6.21 | 9.64, 8.63, 6.21 |
+| `told-everything` | 14.48, 10.37, 11.23 | 14.49, 10.06, 11.38 | 14.49, 10.06, 11.38 |
+
+Backfill can be a little under the bound, since it alone ran otherwise before the announcement, and had more work left.
+The simulator agrees, on seed 0. These are the hours of work done, and in brackets the hours unused:
+
+| site | Hocket | with claims times the stay, so that short and stoppable jobs go last | `switches`, as a tuned Slurm |
+| --- | --- | --- | --- |
+| `medium` | 42.95 (4.96) | 42.94 (4.98) | 42.69 (4.14) |
+| `no-limits` | | | 38.46 (9.25) |
+| `told-everything` | 33.58 (14.42) | 33.58 (14.35) | 33.59 (13.93) |
+
+So that rule gains nothing, and is not in the planner. By the benchmark's measure `switches` loses less (-0.55, 4.71 and 7.67 hours),
+but only because it does less without a maintenance. What helps is more lawful jobs: checkpoints, restarts, and tighter limits.
+
 ## Jobs with no limit
 
 | option | why or why not |
@@ -72,3 +96,16 @@ With 20,000 jobs queued, a start takes the planner 32 ms with no entry, 38 befor
 ## Mistakes
 
 The validator at first took any `--stoppable` job as able to leave, even with no checkpoint. The planner was stricter, so only a test of the state machine showed it.
+
+An independent check ran random streams with CPU jobs, ranges, restarts and kept servers as well, and restored a backup in a lab. It found and mended these:
+
+- A user could keep a job that had to leave for an entry, by giving it a limit of a month. From no limit, that counted as shortening.
+- A job that was shut out for days, or taken into a reservation, kept its first place, and later displaced the job that had been promised a start meanwhile.
+- A job that could be stopped again, since its recipe had saved, stayed shut out past its latest start.
+- A job that was shut out for days hid all others of its size, which then got no latest start.
+- A CPU job of a tenant that was over its quota of accelerators was refused and placed again without end.
+- A count took servers that would be under maintenance, and a count of a list or a pod was mended or grown from outside it.
+- After a restore that forgot its extension, a job could not be extended again, and was not named as in the way. It is now named once it outlives its old limit, and cannot be sooner.
+- Estimated starts ignored the calendar. They now follow each job's phases, and count free servers that are closed to it as taken.
+  With 1,000 different limits on 100,000 servers, a forecast takes 16 ms with no entry, 58 with one and 160 with 64.
+- The simulation of replicas excused every pool's promises after any extension. It now excuses only those of the same pool that the job could outlast.
