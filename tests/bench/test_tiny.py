@@ -84,7 +84,7 @@ def test_the_readme_lists_every_benchmark() -> None:
 
 def test_every_benchmark_has_a_tiny_setting() -> None:
     """Also those that cannot run here, or that `make test` leaves out."""
-    has_one = re.compile(r"add_tiny\(|--tiny|from bench\.runs import [^\n]*\bparser\b")
+    has_one = re.compile(r"add_tiny\(|--tiny|from bench\.runs import (\([^)]*|[^\n]*)\bparser\b")
     assert [name for name, path in SOURCES.items() if not has_one.search(path.read_text())] == []
 
 

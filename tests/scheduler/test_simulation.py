@@ -330,9 +330,9 @@ def register_any_boot(patch: pytest.MonkeyPatch) -> None:
 def trust_an_empty_disk(patch: pytest.MonkeyPatch) -> None:
     honest = tasks.gone
 
-    def task_gone(state: State, task: Task, end: Exit, loss: float = 0.0) -> None:
+    def task_gone(state: State, task: Task, end: Exit, *more, **named) -> None:
         if end is not tasks._NOT_FOUND:
-            honest(state, task, end, loss)
+            honest(state, task, end, *more, **named)
 
     patch.setattr(tasks, "gone", task_gone)
 
