@@ -64,6 +64,14 @@ With a short queue a job also shrinks if it expects to end sooner for it. That i
 - A job **grows** only while nobody waits. That is worth nothing on a full cluster, but it would be absurd to run at half size beside idle servers.
   Shrinking a running job for another was left out.
 
+## What an independent check found
+
+- **Emptying kept no room** for the jobs that it stopped. Of 2,731 simulated stops, 745 began again on the same server, and 15 waited, once for 72 minutes.
+  Each now has a room, and none of 2,525 does either. Goodput moved by +0.03 on five sites.
+- Growth stopped jobs that were not resizable, and was all or nothing under a quota. A job with a priority stopped others only for its full size.
+  A wide job made the queue deep all by itself. The expedited baselines restarted a shrunk job with its whole request. All are mended.
+- A range of 8,192 to 16,384 among 100,000 servers takes 1.2 s to start, and up to 0.5 s a round while it waits.
+
 ## The baselines
 
 A baseline always uses what its cluster and its jobs offer, and the simulator takes a lever out of the workload unless the policy's name ends in `+flows` or
