@@ -81,7 +81,7 @@ class Rig:
         self.site = site
         self.servers = servers
         self.job_size: int | None = None  # in accelerators, of those that fill it; none for a mix
-        self.own_servers = range(servers)  # whose agents run on this machine
+        self.own_servers = range(sys.maxsize)  # whose agents run on this machine, added ones too
         self.load = load  # times the usual rate of submissions, and length of the queue
         self.traffic = Traffic(seed)
         self.users = Users(site)
