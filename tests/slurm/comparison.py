@@ -52,11 +52,9 @@ def job_variables(line):
         spec = to_spec(job_fields(script, ["job"], options_of(script, {}), [POOL]))
     except HocketError:
         return None
-    if (
-        spec.memory_gib or 0
-    ) > POOL.memory_gib or spec.accelerators > 32:  # the scheduler refuses it
-        return None
-    nodes = range(1, POOL.servers_for(spec.accelerators) + 1)
+    if (spec.memory_gib or 0) > POOL.memory_gib or spec.accelerators > 32 or spec.servers > 4:
+        return None  # the scheduler refuses it
+    nodes = range(1, (POOL.servers_for(spec.accelerators) or spec.servers) + 1)
     return spec.env | {
         "SLURM_JOB_NAME": spec.name,
         "SLURM_JOB_NUM_NODES": str(len(nodes)),
@@ -77,9 +75,7 @@ def _allocation(line, variables):
         del found["MEM_PER_CPU"]
     found["cores"] = sum(in_full(variables["SLURM_JOB_CPUS_PER_NODE"]))
     if any(word in line for word in ("--gres", "--gpus", "-G", "--exclusive", "tasks-per-gpu")):
-        found["gpus"] = sum(
-            in_full(variables[GPUS_VARIABLE])
-        )  # any other job gets one all the same
+        found["gpus"] = sum(in_full(variables[GPUS_VARIABLE]))
     return {name: value for name, value in found.items() if value}
 
 

@@ -1,6 +1,6 @@
 """Runs a workload's CPU jobs through the state machine and their own planner, beside its trainings.
 
-They send nothing, so their arrivals and ends are caught up with between the trainings' events.
+They send nothing, so their arrivals, alarms and ends are caught up with between trainings' events.
 """
 
 import heapq
@@ -55,7 +55,7 @@ class CpuJobs:
                 _, name, attempt = heapq.heappop(self._ends)
                 for task in self._tasks(name) if self._state.jobs[name].attempt == attempt else ():
                     tasks.gone(self._state, task, FINISHED)
-            else:
+            elif self._arrivals and self._arrivals[0].submit_s == due_s:
                 self._submit(self._arrivals.popleft())
             self.decide([], due_s)
 
@@ -98,7 +98,7 @@ class CpuJobs:
     @property
     def _next_s(self) -> float:
         arrival_s = self._arrivals[0].submit_s if self._arrivals else math.inf
-        return min(arrival_s, self._ends[0][0] if self._ends else math.inf)
+        return min([arrival_s, *(heap[0][0] for heap in (self._ends, self._state.alarms) if heap)])
 
     def _submit(self, job: CpuJob) -> None:
         state, name = self._state, str(FIRST_NUMBER + len(self._jobs))

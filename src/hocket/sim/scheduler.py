@@ -78,9 +78,10 @@ class Scheduler:
 
     @property
     def next_alarm_s(self) -> float:
-        """When the state machine next acts by itself, as at the end of a backoff."""
-        alarms = self.state.alarms
-        return max(alarms[0][0], self.state.ledger.uptime_s) if alarms else math.inf
+        """When the state machine next acts by itself on a training, as at the end of a backoff."""
+        jobs, alarms = self.state.jobs, self.state.alarms
+        due_s = (at_s for at_s, job in alarms if job in jobs and jobs[job].spec.accelerators)
+        return max(min(due_s, default=math.inf), self.state.ledger.uptime_s)
 
     def advance(self, now_s: float) -> None:
         ledger, untold = self.state.ledger, self.state.changes.facts
