@@ -14,7 +14,7 @@ The difficulty is that a training gets its slots' whole share of cores and memor
 | Set a fixed part aside | Not built. Every training loses it, even on a site with no CPU jobs. A script that asks for all cores is refused, and a CPU job of 96 cores never runs. |
 | Lend only what trainings may not use | Not built. With default trainings that is nothing, so CPU jobs wait for GPUs after all. |
 | Lend whatever is not *held*, and end any job in a training's way | Built first. In the benchmark 3.0 to 5.6% of CPU jobs failed, since large ones could not run again. |
-| The same, but end such a job only for memory | Chosen. 0.3 to 1.0% fail, with faults included. The drawn load was changed with it: 40% of jobs now name their memory, and 3% ask for 400 GiB. |
+| The same, but end such a job only for memory | Built next, and replaced after [an independent check](#an-independent-check). 0.3 to 1.0% failed, with faults included. The drawn load was changed with it: 40% of jobs now name their memory, and 3% ask for 400 GiB. |
 
 A training that names no amount keeps the limits that it had, but holds only seven eighths of its share. The rest is the
 *margin*. So its cores there are shared, with the training first. An eighth was not tuned.
@@ -76,3 +76,42 @@ The 99th percentile was 5 to 35 minutes, but 7 to 13 hours on `part-server`.
 A script that named no GPU used to get one, or all those of its nodes. It now gets none, as under Slurm. `--exclusive` still gives
 all of a node's GPUs, also as under Slurm, but CPU jobs may use that node's margin. Most public training scripts say it, so otherwise
 they would never run.
+
+## An independent check
+
+Three wishes conflict: a training may have a whole server, no CPU job keeps one from it, and a CPU job keeps what it was given.
+Jobs that could not run again failed in two ways. One asked for more memory than the margin, or a training named more than
+seven eighths. Those that named little memory could also crowd a server's cores, and then all shared an eighth.
+
+| option | outcome |
+| --- | --- |
+| Cap trainings at seven eighths | Not built. They would get less than in 0.2. |
+| Let such a job reserve slots | Not built. It would keep a server from a gang. |
+| Requeue any batch script, as Slurm does | Not built. It would start twice unasked. |
+| Refuse more cores than the margin too | Not built. `srun -c 32` could then never run on a pool with GPUs, and running slower loses nothing. |
+| Keep such jobs to the margin's cores and memory, end none of them for a training, and refuse more memory at submission | Chosen. One that asks for more cores has a margin to itself, and is told how many it is sure of. |
+
+`bench/run cpu_jobs --workloads narrow part-server --seeds 1`, before and after. The parts were not measured apart. No simulated
+training names its memory, so the gain is the refusal's: the simulator gives a refused job a restart, as its user would have to.
+
+| workload | faults | jobs | failed | 99th percentile of waits, s |
+| --- | --- | --- | --- | --- |
+| `narrow` | no | 619 | 1, then 0 | 548, then 537 |
+| `narrow` | yes | 619 | 3, then 0 | 276, then 351 |
+| `part-server` | no | 7,779 | 66, then 0 | 17,992, then 18,328 |
+| `part-server` | yes | 7,779 | 71, then 0 | 20,577, then 21,804 |
+
+Goodput first moved by -0.018 and -0.088 points on `part-server`. The simulator woke the trainings' planner at the end of a
+CPU job's backoff, and the runs parted from there. It now rings those alarms apart, and goodput moves by 0.000 in all four pairs.
+
+A job can still fail if a training really fills the memory, if its server has shrunk since it was admitted, or if it is larger than
+the margin and was released after a restore.
+
+Other finds:
+
+- Of 4,320 combinations of sbatch's options, 0.2 could run 4,074. Of those, 324 name no GPU, and sbatch now says that they get none, unless
+  it has `--parsable`. 156 are `--exclusive` and ask for more cores than a node has, which the changelog lacked. The rest get no less than before.
+- `hocket quota default 0` no longer made everyone name a tenant. It now refuses that tenant's CPU jobs.
+- A training that named 113 to 127 of 128 cores left the margin's jobs as few as one. They now always have an eighth.
+- The fault run took any new job as proof of progress, so a CPU job could hide that no training started. Only trainings count now.
+- Where flows are unseen, a CPU job's bytes still count as the training's. Ignoring the interface's counter beside one could make a sound training look hung.
