@@ -88,3 +88,20 @@ size brought that to 0.25 ± 0.10. The old order gained 0.30 ± 0.16, with a bre
 On five weeks of mostly one-server jobs, with stops, jobs of 2 to 4 servers waited as little as half as long as under best-fit, and the small ones
 broke the guard on three. Doubling the weight of jobs within one server, as far as jobs can be stopped, left one, at 1.07, for no goodput.
 
+## Where it stands
+
+With levers, one seed and the short cuts. Nothing was tuned on the held-out sites, many of which lack work.
+
+| mean goodput, breaches, the worst | no stops | stops |
+| --- | --- | --- |
+| the 36 usual sites | 94.67, 4, 1.13 | 95.84, 4, 1.07 |
+| 36 held out | 82.38, 5, 1.72 | 84.33, 3, 1.38 |
+
+- **It costs 0.15 point with stops** on `tallow-blind` and `tallow-mesh-flows`: 98.37 and 98.59, against 98.51 and 98.73, as means of three seeds.
+  Leaving out the price of a stopped job's wait, or the power of size, did not clearly win it back.
+- With stops, the worst lead on the usual sites was -0.1. That is against only four of Slurm's settings with levers on 20 of them, and best-fit on the rest.
+- `rails-itp` still breaks the guard, at 1.56 and 1.51. It has no time limits, so best-fit makes its largest jobs wait 80 to 120 hours, and those of 8 servers 16.
+  Hocket has both wait about 40. A power of size that grew with the share of jobs without limits was level in the model, and was not kept.
+- `tapered-generated` is at 1.06 and 1.75, in the 99th percentile of jobs of 2 to 8 servers. We did not find out why.
+- With no flows seen, `nvl72-theta` makes 97.0 with levers. Without them it makes 91.5, which is 4.7 behind tuned Slurm, and nearly all idleness.
+- On a half-empty site where best-fit has almost no waits, a few long jobs that are refused a loan can break the guard several times over. One did, by 7.
