@@ -71,6 +71,7 @@ from hocket.model.messages import (
 from hocket.model.resources import UNMEASURED, Machine
 from hocket.model.steps import encode_problem
 from hocket.model.use import Consumed, UseReport
+from hocket.site.identity import Identity
 
 MOST_LOG_READS = 64
 MOST_STEP_REQUESTS = 256
@@ -172,7 +173,9 @@ class Agent:
         # When each replica or relay was last unresponsive or stale.
         self._wasted_s: dict[Door, float] = {}
         self._retry_s = FIRST_RETRY_S
-        self._patience_s = REPLICA_SILENT_S
+        # To connect: by relay, and for the replicas together. With one for all, lost relays would
+        # lengthen the wait at a lost replica, until this server could be switched off.
+        self._patience_s: dict[Identity | None, float] = {}
         self._answer_s = self._least_answer_s = REPLICA_SILENT_S - PING_EVERY_S
 
     async def run(self) -> NoReturn:
@@ -210,16 +213,17 @@ class Agent:
     async def _visit(self, door: Door) -> bool:
         """Returns whether it was let in."""
         self._connection = connection = Connection(self._receive, door.relay)
+        patience_s = self._patience_s.get(door.relay, REPLICA_SILENT_S)
         try:
-            await connection.open(door.host, door.port, door.tls, self._patience_s)
-            self._patience_s = REPLICA_SILENT_S
+            await connection.open(door.host, door.port, door.tls, patience_s)
+            self._patience_s.clear()
             log.info("Connected to %s.", door)
             why = await self._converse(connection)
             log.warning("Left %s: %s.", door, why)
             return True
         except OSError as error:
             if isinstance(error, TimeoutError):
-                self._patience_s = min(2 * self._patience_s, LONGEST_CONNECT_S)
+                self._patience_s[door.relay] = min(2 * patience_s, LONGEST_CONNECT_S)
             if isinstance(error, TimeoutError) or connection.heard:
                 self._wasted_s[door] = time.monotonic()
             log.warning("Cannot use %s: %s.", door, str(error) or "it does not answer")

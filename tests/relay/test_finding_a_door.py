@@ -1,0 +1,50 @@
+"""How long an agent stays away when its relays and a replica fail together."""
+
+import asyncio
+import random
+from unittest.mock import Mock
+
+import pytest
+
+from hocket.agent import agent as module
+from hocket.agent.agent import Agent
+from hocket.agent.connection import Connection, Door
+from hocket.agent.timeouts import LONGEST_ANSWER_S
+from hocket.model.messages import PING_EVERY_S
+from hocket.scheduler.timeouts import PEER_SILENT_S, RELAY_LOST_S
+from hocket.site.identity import Identity
+from tests.faults.schedules.fencing import SHORT_SILENCE_S
+
+
+class Arrived(Exception):
+    pass
+
+
+@pytest.mark.parametrize("replica_waits", [0.5, 1.0], ids=["dead", "paused behind its proxy"])
+def test_it_reaches_a_sound_replica_before_it_could_be_switched_off(monkeypatch, replica_waits):
+    """All three are lost at 0 s. Each wait is the longest that chance allows."""
+    waits_s, tried = [], []
+    share_of_patience = {"relay0": 0.5, "relay1": 0.5, "lost": replica_waits}
+
+    async def pause(seconds):
+        waits_s.append(seconds)
+
+    async def open_(connection, host, port, tls, patience_s):
+        tried.append(host)
+        if host == "sound":
+            raise Arrived
+        if len(tried) > 1:
+            await pause(share_of_patience[host] * patience_s)
+            raise TimeoutError
+
+    monkeypatch.setattr(Connection, "open", open_)
+    monkeypatch.setattr(Agent, "_converse", lambda *_: pause(PING_EVERY_S + LONGEST_ANSWER_S))
+    monkeypatch.setattr(module, "time", Mock(monotonic=lambda: sum(waits_s)))
+    monkeypatch.setattr(asyncio, "sleep", pause)
+    monkeypatch.setattr(random, "uniform", max)
+    monkeypatch.setattr(random, "sample", lambda items, _: items)
+    relays = [Door(f"relay{n}", 1, Mock(), Identity.relay(n)) for n in range(2)]
+    agent = Agent([("lost", 1), ("sound", 1)], Mock(), "here", 9000, Mock(), Mock(), relays=relays)
+    with pytest.raises(Arrived):
+        asyncio.run(agent._stay_connected())
+    assert sum(waits_s) < PEER_SILENT_S + RELAY_LOST_S + SHORT_SILENCE_S, tried
