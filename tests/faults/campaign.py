@@ -21,7 +21,7 @@ from tests.faults.health import await_recovery
 from tests.faults.load import Load
 from tests.faults.node import HISTORY_VARIABLE, PROXIES_VARIABLE
 from tests.faults.records import SLOTS, Episode
-from tests.faults.rig import Missed, Rig, expect
+from tests.faults.rig import Broken, Missed, Rig, expect
 from tests.faults.saboteur import Saboteur
 from tests.faults.schedules import FAILING, SCHEDULES
 from tests.faults.schedules.scene import BRIEF, UNTIL_CANCELLED_S, Scene
@@ -127,11 +127,13 @@ def _run(campaign: Campaign, folder: Path) -> None:
 
 
 def _play(scene: Scene, name: str) -> Episode:
-    rig, began_s, missed = scene.rig, time.monotonic(), ""
+    rig, began_s, missed, broken = scene.rig, time.monotonic(), "", ""
     try:
         (SCHEDULES | FAILING)[name](scene)
     except Missed as error:
         missed = str(error)
+    except Broken as error:
+        broken = str(error)
     crashed = scene.faults.heal(began_s)
     healed_s = time.monotonic()
 
@@ -139,7 +141,7 @@ def _play(scene: Scene, name: str) -> Episode:
         scene.faults.restart(*(rig.lab.agents[n] for n in rig.power.switched_off(began_s)))
         return rig.ailing()
 
-    ailing = await_recovery(look)
+    ailing = await_recovery(look) or broken
     episode = Episode(name, began_s, healed_s, time.monotonic(), ailing, crashed, missed)
     with suppress(Missed):  # the checkers say so, if nothing runs
         for job in list(scene.load.unfinished.values()):

@@ -2,9 +2,11 @@
 
 import asyncio
 import time
+from collections import Counter
 from collections.abc import Callable
 
 from hocket.client import OutcomeUnknown, Refused
+from hocket.model.relays import relays_of
 from hocket.site.config import Site
 from hocket.site.tls import store_context
 from hocket.store.gateway import Gateway
@@ -16,6 +18,7 @@ from tests.faults.clients import Clients
 
 def ailing(site: Site, clients: Clients, servers: int) -> str:
     """What is wrong with the cluster, if anything."""
+    shares = Counter(n for server in range(servers) for n in relays_of(server, site.relays)[:1])
     for replica, client in enumerate(clients.of_replica):
         try:
             view = client.cluster()
@@ -27,10 +30,10 @@ def ailing(site: Site, clients: Clients, servers: int) -> str:
             return f"replica {replica} is no copy of the history: {trouble}"
         if view.servers.get("up", 0) < servers:
             return f"the servers are {view.servers}"
-        for relay in view.relays:
+        for number, relay in enumerate(view.relays):
             if trouble := view.trouble_of(relay):
                 return f"{relay.name} {trouble}"
-            if relay.agents < servers // len(view.relays):
+            if relay.agents < shares[number]:
                 return f"{relay.name} has only {relay.agents} agents"
     if missing := set(range(len(site.replicas))) - asyncio.run(_voters(site)):
         return f"store members {sorted(missing)} do not vote"

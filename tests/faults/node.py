@@ -130,12 +130,13 @@ def main(records: str, name: str, bug: str, *arguments: str) -> int:
     if arguments[0] == "scheduler":
         _wire_disk(hang_sign(Path(records), name))
     if bug != "none":
-        from tests.faults.planted import BUGS, SMALL_BUGS
+        from tests.faults.planted import BUGS, RELAY_BUGS, SMALL_BUGS
         from tests.faults.planted_in_sharing import SHARING_BUGS
         from tests.faults.planted_in_trainings import TRAINING_BUGS
 
         for each in bug.split(","):
-            (BUGS | SMALL_BUGS | SHARING_BUGS | TRAINING_BUGS)[each].plant(Path(records) / name)
+            bug = (BUGS | SMALL_BUGS | RELAY_BUGS | SHARING_BUGS | TRAINING_BUGS)[each]
+            bug.plant(Path(records) / name)
     from hocket.cli.main import run
 
     return run(arguments)

@@ -14,6 +14,7 @@ import msgspec
 from hocket.agent.core.state import AgentState
 from hocket.model.api import Done
 from hocket.model.messages import Desired, Exit
+from hocket.relay.relay import Relay
 from hocket.scheduler.api import server, site
 from hocket.scheduler.core import machine
 from hocket.scheduler.core.attempts import tasks
@@ -127,6 +128,14 @@ def refuse_reads_when_full(_: Path) -> None:
 
     patch.object(Replica, "read", wary_read).start()
 
+
+def keep_agents_without_a_home(_: Path) -> None:
+    patch.object(Relay, "in_touch", property(lambda relay: relay._in_touch_s > 0)).start()
+
+
+RELAY_BUGS = {
+    "relay-hides-agents": Bug(keep_agents_without_a_home, "cut-off-relay", r"P11: .* were hidden")
+}
 
 # These leave each other alone, so one cluster can have them all.
 SMALL_BUGS = {

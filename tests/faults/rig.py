@@ -35,6 +35,10 @@ class Missed(Exception):
     """The situation that a schedule is after did not arise."""
 
 
+class Broken(Exception):
+    """A schedule has seen a promise broken. That is a violation, and it is not tried again."""
+
+
 def expect(what: str, look: Callable[[], Value | None], within_s: float = PATIENCE_S) -> Value:
     """The first true value that `look` gives. A call that fails counts as a false one."""
     deadline_s = time.monotonic() + within_s

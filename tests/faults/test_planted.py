@@ -10,8 +10,9 @@ import pytest
 from tests.faults.campaign import Campaign, launch
 from tests.faults.checkers import judge
 from tests.faults.history import read_history
-from tests.faults.planted import BUGS, SMALL_BUGS
+from tests.faults.planted import BUGS, RELAY_BUGS, SMALL_BUGS
 from tests.faults.planted_in_sharing import SHARING_BUGS
+from tests.faults.schedules.fencing import SHORT_SILENCE_S
 from tests.faults.schedules.fine_print import SHORT_HISTORY_S
 
 CAMPAIGN_LIMIT_S = 900  # for a hang; a campaign that ends with its bugs uncaught fails sooner
@@ -54,6 +55,15 @@ def test_bugs_in_sharing_are_caught(tmp_path: Path) -> None:
         sharing=True,
     )
     expect_violations(campaign, [bug.violation for bug in SHARING_BUGS.values()], tmp_path / "run")
+
+
+@pytest.mark.slow
+@pytest.mark.usefixtures("sandbox")
+@pytest.mark.parametrize("name", RELAY_BUGS)
+def test_a_bug_in_a_relay_is_caught(name: str, tmp_path: Path) -> None:
+    bug, site = RELAY_BUGS[name], {"servers": 10, "relays": 3, "fence_after_s": SHORT_SILENCE_S}
+    campaign = Campaign([bug.schedule], seed=0, jobs_per_s=1.0, gangs=0, bug=name, **site)
+    expect_violations(campaign, [bug.violation], tmp_path / "run")
 
 
 def expect_violations(campaign: Campaign, patterns: Collection[str], folder: Path) -> None:

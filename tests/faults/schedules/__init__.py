@@ -176,6 +176,7 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "cut-off-relay": partial(relays.lost_relay, how="cut off"),
     "mute-relay": partial(relays.lost_relay, how="mute"),
     "all-relays-paused": partial(relays.lost_relay, how="pause", of_all=True),
+    "relays-and-home": relays.lost_relays_and_home,
     "lost-home": relays.lost_home,
     "dead-server-and-relay": relays.dead_server_and_relay,
     "relays-and-random": relays.relay_mayhem,

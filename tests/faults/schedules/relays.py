@@ -1,12 +1,13 @@
 """Faults of relays, on a cluster with a power command. No job may fail for one."""
 
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Collection
 from functools import partial
 
 from hocket.site.identity import Identity
 from tests.faults.network import both_ways
-from tests.faults.rig import expect
-from tests.faults.schedules.fencing import await_restart, overdue_s, victim
+from tests.faults.rig import Broken, Missed, expect
+from tests.faults.schedules.fencing import NOTICING_S, await_restart, overdue_s, victim
 from tests.faults.schedules.scene import RESIDENT_GANG, Scene
 
 
@@ -34,15 +35,49 @@ def _home_of(scene: Scene, relay: int) -> int:
     return Identity.parse(expect("a home", lambda: scene.rig.view().relays[relay].home)).number
 
 
+def _departures(scene: Scene) -> int:
+    return sum(agent.log.read_text().count("Left the relay") for agent in scene.rig.lab.agents)
+
+
+def _outlast(scene: Scene, lost: Collection[int], struck_s: float) -> None:
+    """Every server must be heard elsewhere before it could be switched off.
+
+    That none is switched off shows little, since the limits forbid it while so many are silent.
+    """
+
+    def all_are_heard() -> bool:
+        view = scene.rig.view()
+        are_up = view.servers.get("up", 0) == scene.rig.expected_servers
+        return are_up and not any(view.relays[relay].agents for relay in lost)
+
+    scene.carry_on()
+    limit_s = NOTICING_S + scene.rig.power.silent_s
+    try:
+        expect("", all_are_heard, struck_s + limit_s - time.monotonic())
+    except Missed:
+        raise Broken(f"servers were hidden by a lost relay for {limit_s:g} s") from None
+    scene.wait(overdue_s(scene) - NOTICING_S)
+
+
 def lost_relay(scene: Scene, how: str, of_all: bool = False) -> None:
     """It is gone for so long that its servers would be switched off, if it hid them."""
     relay = _relay_of(scene, scene.run(RESIDENT_GANG)[1][0].server)
+    lost = range(len(scene.rig.lab.relays)) if of_all else [relay]
     with scene.faults.window("no power-offs"):
-        for each in range(len(scene.rig.lab.relays)) if of_all else [relay]:
+        for each in lost:
             _strikes(scene, each)[how]()
-        scene.carry_on()
-        expect("its agents to leave", lambda: not scene.rig.view().relays[relay].agents)
-        scene.wait(overdue_s(scene) - scene.rig.power.silent_s)
+        _outlast(scene, lost, time.monotonic())
+
+
+def lost_relays_and_home(scene: Scene) -> None:
+    """As when they share a rack. An agent may try four doors before one opens."""
+    relay = _relay_of(scene, scene.run(RESIDENT_GANG)[1][0].server)
+    home, lost = _home_of(scene, relay), range(len(scene.rig.lab.relays))
+    with scene.faults.window("no power-offs"):
+        for each in lost:
+            scene.faults.pause_relay(each)
+        scene.faults.pause_replica(home, "scheduler")
+        _outlast(scene, lost, time.monotonic())
 
 
 def lost_home(scene: Scene) -> None:
@@ -58,8 +93,11 @@ def lost_home(scene: Scene) -> None:
         scene.carry_on()
         rig.network.heal()
         expect("it to be back", lambda: not rig.ailing())
+        before = _departures(scene)
         faults.kill_replica(_home_of(scene, relay))
         scene.carry_on()
+    if left := _departures(scene) - before:
+        raise Broken(f"{left} agents left their relays when a replica was killed")
 
 
 def dead_server_and_relay(scene: Scene) -> None:
@@ -87,4 +125,4 @@ def relay_mayhem(scene: Scene) -> None:
             draws.choice(list(_strikes(scene, relay).values()))()
             scene.wait(0, 4)
         scene.depose()
-        scene.carry_on()
+        _outlast(scene, range(len(relays)), time.monotonic())
