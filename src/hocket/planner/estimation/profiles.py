@@ -11,6 +11,7 @@ learned from few loops is replaced once there are many, or its error would be fo
 import math
 from collections import deque
 from collections.abc import Sequence
+from operator import attrgetter
 from statistics import median
 
 from msgspec.structs import replace
@@ -169,21 +170,27 @@ def _bytes(profile: Profile) -> float:
 
 
 def _joined(reports: Sequence[Report]) -> Report:
-    loops = sum(report.loops for report in reports)
-    compute_ms = sum(report.loops * report.compute_ms for report in reports) / loops
-    squares = sum(
-        report.loops * (report.compute_sd_ms**2 + (report.compute_ms - compute_ms) ** 2)
-        for report in reports
-    )
+    loops = skips = free_loops = 0
+    all_compute_ms = all_bursts_ms = all_bytes = squares = 0.0
+    for report in reports:
+        loops += (count := report.loops)
+        all_compute_ms += count * report.compute_ms
+        all_bursts_ms += count * report.burst_ms
+        all_bytes += count * report.sent_bytes
+        skips += report.skips and min(report.skips, 1 + count // 4)
+        free_loops += report.free_loops
+    compute_ms = all_compute_ms / loops
+    for report in reports:
+        squares += report.loops * (report.compute_sd_ms**2 + (report.compute_ms - compute_ms) ** 2)
     return Report(
         loops=loops,
         compute_ms=compute_ms,
         compute_sd_ms=math.sqrt(squares / loops),
-        burst_ms=sum(report.loops * report.burst_ms for report in reports) / loops,
-        fastest_burst_ms=min(report.fastest_burst_ms for report in reports),
-        skips=sum(min(report.skips, 1 + report.loops // 4) for report in reports),
-        sent_bytes=sum(report.loops * report.sent_bytes for report in reports) / loops,
-        free_loops=sum(report.free_loops for report in reports),
+        burst_ms=all_bursts_ms / loops,
+        fastest_burst_ms=min(map(attrgetter("fastest_burst_ms"), reports)),
+        skips=skips,
+        sent_bytes=all_bytes / loops,
+        free_loops=free_loops,
         gated=reports[-1].gated,
         overlaps=reports[-1].overlaps,
     )
