@@ -13,6 +13,7 @@ import pytest
 from hocket.agent.executor.containers import ContainerRuntime
 from hocket.model.batch import GPUS_VARIABLE, Batch
 from hocket.model.containers import ContainerOptions
+from hocket.model.messages import Spread
 from hocket.model.resources import ServerSize
 from tests.agent.executor.test_containers import either_runtime, runtime, server  # noqa: F401
 from tests.agent.executor.test_limits import hog, need
@@ -176,3 +177,11 @@ def test_a_job_with_an_image_takes_the_same_options(server, scheduler):
     fields = {"image": server.image, "container": options}
     script = "pwd; id -u; touch new 2>&- || cat file"
     assert lines_of(server, scheduler, script, **fields) == ["/data", "0", "mounted"]
+
+
+@either_runtime
+def test_a_step_in_a_container_has_as_many_flows_as_one_outside(server, scheduler):
+    script = """
+        srun printenv NCCL_IB_QPS_PER_CONNECTION GLOO_SOCKET_IFNAME
+        srun $IN sh -c 'echo $NCCL_IB_QPS_PER_CONNECTION; echo $GLOO_SOCKET_IFNAME'"""
+    assert lines_of(server, scheduler, script, spread=Spread(2, 2, "lo")) == ["2", "lo,lo"] * 2
