@@ -1,5 +1,6 @@
 """Real bytes on a real fabric: each link must carry what the model says it does."""
 
+import json
 import subprocess
 import sys
 from collections.abc import Sequence
@@ -120,6 +121,15 @@ def test_a_link_holds_a_burst_to_its_rate() -> None:
         bare.start("job", (0, 1), ONE_BURST, Timing())
         (loop,) = bare.finish()["job"].loops
     assert loop.burst_ms > 0.95 * 4 * 200
+
+
+def test_a_link_does_not_count_the_headers_of_many_small_packets() -> None:
+    with bare_fabric(lab_cluster(2, 1, link_gbps=0.05)) as bare:
+        bare.start("job", (0, 1), f"{ONE_BURST} --gbps 0.002 --flows-per-pair 32", Timing())
+        bare.finish()
+        show = [*bare.fabric.enter("rack0"), "tc", "-s", "-j", "qdisc", "show", "dev", "spine0"]
+        charged_bytes = json.loads(subprocess.check_output([*show, "root"]))[0]["bytes"]
+    assert charged_bytes == pytest.approx(BURST_BYTES / 100, rel=0.4)
 
 
 def test_a_server_can_be_held_to_its_rate_within_a_rack() -> None:

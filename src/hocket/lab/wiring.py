@@ -39,7 +39,9 @@ _END = "address 02:00:00:00:00:01 mtu 9000 gso_max_size 16000"
 _NEXT_HOP = "via 169.254.0.1 onlink"
 _FIRST_TABLE = 1000
 _PINNED_METRIC, _HASHED_METRIC = 1, 2
-_FRAME_BYTES, _PAYLOAD_BYTES = 9014, 8948
+_FRAME_BYTES = 9014
+# At these low rates a job with many flows sends small packets, whose headers must not count.
+_PAYLOAD_ONLY = "stab overhead -66"
 _QUEUE_BYTES = 2_000_000
 _SPRAY_BUCKETS = 256
 _TCP = 6
@@ -175,7 +177,7 @@ def pin_script(source: int, switch: Switch) -> str:
 
 def server_queue(cluster: Cluster, server: int) -> str:
     limits = f"rate {_rate(cluster.pool_of(server).server_gbps)} burst 32000 limit {_QUEUE_BYTES}"
-    return f"qdisc add dev {SERVER_INTERFACE} root tbf {limits}"
+    return f"qdisc add dev {SERVER_INTERFACE} root {_PAYLOAD_ONLY} tbf {limits}"
 
 
 def switch_queues(cluster: Cluster, switch: Switch) -> Iterator[str]:
@@ -206,7 +208,7 @@ def _over(ends: Iterable[str]) -> str:
 
 
 def _rate(payload_gbps: float) -> str:
-    return f"{payload_gbps * 1e9 * _FRAME_BYTES / _PAYLOAD_BYTES:.0f}bit"
+    return f"{payload_gbps * 1e9:.0f}bit"
 
 
 def _limit(end: str, gbps: float, sources: Sequence[int]) -> Iterator[str]:
@@ -214,7 +216,7 @@ def _limit(end: str, gbps: float, sources: Sequence[int]) -> Iterator[str]:
     rate = _rate(gbps)
     ceiling = f"ceil {rate} cburst 16000 quantum {_FRAME_BYTES}"
     classify = f"filter add dev {end} parent 1: protocol ip"
-    yield f"qdisc add dev {end} root handle 1: htb"
+    yield f"qdisc add dev {end} root handle 1: {_PAYLOAD_ONLY} htb"
     yield f"class add dev {end} parent 1: classid 1:1 htb rate {rate} burst 16000 {ceiling}"
     tiny_and_prompt = f"match u16 0 0xff80 at 2 match ip tos {PROMPT_TOS:#x} 0xfc"
     yield f"{classify} prio 1 u32 {tiny_and_prompt} flowid 1:0"

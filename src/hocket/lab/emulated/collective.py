@@ -16,6 +16,7 @@ import select
 import socket
 import struct
 import time
+from collections import Counter
 from collections.abc import Sequence
 
 from hocket.lab.wiring import PROMPT_TOS
@@ -23,6 +24,7 @@ from hocket.model.job import Profile
 
 MEETING_TIMEOUT_S = 120.0
 STEP_MS = 12.0
+STEP_FLOWS = 40  # of a rank. With more its steps are longer, or the processor would limit it
 MAX_STEP_BYTES = 80_000  # the steps in flight must fit the socket buffers of a default kernel
 STEPS_AHEAD = 3
 CYCLE_BYTES = 100_003
@@ -135,7 +137,10 @@ class Collective:
         self._bytes_per_s = profile.gbps * 1e9 / 8
         wire_s = wire_share * self._burst_s
         burst_bytes = self._bytes_per_s * wire_s
-        self._steps = math.ceil(max(1, 1000 * wire_s / STEP_MS, burst_bytes / MAX_STEP_BYTES))
+        most_flows = max(Counter(source for source, _, _ in flows).values(), default=0)
+        step_ms = STEP_MS * max(1, most_flows / STEP_FLOWS)
+        flow_bytes = burst_bytes * max((share for _, _, share in flows), default=0)
+        self._steps = math.ceil(max(1, 1000 * wire_s / step_ms, flow_bytes / MAX_STEP_BYTES))
         last_ready_s = (self._burst_s - wire_s / self._steps) * (wire_share < 1)
         self._ready_every_s = last_ready_s / max(1, self._steps - 1)
         self._step_bytes = burst_bytes / self._steps
