@@ -10,7 +10,14 @@ from msgspec.structs import replace
 
 from hocket.model.batch import TORCHRUN_VARIABLE
 from hocket.model.errors import complain
-from hocket.model.flow_settings import GIVEN_VARIABLE, assigned_in, factor_of, in_file
+from hocket.model.flow_settings import (
+    GIVEN_VARIABLE,
+    SOCKETS,
+    THREADS,
+    assigned_in,
+    factor_of,
+    in_file,
+)
 from hocket.model.launchers import SEPARATE_VARIABLE, SORTED_VARIABLE, STARTS_VARIABLE
 from hocket.model.spec import JobSpec
 
@@ -60,10 +67,14 @@ def from_here(spec: JobSpec) -> JobSpec:
 
 
 def _own_flow_factor(spec: JobSpec) -> int:
-    """A variable from the agent would prevail over the user's nccl.conf, so that counts too."""
+    """A variable from the agent would prevail over the user's nccl.conf, so that counts too.
+
+    Variables for sockets do not, since many jobs that send by RDMA have them.
+    """
     variables = spec.whole_env
     file = variables.get("NCCL_CONF_FILE") or f"{variables.get('HOME', '')}/.nccl.conf"
-    return factor_of(in_file(Path(file)) | variables | assigned_in(spec.code))
+    own = variables | assigned_in(spec.code)
+    return factor_of(in_file(Path(file)) | {n: own[n] for n in own.keys() - {THREADS, SOCKETS}})
 
 
 def own_variables() -> dict[str, str]:

@@ -135,7 +135,7 @@ def test_no_rank_is_given_interfaces_if_the_script_may_name_its_own(script):
     [
         ({}, 0),
         ({"env": {QUEUE_PAIRS: "4"}}, 4),
-        ({"login_env": {THREADS: "2", SOCKETS: "3"}}, 6),
+        ({"login_env": {THREADS: "2", SOCKETS: "3"}}, 0),
         ({"env": {INTERFACES: "eth0"}}, 0),
         ({"env": {INTERFACES: "eth0,eth1"}}, 2),
         ({"env": {QUEUE_PAIRS: "9" * 5000}}, 1),
@@ -152,8 +152,14 @@ def test_a_user_s_own_setting_is_found(fields, factor):
     assert from_here(JobSpec(("train",), **fields)).flow_factor == factor
 
 
-def test_a_user_s_file_for_nccl_counts(tmp_path):
-    (tmp_path / ".nccl.conf").write_text(f"{QUEUE_PAIRS}=3\n")
+@pytest.mark.parametrize("name", [THREADS, SOCKETS])
+def test_a_job_that_sets_only_its_sockets_still_gets_queue_pairs(name):
+    assert flow_variables(Spread(64, 64), 16, {name}).keys() & SETTINGS == {QUEUE_PAIRS}
+
+
+@pytest.mark.parametrize("name", [QUEUE_PAIRS, THREADS])
+def test_a_user_s_file_for_nccl_counts(tmp_path, name):
+    (tmp_path / ".nccl.conf").write_text(f"{name}=3\n")
     assert from_here(JobSpec(("train",))).flow_factor == 3
 
 

@@ -4,6 +4,7 @@ The site's usual settings are those in the agent's own environment and in /etc/n
 """
 
 import os
+from collections.abc import Container
 from pathlib import Path
 
 from hocket.model.flow_settings import (
@@ -13,7 +14,6 @@ from hocket.model.flow_settings import (
     SETTINGS,
     SOCKETS,
     THREADS,
-    assigned_in,
     count_in,
     in_file,
 )
@@ -31,26 +31,32 @@ SOCKETS_FOR_PEERS = 1024  # so 4,000 for a process, most with a thread of their 
 MOST_GLOO_SOCKETS = 256  # of one process in one group
 
 
-def flow_variables(spread: Spread, ranks: int, code: str = "") -> dict[str, str]:
+def flow_variables(spread: Spread, ranks: int, own: Container[str] = ()) -> dict[str, str]:
+    """`own` are the variables that the job sets, perhaps for only some of its ranks."""
     settings = {name: os.environ[name] for name in SETTINGS if name in os.environ}
     if spread.factor > 1:
-        settings |= _for_nccl(in_file(SITE_FILE) | settings, spread.factor, ranks)
-        if INTERFACES not in assigned_in(code):  # perhaps for only some ranks, which would hang
+        usual, peers = in_file(SITE_FILE) | settings, min(ranks, MOST_PEERS)
+        counts = _for_rdma(usual, spread.factor, peers)
+        if THREADS not in own and SOCKETS not in own:
+            counts |= _for_sockets(usual, spread.factor, peers)
+        settings |= {name: str(it) for name, it in counts.items() if it > count_in(usual, name)}
+        if INTERFACES not in own:
             settings |= _for_gloo(spread, ranks)
     given = " ".join(f"{name}={value}" for name, value in settings.items())
     return settings | {GIVEN_VARIABLE: given} if given else {}
 
 
-def _for_nccl(usual: dict[str, str], factor: int, ranks: int) -> dict[str, str]:
-    """It never lowers a setting of the site's."""
-    peers, per_thread = min(ranks, MOST_PEERS), count_in(usual, SOCKETS)
-    most_pairs = min(MOST_QUEUE_PAIRS, QUEUE_PAIRS_FOR_PEERS // peers)
-    counts = {QUEUE_PAIRS: min(most_pairs, factor * count_in(usual, QUEUE_PAIRS))}
+def _for_rdma(usual: dict[str, str], factor: int, peers: int) -> dict[str, int]:
+    most = min(MOST_QUEUE_PAIRS, QUEUE_PAIRS_FOR_PEERS // peers)
+    return {QUEUE_PAIRS: min(most, factor * count_in(usual, QUEUE_PAIRS))}
+
+
+def _for_sockets(usual: dict[str, str], factor: int, peers: int) -> dict[str, int]:
+    per_thread = count_in(usual, SOCKETS)
     wanted = max(LEAST_THREADS, factor * count_in(usual, THREADS)) * per_thread
     sockets = min(wanted, MOST_SOCKETS, SOCKETS_FOR_PEERS // peers)
-    if (threads := min(MOST_THREADS, sockets // per_thread)) >= LEAST_THREADS:
-        counts |= {THREADS: threads, SOCKETS: sockets // threads}
-    return {name: str(count) for name, count in counts.items() if count > count_in(usual, name)}
+    threads = min(MOST_THREADS, sockets // per_thread)
+    return {THREADS: threads, SOCKETS: sockets // threads} if threads >= LEAST_THREADS else {}
 
 
 def _for_gloo(spread: Spread, ranks: int) -> dict[str, str]:
