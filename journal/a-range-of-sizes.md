@@ -74,6 +74,7 @@ They came before the queue's last changes, and the shorter ones after.
 
 The gap is in efficiency. The load may explain the longer runs, but not the short one in which the simulator was 5.9 points lower.
 Without more flows the two agreed within 1.8 points, and in the lab more flows gained nothing (-0.6 and +0.4).
+[An independent check](more-flows.md#the-stream-the-lab-was-wrong) later found a fault in the lab.
 One to five starts of a run were shrunk. The planner made no stop, so early stops were allowed but not exercised.
 
 ## An independent check

@@ -124,3 +124,67 @@ Steering picks a port by NAT at a connection's first packet. The peer knows a TC
 sockets connect again. Linux can redraw a live connection's IPv6 flow label, but agents and the lab see only IPv4. A live queue pair's port can be changed only
 inside the job, on a card that the lab does not have. Nothing was tried on real sockets, so more flows are the only lever. The most that new ports could add is about
 the cost of flows above: 0.1 point on the 36 sites, and 0.2 on the four.
+
+## An independent check
+
+### The libraries' settings
+
+From NCCL's source (2.32), and from runs of Gloo. These replace what "The libraries" says where they differ.
+
+| found | now |
+| --- | --- |
+| Gloo waits until its timeout if one rank names one interface and another four. A script that named one on its first server only would get there, and `${GLOO_SOCKET_IFNAME:-ib0}` lost its default. | A job whose script sets or unsets the variable gets no more names. |
+| Servers with different lists of interfaces got different counts. Some launchers also copy one server's names to all. | All of a job's servers must have the same list. |
+| NCCL makes the queue pairs for each of up to 8 merged ports, in an array of 128. We gave up to 128 for each. | At most 16. |
+| Nothing bounded NCCL for a wide job. An all-to-all of 1,024 ranks over TCP would start about 16,000 threads in each process. | Sockets times ranks stay within 1,024. Queue pairs fall from 16 at 1,024 ranks to 4 at 4,096. These bounds are estimates. |
+| A job that set 4 threads of 4 sockets was planned with 16 flows, and had one queue pair. | It gets queue pairs, and keeps its sockets. On TCP the planner sees the true flows. |
+| `echo NCCL_IB_QPS_PER_CONNECTION=$NCCL_IB_QPS_PER_CONNECTION` counted as a setting, and `unset` and `:=` did not. | The reverse. |
+| A bound of 5, with 2 as the usual number, gave 6. | The factor is rounded down. |
+
+The planner knows of none of these bounds, so it expects too much of a wide job's flows. Each name costs Gloo three threads in every group.
+
+Real Gloo jobs ran on a probed lab with pods: through `srun` and `torchrun`, with a name on one rank only, and with a restart after a change of leader and of the bound.
+A step's container gets the variables.
+
+### The simulator
+
+The definition was written afresh, and each start of eight decision logs was run alone against it: hashed and probed, with pods and without,
+under `hocket` and `tidy+flows+ranges`. No slowdown differed by more than 2e-13. Bounds, spines, ranges and early stops were all valid.
+
+### The stream: the lab was wrong
+
+The lab's own starts were replayed in the simulator, without their timing. Most of the gap was in wide all-to-all jobs with 16 flows.
+Each rank sent 144 packets of 460 bytes every 12 ms, so headers took 14% more of a link, and the processor fell behind.
+One such job of ten servers, whose burst the model stretches by 1.22, at a load of about 115:
+
+| flows | 1 | 4 | 16 |
+| --- | --- | --- | --- |
+| before | 1.22 | 1.25 | 1.49 |
+| links count only payload | 1.22 | 1.23 | 1.55 |
+| and a rank with over 40 flows takes longer steps | 1.22 | 1.24 | 1.21 |
+
+The first change alone did not help at that load. The second was not tried alone.
+
+| `hocket`, at a load of 30 to 130 | goodput: lab, simulator | efficiency while looping: lab, replay |
+| --- | --- | --- |
+| before, 3.5 minutes, stream 0 | 88.6, not run | 92.4, 96.3 |
+| stream 1 | 89.4, not run | 92.2, 94.9 |
+| after, the full 13 minutes, stream 0 | 92.6, 94.7 | 97.3, 97.9 |
+| stream 1 | 94.9, 94.4 | 97.3, 98.2 |
+| stream 2 | 90.7, 94.7 | 97.6, 98.1 |
+
+The median error is 2.1 points, and **one stream of three is 4.0 off**. Its network explains 0.6, and the start of its processes, which is not simulated, 1.0.
+The rest lies in different decisions. Seeds of the simulator alone differ by up to 2.6. No job was stopped.
+
+### Timing on `narrow`
+
+Means of 12 seeds, timed and untimed. A gain's standard error is about 0.14.
+
+| | no levers | levers |
+| --- | --- | --- |
+| before the queue backfilled by claims | 95.17, 93.91: 1.26 | 95.13, 94.26: 0.87 |
+| at 189d16aa | 94.81, 93.82: 0.99 | 95.17, 94.37: 0.80 |
+| at 005c9949 | 94.81, 93.84: 0.97 | 94.95, 94.01: 0.94 |
+
+So timing gains just under a point, and the 0.54 of three seeds was low by chance. Backfilling by claims (b772f474) cost the timed planner 0.36 without levers, all in occupancy.
+On 12 fresh `narrow` workloads with levers the gain is only 0.54, with an error of 0.23.
