@@ -19,6 +19,7 @@ def test_a_new_bound_leaves_the_jobs_of_an_earlier_release_as_they_are(version):
             site.state, site.now_s, site.epoch = state, state.ledger.uptime_s, 2
             assert len(state.ledger.cluster.flow_counts) == 1
             assert isinstance(site.do(commands.SetMaxFlows(16)), Done)
-            assert (cluster := state.ledger.cluster).flow_counts[-1] == 16
+            cluster = state.ledger.cluster
+            assert cluster.flow_counts[-1] == 16
             factors |= {job.spread(cluster, "eth0").factor for job in state.placed()}
     assert factors == {1}
