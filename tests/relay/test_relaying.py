@@ -3,6 +3,8 @@
 import asyncio
 import random
 from collections import Counter
+from functools import partial
+from unittest import TestCase
 from unittest.mock import Mock
 
 import pytest
@@ -69,8 +71,8 @@ class Wire(asyncio.Transport):
 
 
 class Host:
-    def __init__(self, relay, server):
-        self.status = Status("boot", "boot", f"host{server}", 9000)
+    def __init__(self, relay, server, status=None):
+        self.status = status or Status("boot", "boot", f"host{server}", 9000)
         self.pings, self.heard = True, []
         self.wire, self.end = Wire(Identity.server(server)), FromAnAgent(relay)
         self.reader, self.lists = FrameReader(TO_AGENT, 2**20), PeerListReceiver()
@@ -101,6 +103,7 @@ class Home:
             number, follower, Mock(propose=propose), self.telemetry, Mock(), float
         )
         self.relays = Relays([RelayAddress("here", last_server=2)], peers, self.sessions)
+        self.telemetry.merge_elsewhere = self.relays.merge
         self.state, self.ready, self.clock = site.state, True, float
         self.authenticator = Mock(revocations_learned=0, secret_for=lambda *_: b"secret")
         self.authenticator.admits = lambda credential, _: credential.identity not in self.revoked
@@ -249,6 +252,44 @@ async def test_a_relay_speaks_for_no_other_server_and_for_none_that_is_revoked(s
 
 
 @in_a_scene
+async def test_a_servers_twin_ends_no_job_though_it_is_first_at_a_new_home(scene):
+    host = scene.hosts[0]
+    host.status = replace(host.status, incarnation="own", launch_table="own")
+    host.say(host.status)
+    await scene.wait(1)
+    job = scene.site.run(JobSpec(("true",), 8), 0)
+    host.say(replace(host.status, tasks=(TaskStatus(job, 1),)))
+    host.pings = False
+    await scene.wait(3)
+    scene.homes[0].link.close()
+    twin = Host(scene.relay, 0, Status("twin", "own", "elsewhere", 9000, launch_table="other"))
+    await scene.wait(0.5)
+    host.pings = True
+    await scene.wait(10)
+    assert twin.wire.closed and not host.wire.closed
+    assert scene.holders()[0] == FIRST_RELAY and scene.site.state.jobs[job].state == "running"
+
+
+@in_a_scene
+async def test_a_revoked_relay_is_not_heard_and_lets_its_agents_go(scene):
+    for home in scene.homes:
+        home.revoked.add(Identity.relay(0))
+    scene.hosts[0].say(replace(scene.hosts[0].status, problem="made up"))
+    await scene.wait(timeouts.OUT_OF_TOUCH_S + 0.2)
+    assert all(host.wire.closed for host in scene.hosts)
+    assert not scene.site.state.servers[0].problem
+
+
+@in_a_scene
+async def test_a_relay_that_runs_twice_is_named(scene):
+    with TestCase().assertLogs(RelayLink.__module__) as logs:
+        RelayLink(home := scene.homes[0], home.authenticator).connection_made(
+            Wire(Identity.relay(0))
+        )
+    assert "Relay 0 has called twice" in logs.output[0]
+
+
+@in_a_scene
 async def test_a_relay_merges_a_wide_jobs_loops_as_a_replica_would(scene):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("hocket.model.peer_lists.MOST_INLINE_PEERS", 1)
@@ -256,15 +297,29 @@ async def test_a_relay_merges_a_wide_jobs_loops_as_a_replica_would(scene):
         scene.changed()
         await scene.wait(1)
     assert len(scene.hosts[1].got(Desired)[-1].launches[0].peers) == 2
+    await merges_as_a_replica_would(scene, job, [host.say for host in scene.hosts])
+
+
+@in_a_scene
+async def test_it_merges_those_of_a_job_that_has_an_agent_at_a_replica_too(scene):
+    job, sessions = scene.site.run(JobSpec(("train",), 16), 0, 1), scene.homes[1].sessions
+    scene.changed()
+    await scene.wait(1)
+    directly = partial(sessions.receive, sessions.open(1, Mock()))
+    await merges_as_a_replica_would(scene, job, [scene.hosts[0].say, directly])
+
+
+async def merges_as_a_replica_would(scene, job, mouths):
     alone = LoopTelemetry(Mock(state=scene.site.state), Mock(), Mock())
     for first in range(0, 60, 5):
-        for server, host in enumerate(scene.hosts):  # the last has no part in the job
+        for server, say in enumerate(mouths):  # a third has no part in the job
             compute_ms = 300.0 + 40 * server
             report = Report(5, compute_ms, 0.0, 400 - compute_ms, 400 - compute_ms, 1e6)
             loops = (compute_ms,) * 5, (400 - compute_ms,) * 5
             one = Measurement(job, 1, 1, report, first * 0.4 + compute_ms / 1000, 0, first, *loops)
-            host.say(Telemetry((one,)))
+            say(Telemetry((one,)))
             alone.from_agent(server, [one])
+        await scene.wait(0.2)
     await scene.wait(1)
     assert alone.straggler(job)[0] == 1
     for home in scene.homes:

@@ -64,6 +64,7 @@ class RelayLink(Batching[list[Up], Down]):
                 logger.warning("Turned away relay %d, whose credentials are void.", relay)
             return False
         if old := relays.links.get(relay):
+            logger.warning("Relay %d has called twice. If it runs twice, stop one.", relay)
             old.close()
         self._relay, relays.links[relay] = relay, self
         return True
