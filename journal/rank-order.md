@@ -106,3 +106,9 @@ were mounted into an image of BusyBox. The planned addresses ended in .9 and .10
 | static | 2 | One world of four, in the planned order, with every rank inside the image. |
 | c10d | 2 | The same. |
 | c10d, with `PET_LOCAL_ADDR` overwritten by the plain address, as a control | 3 | Two succeeded, and the one whose second log was read had its servers reversed. The first, at a load of 200, started no worker in 51 s, and Hocket failed it. The cause was not found. |
+
+## The stand-in did not sort
+
+The lab's test of a job with its own `--local-addr` failed in 3 of 6 runs: the plan was 2, 3, 1, and the job ran as 1, 2, 3.
+An independent check found that the stand-in, which starts jobs while the planner loads, ignored `sorted_ranks`.
+Both now use `Cluster.by_name`. The lab's test is unchanged, and a test of the stand-in alone has no race.

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 from hocket.model.job import Request
 from hocket.model.mesh import mesh_of
 from hocket.model.planning import JobQueued
+from hocket.planner.policies.baselines import StandIn
 from tests.planner.driver import Driver, loop, one_spine
 
 NAMES = tuple(f"gpu{number}" for number in range(7, 23))  # gpu10 sorts before gpu7
@@ -16,3 +17,12 @@ def test_a_job_that_sorts_its_servers_is_planned_in_the_order_of_their_names(ser
     driver.tell(JobQueued(Request("a", 8 * servers, 0, loop(500), mesh=ring, sorted_ranks=True)))
     names = [NAMES[server] for server in driver.placements["a"].servers]
     assert len(set(names)) == servers and names == sorted(names)
+
+
+@pytest.mark.parametrize(("names", "order"), [((), (1, 2, 3)), (NAMES[:4], (3, 1, 2))])
+def test_also_by_the_stand_in_for_a_planner_that_is_loading(names, order):
+    planner = StandIn(replace(one_spine(2, 2), server_names=names))
+    planner.tell(JobQueued(Request("first", 8)))
+    assert planner.decide(0)[0].placement.servers == (0,)
+    planner.tell(JobQueued(Request("a", 24, sorted_ranks=True)))
+    assert planner.decide(0)[0].placement.servers == order
