@@ -105,6 +105,8 @@ So nobody may hold more than nine times what is left free. Each replica counts i
 must agree. Under 1 GB nobody is refused, or a disk that something else fills would keep everyone out. Jobs that were already
 accepted still finish and are stored. At first it was no more than is free, so a site of one user could use only half of its disk.
 An independent check found that the room which expiry frees inside the file was not counted as free.
+It also found that under 500 MB a round failed before it came to expiry. Expiring first would not have been enough, since the file never
+shrinks. So the room inside it counts towards the 500 MB too, and a full history goes on by itself as old jobs expire.
 
 ## Listing a year, again
 

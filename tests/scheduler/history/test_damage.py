@@ -14,6 +14,7 @@ from hocket.client import Refused
 from hocket.model import api, routes
 from hocket.model.batch import LOST_SCRIPT, Batch
 from hocket.model.spec import JobSpec, new_key
+from hocket.scheduler.core.jobs import history
 from hocket.scheduler.core.state.commands import Cancel
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.history import backup_file, copying, disk, keeper, records
@@ -292,3 +293,19 @@ def test_a_lone_user_may_fill_most_of_a_disk_and_room_in_the_file_is_free(tmp_pa
         database.sql.execute("INSERT INTO damaged VALUES (1, zeroblob(100000))")
         database.sql.execute("DELETE FROM damaged")
         assert not folder.users_over_quota(database)
+
+
+@pytest.mark.parametrize("site", [1], indirect=True)
+def test_records_expire_on_a_full_disk_and_new_ones_take_their_room(site, monkeypatch):
+    alice, script = site.client("alice"), SCRIPT + Random(0).randbytes(30_000).hex()
+    alice.cancel(alice.submit(JobSpec(("x",), batch=Batch(script), **HELD)).job)
+    monkeypatch.setattr(history, "MARKS", 10**12)
+    store_all(site, monkeypatch)
+    finish(site, monkeypatch, 1)  # since the last mark to expire is not yet deleted
+
+    monkeypatch.setattr(disk, "SPARED_BYTES", 10_000)
+    monkeypatch.setattr(disk.shutil, "disk_usage", lambda _: SimpleNamespace(free=9_999))
+    eventually(lambda: "MB free" in troubles(site)[0])
+    monkeypatch.setattr(history, "KEPT_S", 1.0)
+    finish(site, monkeypatch, 1)
+    eventually(lambda: not any(troubles(site)))

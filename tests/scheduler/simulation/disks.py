@@ -35,7 +35,7 @@ class SimulatedDisk(Disk):
     async def salvage(self, span):
         return False
 
-    def check_room(self):
+    def check_room(self, database):
         if self._platter.full:
             raise OSError("its disk is full")
 

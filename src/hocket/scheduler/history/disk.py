@@ -66,8 +66,10 @@ class Disk:
         """Copies some records from a file that was set aside. Returns whether there was one."""
         return await self._run("writes", lambda: self._salvage(span))
 
-    def check_room(self) -> None:
-        if (free_bytes := shutil.disk_usage(self.file.parent).free) < SPARED_BYTES:
+    def check_room(self, database: Database) -> None:
+        """What has expired leaves room inside the file, which takes nothing more of the disk."""
+        free_bytes = shutil.disk_usage(self.file.parent).free
+        if free_bytes + database.reusable_bytes() < SPARED_BYTES:
             raise OSError(f"its disk has only {free_bytes // 10**6} MB free")
 
     def users_over_quota(self, database: Database) -> tuple[str, ...]:
@@ -122,7 +124,7 @@ class Disk:
         first = self._salvaged.get(file, span.expired) + 1
         page = salvage.readable(file, serials := range(first, first + _SALVAGED_A_STEP))
         if page and (page.records or first <= span.head.serial):
-            self.check_room()
+            self._write(self.check_room)
             self._write(lambda database: database.take(page, span))
             self._salvaged[file] = serials[-1]
         else:

@@ -233,6 +233,7 @@ class Keeper:
             if await self._disk.salvage(span):
                 self._hold(HistoryHeld(fault="it is copying what is left of a damaged file"))
                 return True
+            has_expired = await self._expire()  # before all that needs room
             if lacking := await self._disk.write(lambda database: database.lacking(span)):
                 if await self._fetch(lacking, span):
                     return True
@@ -243,7 +244,8 @@ class Keeper:
                 self._over_quota = await self._disk.write(self._disk.users_over_quota)
                 self._counted_s = now_s()
             await self._store(self._held if lacking else HistoryHeld())
-            return await self._tidy()
+            await self._read_back()
+            return has_expired
         except Exception as error:  # the replica goes on without a history, whatever is wrong
             self._written = []
             self._hold(HistoryHeld(fault=self._note(error)))
@@ -302,7 +304,7 @@ class Keeper:
                     await self.take(Page([], {name: sealed}))
 
     def _take(self, page: Page, span: Span, database: Database) -> Wanted | None:
-        self._disk.check_room()
+        self._disk.check_room(database)
         database.take(page, span)
         return database.lacking(span) or database.lacking_script() or None
 
@@ -339,7 +341,7 @@ class Keeper:
         scripts: dict[str, bytes],
         database: Database,
     ) -> list[tuple[Job | Reading, Link]]:
-        self._disk.check_room()
+        self._disk.check_room(database)
         if last != self._head and not database.has(last):
             raise OSError("its file has lost what was just written")
         made = []
@@ -362,10 +364,12 @@ class Keeper:
             due.append(one)
         return due
 
-    async def _tidy(self) -> bool:
+    async def _read_back(self) -> None:
         if now_s() - self._checked_s >= HISTORY_ROUND_S:
             self._checked = await self._disk.write(lambda it: it.check(self._checked))
             self._checked_s = now_s()
+
+    async def _expire(self) -> bool:
         last = self.state.ledger.history.deleted
         return await self._disk.write(lambda database: database.expire(last))
 
