@@ -20,7 +20,8 @@ a minute ahead of the thresholds.
 
 A server cannot know that it waits for a peer that compiles. A first design sent a count of preparing accelerators, which would have
 named such a job whenever that one report was missing, as on a replica that has just started. So a job is named only on evidence:
-all its accelerators are unused, or some are seen to work.
+all its accelerators are unused, or some are seen to work. One unreadable GPU then hid a sleeper for good. It no longer does
+if its neighbours are unused. A server with no readable GPU still does, since it may be the one that compiles.
 
 Emulated accelerators show no kernels. The gate stands in for them, and any work excuses them for good. Real devices that cannot be read are
 never called unused, since a program that waits for long kernels may use no processor.

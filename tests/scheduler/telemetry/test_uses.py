@@ -60,6 +60,13 @@ def test_a_quiet_server_counts_unless_it_may_be_waiting_for_one_that_loads(first
     assert site.hear(WORKING, WORKING) == 0 and not site.uses.idle
 
 
+def test_an_unread_gpu_hides_no_sleeper_but_an_unread_server_may_be_loading():
+    site = Site()
+    assert site.hear(TaskUse(unused=7, unread=1, quiet_s=180), ASLEEP) == 15
+    assert site.hear(TaskUse(unread=1), ASLEEP) == 0
+    assert site.hear(TaskUse(unread=8), ASLEEP) == 0
+
+
 def test_unused_accelerators_of_a_job_that_loops_leave_goodput():
     site = Site()
     job = site.run(JobSpec(("train",), 8), 2)

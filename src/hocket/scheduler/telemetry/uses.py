@@ -33,6 +33,7 @@ class _Job:
     attempt: int
     by_server: dict[int, TaskUse]
     total: TaskUse = _NOTHING
+    at_rest: int = 0  # accelerators
     gone: int = 0  # of its tasks, when their reports were last dropped
     idle_since_s: float = math.inf  # an uptime
 
@@ -163,9 +164,10 @@ class JobUses:
         changes = map(sub, astuple(new), astuple(old))
         total = known.total = TaskUse(*map(add, astuple(known.total), changes))
         self.unread += new.unread - old.unread
+        known.at_rest += _at_rest(new) - _at_rest(old)
         if total.unused:
             held = self._log_follower.state.jobs[job].latest.live_accelerators
-            self._put_unused(job, total.unused if total.working or total.unused >= held else 0)
+            self._put_unused(job, total.unused if total.working or known.at_rest >= held else 0)
         else:
             known.idle_since_s = math.inf
             self._put_unused(job, 0)
@@ -176,3 +178,8 @@ class JobUses:
             self._unused_by_array[array := split_id(job)[0]] += more
             if not self._unused_by_array[array]:
                 del self._unused_by_array[array]
+
+
+def _at_rest(use: TaskUse) -> int:
+    """The unused accelerators, and any unread ones beside them: that server is not loading."""
+    return use.unused + use.unread if use.unused else 0
