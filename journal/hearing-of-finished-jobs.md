@@ -16,6 +16,8 @@ Only the last was built. A job is told within about a second, from the state, an
 - **A bare serial is not enough.** One job whose name breaks the script would stop everyone's mail. So up to 512 failed serials are kept
   and tried in turn, 64 every 30 s. Beyond that, later jobs wait, which also bounds what a wholly broken command is sent.
   A user who can break the command 512 times can so delay others, until it is mended.
+- **A round waits for its last run,** so one that hangs delays later jobs by a minute. Setting such a run aside early would show a merely
+  slow command as failing, unless the ledger also listed the runs under way. That was not built.
 - **Each change names its round,** since a former leader's proposal is passed on to the next.
 - **The command's output stays in the leader's log.** Any user can read the cluster's view, and the output may be about another's job.
 - **Taking the command away** on every replica drops the backlog, with a line in the log. Keeping it would mail a year's jobs to

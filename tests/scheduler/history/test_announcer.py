@@ -1,6 +1,8 @@
 """The site's command hears of every finished job, whatever befalls it or the replicas."""
 
+import asyncio
 import json
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -121,3 +123,28 @@ def test_a_record_in_the_state_is_found_by_the_serial_that_it_will_have():
     serials = range(history.last_serial(site.state) + 2)
     found = {n: one for n in serials if (one := history.unstored_at(site.state, n))}
     assert found == dict(history.unstored(site.state)) and len(found) > 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a round ends with its last run")
+def test_one_run_that_hangs_does_not_hold_up_a_later_job(monkeypatch):
+    site, told = Driver(), []
+    site.do(Announced(Announcements(1, True)))
+    replica = Mock(state=site.state, write=AsyncMock(side_effect=site.do))
+    monkeypatch.setattr(timeouts, "ANNOUNCE_ROUND_S", 0.0)
+
+    async def tell_of(self, serial):
+        told.append(serial)
+        await asyncio.sleep(timeouts.ANNOUNCE_S if serial == 1 else 0.0)
+        return announcer._Outcome()
+
+    async def finish_two():
+        running = asyncio.create_task(announcer.Announcer(replica, ["notify"]).run())
+        for _ in range(2):
+            site.do(Cancel(site.submit(JobSpec(("x",))), "alice"))
+            for _ in range(100):
+                await asyncio.sleep(0.0)
+        running.cancel()
+
+    monkeypatch.setattr(announcer.Announcer, "_tell_of", tell_of)
+    asyncio.run(finish_two())
+    assert told[-1] == history.last_serial(site.state)

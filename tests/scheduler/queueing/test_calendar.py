@@ -20,6 +20,7 @@ from hocket.model.sharing import FairShareSettings
 from hocket.model.spec import JobSpec
 from hocket.planner.cpu.planner import WithCpuJobs
 from hocket.planner.queueing.calendar import Calendar
+from hocket.scheduler.core.attempts import checkpoints
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.job import Job
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, START_S, TICK_S, Conduct, Site
@@ -197,6 +198,32 @@ def test_a_job_is_let_in_once_its_recipe_is_known_to_save_again(site: Site) -> N
         site.do(commands.Requeue(job, "alice"))
         site.run(300)
         assert site.state.jobs[stubborn].state == state
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one entry tells only so many")
+def test_so_is_one_that_is_far_back_in_the_queue(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(checkpoints, "QUEUED_TOLD", 0)
+    test_a_job_is_let_in_once_its_recipe_is_known_to_save_again(site)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="asking could lose its work")
+def test_a_job_leaves_for_a_maintenance_though_its_recipe_has_failed_to_save(site: Site) -> None:
+    reserve(site, "tuesday", 1, 1, maintenance=True)
+    saving = JobSpec(("train",), 8, stoppable=True, checkpoint="/run", save_limit_s=60)
+    stubborn, willing = (site.submit(saving, Conduct(1e9, it)) for it in (True, False))
+    site.run(60)
+    site.do(commands.Requeue(stubborn, "alice"))
+    site.run(HOUR_S)
+    assert site.state.jobs[willing].state == "queued"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is checked only beside others")
+def test_no_reservation_is_made_for_a_tenant_that_cannot_submit(site: Site) -> None:
+    site.do(commands.SetFairShare(FairShareSettings(True)))
+    new = NewReservation("paper", duration_s=HOUR_S, tenants=("vision",))
+    assert not isinstance(site.do(commands.Reserve(new)), Done)
 
 
 @pytest.mark.parametrize("site", [False], indirect=True)
