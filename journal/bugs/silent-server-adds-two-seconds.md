@@ -12,7 +12,7 @@ busy machine. Run again, it was warned after 9.1 s, and gone after 30.2 s. That 
 | 1 s after the kill | Leave without telling the others. | [A closed port proves nothing](closed-port-publishes-half-a-model.md), so a live server would wait for this one, and might kill its trainers unwarned. |
 
 Each would trade 1 s of slots for a wrong answer or lost work, so none was built. The wait is longer if the silent shim had not vouched, as
-[the page on stops](../../docs/stops.md#when-a-job-of-several-servers-is-ended) says.
+[the page on stops](../../docs/stops.md#when-a-stop-is-declined) says.
 
 **The test** is `test_a_task_is_gone_after_its_limit_and_grace_though_a_server_is_silent` in `tests/agent/shim/test_farewell.py`. It is expected to fail, and its task was 2.3 s late.
 
