@@ -377,6 +377,12 @@ async def test_agents_hear_of_a_second_lost_peer_though_it_changes_none_of_their
     assert scene.hosts[0].got(Desired)[-1].launches[0].lost_peers == (1, 2)
 
 
+def test_the_log_names_the_relay_that_no_longer_hears_a_server():
+    site, status = Driver(), Status("boot", "boot", "host0", 9000)
+    site.do(commands.Reported(0, FIRST_RELAY + 6, status), commands.Detached(FIRST_RELAY + 6, (0,)))
+    assert "because relay-6 no longer hears" in site.state.changes.notes[-1]
+
+
 def test_a_dead_relays_agents_spread_evenly_over_the_others():
     relays = [RelayAddress(f"relay{n}") for n in range(5)]
     pairs = Counter(tuple(relays_of(server, relays)) for server in range(2000))

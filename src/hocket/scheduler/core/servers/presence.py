@@ -9,6 +9,7 @@ from hocket.model import size_range, words
 from hocket.model.api import Done
 from hocket.model.arrays import split_id
 from hocket.model.messages import MAX_LOST_PEERS, Desired, Exit, Launch, Status, TaskStatus
+from hocket.model.relays import holder_name
 from hocket.model.resources import ServerSize
 from hocket.scheduler.core.attempts import (
     gang_ports,
@@ -332,7 +333,7 @@ def detach(state: State, command: Detached) -> None:
         more = f" and {len(silent) - 1} more" if silent[1:] else ""
         state.changes.notes.append(
             f"Nothing will be placed on {state.server_name(silent[0])}{more} for now, "
-            f"because replica {command.replica} no longer hears from there."
+            f"because {holder_name(command.replica)} no longer hears from there."
         )
 
 
