@@ -11,7 +11,7 @@ SCRIPT = """#!/bin/bash
 #SBATCH --nodes=2 --gpus-per-node=8 --ntasks-per-node=1 --output=out
 {own}
 srun printenv NCCL_IB_QPS_PER_CONNECTION
-srun --export=NONE sh -c 'echo ${{NCCL_SOCKET_NTHREADS-none}}'
+srun --export=NONE sh -c 'printenv NCCL_SOCKET_NTHREADS || echo none'
 """
 
 
