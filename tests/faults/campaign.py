@@ -124,6 +124,8 @@ def _run(campaign: Campaign, folder: Path) -> None:
     with suppress(Missed):  # the checker names the jobs
         expect("the site's command to hear of every job", rig.has_told_all)
     rig.journal.append(ending)
+    if attacks := hostile.crashed():
+        raise RuntimeError(f"the hostile user crashed in: {', '.join(attacks)}")
 
 
 def _play(scene: Scene, name: str) -> Episode:

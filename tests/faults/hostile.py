@@ -7,6 +7,7 @@ import asyncio
 import itertools
 import random
 import resource
+import signal
 import ssl
 import subprocess
 import sys
@@ -43,6 +44,8 @@ BULKY = JobSpec(("x",) + ("",) * 1023, QUOTA + 1, tenant=TENANT)
 
 Attack = Literal["pester", "flood", "read logs", "queue and ask why", "fill history", "fill queue"]
 
+_started: list[tuple[Attack, subprocess.Popen[bytes]]] = []
+
 
 def start(site: Site, attack: Attack, job: str = "") -> subprocess.Popen[bytes]:
     """The job is one of its own with a long log. It submits one if none is given.
@@ -50,7 +53,14 @@ def start(site: Site, attack: Attack, job: str = "") -> subprocess.Popen[bytes]:
     Linux shares a busy machine equally among sessions, so it gets one of its own, as nodes do.
     """
     command = [sys.executable, "-m", __name__, str(site.folder), attack, job]
-    return subprocess.Popen(command, env={"PYTHONPATH": PYTHON_PATH}, start_new_session=True)
+    process = subprocess.Popen(command, env={"PYTHONPATH": PYTHON_PATH}, start_new_session=True)
+    _started.append((attack, process))
+    return process
+
+
+def crashed() -> list[Attack]:
+    """The attacks that ended without being killed. Each left a cluster an easier time."""
+    return [attack for attack, process in _started if process.poll() not in (None, -signal.SIGKILL)]
 
 
 def own_job(site: Site, name: str) -> str:
