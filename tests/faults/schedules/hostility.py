@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from hocket.client import Client
 from hocket.model import api
 from hocket.model.errors import HocketError
+from hocket.scheduler.core.jobs.admission import ACTIVE_BYTES
 from hocket.scheduler.history.keeper import RECENT_BYTES
 from hocket.site.config import ReplicaAddress, Site
 from hocket.site.tls import client_context
@@ -22,7 +23,8 @@ from tests.faults.schedules.scene import BRIEF, RESIDENT_GANG, TIMEOUTS_S, Scene
 LONG_QUEUE = 15_000
 BULKY_JOBS = 2_500  # 150 MB
 FILLING_S = 180.0
-FILLING_QUEUE_S = 600.0
+SHARE_BYTES = ACTIVE_BYTES / 2
+FILLING_QUEUE_S = 600.0 * SHARE_BYTES / 150e6  # the same pace, however much room there is
 
 
 def flood(scene: Scene) -> None:
@@ -65,6 +67,7 @@ def worst_queue(scene: Scene) -> None:
         return False
 
     expect("a full share of the queue", is_full, FILLING_QUEUE_S)
+    print(f"{expect('a count', scene.rig.view).jobs['queued']} jobs wait", flush=True)
     leader = scene.rig.leader()
     with scene.faults.window("failover"):
         scene.faults.kill_replica(leader, "scheduler")
