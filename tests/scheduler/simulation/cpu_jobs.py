@@ -26,6 +26,8 @@ def check_amounts(state):
     for number, server in enumerate(state.servers):
         pool, cores, memory = state.ledger.cluster.pool_of(number), 0.0, 0.0  # as parts of all
         in_margin = []
+        trainings = [state.jobs[task.job].spec for task in server.tasks if task.slots]
+        is_margin_whole = not any(spec.cores or spec.memory_gib for spec in trainings)
         for task in server.tasks:
             spec = (job := state.jobs[task.job]).spec
             usual = len(task.slots) and 7 / 8 * len(task.slots) / pool.accelerators_per_server
@@ -38,6 +40,9 @@ def check_amounts(state):
             is_overtaken = any(it.slots for it in server.tasks[server.tasks.index(task) :])
             if task.slots or not (is_overtaken and (stays or job.state == "stopping")):
                 cores += own_cores
+                memory += own_memory
+            elif stays and is_margin_whole:
+                cores += min(own_cores, margin)
                 memory += own_memory
         assert max(cores, memory) <= 1 + 1e-9, "P3: cores or memory are given twice"
         for parts in zip(*in_margin, strict=True):
