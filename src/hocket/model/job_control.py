@@ -21,7 +21,9 @@ class Cancellations(Cancellation, frozen=True):
 
 
 class Cancelled(Struct, frozen=True):
-    jobs: dict[str, JobSummary]  # without those that were refused; cancel one alone to learn why
+    """A job that is left out was refused, and is not cancelled. Cancel it alone to learn why."""
+
+    jobs: dict[str, JobSummary]
 
 
 class JobUpdate(Input, frozen=True):

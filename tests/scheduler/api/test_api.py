@@ -32,8 +32,11 @@ from hocket.model.planning import Running, Waiting
 from hocket.model.spec import JobSpec
 from hocket.scheduler import timeouts
 from hocket.scheduler.agents import sessions
+from hocket.scheduler.api import jobs as api_jobs
 from hocket.scheduler.api import server as api_server
 from hocket.scheduler.api import shares
+from hocket.scheduler.core.state import commands
+from hocket.scheduler.history import recall
 from hocket.scheduler.replication import compaction
 from hocket.site.identity import Identity
 from hocket.store.gateway import OutcomeUnknown, StoreFull
@@ -140,6 +143,36 @@ def test_many_jobs_are_cancelled_in_few_requests_but_not_anothers(served, state)
         list(cancel_each(alice, [others, *jobs, "999"], state))
     assert alone.call_count == 2 and not admin.status(others).cancelled
     assert {alice.status(job).state for job in jobs} == {"cancelled"}
+
+
+@pytest.mark.parametrize(
+    ("step", "code", "refused", "answer"),
+    [
+        ((recall, "find"), "unavailable", 1, "unavailable"),
+        ((api_jobs, "_write_cancellation"), "unavailable", 2, "unavailable"),
+        ((api_jobs, "_write_cancellation"), "store_full", 2, "store_full"),
+        ((api_jobs, "_write_cancellation"), "unavailable", 1, "unknown"),
+    ],
+    ids=["no history", "no leader", "full store", "midway"],
+)
+def test_an_outage_fails_the_cancelling_of_several(served, step, code, refused, answer) -> None:
+    alice, real = served.client("alice"), getattr(*step)
+    jobs = [alice.submit(JobSpec(("train",), hold=True)).job for _ in range(2)]
+    refusals = [commands.Refused(code, "no way to the log")] * refused
+
+    async def refuse_at_first(*arguments):
+        if refusals:
+            raise refusals.pop()
+        return await real(*arguments)
+
+    def cancel():
+        body = json.dumps({"jobs": jobs}).encode()
+        return json.loads(request(served.http(ALICE), "POST", "/v1/cancel", body)[1])
+
+    with patch.object(*step, refuse_at_first):
+        assert cancel().get("code") == answer
+    assert any(alice.status(job).cancelled for job in jobs) == (answer == "unknown")
+    assert [cancel()["jobs"][job]["state"] for job in jobs] == ["cancelled"] * 2
 
 
 def test_nobody_gets_more_than_their_credentials_give(served: Served) -> None:

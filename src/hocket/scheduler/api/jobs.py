@@ -1,7 +1,6 @@
 """The routes about jobs."""
 
 import asyncio
-from contextlib import suppress
 from typing import Literal
 
 from msgspec.structs import asdict, replace
@@ -74,23 +73,32 @@ async def cancel_several(call: Call[Cancellations]) -> Cancelled:
     replica, found = call.replica, dict[str, Job]()
     await replica.read()
     for name in call.input.jobs:
-        with suppress(Refused):
+        try:
             if call.may_touch(job := await recall.find(replica.history, name)):
                 found[name] = job
+        except Refused as refusal:
+            if not _is_of_one_job(refusal):
+                raise
     due = [name for name, job in found.items() if not (job.is_finished or job.cancelled)]
     writes = (_write_cancellation(call, found[name]) for name in due)
     errors = await asyncio.gather(*writes, return_exceptions=True)
     try:
         for name, error in zip(due, errors, strict=True):
-            if isinstance(error, Refused) and error.problem.code != "unknown":
+            if isinstance(error, Refused) and _is_of_one_job(error):
                 del found[name]
             elif error:
                 raise error
             else:
                 found[name] = await recall.find(replica.history, name)
-    except Refused as refusal:  # which must not claim that nothing has changed
-        raise Refused("unknown", refusal.problem.message) from None
+    except Refused as refusal:
+        if all(isinstance(it, Refused) and it.problem.code != "unknown" for it in errors):
+            raise
+        raise Refused("unknown", refusal.problem.message) from None  # some may have changed
     return Cancelled({name: summary(replica.state, job) for name, job in found.items()})
+
+
+def _is_of_one_job(refusal: Refused) -> bool:
+    return refusal.problem.code not in ("unavailable", "store_full", "unknown")
 
 
 async def _write_cancellation(call: Call[Cancellation] | Call[Cancellations], job: Job) -> None:
