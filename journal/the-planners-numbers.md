@@ -17,3 +17,27 @@ goodput, in points, over about 30 two-tier sites with stops. One run each, so un
 | `WASTE` | 2 | on a full site, servers should go first to jobs that can use them | | |
 | `NEW_S` | 15 min | a small job's wait for a leftover; with no such bound it breaks the guard | | |
 | `A_WHILE` | 0.25 | a large job in a poor place slows its neighbours for its whole run | | |
+
+## The price of a rack that is left partly idle
+
+With more flows, `tallow-mesh-flows` lost 0.1 point in collisions and 1.6 in idleness. About 45 servers stood idle in some 20 racks, in holes of up to 6,
+while no job of under 6 servers waited. Shrinking jobs into those holes, or from a shorter queue, won none of it back. So we tried to leave fewer.
+
+One seed on that site and on `tallow-blind`, with the levers and without stops. Goodput also moves by half a point with the luck of a few jobs that are placed on a guess.
+
+| change | goodput | idle | collisions | mean wait |
+| --- | --- | --- | --- | --- |
+| none (`HOLE` 0.25) | 97.44 | 1.68 | 0.19 | |
+| `SLIGHT` 5% | 97.08 | 1.78 | 0.21 | -9% |
+| `SLIGHT` 12% | 97.58 | 1.25 | 0.33 | -3% |
+| 40 jobs priced, for 12 | 97.13 | 1.83 | 0.09 | -3% |
+| `MISALIGNMENT` 0.5, for 1.5 | 97.34 | 1.82 | 0.10 | +4% |
+| **`HOLE` 0.5** | **97.77** | 1.19 | 0.28 | -13% |
+| `HOLE` 0.75 | 97.65 | 0.88 | 0.58 | -17% |
+| and `SLIGHT` 5% | 97.67 | 0.89 | 0.66 | -19% |
+| or `LATER` doubled | 96.96 | 1.09 | 0.66 | -20% |
+| or a third of the `LEEWAY` | 97.44 | 1.26 | 0.25 | -16% |
+
+`HOLE` is now 0.5. With stops that gained 0.15 on those two. On sites where it was not chosen, without stops and with, it gained 0.18 ± 0.14 and -0.07 ± 0.09 on
+26 of the usual 36, and 0.19 ± 0.12 and 0.11 ± 0.08 on `narrow`, two other large sites and three with pods. On the 26, breaches of the guard went from 1 and 1
+to 2 and 3, and the worst from 1.31 to 1.20.
