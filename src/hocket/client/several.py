@@ -1,7 +1,7 @@
 """One change to each of several jobs or servers, as a command that names them makes it."""
 
 import itertools
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import TypeVar
 
@@ -21,7 +21,7 @@ def cancel_each(
     client: Client, jobs: Sequence[str], state: StateFilter | None = None
 ) -> Iterator[JobSummary]:
     """As `for_each`, but many go in one request. One that is refused there is then sent alone."""
-    done: dict[str, JobSummary] = {}
+    sent: dict[str, JobSummary | None] = {}
     places = itertools.count()
 
     def cancel(job: str) -> JobSummary:
@@ -29,20 +29,26 @@ def cancel_each(
             some = Cancellations(state, tuple(jobs[place : place + MOST_CANCELLATIONS]))
             try:
                 with suppress(Refused):
-                    done.update(client.call(routes.CANCEL_SEVERAL, some).jobs)
+                    sent.update(client.call(routes.CANCEL_SEVERAL, some).jobs)
             except OutcomeUnknown as error:
+                sent.update(dict.fromkeys(some.jobs))
                 raise OutcomeUnknown(f"{error}, nor for those up to {some.jobs[-1]}") from None
-        return done.pop(job, None) or client.cancel(job, state)
+        return sent.pop(job, None) or client.cancel(job, state)
 
-    return for_each(jobs, cancel)
+    return for_each(jobs, cancel, sent_ahead=sent)
 
 
 def for_each(
-    names: Sequence[str], change: Callable[[str], Answer], kind: str = "job", goes_on: bool = True
+    names: Sequence[str],
+    change: Callable[[str], Answer],
+    kind: str = "job",
+    goes_on: bool = True,
+    sent_ahead: Mapping[str, Answer | None] = {},
 ) -> Iterator[Answer]:
     """An outage ends the tries, and so does a refusal unless it `goes_on`.
 
-    The error comes last, and is a refusal only if none may have changed.
+    The error comes last, and is a refusal only if none may have changed. If `change` asks for
+    later names too, it keeps their answers in `sent_ahead`, with None where none came.
     """
     done: list[str] = []
     errors: list[tuple[str, HocketError]] = []
@@ -61,10 +67,15 @@ def for_each(
     last = errors[-1][1]
     if len(names) == 1:
         raise last
+    rest = names[len(done) + len(errors) :]
+    for name in rest:
+        if (early := sent_ahead.get(name)) is not None:
+            done.append(name)
+            yield early
     parts = [f"{kind} {name}: {error}" for name, error in errors[:MOST_NAMED]]
     others = {
         "not done either": [name for name, _ in errors[MOST_NAMED:]],
-        "not tried:": names[len(done) + len(errors) :],
+        "not tried:": [name for name in rest if name not in sent_ahead],
         "done for": done,
     }
     parts += [f"{what} {words.listing(some, MOST_NAMED)}" for what, some in others.items() if some]
