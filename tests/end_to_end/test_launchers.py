@@ -71,6 +71,20 @@ def test_the_c10d_rendezvous_keeps_an_order_that_is_not_ascending(hocket, batch)
     assert real_order(log) == planned != sorted(planned), log
 
 
+def test_a_step_can_name_any_of_its_jobs_servers(hocket):
+    script = """other=$(srun -r1 -N1 -n1 hostname)
+        [ $(srun -w $other -n1 hostname) = $other ] &&
+        [ $(srun -x $(hostname),$other -N1 -n1 hostname) != $other ]"""
+    status, log = run(hocket, script, servers=3, batch=True)
+    assert status.state == "succeeded", log
+
+
+@pytest.mark.xfail(strict=True, reason="a lab's node lists give addresses")
+def test_the_first_node_is_listed_by_its_host_name(hocket):
+    script = "[ $(hostname) = $(scontrol show hostnames | head -n 1) ]"
+    assert run(hocket, script, batch=True)[0].state == "succeeded"
+
+
 def test_each_server_has_a_name_that_all_can_look_up(hocket):
     script = """srun sh -c 'echo $(hostname -s) $(hostname --ip-address)' | sort >own
         srun -w $(hostname) -n1 hostname | grep -x $(hostname)

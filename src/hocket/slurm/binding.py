@@ -6,6 +6,7 @@ import socket
 from collections.abc import Sequence
 from pathlib import Path
 
+from hocket.gate import job_servers
 from hocket.model import hostlist
 from hocket.model.errors import HocketError
 from hocket.slurm.options import Options, number
@@ -30,9 +31,20 @@ def hosts_in(text: str) -> list[str]:
 
 
 def nodes_in(text: str) -> list[str]:
-    """As `hosts_in`. `$(hostname)` stands for this node, though the job may know it by address."""
-    own = {socket.gethostname(): os.environ.get("SLURMD_NODENAME")}
-    return [own.get(host) or host for host in hosts_in(text)]
+    """As `hosts_in`. A host name stands for its node, though the job may know that by address."""
+    nodes = {*job_servers.listed("HOCKET_ADDRESSES")}
+    named = _names_of(nodes) | {socket.gethostname(): os.environ.get("SLURMD_NODENAME")}
+    return [host if host in nodes else named.get(host) or host for host in hosts_in(text)]
+
+
+def _names_of(addresses: set[str]) -> dict[str, str]:
+    """No name server is asked, since --exclude may list thousands of other hosts."""
+    try:
+        lines = Path("/etc/hosts").read_text("utf-8", "replace").splitlines()
+    except OSError:
+        return {}
+    rows = (line.partition("#")[0].split() for line in reversed(lines))
+    return {name: row[0] for row in rows for name in row[1:] if row[0] in addresses}
 
 
 def listed_hosts(options: Options) -> tuple[list[str], bool]:
