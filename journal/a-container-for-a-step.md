@@ -41,3 +41,16 @@ Everything runs under the job's account. A test mounts root's files, with `--con
 | Apptainer, unpacking | 0.65, 0.43, 0.37 | 2.2 | 1.3, 1.2 |
 
 Eight at once took 3.1 and 4.3 s. Podman unpacks a `.sqsh` file for each step that has no name, as Pyxis does.
+
+## An independent check
+
+- **Podman silently lost a named container's files.** A step with other mounts copied it while an earlier step still ran there, and no later
+  step saw what that one then wrote. Such a step now fails. Apptainer and `.sqsh` files share a folder, and need no such rule.
+- **A job whose step containers' files were removed failed as by its own fault.** It is now lost, as a job with an image is.
+- A variable named `ours` never reached the container, since the entering shell used that name.
+- **After an outage, a bulk cancellation called 63 cancelled jobs "not tried",** with the error that promises no change.
+- **In a lab, `srun -w` and `-x` knew only their own server's host name.** They now read `/etc/hosts`. Names in the node lists
+  would be better, but a lab's agents run outside its namespaces and could not look them up.
+
+These held under both runtimes: a terminal and a login node's step through a site's launcher, an agent's restart, a job without GPUs,
+a time limit, a signal during the start, and mounts with spaces, `*`, links or `:ro`.

@@ -83,6 +83,8 @@ def _container_options(options: Options) -> dict[str, Any]:
     if mounts := [_mount(it) for it in options.get("container-mounts", "").split(",") if it]:
         fields["mounts"] = ",".join(mounts)
     if workdir := options.get("container-workdir"):
+        if not workdir.startswith("/"):
+            raise cannot_honour(f"--container-workdir={workdir}", "give an absolute path")
         fields["workdir"] = workdir
     return fields
 

@@ -2,6 +2,7 @@
 # ruff: noqa: F811
 
 import os
+import shutil
 import subprocess
 import sysconfig
 import tarfile
@@ -21,6 +22,7 @@ from tests.agent.shared_server import ALICE
 from tests.agent.shim.ends import COPY, Script
 from tests.agent.shim.test_in_containers import LENT, PYTHON
 from tests.installed import APPTAINER
+from tests.waiting import eventually
 
 
 @pytest.fixture(autouse=True)
@@ -185,3 +187,22 @@ def test_a_step_in_a_container_has_as_many_flows_as_one_outside(server, schedule
         srun printenv NCCL_IB_QPS_PER_CONNECTION GLOO_SOCKET_IFNAME
         srun $IN sh -c 'echo $NCCL_IB_QPS_PER_CONNECTION; echo $GLOO_SOCKET_IFNAME'"""
     assert lines_of(server, scheduler, script, spread=Spread(2, 2, "lo")) == ["2", "lo,lo"] * 2
+
+
+def test_podman_does_not_copy_a_named_container_that_a_step_still_writes_in(server, scheduler):
+    script = """export ours=late; STEP="srun --overlap $IN --container-name=one"
+        $STEP sh -c ': >~/up; until [ -e ~/go ]; do sleep 0.05; done; echo $ours >/tmp/file' &
+        until [ -e up ]; do sleep 0.05; done
+        $STEP --container-mounts=./up:/up true 2>errors; echo $?; : >go; wait
+        $STEP --container-mounts=./up:/up cat /tmp/file /up"""
+    assert lines_of(server, scheduler, script) == ["125", "late"]
+    assert "a step still runs in one" in (server.home / "errors").read_text()
+
+
+def test_a_job_that_fails_once_its_steps_files_are_removed_is_lost(server, scheduler):
+    script = "until [ -e go ]; do sleep 0.05; done | srun $IN sh -c ': >~/up; read nothing'"
+    scheduler.desire(server.job("1", "", **batch_fields(server, script)))
+    eventually((server.home / "up").exists)
+    shutil.rmtree(server.containers / "1.1")
+    (server.home / "go").touch()
+    assert scheduler.exit_of("1").cause == "lost"

@@ -54,6 +54,10 @@ set -f; IFS='
 START = {
     # A name's files are carried over in an image, since no mount can be added to a container.
     "podman": r"""
+        is_entered() (  # by more than its paused shell
+            set +f; [ ! -e "$1.over" ] && its=$(readlink "/proc/$(cat "$1/shared/pid")/ns/mnt") &&
+                [ "$(readlink /proc/[0-9]*/ns/mnt | grep -cxF "$its")" -gt 1 ]
+        )
         images=$HOME/.local/share/containers/storage logins=$HOME/.config/containers/auth.json
         [ ! -d "$images" ] || set -- --storage-opt=.imagestore="$images" "$@"
         [ ! -f "$logins" ] || set -- --authfile="$logins" "$@"
@@ -72,6 +76,10 @@ START = {
         elif [ "$name" ]; then
             for earlier in $(tac "$files/earlier" 2>/dev/null); do
                 [ -s "$folder/$earlier/shared/pid" ] || continue
+                for _ in 1 2 3; do is_entered "$folder/$earlier" || break; sleep 1; done
+                if is_entered "$folder/$earlier"; then  # what it writes later would be lost
+                    echo "a step still runs in $name, so its options cannot change"; exit 1
+                fi
                 image=$("$program" $general commit --quiet --pause=false "step$earlier") || exit
                 break
             done

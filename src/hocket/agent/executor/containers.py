@@ -31,7 +31,8 @@ from hocket.model.errors import HocketError
 # The image's BASH_ENV follows the shim's prelude, as a job's own does.
 _LIBRARIES = f"{PREFIX}LD_LIBRARY_PATH"
 _INSIDE = f"""
-unset PATH LANG BASH_ENV $1; ours=$(export -p); . "$0/variables"; cd "$PWD"; eval "$ours"
+unset PATH LANG BASH_ENV $1; HOCKET_OURS=$(export -p)
+. "$0/variables"; cd "$PWD"; eval "$HOCKET_OURS"
 for HOCKET_NAME in $1; do
     eval "[ -z \\"\\${{$HOCKET_NAME+set}}\\" ]" || unset "{PREFIX}$HOCKET_NAME"
 done

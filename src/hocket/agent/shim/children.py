@@ -60,7 +60,8 @@ class Children:
             self.running[pid] = variables["RANK"]
 
     def has_lost_its_files(self) -> bool:
-        return bool(self._orders["container"]) and self._container.has_lost_its_files()
+        files = (self._container if self._orders["container"] else self._steps.containers).files
+        return bool(files and files.are_lost())
 
     def workers(self) -> set[int]:
         """The running processes that do the job's work: its own, and those of its own steps."""

@@ -47,18 +47,23 @@ def _is_unread(pipe: int) -> bool:
     return bool(poll.poll(0))
 
 
-class Container:
-    def __init__(self, orders: Orders, command: list[str]) -> None:
+class Files:
+    def __init__(self, orders: Orders) -> None:
         self._path, self._folder = orders["container_folder"], -1
         with suppress(OSError):  # it is kept open so that no later folder gets its number
             self._folder = os.open(self._path, os.O_PATH)
-        self._output = os.memfd_create("hocket-container")
-        self.pid = _keep({**orders, "command": command}, None, self._output)
 
-    def has_lost_its_files(self) -> bool:
+    def are_lost(self) -> bool:
         with suppress(OSError):
             return not os.path.samestat(os.fstat(self._folder), os.lstat(self._path))
         return True
+
+
+class Container:
+    def __init__(self, orders: Orders, command: list[str]) -> None:
+        self.files = Files(orders)
+        self._output = os.memfd_create("hocket-container")
+        self.pid = _keep({**orders, "command": command}, None, self._output)
 
     def last_words(self) -> str:
         """The runtime's last line, which says why it has ended."""
@@ -72,6 +77,7 @@ class StepContainers:
 
     def __init__(self, orders: Orders) -> None:
         self.keepers = frozenset[int]()  # their process ids
+        self.files: Files | None = None  # once there has been one
         self._orders, self._numbers = orders, itertools.count(1)
         self._latest: dict[str, tuple[int, Json]] = {}  # by name, the keeper and what was wished
         self._inputs: dict[int, int] = {}  # by keeper
@@ -102,6 +108,7 @@ class StepContainers:
             os.close(self._inputs.pop(keeper))
 
     def _start(self, commands: ContainerOrders, wish: Json) -> int:
+        self.files = self.files or Files(self._orders)
         variables = commands["environment"] | wish_variables(wish)
         theirs, ours = os.pipe()
         with os.fdopen(theirs), Path(os.devnull).open("w") as nowhere:
