@@ -88,18 +88,25 @@ size brought that to 0.25 ± 0.10. The old order gained 0.30 ± 0.16, with a bre
 On five weeks of mostly one-server jobs, with stops, jobs of 2 to 4 servers waited as little as half as long as under best-fit, and the small ones
 broke the guard on three. Doubling the weight of jobs within one server, as far as jobs can be stopped, left one, at 1.07, for no goodput.
 
+**Loans by claims still cost 0.39 ± 0.21 on `narrow`** (eight seeds, no short cuts). Servers come free there every few minutes, so a job that is passed over
+loses little. They now go by claims only if no server is expected to come free for 15 minutes. That restored `narrow` to 95.01, and timing's gain there
+from 0.6 to 0.8. The usual sites moved by -0.09 without stops and +0.06 with, and their breaches went from 4 and 4 to 3 and 1. The model got a little worse, at 2.22, 48, 9
+and 2.77, 41, 7. The held-out sites gained 0.3, and had 5 and 3 breaches before, of 1.72 and 1.38 at worst.
+
 ## Where it stands
 
 With levers, one seed and the short cuts. Nothing was tuned on the held-out sites, many of which lack work.
 
 | mean goodput, breaches, the worst | no stops | stops |
 | --- | --- | --- |
-| the 36 usual sites | 94.67, 4, 1.13 | 95.84, 4, 1.07 |
-| 36 held out | 82.38, 5, 1.72 | 84.33, 3, 1.38 |
+| the 36 usual sites | 94.58, 3, 1.06 | 95.90, 1, 1.07 |
+| 36 held out | 82.64, 7, 1.50 | 84.64, 2, 1.99 |
 
-- **It costs 0.15 point with stops** on `tallow-blind` and `tallow-mesh-flows`: 98.37 and 98.59, against 98.51 and 98.73, as means of three seeds.
-  Leaving out the price of a stopped job's wait, or the power of size, did not clearly win it back.
-- With stops, the worst lead on the usual sites was -0.1. That is against only four of Slurm's settings with levers on 20 of them, and best-fit on the rest.
+- With stops, `tallow-blind` and `tallow-mesh-flows` make 98.67 and 98.50, against the old queue's 98.51 and 98.73, as means of three seeds.
+- With stops, the worst lead on the usual sites was -0.4. That is against only four of Slurm's settings with levers on 20 of them, and best-fit on the rest.
+
+These were measured before the rule of 15 minutes:
+
 - `rails-itp` still breaks the guard, at 1.56 and 1.51. It has no time limits, so best-fit makes its largest jobs wait 80 to 120 hours, and those of 8 servers 16.
   Hocket has both wait about 40. A power of size that grew with the share of jobs without limits was level in the model, and was not kept.
 - `tapered-generated` is at 1.06 and 1.75, in the 99th percentile of jobs of 2 to 8 servers. We did not find out why.

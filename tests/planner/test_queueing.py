@@ -90,8 +90,12 @@ def test_it_leaves_none_to_a_lower_priority_or_a_much_later_job(priority, after_
     assert driver.tell(JobQueued(later), after_s=after_s) == []
 
 
-def test_held_servers_are_lent_to_the_strongest_claim() -> None:
-    driver = Driver(one_spine(1, 40))
+@pytest.mark.parametrize(
+    ("limit_s", "chosen"), [(200 * HOUR_S, "small"), (20.1 * HOUR_S, "larger")]
+)
+def test_held_servers_are_lent_by_claims_unless_more_come_free_soon(limit_s, chosen) -> None:
+    driver = Driver(one_spine(1, 41))
+    driver.adopt("other", (40,), None, limit_s)
     driver.adopt("old", range(30), None, limit_s=200 * HOUR_S)
     driver.tell(JobQueued(Request("first", 240)))
     driver.tell(
@@ -99,7 +103,7 @@ def test_held_servers_are_lent_to_the_strongest_claim() -> None:
         JobQueued(Request("larger", 72, 20 * HOUR_S)),
         after_s=20 * HOUR_S,
     )
-    assert set(driver.placements) == {"old", "small"}
+    assert set(driver.placements) == {"old", "other", chosen}
 
 
 def waiting_for_a_better_hole() -> Driver:
