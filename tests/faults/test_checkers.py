@@ -90,6 +90,7 @@ WATCHED = replace(SUBMIT, order=Order(3.0, servers=2, restarts=1, restart_if_hun
 STOPPABLE = replace(SUBMIT, order=Order(3.0, servers=2, stoppable=True))
 STOPS, SIGNALLED = Window("stops", 4.0, 9.0), Signalled("a", 4.6)
 SAVE = accept(4.5, stop=True, save=True)
+UNCONFIRMED: list[Line] = [STOPPABLE, shown_stop("unconfirmed")]
 MOVE, KILLED = Setting("drained", 0, 1, 4.1, 4.2), Fault("kill job", 4.4, 4.5, servers=(2,))
 AGAIN = replace(FIRST, process="c", attempt=2, at_s=6.0)
 UNSAVING = replace(SUBMIT, order=Order(3.0, servers=2, stoppable=True, save_fault="crash"))
@@ -149,6 +150,9 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("saves", "did not save", [SUBMIT], [STOPPABLE, SIGNALLED, shown_stop("saved")]),
     ("saves", "did not save", [SUBMIT], [STOPPABLE, shown_stop("saved")]),
     ("saves", "having failed", [SUBMIT], [STOPPABLE, *ALL_SAVED, shown_stop("failed")]),
+    ("saves", "as unconfirmed", [SUBMIT], [*UNCONFIRMED, replace(SAVE, at_s=5.2)]),
+    ("saves", "as unconfirmed", [SUBMIT], [*UNCONFIRMED, SAVE, SIGNALLED]),
+    ("saves", "as unconfirmed", [SUBMIT, EXIT], [*UNCONFIRMED, SAVE, replace(EXIT, code=1)]),
     ("saves", "by the planner", [SUBMIT], [UNSAVING, shown_stop("failed"), *STOPPED_AGAIN]),
     ("P13", "not stoppable", [], [SAVE]),
     ("P13", "said to have failed", [SUBMIT, END], [STOPPABLE, SAVE, FAILED]),
@@ -334,6 +338,7 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("P2", [*NEVER_RAN, *ORDERS], [AGAIN, OTHER_CUT_OFF, ON_STANDBY[0]]),
     ("P2", [], [RELEASE, RELEASED]),
     ("saves", [SUBMIT], [STOPPABLE, SIGNALLED, Saved("a", 4.9), shown_stop("saved")]),
+    ("saves", [SUBMIT], [*UNCONFIRMED, SAVE]),
     ("saves", [SUBMIT], [UNSAVING, SIGNALLED, shown_stop("failed")]),
     ("P2", [SUBMIT], [STOPPABLE, STOPS, SAVE, AGAIN]),
     ("P2", [SUBMIT], [STOPPABLE, STOPS, MOVE, KILLED, AGAIN]),

@@ -54,6 +54,7 @@ def saves_are_real(history: History) -> Iterator[str]:
             yield f"job {made.job}, attempt {attempt}, is shown as saved, and did not save"
         is_known = made.order and made.order.names_checkpoint
         left_well = has_saved or (made.order and made.order.save_fault)
+        left_well = left_well or _finished_as_it_was_stopped(history, gang)
         if stop.outcome == "unconfirmed" and (is_known or not left_well):
             yield f"job {made.job}, attempt {attempt}, is wrongly shown as unconfirmed"
         whole = made.order and len(gang) == made.order.servers * made.order.processes
@@ -64,6 +65,19 @@ def saves_are_real(history: History) -> Iterator[str]:
         is_late = signalled and all((each.signalled_s or 0.0) > spared_s for each in signalled)
         if is_late and "drained" not in stop.reason:
             yield f"job {made.job} was stopped by the planner after its recipe had failed to save"
+
+
+def _finished_as_it_was_stopped(history: History, gang: list[Process]) -> bool:
+    """A process that is already exiting cannot record its signal, and its shim cannot know that."""
+    if not all(each.signalled_s is None and each.exited and not each.exited.code for each in gang):
+        return False
+    return any(
+        launch.save and (launch.job, launch.attempt) == (each.started.job, each.started.attempt)
+        for each in gang
+        for verdict in history.verdicts_on[each.started.server]
+        if verdict.verdict == "accept" and verdict.at_s < each.last_sign_s
+        for launch in verdict.launches
+    )
 
 
 def _had_cause_to_die(history: History, process: Process) -> bool:
