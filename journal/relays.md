@@ -58,7 +58,7 @@ The second and the fourth rows are within the noise.
 In proportion, 100,000 servers would cost a replica 0.25 of a core, and 0.39 when busy. That is an estimate.
 
 The fault run's cluster with relays then played its ten schedules with no violation: 22 faults, 3,992 jobs and two power-offs.
-Its hostile user had ended at the start, for an unrelated bug. The schedules are by the relays' author, and have had no independent check.
+Its hostile user had ended at the start, for an unrelated bug.
 
 ## What went wrong
 
@@ -78,4 +78,59 @@ Its hostile user had ended at the start, for an unrelated bug. The schedules are
 
 On one machine the agents, relays and replicas take each other's cores and caches, and no packet crosses a network. With cores of its own, does a replica of 100,000 full servers use at most 0.3 of a core,
 and does no agent reconnect when the leader dies? And how much more does it use with the usual mix, which has 180,000 jobs in place of 11,000? By the costs above that adds about 0.2.
-`python -m bench.scale.relays_apart` answers both, on nine machines of 8 cores: one for the users, three replicas, two with six relays each, and three for the agents.
+
+## The answer
+
+**The target is met with jobs of 8 servers while none starts, and missed by a factor of two with the usual mix.** No agent reconnected in either.
+
+`python -m bench.scale.relays_apart --servers 100000` ran once with `--job-size 64`, and once with `--policy best-fit`, since the planner starts too few jobs a second to fill the mix soon.
+So no job of the mix was timed. There were 18 virtual machines: the users' had 2 cores, and those of three replicas, of six pairs of relays and eight of agents had 4.
+Their traffic went through tunnels that use their own cores, which is why they were many and small. Equal relays cost from 0.35 to 0.53 of a core, so the machines were uneven.
+The site was 90% full. The agents are real, with stand-in jobs that report loops, flows and use. The quiet time was lengthened from 30 to 120 s, or it could have missed the reports of use.
+Both runs are from before the changes to the agent that are described below.
+
+| | jobs of 8 servers | the usual mix |
+| --- | --- | --- |
+| running jobs; across racks; timed | 11,250; 11,172; 74 | 180,630; 7,336; 0 |
+| each replica's own process, cores | 0.24, 0.23, 0.25 | 0.56, 0.56, 0.65 |
+| its thread in the worst 10 s | 0.33 | 0.72 |
+| with 10 starts a second, for 29 s | 0.28, 0.27, 0.32 | 0.60, 0.62, 0.61 |
+| its thread while the site fills | up to 0.62 | up to 0.99 |
+| a replica with its planner and proxies, MiB | 1,490 | 2,325 |
+| the busiest relay, cores; MiB | 0.57; 323 | 0.56; 354 |
+| agents that reconnect when the leader is killed, or in the 150 s before | 0 | 0 |
+| until every agent has the new epoch, s | 2.1 | 1.8 |
+| a killed relay of 8,334 agents: reconnections; s | 8,342; 10.1 | 8,348; 10.3 |
+| unprovoked elections; jobs lost; violations | 0; 0; 0 | 0; 0; 0 |
+
+In the first run the proxies took a further 0.08 of a core, the store 0.05 to 0.07, and the leader's planner 0.26.
+
+- **The guess for the mix was wrong.** It adds 0.3 to 0.4, and not 0.2. Of 903 samples of a follower's thread, recording loops had 33%, digests 11%, `Looping.expire` 9%,
+  decoding 7% and the sweep of sessions 6%. No one of these would close the gap. Each replica still records every report of every one-server job. Sums by relay were not tried.
+- **Agents did reconnect while the site filled.** In the first run about 2,200 left a relay, and a few hundred servers were briefly silent. Those named in the log were all of one machine of agents,
+  which was 70 to 92% busy. In the second there were 18,300 departures from relays and 10,300 from replicas, mostly in the minute after 35,000 agents started at once.
+  That fits an overflow to second choices, from which they were sent back after 30 s. No such burst has been tried with all 100,000.
+
+## An independent check
+
+Mended:
+
+- **Lost relays could have had a sound server switched off.** An agent had one patience for all doors, and doubled it at each timeout. With both its relays and a replica lost,
+  as with one rack, it reached a sound replica after up to 18.8 s, or 22.3 if the lost one was paused. With the least `silent_s`, a power-off is allowed from 17 s.
+  Each relay now has its own patience, which gives 13.8 and 15.5 s. These are sums on a fake clock, with the longest waits; no lab switched a server off.
+  The price is that a second relay gets 1.75 s for a handshake in place of 3.5, so in a storm more agents may overflow to replicas. That was not measured.
+- **The fault schedules were not strict.** A planted relay that never lets its agents go passed `cut-off-relay` with no violation. Silent servers counted as having left the relay,
+  the limits forbid a power-off while a third of them are silent, and a new job ran on the rest. Now every server must be heard elsewhere within 20 s, with no second try, and the planted bug is caught.
+  `lost-home` now counts the agents that reconnect, which nothing did. The rule for a whole cluster allowed one stray agent, and now allows none. `relays-and-home` is new.
+  The eleven schedules then passed, with the hostile user: 26 faults, 4,283 jobs, two due power-offs and no violation. These changes have had no check by a third person.
+- The log blamed silences on "replica 1006". It now says `relay-6`.
+- A relay that runs on two machines, as after a move, takes its own connections over several times a second. Its servers were briefly silent, and their job ran on. The replicas now log the cause.
+- In the benchmark each replica's machine asked who led at the moment of the kill, so a slow one could have killed the next leader too.
+
+Sound through relays, on small labs: 38 existing tests of steps, `srun`, stops, restores, copied credentials and kept servers; a step's 750 lines of input and output, each once and in order,
+while a home was killed and relays were paused and killed; a job with agents at a relay and a replica, with its straggler and its use; a revoked relay, whose agent had moved in 5.9 s;
+and a site of the last release that was upgraded and given relays under a running job. A log of 23 MB took 6.3 s through a relay and 4.8 without, and as much from a step 8.7 and 8.1, once each at a load of 110.
+
+Six of the other fault schedules passed behind relays: `changed-credentials`, `changed-data-folder`, `stop-and-failover`, `full-store`, `rolling-restart` and `restore`.
+`live-fence` and `agent-restarts` never reached their situations, since they need an agent at a replica. `revoked-agent` failed P11, since its agent never returned to its relay:
+the schedule renews only the tap's credentials, and the agent's own were rightly refused.
