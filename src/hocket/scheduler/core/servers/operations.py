@@ -130,7 +130,8 @@ def may_be_switched_off(state: State, server: Server) -> bool:
 
 def set_link(state: State, command: commands.SetLink) -> Done:
     ledger, given = state.ledger, command.link
-    if (link := given if isinstance(given, int) else ledger.cluster.topology.named(given)) is None:
+    link = given if isinstance(given, int) else ledger.cluster.topology.named(given)
+    if link is None or link >= len(ledger.cluster.link_gbps):
         raise Refused("not_found", f"there is no link {given}")
     bad_links.forget(state, link)
     if command.gbps is None:
