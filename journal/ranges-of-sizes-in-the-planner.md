@@ -76,3 +76,15 @@ With a short queue a job also shrinks if it expects to end sooner for it. That i
 
 A baseline always uses what its cluster and its jobs offer, and the simulator takes a lever out of the workload unless the policy's name ends in `+flows` or
 `+ranges`. So `best-fit`, which the guard goes by, is the same run with the levers and without, and the stand-in planner of a real site shrinks jobs as Slurm does.
+
+## All levers together
+
+At b6a666e4, with the new queue but for its last change, seed 0 and no short cut beyond the usual stride of 8. The guard is judged against one run of best-fit at a stride of 32.
+
+| goodput, without stops and with | result | aim | sites over the guard |
+| --- | --- | --- | --- |
+| the 36 sites | 94.70, 95.96 | 95.0, 96.0 | 0, and 1 at 1.17 |
+| `tallow-blind` and the three `tallow-mesh` | 98.4, 98.9 | 98.6, 99.1 | none |
+
+The slowest 99th percentile of a decision was 42 ms. Of the 36 sites' loss, 1.8 points are the limit's own. The largest gaps to it are on six sites with heavy
+traffic behind thin links, where large jobs overload their own links.
