@@ -8,9 +8,11 @@ A restored store may have forgotten what a running replica remembers. So every r
 guarded on the time of the last restore, and fails if that has changed since the client's first.
 """
 
+import asyncio
 import logging
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any
 
 from msgspec import Struct, structs
@@ -18,7 +20,7 @@ from msgspec import Struct, structs
 from hocket.model.errors import HocketError
 from hocket.store.gateway import Gateway, NoAnswer, NotTaken, OutcomeUnknown, StoreFull
 from hocket.store.layout import MARK_KEY, RESTORED_KEY
-from hocket.store.timeouts import LONGEST_DEADLINE_S, SHORTEST_DEADLINE_S
+from hocket.store.timeouts import HEALTH_S, LONGEST_DEADLINE_S, SHORTEST_DEADLINE_S, TERM_POLL_S
 
 log = logging.getLogger(__name__)
 
@@ -84,6 +86,7 @@ class Store:
         self._gateway = gateway
         self._endpoints = list(endpoints)  # the one in use comes first
         self._deadline_s = deadline_s
+        self._term = 0  # of etcd's leader, as last heard
 
     async def transact(self, guards: Sequence[Guard], operations: Sequence[Operation]) -> TxnResult:
         """Carry out `operations` if every guard holds. It is never sent a second time."""
@@ -135,9 +138,7 @@ class Store:
         for endpoint in list(self._endpoints):
             began_s = time.monotonic()
             try:
-                answer = await self._gateway.call(
-                    endpoint, "kv/txn", request, _Transacted, self._deadline_s
-                )
+                answer = await self._ask(endpoint, request)
             except StoreFull:
                 raise
             except NotTaken as error:
@@ -151,6 +152,35 @@ class Store:
                     self._set_deadline(max(3 * (time.monotonic() - began_s), self._deadline_s / 2))
                 return answer, endpoint
         raise NotTaken("; ".join(not_taken))
+
+    async def _ask(self, endpoint: str, request: object) -> "_Transacted":
+        """An election ends the wait, since what went to a dead leader is never answered."""
+        try:
+            async with asyncio.timeout(None) as wait:
+                watching = asyncio.create_task(self._end_at_an_election(wait, endpoint))
+                try:
+                    answer = await self._gateway.call(
+                        endpoint, "kv/txn", request, _Transacted, self._deadline_s
+                    )
+                finally:
+                    watching.cancel()
+        except TimeoutError:
+            raise OutcomeUnknown(f"the store at {endpoint} has a new leader") from None
+        self._term = answer.header.raft_term
+        return answer
+
+    async def _end_at_an_election(self, wait: asyncio.Timeout, endpoint: str) -> None:
+        term = self._term
+        while term:
+            await asyncio.sleep(TERM_POLL_S)
+            with suppress(OutcomeUnknown):  # only a member that has a leader answers
+                now = await self._gateway.call(
+                    endpoint, "maintenance/status", {}, _Answer, HEALTH_S
+                )
+                if now.header.raft_term > term:
+                    self._term = now.header.raft_term
+                    wait.reschedule(0)
+                    return
 
     def _leave(self, endpoint: str, error: OutcomeUnknown) -> None:
         if endpoint == self._endpoints[0]:
@@ -188,6 +218,14 @@ class _Response(Struct):
     response_range: _Items | None = None
 
 
-class _Transacted(Struct):
+class _Header(Struct):
+    raft_term: int = 0
+
+
+class _Answer(Struct):
+    header: _Header
+
+
+class _Transacted(_Answer):
     responses: list[_Response]
     succeeded: bool = False
