@@ -43,6 +43,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [more-flows](more-flows.md) | Each start gets the number of flows that loses least, and its library is given a factor. |
 | [porters](porters.md) | TLS is ended in processes beside the replica. |
 | [relays](relays.md) | The log names the relay that holds an agent, so a lost replica costs no connection. |
+| [when-a-server-has-room](when-a-server-has-room.md) | The promise is worked out again only for servers that have changed. |
 | [warm-planners](warm-planners.md) | A follower's planner is kept as a briefing would leave it, and an added server is a fact. |
 | [simulating-the-replicas](simulating-the-replicas.md) | The production replicas and agents run on simulated time, and each seed replays. |
 | [pods-in-real-bytes](pods-in-real-bytes.md) | How a running site gets pods, and how probes number its cores. |

@@ -259,6 +259,31 @@ The second is of `bench/run scale --servers 12000 --parts placing --seed 481204`
 | `replica_mib`, and its planner's part | | 1,217, 405 | 1,209, 404 |
 | `violations` | 0 | 0 | 0 |
 
+## After relays, ranges of sizes, the calendar and reports of use
+
+**Acknowledgements are slower than in release 0.2, and miss their target.** The two ran alternately at 12,000 servers, on one fresh machine
+of 32 cores, with the seeds 481201 to 481203. Each run filled the site, timed the burst, queued 20,000 jobs and took 500 submissions a second.
+The steady starts and the flood were left out.
+
+| | target | release 0.2 (9f4f987) | just before 5e511719, with its change |
+| --- | --- | --- | --- |
+| waited, s | | 3.3, 1.1, 1.3 | 1.0, 1.0, 1.2 |
+| `burst_s` | 1.2 | **1.85**, **1.90**, **2.08** | **1.65**, **1.77**, **1.92** |
+| `ack_p50_ms` | | 15.0, 15.0, 16.2 | 21.1, 23.5, 24.9 |
+| `ack_p99_ms` | 50 | 32.8, 33.3, 35.1 | **57.4**, **70.3**, **78.7** |
+| `ack_max_ms` | | 47, 169, 57 | 92, 92, 131 |
+| `status_p99_ms` | | 28.8, 27.5, 29.5 | 48.9, 66.7, 78.2 |
+| the busiest replica meanwhile, cores | | 0.65, 0.56, 0.60 | 0.79, 0.82, 0.85 |
+| running jobs that got a new plan meanwhile | | 37, 1, 1 | 15, 57, 7 |
+| `timed_jobs` | | 247, 216, 223 | 298, 279, 245 |
+| `replica_mib` with 30,000 queued | | 757, 766, 765 | 864, 874, 871 |
+| `violations` | 0 | 0, 0, 0 | 0, 0, 0 |
+
+Two runs for a profile, at 12,000 and 3,000 servers, were given up on a shared machine with a load of 80 to 130.
+
+The part `placing` had begun to fail with "no job started in the new rack". The scheduler was not to blame. The benchmark's filter for
+the agents of one machine left out servers that were added later.
+
 ## The method
 
 At most a twelfth of the agents share a process. The jobs' stand-ins start at once, loop under the real gate rule with jitter, and meet no network. Users

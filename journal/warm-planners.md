@@ -51,6 +51,28 @@ Standing is always safe, but a follower whose own link was reset would depose a 
 who has hung up on them, and one stands when a majority say so of the leader. That costs one message's time. A leader that is
 paused, or whose machine loses power, closes nothing and is still replaced after 1.5 s.
 
+## When the store loses its leader too
+
+A member of etcd passes a write on to its leader, and never answers if that has died. etcd elects another in 0.7 to 1.4 s, but a replica
+waited out each call's deadline, so it tried again only after about 0.55, 1.2 and 2.1 s.
+
+| option | result |
+| --- | --- |
+| A shorter election timeout | Not tried. A busy machine would have more false elections. |
+| Send the request again every 0.1 s | Not built. It multiplies the writes of a store that is only slow. |
+| While a call has no answer, ask the member for its term every 0.1 s, and give up when that rises | **Chosen.** It writes nothing. The outcome is unknown, as after a deadline. |
+
+This is the time from killing etcd's leader until a write is confirmed, with three real members and no scheduler. Each version had
+three alternate runs of nine kills, at a load of 99 to 129 on 32 cores. No confirmed write was lost.
+
+| seconds | before | after |
+| --- | --- | --- |
+| each run's median | 1.41, 1.37, 1.38 | 1.21, 1.26, 1.18 |
+| its worst | 4.88, 2.35, 1.41 | 1.56, 1.37, 1.37 |
+
+**`placing_gap_s` has not been measured since.** Only 2 of the 27 old waits exceeded 2 s, so the store alone hardly explains four gaps of six
+above that. The rest may be the reports of 4,000 agents that reconnect, behind which a start waits in the leader's inbox.
+
 ## With real processes
 
 One run of `bench/run scale --servers 3000 --load 0.3 --parts placing --seed 5`, with 42,000 queued, on 32 cores with a load of about 60.
