@@ -279,7 +279,9 @@ The steady starts and the flood were left out.
 | `replica_mib` with 30,000 queued | | 757, 766, 765 | 864, 874, 871 |
 | `violations` | 0 | 0, 0, 0 | 0, 0, 0 |
 
-Two runs for a profile, at 12,000 and 3,000 servers, were given up on a shared machine with a load of 80 to 130.
+The cause is not known. The replica already used 0.74 to 0.79 of a core at 1f8e0710, on another machine. At 3,000 servers the leader's profile
+is flat, and the comparison of states, which is new, has about 4% of it. One of 0.2 was taken at a load of 100 against 36, so the two
+cannot be compared. Two more runs, one at 12,000 servers, were given up at a load of 80 to 130.
 
 The part `placing` had begun to fail with "no job started in the new rack". The scheduler was not to blame. The benchmark's filter for
 the agents of one machine left out servers that were added later.
