@@ -48,4 +48,5 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [simulating-the-replicas](simulating-the-replicas.md) | The production replicas and agents run on simulated time, and each seed replays. |
 | [pods-in-real-bytes](pods-in-real-bytes.md) | How a running site gets pods, and how probes number its cores. |
 | [checking-failures-from-outside](checking-failures-from-outside.md) | An independent check of kept servers, rack fences and the history, with every run. |
+| [checking-ranges-and-relays](checking-ranges-and-relays.md) | An independent check of ranges, CPU jobs, the calendar and relays, with every run. |
 | [the-calendar](the-calendar.md) | A job starts on reserved servers only if it can be gone in time, and nothing that runs is killed for them. |
