@@ -111,3 +111,5 @@ A campaign outside the fault run had played `history-from-backup` on a shared si
 | The calendar's stream: a server that returns or is added | Confirmed, but loose. It forgets the pool's promise even if the same job stays first. Keeping that for added servers passed seeds 4700 to 4752, in a trial that was not kept. |
 | The calendar's stream: a recipe that failed to save | Confirmed, as the manual says so. It takes the product's word for the failure. |
 | The simulation's P14 after an extension, and sure room for ranges | Confirmed by reading. An extension may put off, once, only a promise that it could outlast. |
+
+A second reader agreed with this check's own changes to the checkers of saves and of CPU jobs, and to the worst queue's time to fill.
