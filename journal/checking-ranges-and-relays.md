@@ -113,3 +113,10 @@ A campaign outside the fault run had played `history-from-backup` on a shared si
 | The simulation's P14 after an extension, and sure room for ranges | Confirmed by reading. An extension may put off, once, only a promise that it could outlast. |
 
 A second reader agreed with this check's own changes to the checkers of saves and of CPU jobs, and to the worst queue's time to fill.
+
+## At 1f39e980
+
+- The unchanged outside check, seed 31907, 4.5 minutes: 116 faults, 14 episodes and 1 violation. Its rule for P13 takes a declined stop for a stop. That job failed later, when its shim was killed.
+- The extended check, seed 31911, with 5 replicas and lost writes, was cut off by our own time limit during its last reads, and was not judged.
+- `bench/run use` named both sleeping jobs after 188 s, and no other.
+- The whole suite passed in 708 s, and at cd774ab9 in 753 s. At 189d16aa, before the independent checks, 29 tests had failed.
