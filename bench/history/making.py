@@ -69,7 +69,7 @@ def make(file: Path, year: Year) -> Counter[str]:
         made = pool.map(_make_part, parts, firsts, [year] * len(parts))
         for number, (part, more) in enumerate(zip(parts, made, strict=True)):
             sql.execute("ATTACH ? AS part", [str(part)])
-            for table in "records", "jobs", "readings":
+            for table in "records", "jobs", "summaries", "readings":
                 sql.execute(f"INSERT INTO {table} SELECT * FROM part.{table}")
             sql.execute("DETACH part")
             part.unlink()

@@ -5,6 +5,7 @@ import sqlite3
 from contextlib import closing, suppress
 from random import Random
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 from msgspec import json
@@ -16,9 +17,9 @@ from hocket.model.batch import LOST_SCRIPT, Batch
 from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler.core.jobs import history
 from hocket.scheduler.core.state.commands import Cancel
-from hocket.scheduler.core.state.history_marks import Link
-from hocket.scheduler.history import backup_file, copying, disk, keeper, records
-from hocket.scheduler.history.database import Database, sealed_scripts
+from hocket.scheduler.core.state.history_marks import Link, Reading
+from hocket.scheduler.history import backup_file, copying, disk, keeper, records, summaries
+from hocket.scheduler.history.database import CHECKED_A_STEP, Database, sealed_scripts
 from hocket.scheduler.history.queries import Queries
 from hocket.scheduler.history.records import Span
 from tests.scheduler.core.driver import Driver
@@ -95,6 +96,58 @@ def test_reading_back_finds_a_row_that_has_changed(tmp_path, name):
         assert asyncio.run(mend(folder)) == [("ok",)]
     with closing(Database.open(file, "ro")) as database:
         assert len(Queries(database, span).jobs(api.JobQuery(user="alice"), [], [])) == 3
+
+
+def test_reading_back_skips_no_job_among_many_readings(tmp_path):
+    file, span, (job,) = written(tmp_path, 1)
+    link, made = span.head, []
+    for number in range(2, 4 * CHECKED_A_STEP + 1):
+        content = replace(job, id=str(number)) if number % 2 else Reading(number, number, {})
+        made.append(records.after(link, content))
+        link = made[-1].envelope.link
+    with closing(Database.open(file, "rwc")) as database, database.transaction():
+        database.put(made, {})
+        steps = range(0, link.serial + 1, CHECKED_A_STEP)
+        assert list(map(database.check, steps)) == [*steps[1:], 0]
+
+
+def listed(database, span):
+    return Queries(database, span).jobs(api.JobQuery(user="alice"), [], [])[::-1]
+
+
+@pytest.mark.parametrize(
+    "harm",
+    [
+        "DELETE FROM summaries",
+        "UPDATE summaries SET summary = 7",
+        "UPDATE summaries SET summary = substr(summary, 1, 30)",
+        "UPDATE summaries SET summary = (SELECT summary FROM summaries WHERE serial = 1)",
+    ],
+)
+def test_the_record_stands_in_for_a_bad_summary_until_that_is_mended(tmp_path, harm):
+    file, span, jobs = written(tmp_path, 3)
+    sound = list(map(summaries.bare, jobs))
+    with closing(Database.open(file, "rwc")) as database:
+        with patch.object(database, "put") as put:
+            database.check(0)
+        assert listed(database, span) == sound and not put.called
+        database.sql.execute(f"{harm} WHERE serial = 2")
+        assert listed(database, span) == [sound[0], Queries(database, span).job("2"), sound[2]]
+        database.check(0)
+        assert listed(database, span) == sound
+
+
+def test_a_summary_is_replaced_with_its_record_and_expires_with_it(tmp_path):
+    file, _, (job,) = written(tmp_path, 1)
+    other = records.after(Link(), replace(job, state="failed"))
+    with closing(Database.open(file, "rwc")) as database:
+        database.put([records.after(Link(), replace(job, user="bob"))], {})
+        database.put([other], {})
+        assert [one.state for one in listed(database, Span(other.envelope.link, 0, {}))] == [
+            "failed"
+        ]
+        database.expire(1)
+        assert not database.sql.execute("SELECT * FROM summaries").fetchall()
 
 
 def test_a_damaged_script_costs_only_its_text(tmp_path):

@@ -8,13 +8,13 @@ from msgspec.structs import replace
 
 from hocket.model import api, hostlist, routes
 from hocket.model.arrays import element_id, id_order, parse_array, split_id
-from hocket.model.use import JobTotals
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.shares import Item, in_slices
 from hocket.scheduler.core.state import calendar, elements
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import PLACED, Job
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.history import summaries
 from hocket.scheduler.history.database import searched_text
 from hocket.scheduler.history.keeper import Keeper
 from hocket.scheduler.history.queries import Queries
@@ -82,7 +82,10 @@ async def _stored(history: Keeper, query: api.JobQuery) -> list[api.JobSummary]:
 
     def listed(queries: Queries) -> list[api.JobSummary]:
         """In another thread. A finished job's summary only looks up its pool and its servers."""
-        return [summary(state, job, query.nodes) for job in queries.jobs(query, pools, arrays)]
+        return [
+            summary(state, job, query.nodes) if isinstance(job, Job) else _in_its_pool(state, job)
+            for job in queries.jobs(query, pools, arrays)
+        ]
 
     try:
         async with asyncio.timeout(HISTORY_SEARCH_S):
@@ -236,36 +239,21 @@ def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
     whole = state.jobs.get(split_id(job.id)[0], job) if job.state == "held" else job  # its array
     is_open = job.state in api.PENDING and not job.keeps_until_s
     sizes = job.sizes(state.ledger.cluster) if is_open else ()
-    return api.JobSummary(
-        job=job.id,
-        key=job.key,
-        name=job.spec.name,
-        user=job.user,
-        tenant=job.spec.tenant,
-        pool=pool.name,
-        accelerators=job.accelerators,
-        priority=job.spec.priority,
+    return replace(
+        _in_its_pool(state, summaries.bare(job)),
         state=shown,
-        reason=job.reason,
-        cancelled=job.cancelled,
-        attempt=job.attempt,
-        exit_code=job.exit_code,
-        timed=job.plan.turns is not None,
-        submitted_s=job.submitted_s,
         started_s=started_s,
-        finished_s=job.finished_s,
-        hung_since_s=job.latest.last_loop_s if job.is_hung else None,
         array=counts,
-        servers=pool.servers_for(job.accelerators) if job.accelerators else job.spec.servers,
-        cpu_cores=job.cores,
         fewest_servers=pool.servers_for(sizes[-1]) if len(sizes) > 1 else 0,
-        time_limit_s=job.time_left_s,
         first_s=first_s and state.ledger.date_of(first_s),
         holds=job.holds or whole.holds,
         awaited=len(whole.awaits),
-        reservation=job.spec.reservation,
         awaits_reservation=entry.name if (entry := calendar.awaited(state, job)) else None,
         nodes=hostlist.compress(names) if names else "",
-        used=JobTotals.of(job.latest.consumed) if job.latest.consumed else None,
-        accelerator_s=job.latest.charged_s,
     )
+
+
+def _in_its_pool(state: State, bare: api.JobSummary) -> api.JobSummary:
+    pool = state.ledger.cluster.pool(bare.pool or None)
+    servers = pool.servers_for(bare.accelerators) if bare.accelerators else bare.servers
+    return replace(bare, pool=pool.name, servers=servers)

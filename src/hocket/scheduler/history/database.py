@@ -25,14 +25,14 @@ from hocket.model.api import FINISHED, JobState
 from hocket.model.arrays import split_id
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.history import records
+from hocket.scheduler.history import records, summaries
 from hocket.scheduler.history.records import DamagedFile, DamagedRecord, Record, Span
 from hocket.scheduler.replication.peers import Page, Wanted
 
 SEARCHED_CHARACTERS = 4096  # of a job's name and command
 BLOCK_JOBS = 1024
 PART_RECORDS = 100_000  # a user's share is counted, and expires, in parts
-LISTED_BYTES = 300  # that a job takes in `jobs` and its indexes, beside its texts
+LISTED_BYTES = 480  # that a job takes in `summaries`, `jobs` and its indexes, beside its texts
 PAGE_BYTES = 500_000
 EXPIRED_A_STEP = 2_000
 CHECKED_A_STEP = 300  # one a second reads 20 million in a day
@@ -52,6 +52,9 @@ _SCHEMA = """
     CREATE INDEX IF NOT EXISTS readings_by_date ON readings (at_s);
     CREATE TABLE IF NOT EXISTS blocks (block INTEGER PRIMARY KEY, submitted_s, finished_s);
     CREATE TABLE IF NOT EXISTS shares (user, part, last, bytes, PRIMARY KEY (user, part));
+    CREATE TABLE IF NOT EXISTS summaries (
+        user, serial INTEGER, summary, PRIMARY KEY (user, serial)
+    ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS jobs (
         serial INTEGER PRIMARY KEY, number, element, user, key, name, tenant, pool, states,
         submitted_s, finished_s, text
@@ -82,6 +85,10 @@ _NOTE_BREAKS = """
     INSERT INTO breaks SELECT own.serial FROM records AS own
     LEFT JOIN records AS before ON before.serial = own.serial - 1
     WHERE own.serial BETWEEN ? AND ? AND before.chain IS NOT own.previous
+"""
+_DROP_SUMMARIES = """
+    DELETE FROM summaries
+    WHERE (user, serial) IN (SELECT user, serial FROM jobs WHERE serial BETWEEN ? AND ?)
 """
 _INDEXED = {  # by index: which rows it has, and its columns
     "by_number": ("TRUE", "number, element"),
@@ -233,8 +240,11 @@ class Database:
         """They are in order, and replace any that have their serials."""
         if not some:
             return
-        self._charge(some, scripts)
-        rows, jobs, readings = [], [], []
+        query = "SELECT serial FROM records WHERE serial BETWEEN ? AND ?"
+        ends = some[0].envelope.link.serial, some[-1].envelope.link.serial
+        here = {serial for (serial,) in self.sql.execute(query, ends)}
+        self._charge([one for one in some if one.envelope.link.serial not in here], scripts)
+        rows, jobs, shown, readings = [], [], [], []
         last_uses, blocks = {}, dict[int, tuple[float, float]]()
         for envelope, sealed, content in some:
             serial = envelope.link.serial
@@ -242,6 +252,7 @@ class Database:
             last_uses[envelope.script] = serial
             if isinstance(content, Job):
                 jobs.append(listing(serial, content))
+                shown.append((content.user, serial, summaries.sealed(serial, content)))
                 dates = content.submitted_s, content.finished_s or 0.0
                 block = int(split_id(content.id)[0]) // BLOCK_JOBS
                 first_s, last_s = blocks.get(block, dates)
@@ -249,10 +260,12 @@ class Database:
             else:
                 readings.append((serial, content.at_s))
         many = self.sql.executemany
+        many(_DROP_SUMMARIES, [(row[0], row[0]) for row in rows if row[0] in here])
         many("DELETE FROM jobs WHERE serial = ?", [row[:1] for row in readings])
         many("DELETE FROM readings WHERE serial = ?", [row[:1] for row in jobs])
         many("REPLACE INTO records VALUES (?, ?, ?, ?)", rows)
         many(f"REPLACE INTO jobs VALUES (?{', ?' * 11})", jobs)
+        many("REPLACE INTO summaries VALUES (?, ?, ?)", shown)
         many("REPLACE INTO readings VALUES (?, ?)", readings)
         many(_NOTE_BLOCK, [(block, *dates) for block, dates in blocks.items()])
         last_uses.pop("", None)
@@ -260,13 +273,11 @@ class Database:
         self._note_breaks(rows[0][0], rows[-1][0] + 1)
 
     def _charge(self, some: Sequence[Record], scripts: Mapping[str, bytes]) -> None:
-        """Adds what is not here yet to its user's share."""
-        query = "SELECT serial FROM records WHERE serial BETWEEN ? AND ?"
-        ends = some[0].envelope.link.serial, some[-1].envelope.link.serial
-        here = {serial for (serial,) in self.sql.execute(query, ends)}
+        """Adds new records to their users' shares."""
         unpaid = {name: len(sealed) for name, sealed in scripts.items() if not self.script(name)}
         for envelope, sealed, job in some:
-            if isinstance(job, Job) and (serial := envelope.link.serial) not in here:
+            if isinstance(job, Job):
+                serial = envelope.link.serial
                 size_bytes = LISTED_BYTES + len(sealed) + 2 * len(searched_text(job).encode())
                 size_bytes += unpaid.pop(envelope.script, 0)
                 self.sql.execute(
@@ -288,6 +299,7 @@ class Database:
         self._discard(serial, serial)
 
     def _discard(self, first: int, last: int) -> None:
+        self.sql.execute(_DROP_SUMMARIES, [first, last])
         for table in "records", "jobs", "readings":
             self.sql.execute(f"DELETE FROM {table} WHERE serial BETWEEN ? AND ?", [first, last])
         self._note_breaks(first, last + 1)
@@ -304,10 +316,11 @@ class Database:
 
     def check(self, after: int) -> int:
         """Reads a few records back, and mends their rows. Returns the last serial, or 0."""
-        query = "SELECT previous, chain, sealed, jobs.*, serial FROM records LEFT JOIN jobs"
-        query += " USING (serial) WHERE serial > ? ORDER BY serial LIMIT ?"
+        query = "SELECT previous, chain, sealed, summary, jobs.*, serial FROM records"
+        query += " LEFT JOIN jobs USING (serial) LEFT JOIN summaries USING (user, serial)"
+        query += " WHERE serial > ? ORDER BY records.serial LIMIT ?"  # a reading has no `jobs` row
         serial, found = 0, self.sql.execute(query, [after, CHECKED_A_STEP]).fetchall()
-        for previous, chain, sealed, *listed, serial in found:
+        for previous, chain, sealed, summary, *listed, serial in found:
             if sealed != self.sealed(serial):  # its row is out of order, so it cannot be deleted
                 raise DamagedFile
             envelope = records.envelope_of(sealed, serial)
@@ -317,6 +330,7 @@ class Database:
             is_whole = (envelope.previous.chain, envelope.link.chain) == (previous, chain)
             if envelope.is_job and isinstance(job := envelope.content(), Job):
                 is_whole &= listing(serial, job) == tuple(listed)
+                is_whole &= summaries.opened(serial, summary) == summaries.to_keep(job)
             if not is_whole:
                 self.put([Record(envelope, sealed, envelope.content())], {})
         self._note_breaks(after + 1, serial)

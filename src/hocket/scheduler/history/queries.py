@@ -8,12 +8,12 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from hocket.model.api import STATES_NAMED, JobQuery
+from hocket.model.api import STATES_NAMED, JobQuery, JobSummary
 from hocket.model.arrays import id_order, split_id
 from hocket.scheduler.core.state import elements, scripts
 from hocket.scheduler.core.state.history_marks import Reading
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.history import records
+from hocket.scheduler.history import records, summaries
 from hocket.scheduler.history.database import BLOCK_JOBS, Database, state_bits
 from hocket.scheduler.history.records import DamagedFile, DamagedRecord, Span
 
@@ -63,20 +63,33 @@ class Queries:
     def made_by(self, user: str, key: str) -> Job | None:
         return self._only("by_key", "element < 0 AND key = ? AND user = ?", [key, user])
 
-    def jobs(self, query: JobQuery, pools: Sequence[str], arrays: Collection[str]) -> list[Job]:
-        """The newest that match, and one more than the limit. They lack their scripts.
+    def jobs(
+        self, query: JobQuery, pools: Sequence[str], arrays: Collection[str]
+    ) -> list[Job | JobSummary]:
+        """The newest that match, and one more than the limit: bare summaries, or else records.
 
         `pools` are the ways to name the query's pool. `arrays` are those in the state that have the
         query's name, whose elements are not listed apart.
         """
         serials = list(islice(self._serials(query, pools, arrays), query.limit + 1))
+        kept = self._summaries(query.user, serials) if query.user and not query.nodes else {}
         select = "SELECT serial, sealed FROM records"
         select += " WHERE serial IN (SELECT value FROM json_each(?))"
-        sealed = dict(self._sql.execute(select, [json.dumps(serials)]))  # in the order of the disk
-        found = [_job_in(records.envelope_of(sealed.get(serial), serial)) for serial in serials]
+        others = json.dumps([serial for serial in serials if not kept.get(serial)])
+        sealed = dict(self._sql.execute(select, [others]))  # in the order of the disk
+        found = [
+            kept.get(serial) or _job_in(records.envelope_of(sealed.get(serial), serial))
+            for serial in serials
+        ]
         if query.user and any(job.user != query.user for job in found):
             raise DamagedFile
         return found
+
+    def _summaries(self, user: str, serials: Sequence[int]) -> dict[int, JobSummary | None]:
+        select = "SELECT serial, summary FROM summaries"
+        select += " WHERE user = ? AND serial IN (SELECT value FROM json_each(?))"
+        stored = dict(self._sql.execute(select, [user, json.dumps(serials)]))
+        return {serial: summaries.opened(serial, stored.get(serial)) for serial in serials}
 
     def readings_around(self, at_s: float) -> list[Reading]:
         """The last up to this date and the first after it, of those that exist."""
@@ -115,8 +128,9 @@ class Queries:
             first = int(query.array)
             befores.append((first + 1, -1))
         elif query.since_s is not None or query.until_s is not None:
-            where = "finished_s >= coalesce(?, -9e999) AND submitted_s < coalesce(?, 9e999)"
-            select = f"SELECT min(block), max(block) FROM blocks WHERE {where}"
+            where = "finished_s >= coalesce(?1, -9e999) AND submitted_s < coalesce(?2, 9e999)"
+            block = f"SELECT block FROM blocks WHERE {where} ORDER BY block"
+            select = f"SELECT ({block} LIMIT 1), ({block} DESC LIMIT 1)"
             low, high = self._sql.execute(select, [query.since_s, query.until_s]).fetchone()
             first = BLOCK_JOBS * (low or 0)
             befores.append((0 if high is None else BLOCK_JOBS * (high + 1), -1))

@@ -1,0 +1,80 @@
+"""What a list shows of a finished job, kept again beside the same user's other jobs.
+
+A user's records lie all over the file, and each must be inflated and decoded whole. A summary holds
+nothing of its own: if it is lacking or damaged, or has other fields, the record is read.
+"""
+
+import zlib
+from types import GenericAlias
+from typing import Any
+
+from msgspec import msgpack
+from msgspec.structs import astuple, fields
+
+from hocket.model.api import JobSummary
+from hocket.model.use import JobTotals
+from hocket.scheduler.core.state.job import Job
+
+_FIELDS = fields(JobSummary)
+_LAYOUT = zlib.crc32(" ".join(each.name for each in (*_FIELDS, *fields(JobTotals))).encode())
+_VALUES: "msgpack.Decoder[Any]"
+_VALUES = msgpack.Decoder(GenericAlias(tuple, tuple(each.type for each in _FIELDS)))
+_CHECKSUM_BYTES = 4
+
+
+def bare(job: Job) -> JobSummary:
+    """What the job's own record says. Its pool and servers are only as its spec has them."""
+    spec, latest = job.spec, job.latest
+    return JobSummary(
+        job=job.id,
+        key=job.key,
+        name=spec.name,
+        user=job.user,
+        tenant=spec.tenant,
+        pool=spec.pool or "",
+        accelerators=job.accelerators,
+        priority=spec.priority,
+        state=job.state,
+        reason=job.reason,
+        cancelled=job.cancelled,
+        attempt=job.attempt,
+        exit_code=job.exit_code,
+        timed=job.plan.turns is not None,
+        submitted_s=job.submitted_s,
+        started_s=latest.placed_s if latest.number else None,
+        finished_s=job.finished_s,
+        hung_since_s=latest.last_loop_s if job.is_hung else None,
+        array=None,
+        servers=spec.servers,
+        cpu_cores=job.cores,
+        time_limit_s=job.time_left_s,
+        holds=job.holds,
+        awaited=len(job.awaits),
+        reservation=spec.reservation,
+        used=JobTotals.of(latest.consumed) if latest.consumed else None,
+        accelerator_s=latest.charged_s,
+    )
+
+
+def to_keep(job: Job) -> JobSummary | None:
+    """None for an array, whose elements are counted with the state at hand."""
+    return None if job.array else bare(job)
+
+
+def sealed(serial: int, job: Job) -> bytes:
+    if (summary := to_keep(job)) is None:
+        return b""
+    body = msgpack.encode(astuple(summary))
+    return _checksum(serial, body) + body
+
+
+def opened(serial: int, stored: object) -> JobSummary | None:
+    """None unless it is sound, and of this record."""
+    if not isinstance(stored, bytes):
+        return None
+    checksum, body = stored[:_CHECKSUM_BYTES], stored[_CHECKSUM_BYTES:]
+    return JobSummary(*_VALUES.decode(body)) if checksum == _checksum(serial, body) else None
+
+
+def _checksum(serial: int, body: bytes) -> bytes:
+    return zlib.crc32(body, _LAYOUT ^ serial).to_bytes(_CHECKSUM_BYTES)
