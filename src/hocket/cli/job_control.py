@@ -88,9 +88,16 @@ def hold(jobs: JobIds, site: SiteFolder = None, as_json: AsJson = False) -> None
     _for_each(jobs, Client.hold, site, as_json)
 
 
-def release(jobs: JobIds, site: SiteFolder = None, as_json: AsJson = False) -> None:
+def release(
+    jobs: JobIds,
+    accelerators: Annotated[
+        int | None, Option(min=1, help="The size that it had of its range, if a restore forgot it.")
+    ] = None,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
     """End a hold. Only an operator can end an operator's hold, or that of a restore."""
-    _for_each(jobs, Client.release, site, as_json)
+    _for_each(jobs, partial(Client.release, accelerators=accelerators), site, as_json)
 
 
 def update(

@@ -26,6 +26,12 @@ class Cancelled(Struct, frozen=True):
     jobs: dict[str, JobSummary]
 
 
+class JobRelease(Input, frozen=True):
+    """A job whose size a restore has forgotten needs `accelerators`, and no other takes it."""
+
+    accelerators: Annotated[int, Meta(ge=1, le=10**9)] | None = None
+
+
 class JobUpdate(Input, frozen=True):
     """A change to a job that is queued or held. What is left out stays as it is."""
 

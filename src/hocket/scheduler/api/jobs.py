@@ -9,7 +9,7 @@ from hocket.model import api, routes
 from hocket.model.arrays import split_id
 from hocket.model.batch import LOST_SCRIPT
 from hocket.model.flows import describe_outflows
-from hocket.model.job_control import Cancellation, Cancellations, Cancelled, JobUpdate
+from hocket.model.job_control import Cancellation, Cancellations, Cancelled, JobRelease, JobUpdate
 from hocket.model.messages import LogChunk, ReadLog
 from hocket.model.planning import Running, Waiting
 from hocket.model.spec import JobSpec
@@ -121,12 +121,12 @@ async def hold(call: Call[api.Input]) -> api.Done:
 
 
 @handlers.of(routes.RELEASE)
-async def release(call: Call[api.Input]) -> api.Done:
+async def release(call: Call[JobRelease]) -> api.Done:
     job = await call.job()
     if call.is_operator:
         check_agents_have_called(call.replica)
     by_user, issued_ms = not call.is_operator, call.credential.issued_ms
-    command = commands.Release(job.id, call.caller.name, by_user, issued_ms)
+    command = commands.Release(job.id, call.caller.name, by_user, issued_ms, call.input.accelerators)
     return await call.change_job(job, command)
 
 

@@ -11,7 +11,7 @@ from hocket.model import words
 from hocket.model.api import PENDING, STATES_NAMED, Done, Hold, JobState
 from hocket.model.messages import RELEASED_ATTEMPTS
 from hocket.scheduler.core.attempts import holds, lifecycle
-from hocket.scheduler.core.jobs import arrays, dependencies, forgotten_keys, pacing
+from hocket.scheduler.core.jobs import arrays, dependencies, forgotten_keys, forgotten_sizes, pacing
 from hocket.scheduler.core.state import commands, credentials, elements
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
@@ -85,11 +85,13 @@ def release(state: State, command: commands.Release) -> Done:
         raise Refused("unauthenticated", "these credentials have been revoked")
     job = elements.shown(state, command.job)
     if not command.by_user and job.array and (restored := _held_by_restore(state, job)):
-        return _release_restored(state, restored, command.by)
+        return _release_restored(state, restored, command)
     if not command.by_user and "restore" in job.holds:
-        if objection := _objection(state, job):
+        if objection := _objection(state, job, command.accelerators):
             raise Refused("conflict", objection)
-        _end_restore_hold(state, job, command.by)
+        _end_restore_hold(state, job, command)
+    elif command.accelerators and "restore" not in job.holds:
+        raise Refused("conflict", f"job {job.id} {forgotten_sizes.NOT_FORGOTTEN}")
     else:
         _end_holds(state, job, command)
     job = elements.shown(state, job.id)
@@ -122,19 +124,20 @@ def _held_by_restore(state: State, array: Job) -> list[Job]:
     return [element for element in held if "restore" in element.holds]
 
 
-def _release_restored(state: State, held: list[Job], by: str) -> Done:
-    objections = {job.id: found for job in held if (found := _objection(state, job))}
+def _release_restored(state: State, held: list[Job], command: commands.Release) -> Done:
+    size = command.accelerators
+    objections = {job.id: found for job in held if (found := _objection(state, job, size))}
     first = next(iter(objections.values()), None)
     if len(objections) == len(held):
         raise Refused("conflict", str(first))
     for job in held:
         if job.id not in objections:
-            _end_restore_hold(state, job, by)
+            _end_restore_hold(state, job, command)
     released = f"Released {words.count(len(held) - len(objections), 'element')}"
     return Done(f"{released}, but not {len(objections):,}: {first}." if first else f"{released}.")
 
 
-def _objection(state: State, job: Job) -> str | None:
+def _objection(state: State, job: Job, accelerators: int | None) -> str | None:
     """Why a job that a restore holds may not run again."""
     advice = "cancel it, and submit it anew if it should run again"
     if job.released_to is not None:
@@ -145,14 +148,17 @@ def _objection(state: State, job: Job) -> str | None:
     doubt = state.why_it_may_run(job.id)
     if job.may_repeat and not doubt and (other := forgotten_keys.why_one_may_run(state)):
         doubt = f"{other}, and may have the same key"
-    return doubt and f"job {job.id} cannot be released yet, because {doubt}"
+    if doubt:
+        return f"job {job.id} cannot be released yet, because {doubt}"
+    return forgotten_sizes.objection(state, job, accelerators)
 
 
-def _end_restore_hold(state: State, job: Job, by: str) -> None:
+def _end_restore_hold(state: State, job: Job, command: commands.Release) -> None:
+    job = forgotten_sizes.with_size(job, command.accelerators)
     beyond_any_that_ran = max(job.attempt, RELEASED_ATTEMPTS, 1000 * state.ledger.restored_s)
     job = replace(job, restored=False, attempt=beyond_any_that_ran, restarts_used=job.spec.restarts)
     job = replace(job, may_repeat=False, holds=tuple(why for why in job.holds if why != "restore"))
     if job.unmet:
         dependencies.give_up(state, job, job.unmet)
     else:
-        holds.reconsider(state, job, f"was released by {by}")
+        holds.reconsider(state, job, f"was released by {command.by}")

@@ -157,6 +157,7 @@ class Release(_Command, frozen=True):
     by: str
     by_user: bool = False  # and not by an operator
     issued_ms: int | None = None  # as in `Submit`
+    accelerators: int | None = None  # the job's size, if a restore forgot it
 
 
 class Update(_Command, frozen=True):

@@ -127,12 +127,15 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     def keeps_its_size(self) -> bool:
         """Whether an attempt may have saved something that holds only at its size."""
         never_ran = self.latest.withdrawn + (self.stop_cause == "withdrawal")
-        return self.latest.number > never_ran and not self.spec.resizable
+        may_have_run = self.latest.number > never_ran or self.attempt >= RELEASED_ATTEMPTS
+        return may_have_run and not self.spec.resizable
 
     def sizes(self, cluster: Cluster) -> range:
         """The accelerators that its next attempt may reserve, the most first."""
-        if self.keeps_its_size:
-            return size_range.only(self.accelerators)
+        return size_range.only(self.accelerators) if self.keeps_its_size else self.asked(cluster)
+
+    def asked(self, cluster: Cluster) -> range:
+        """Likewise for a first attempt."""
         if size_range.has_range(spec := self.spec):
             with suppress(ValueError):  # servers have changed in size
                 return size_range.sizes_of(spec, cluster.pool(spec.pool).accelerators_per_server)
