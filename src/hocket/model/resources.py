@@ -110,9 +110,9 @@ class ServerSize(Struct, frozen=True, array_like=True, gc=False):
         whole, held = self.whole, self.held(0, 0.0, self.slots) if self.slots else Amount(0, 0)
         return Amount(whole.cores - held.cores, whole.memory_mib - held.memory_mib)
 
-    def keeps_to_margin(self, held: Amount, may_run_again: bool) -> bool:
-        """One that can do neither is refused, unless a restore or a smaller server makes it so."""
-        return not may_run_again and held.memory_mib <= self.margin.memory_mib
+    def fits_margin(self, held: Amount) -> bool:
+        """Further cores can be borrowed, but not memory."""
+        return held.memory_mib <= self.margin.memory_mib
 
 
 class Machine(Struct, frozen=True, omit_defaults=True, gc=False):

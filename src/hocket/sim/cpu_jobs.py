@@ -106,7 +106,7 @@ class CpuJobs:
         asks = {field: getattr(job, field) for field in ("cores", "memory_gib", "servers")}
         spec = JobSpec(("simulated",), 0, tenant=job.tenant, restarts=job.restarts, **asks)
         size = ServerSize.of(state.ledger.cluster.pool(None))
-        if not size.keeps_to_margin(size.held(job.cores, job.memory_gib or 0.0, 0), False):
+        if not size.fits_margin(size.held(job.cores, job.memory_gib or 0.0, 0)):
             spec = replace(spec, restarts=job.restarts or 1)  # as its user would, once refused
         state.ledger.accounts.setdefault(job.user, Account()).spent.setdefault(job.tenant, Spent())
         record = Job(

@@ -6,12 +6,13 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.messages import Exit, Holding, Meeting, Status, TaskStatus
 from hocket.model.pool import Pool
-from hocket.model.resources import SEATS
+from hocket.model.resources import SEATS, Machine
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts import bad_servers
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import OK, Driver
+from tests.scheduler.core.test_forgotten_sizes import release, restore
 
 POOLS = Pool("gpu", 8, 400.0, "", 128, 1024.0), Pool("cpu", 0, 100.0, "", 256, 512.0)
 CLUSTER = Cluster.regular(2, 2).with_pools(POOLS, [0, 0, 0, 1])
@@ -96,6 +97,47 @@ def test_a_job_that_any_training_would_make_fail_is_refused(site):
 def test_jobs_that_cannot_run_again_never_have_to_share_cores(site, first, second):
     assert site.state_of(start(site, cpu(first, memory_gib=1.0), 0)) == "running"
     assert site.state_of(start(site, cpu(second, memory_gib=1.0), 0)) == "queued"
+
+
+def halve_memory(site, number, *jobs):
+    known, tasks = site.state.servers[number], tuple(TaskStatus(job, 1) for job in jobs)
+    status = Status("new", known.incarnation, known.address, 9000, tasks)
+    site.do(commands.Reported(number, 0, replace(status, machine=Machine(128, 512.0))))
+
+
+def test_a_job_that_cannot_run_again_is_not_put_where_the_margin_has_shrunk(site):
+    job = site.submit(cpu(memory_gib=128.0))
+    halve_memory(site, 0)
+    for server, state in (0, "queued"), (1, "starting"):
+        site.place(job, server, slots=())
+        assert site.state_of(job) == state
+
+
+def test_nor_is_it_ended_if_the_margin_shrinks_beneath_it(site):
+    job = start(site, cpu(memory_gib=128.0), 0)
+    halve_memory(site, 0, job)
+    site.place(other := site.submit(training()), 0)
+    assert [*map(site.state_of, (other, job))] == ["starting", "running"]
+
+
+def test_a_large_job_that_was_released_is_held_again_and_does_not_fail(site):
+    """A release allows one run."""
+    large, small = (site.submit(cpu(memory_gib=gib, restarts=1)) for gib in (512.0, 128.0))
+    other = site.submit(training(memory_gib=1024.0))
+    restore(site)
+    for job in large, small:
+        site.do(release(job))
+        site.place(job, 0, slots=())
+        site.say(0, job)
+    site.do(release(other))
+    site.place(other, 0)
+    told = Exit("exited", 143, cut_short="told")
+    site.report(0, large, told, attempt=site.state.jobs[large].attempt)
+    assert [*map(site.state_of, (large, small))] == ["held", "running"]
+    site.do(release(large))
+    site.place(large, 1, slots=())
+    site.report(1, large, OK, attempt=site.state.jobs[large].attempt)
+    assert site.state_of(large) == "succeeded"
 
 
 def test_a_gang_that_has_not_begun_goes_back_to_the_queue(site):

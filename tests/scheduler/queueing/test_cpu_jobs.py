@@ -4,6 +4,7 @@ from random import Random
 
 import pytest
 
+from hocket.model.api import PoolSettings
 from hocket.model.cluster import Cluster
 from hocket.model.messages import Exit
 from hocket.model.planning import Start, Waiting
@@ -69,6 +70,16 @@ def test_a_job_larger_than_the_margin_starts_among_endless_trainings():
     trainings.append(site.submit(JobSpec(("train",), 16), Conduct(100)))
     site.run(HOUR_S, until=lambda: site.state.jobs[large].is_finished)
     assert trainings[-1] not in site.started_s
+
+
+def test_a_job_whose_margin_has_shrunk_waits_for_it_and_holds_up_no_other():
+    site = CpuSite()
+    large = site.submit(cpu(servers=2, memory_gib=128.0), Conduct(DAY_S))
+    small = site.submit(cpu(), Conduct(10))
+    for memory_gib, started in (512.0, {small}), (1024.0, {small, large}):
+        site.do(commands.SetPool("gpu", PoolSettings(memory_gib=memory_gib)))
+        site.run(60)
+        assert site.started_s.keys() == started
 
 
 def test_a_short_job_fills_the_servers_that_are_kept():

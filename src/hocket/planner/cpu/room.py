@@ -49,8 +49,7 @@ _Summary = list[tuple[ServerSize, _Frontier, _Frontier]]  # anywhere, and within
 def _need(size: ServerSize, kind: Kind, slots: int) -> tuple[Amount, bool]:
     """What a job holds on such a server, and whether it must keep to the margin."""
     cores, memory_gib, may_run_again = kind
-    amount = size.held(cores, memory_gib, slots)
-    return amount, size.keeps_to_margin(amount, may_run_again)
+    return size.held(cores, memory_gib, slots), not may_run_again
 
 
 class Room:
@@ -132,7 +131,11 @@ class Room:
     ) -> list[int] | None:
         """Servers that would hold it once the fewest CPU jobs have gone. `kept` come first."""
         needs, keeps_to_margin = self._needs(request, 0, slice(None))
-        (able,) = np.nonzero(self._usable & (self._beside_trainings >= needs).all(axis=0))
+        could = self._usable & (self._beside_trainings >= needs).all(axis=0)
+        for size, index in self._sizes.items():
+            if not (request.may_run_again or size.fits_margin(_need(size, kind_of(request), 0)[0])):
+                could &= self._size_of != index
+        (able,) = np.nonzero(could)
         free = self._beside_trainings - self._taken
         free = np.where(keeps_to_margin, self._within_margin(free, slice(None)), free)
         lack = (needs - free) / np.maximum(needs, 1)

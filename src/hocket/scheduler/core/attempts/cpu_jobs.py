@@ -7,6 +7,8 @@ keep to the margin. `model.resources` says what each job holds.
 
 from itertools import chain
 
+from msgspec.structs import replace
+
 from hocket.model.plan import Placement
 from hocket.model.resources import SEATS, Amount, ServerSize
 from hocket.scheduler.core.attempts import tasks, transitions
@@ -34,10 +36,10 @@ def objection(state: State, job: Job, number: int) -> str | None:
     if not Amount.total([wanted, *(amount for _, amount in others)]).fits(size.whole):
         return f"other jobs hold the cores or memory of server {number}"
     seated = [(other, amount) for other, amount in others if not other.placement.slots]
-    in_margin = [held for it, held in seated if size.keeps_to_margin(held, it.may_run_again)]
+    in_margin = [held for it, held in seated if not it.borrows]
     is_over = in_margin and not Amount.total([wanted, *in_margin]).fits(size.margin)
-    if is_over and size.keeps_to_margin(wanted, job.may_run_again):
-        return f"other jobs hold the margin of server {number}"
+    if not job.borrows and (is_over or not size.fits_margin(wanted)):
+        return f"too little is left of the margin of server {number}"
     return f"server {number} has no seat left" if len(seated) >= len(SEATS) else None
 
 
@@ -60,17 +62,15 @@ def _in_the_way(state: State, number: int) -> list[Job]:
     """Those in the margin always stay, and then as many as fit of those that would lose most."""
     size, jobs = size_of(state, number), holders(state, number)
 
-    def claim(holder: tuple[Job, Amount]) -> tuple[bool, bool, int]:
-        job, amount = holder
-        is_outside = not size.keeps_to_margin(amount, job.may_run_again)
-        return is_outside, job.may_run_again, -job.spec.priority
+    def claim(holder: tuple[Job, Amount]) -> tuple[bool, int]:
+        return holder[0].borrows, -holder[0].spec.priority
 
     held = Amount.total(amount for job, amount in jobs if job.placement.slots)
     seated = (it for it in jobs if not it[0].placement.slots and it[0].state != "stopping")
     leaving = []
     for job, amount in sorted(seated, key=claim):
         with_it = Amount.total([held, amount])
-        if size.keeps_to_margin(amount, job.may_run_again) or with_it.fits(size.whole):
+        if not job.borrows or with_it.fits(size.whole):
             held = with_it
         else:
             leaving.append(job)
@@ -82,8 +82,8 @@ def _end(state: State, job: Job, reason: str) -> None:
         tasks.withdraw(state, job, reason)
     elif job.may_run_again:
         transitions.stop(state, job, "requeue", reason)
-    else:
-        transitions.stop(state, job, "failure", f"{reason}, and it may not run twice")
+    else:  # a release allows one run, so it is held for another
+        transitions.stop(state, replace(job, restored=True), "requeue", reason)
 
 
 def _held(size: ServerSize, job: Job, slots: int) -> Amount:

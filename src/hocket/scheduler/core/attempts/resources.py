@@ -52,7 +52,7 @@ def check_margin(state: State, spec: JobSpec) -> str:
         return ""
     size = smallest(state, state.ledger.cluster.pool(spec.pool))
     held, margin = size.held(spec.cores or 0, spec.memory_gib or 0.0, 0), size.margin
-    if not size.keeps_to_margin(held, may_run_again=False):
+    if not size.fits_margin(held):
         raise Refused(
             "impossible",
             f"a job without a GPU can keep only {words.size(margin.memory_mib / 1024)} of memory "
@@ -63,6 +63,13 @@ def check_margin(state: State, spec: JobSpec) -> str:
     return f"It has no GPU, so beside a training it is sure of only {kept}." * (
         held.cores > margin.cores
     )
+
+
+def exceeds_margin(state: State, spec: JobSpec) -> bool:
+    if spec.accelerators:
+        return False
+    size = smallest(state, state.ledger.cluster.pool(spec.pool))
+    return not size.fits_margin(size.held(spec.cores or 0, spec.memory_gib or 0.0, 0))
 
 
 @replaceable

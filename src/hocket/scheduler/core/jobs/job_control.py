@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.api import PENDING, STATES_NAMED, Done, Hold, JobState
 from hocket.model.messages import RELEASED_ATTEMPTS
-from hocket.scheduler.core.attempts import holds, lifecycle
+from hocket.scheduler.core.attempts import holds, lifecycle, resources
 from hocket.scheduler.core.jobs import arrays, dependencies, forgotten_keys, forgotten_sizes, pacing
 from hocket.scheduler.core.state import commands, credentials, elements
 from hocket.scheduler.core.state.commands import Refused
@@ -155,6 +155,8 @@ def _objection(state: State, job: Job, accelerators: int | None) -> str | None:
 
 def _end_restore_hold(state: State, job: Job, command: commands.Release) -> None:
     job = forgotten_sizes.with_size(job, command.accelerators)
+    if job.spec.may_run_again and resources.exceeds_margin(state, job.spec):
+        job = job.with_backoff(must_borrow=True)
     beyond_any_that_ran = max(job.attempt, RELEASED_ATTEMPTS, 1000 * state.ledger.restored_s)
     job = replace(job, restored=False, attempt=beyond_any_that_ran, restarts_used=job.spec.restarts)
     job = replace(job, may_repeat=False, holds=tuple(why for why in job.holds if why != "restore"))

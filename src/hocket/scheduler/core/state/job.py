@@ -40,6 +40,7 @@ class Backoff(Struct, frozen=True, omit_defaults=True, gc=False):
     retried: int | None = None  # the server of its last crash, if it was to restart there
     soon_faults: int = 0  # of the hardware, in a row; see `hardware`
     is_owed_time: bool = False  # its time limit has run on across such a fault
+    must_borrow: bool = False  # it was released after a restore, and is too large for the margin
 
 
 NO_BACKOFF = Backoff()
@@ -297,6 +298,11 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         """A release after a restore allows one run."""
         return self.spec.may_run_again and self.attempt < RELEASED_ATTEMPTS
 
+    @property
+    def borrows(self) -> bool:
+        """Whether it is a CPU job that may leave the margin, and that a training may end."""
+        return not self.spec.accelerators and (self.may_run_again or self.backoff.must_borrow)
+
     def mesh(self, cluster: Cluster) -> Mesh:
         """Its declared mesh. Empty if that no longer fits, because servers have changed in size."""
         width = cluster.pool(self.spec.pool).accelerators_per_server
@@ -348,7 +354,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             segment=spec.segment,
             is_first_attempt=self.attempt == self.is_placed,
             servers=spec.servers,
-            may_run_again=not spec.accelerators and self.may_run_again,
+            may_run_again=self.borrows,
             reservation=spec.reservation,
             has_restarts=spec.restarts > 0,
             flow_factor=spec.flow_factor,
