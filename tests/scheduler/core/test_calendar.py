@@ -5,6 +5,8 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
+from hocket.agent.core.events import Disconnected, StartTask, StopTask, TaskId, TaskStarted
+from hocket.agent.core.state import AgentState
 from hocket.model.api import Done, NewServer, PoolSettings
 from hocket.model.calendar_api import NewReservation, ReservationChange
 from hocket.model.cluster import Cluster
@@ -275,3 +277,41 @@ def test_a_restore_keeps_the_calendar_and_ends_no_job_for_it(site: Driver) -> No
     keep_up(site, 2 * LOAN_S)
     assert site.state_of(on_loan) == "running"
     assert on_loan in in_the_way(site.state, site.state.ledger.calendar[0])
+
+
+def delayed_launch(site: Driver, width: int, has_begun: bool) -> tuple[str, set[type]]:
+    """The job, and what its first server does when it is heard again just before a maintenance."""
+    agent = AgentState("boot", "host0", 9000)
+    site.do(maintenance())
+    site.place(job := site.submit(replace(SHORT, accelerators=8 * width)), *range(width))
+    site.ready(job, *range(width))
+    if has_begun:
+        agent.handle(replace(desired(site.state, 0), incarnation=agent.incarnation))
+        agent.handle(TaskStarted(TaskId(job, 1)))
+    site.do(commands.Detached(0, (0,)))
+    for server in range(1, width):
+        site.report(server, job)
+    keep_up(site, HOUR_S / 2)
+    assert not desired(site.state, 0).launches[0].stop
+    keep_up(site, HOUR_S / 2 - 300)
+    agent.handle(Disconnected())
+    *done, status = agent.handle(replace(desired(site.state, 0), incarnation=agent.incarnation))
+    site.do(commands.Reported(0, 0, replace(status, incarnation="boot")))
+    return job, set(map(type, done))
+
+
+@pytest.mark.parametrize("width", [1, 2])
+def test_a_launch_that_would_now_run_into_an_entry_is_called_off(site: Driver, width: int) -> None:
+    job, done = delayed_launch(site, width, has_begun=False)
+    assert StartTask not in done
+    for server in range(1, width):
+        assert desired(site.state, server).launches[0].must_end
+        site.report(server, job, Exit("unstarted"))
+    assert (site.state_of(job), site.state.jobs[job].restarts_used) == ("queued", 0)
+
+
+@pytest.mark.parametrize("width", [1, 2])
+def test_unless_it_had_begun_unheard(site: Driver, width: int) -> None:
+    job, done = delayed_launch(site, width, has_begun=True)
+    assert (site.state_of(job), StopTask in done) == ("running", False)
+    assert not any(desired(site.state, server).launches[0].stop for server in range(width))

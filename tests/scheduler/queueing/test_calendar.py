@@ -219,7 +219,6 @@ def test_a_job_leaves_for_a_maintenance_though_its_recipe_has_failed_to_save(sit
     assert site.state.jobs[willing].state == "queued"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is checked only beside others")
 def test_no_reservation_is_made_for_a_tenant_that_cannot_submit(site: Site) -> None:
     site.do(commands.SetFairShare(FairShareSettings(True)))
     new = NewReservation("paper", duration_s=HOUR_S, tenants=("vision",))

@@ -126,7 +126,9 @@ async def release(call: Call[JobRelease]) -> api.Done:
     if call.is_operator:
         check_agents_have_called(call.replica)
     by_user, issued_ms = not call.is_operator, call.credential.issued_ms
-    command = commands.Release(job.id, call.caller.name, by_user, issued_ms, call.input.accelerators)
+    command = commands.Release(
+        job.id, call.caller.name, by_user, issued_ms, call.input.accelerators
+    )
     return await call.change_job(job, command)
 
 

@@ -22,6 +22,7 @@ class Orders(NamedTuple):
     proposed_stop: int
     stop: bool
     unless_begun: bool
+    too_late: bool  # for a task to begin, though the job is not stopping
     command_ended: bool  # it runs once, so the other tasks are to end too
     save: bool
     all_held: bool
@@ -37,6 +38,7 @@ def orders_of(job: Job) -> Orders:
         proposed_stop=attempt.proposal.number if attempt.proposal else 0,
         stop=job.state == "stopping",
         unless_begun=job.stop_cause == "withdrawal" and attempt.width == 1 and not rows.started,
+        too_late=attempt.too_late and job.state == "starting",
         command_ended=job.spec.runs_once and rows[0].phase == "gone",
         save=save,
         all_held=bool(rows.held) and not awaits_a_hold,

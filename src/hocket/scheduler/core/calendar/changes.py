@@ -96,7 +96,7 @@ def _with_terms(
         raise Refused(
             "malformed", "say for which tenants or users it is, or that it is maintenance"
         )
-    if known := state.ledger.tenants:
+    if (known := state.ledger.tenants) or state.ledger.fair_share.on:
         for tenant in sorted(set(asked.tenants or ()) - known - {DEFAULT_TENANT}):
             raise Refused("not_found", f"there is no tenant {tenant}")
     return replace(entry, start_s=start_s, end_s=end_s)

@@ -4,9 +4,9 @@ from collections.abc import Iterator
 
 from hocket.model import words
 from hocket.model.calendar import MOST_RESERVATIONS, Reservation, numbers_in
-from hocket.model.job import LEAVING_SLACK_S
+from hocket.model.job import LAUNCH_SLACK_S, LEAVING_SLACK_S
 from hocket.model.messages import NOT_CHECKED_YET
-from hocket.scheduler.core.attempts import stop_proposals, transitions
+from hocket.scheduler.core.attempts import orders, stop_proposals, transitions
 from hocket.scheduler.core.calendar import changes, choosing
 from hocket.scheduler.core.state import calendar
 from hocket.scheduler.core.state.commands import Command, MakeWay, MendReservation
@@ -33,13 +33,19 @@ def due(state: State) -> Iterator[Command]:
         if _swaps(state, entry):
             yield MendReservation(entry.name)
     for job in state.placed() if ledger.calendar else ():
-        if (job.spec.stoppable or job.latest.leaves_by_s) and _to_leave_for(state, job):
+        may_leave = job.spec.stoppable or job.latest.leaves_by_s
+        if _is_too_late(state, job) or (may_leave and _to_leave_for(state, job)):
             yield MakeWay(job.id, job.attempt)
 
 
 def make_way(state: State, command: MakeWay) -> None:
     job = state.jobs.get(command.job)
-    if job and job.attempt == command.attempt and (entry := _to_leave_for(state, job)):
+    if not job or job.attempt != command.attempt:
+        return
+    if _is_too_late(state, job):
+        event = "is called off for the calendar, unless it has begun"
+        orders.put_job(state, job.with_attempt(too_late=True), event)
+    elif entry := _to_leave_for(state, job):
         reason = f"{calendar.title(entry)} needs its servers"
         if state.ledger.planner_may_stop(job):
             stop_proposals.propose(state, job, reason, by_planner=True)
@@ -55,6 +61,18 @@ def mend(state: State, command: MendReservation) -> None:
             name = state.server_name
             told = words.listing([f"{name(new)} for {name(old)}" for old, new in swaps.items()])
             state.changes.notes.append(f"The reservation {entry.name} gets {told}.")
+
+
+def _is_too_late(state: State, job: Job) -> bool:
+    """Whether its launch has been delayed until it could no longer be placed there.
+
+    A silent agent may have begun its task in time, so only that agent can give up the launch.
+    """
+    attempt = job.latest
+    if job.state != "starting" or job.restored or attempt.too_late:
+        return False
+    is_delayed = state.ledger.uptime_s + LOOK_S > attempt.placed_uptime_s + LAUNCH_SLACK_S
+    return is_delayed and calendar.objection(state, job, job.placement) is not None
 
 
 def _to_leave_for(state: State, job: Job) -> Reservation | None:
