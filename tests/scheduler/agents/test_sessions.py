@@ -45,3 +45,22 @@ def test_a_late_report_that_undoes_a_servers_readiness_is_corrected_at_its_next_
         proposals.propose.assert_not_called()
         connected.receive(session, Ping(0.0))
     assert proposals.propose.call_args.args[0].status == ready
+
+
+def test_the_worst_clocks_are_named_until_they_are_mended_or_leave() -> None:
+    follower = Mock(state=Driver().state, failure="")
+    connected = sessions.Sessions(0, follower, Mock(), Mock(), Mock(), Mock())
+
+    def after_pings(errors_ms):
+        for server, error_ms in errors_ms.items():
+            connected.receive(opened[server], Ping(0.0, error_ms))
+        connected.sweep()
+        return connected.clock_errors_ms
+
+    with patch.multiple(sessions, now_s=float, CLOCKS_NAMED=2):
+        opened = [connected.open(server, Mock()) for server in range(4)]
+        assert after_pings({0: 1.0, 1: -9.0, 2: 5.0, 3: 3.0}) == {1: -9.0, 2: 5.0}
+        assert after_pings({0: 2.0}) == {1: -9.0, 2: 5.0}
+        assert after_pings({1: 0.5, 3: 3.0}) == {2: 5.0, 3: 3.0}
+        connected.send_away(opened[2])
+        assert after_pings({0: 2.0}) == {3: 3.0, 0: 2.0}

@@ -63,6 +63,15 @@ def test_a_job_counts_as_training_only_while_it_is_seen_to_loop() -> None:
     assert site.state.hung and after(1) == unseen
 
 
+def test_jobs_that_are_due_in_one_second_drop_out_each_in_its_own_time() -> None:
+    looping = Looping()
+    for job, accelerators, until_s in ("1", 1, 9.2), ("2", 2, 9.7), ("3", 4, 10.0), ("2", 2, 20.5):
+        looping.note(job, accelerators, 0.0, 0.0, until_s)
+    for uptime_s, left in (9.1, 7), (10.1, 2), (20.4, 2), (21.1, 0):
+        looping.expire(uptime_s)
+        assert looping.accelerators == left
+
+
 def test_it_outlasts_a_restart_of_each_replica_in_turn() -> None:
     with closing(World(0)) as world:
         nodes, timeline = world.network.nodes, world.timeline

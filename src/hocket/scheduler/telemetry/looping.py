@@ -1,6 +1,7 @@
 """How the jobs that are seen to loop just now spend their accelerators."""
 
 import heapq
+import math
 
 from msgspec import Struct
 
@@ -8,6 +9,7 @@ _PARTS = 2**30  # of an accelerator. The sums count in whole parts, so that no r
 
 
 class _Noted(Struct, gc=False):
+    job: str
     until_s: float  # an uptime
     accelerators: int = 0
     used: int = 0
@@ -23,7 +25,8 @@ class Looping:
         self.unused = 0  # accelerators, which count in none of those
         self.unused_by_job: dict[str, int] = {}
         self._noted: dict[str, _Noted] = {}
-        self._due: list[tuple[float, str]] = []  # a heap, with each job of `_noted` once
+        self._due: dict[int, list[_Noted]] = {}  # each of those once, by when to look at it
+        self._due_s: list[int] = []  # a heap of those whole seconds
 
     @property
     def colliding(self) -> float:
@@ -38,8 +41,8 @@ class Looping:
     ) -> None:
         """`colliding` and `holding` are shares of its loop."""
         if (noted := self._noted.get(job)) is None:
-            noted = self._noted[job] = _Noted(until_s)
-            heapq.heappush(self._due, (until_s, job))
+            noted = self._noted[job] = _Noted(job, until_s)
+            self._look_later(noted)
         self._count(noted, 0)
         noted.until_s, noted.accelerators = until_s, accelerators
         noted.colliding, noted.holding = round(colliding * _PARTS), round(holding * _PARTS)
@@ -58,12 +61,18 @@ class Looping:
             self._count(noted, 0)
 
     def expire(self, uptime_s: float) -> None:
-        while self._due and self._due[0][0] < uptime_s:
-            _, job = heapq.heappop(self._due)
-            if (until_s := self._noted[job].until_s) < uptime_s:
-                self._count(self._noted.pop(job), 0)
-            else:
-                heapq.heappush(self._due, (until_s, job))
+        while self._due_s and self._due_s[0] < uptime_s:
+            for noted in self._due.pop(heapq.heappop(self._due_s)):
+                if noted.until_s < uptime_s:
+                    self._count(self._noted.pop(noted.job), 0)
+                else:
+                    self._look_later(noted)
+
+    def _look_later(self, noted: _Noted) -> None:
+        if (due_s := math.ceil(noted.until_s)) not in self._due:
+            self._due[due_s] = []
+            heapq.heappush(self._due_s, due_s)
+        self._due[due_s].append(noted)
 
     def _count(self, noted: _Noted, used: int) -> None:
         more, noted.used = used - noted.used, used
