@@ -103,6 +103,27 @@ def test_a_restore_raises_the_epoch_and_holds_what_may_have_run(
         assert runs.read_text().split()[::2].count("ran") == 2
 
 
+def test_a_job_resumes_at_the_size_that_a_restore_forgot(
+    lab: Lab, hocket: Terminal, tmp_path: Path
+) -> None:
+    backup = tmp_path / "backup"
+    with lab.client() as client:
+        blocker = client.submit(JobSpec(("sleep", "600"))).job
+        eventually(lambda: client.status(blocker).state == "running")
+        job = client.submit(JobSpec(("true",), 16, min_accelerators=8, hold=True)).job
+        hocket.run(f"store backup {backup}")
+        client.release(job)
+        assert client.wait(job).accelerators == 8
+        client.cancel(blocker)
+        client.wait(blocker)
+        hocket.run(f"store restore {backup} --yes")
+        eventually(lambda: "--accelerators N" in hocket.attempt(f"release {job}").stderr)
+        hocket.run(f"release {job} --accelerators 8")
+        client.release(job)  # from the hold of its submission
+        ended = client.wait(job)
+        assert (ended.state, ended.accelerators) == ("succeeded", 8)
+
+
 def test_the_example_alerts_use_metrics_that_exist(lab: Lab) -> None:
     alerts = (Path(__file__).parents[2] / "deploy" / "alerts.yml").read_text()
     context = client_context(lab.site, lab.site.person())

@@ -21,6 +21,7 @@ from hocket.model.spec import JobSpec
 from hocket.planner.cpu.planner import WithCpuJobs
 from hocket.planner.queueing.calendar import Calendar
 from hocket.scheduler.core.attempts import checkpoints
+from hocket.scheduler.core.calendar.changes import in_the_way
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.job import Job
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, START_S, TICK_S, Conduct, Site
@@ -208,15 +209,29 @@ def test_so_is_one_that_is_far_back_in_the_queue(
     test_a_job_is_let_in_once_its_recipe_is_known_to_save_again(site)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="asking could lose its work")
-def test_a_job_leaves_for_a_maintenance_though_its_recipe_has_failed_to_save(site: Site) -> None:
+def whose_recipe_failed_to_save(site: Site) -> str:
     reserve(site, "tuesday", 1, 1, maintenance=True)
     saving = JobSpec(("train",), 8, stoppable=True, checkpoint="/run", save_limit_s=60)
     stubborn, willing = (site.submit(saving, Conduct(1e9, it)) for it in (True, False))
     site.run(60)
     site.do(commands.Requeue(stubborn, "alice"))
     site.run(HOUR_S)
+    return willing
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="asking could lose its work")
+def test_a_job_leaves_for_a_maintenance_though_its_recipe_has_failed_to_save(site: Site) -> None:
+    willing = whose_recipe_failed_to_save(site)
     assert site.state.jobs[willing].state == "queued"
+
+
+def test_such_a_job_loses_no_work_and_is_named_so_that_an_operator_can_ask_it(site: Site) -> None:
+    willing = whose_recipe_failed_to_save(site)
+    assert (site.state.jobs[willing].state, site.state.jobs[willing].attempt) == ("running", 1)
+    assert in_the_way(site.state, site.state.ledger.calendar[0]) == [willing]
+    site.do(commands.Requeue(willing, "root"))
+    site.run(300)
+    assert site.state.jobs[willing].stops[-1].outcome == "saved"
 
 
 def test_no_reservation_is_made_for_a_tenant_that_cannot_submit(site: Site) -> None:

@@ -37,6 +37,7 @@ class Greeting(Struct, frozen=True, tag=True):
     hung_up: tuple[int, ...] = ()  # those that closed their connection, and have not greeted since
     relays: tuple[int, ...] = ()  # whose home it is, as holders
     announces: bool = False  # it has a command that hears of finished jobs
+    date_s: float = 0.0  # by its clock
 
 
 class Forward(Struct, frozen=True, tag=True):
@@ -167,6 +168,7 @@ class Peers:
         self.announces = False  # likewise a `finished_job_command`
         self.digests: dict[tuple[int, int], int] = {}  # this one's latest
         self.relays: tuple[int, ...] = ()  # whose home this one is, as holders
+        self.date_s = 0.0  # by this one's clock, at its last greeting
         self.greetings: dict[int, Greeting] = {}
         self._heard_s: dict[int, float] = {}
         self._hung_up_s: dict[int, float] = {}
@@ -181,9 +183,8 @@ class Peers:
         hears = tuple(filter(self._hears, self.others))
         reaches = tuple(filter(self.reaches, hears))
         own = self.switches_off, self.digests, tuple(self._hung_up_s), self.relays
-        self.broadcast(
-            Greeting(position, hears, reaches, clock_errors_ms, racks, ready, *own, self.announces)
-        )
+        news = position, hears, reaches, clock_errors_ms, racks, ready
+        self.broadcast(Greeting(*news, *own, self.announces, self.date_s))
 
     def greeted(self, peer: int, greeting: Greeting) -> None:
         self.greetings[peer] = greeting
@@ -234,6 +235,11 @@ class Peers:
         """The replicas that are known to have no `finished_job_command`."""
         has = {peer: self.greetings[peer].announces for peer in self.others if self.reaches(peer)}
         return sorted(each for each, it in (has | {self.me: self.announces}).items() if not it)
+
+    def agreed_date_s(self) -> float:
+        """The latest that most replicas' clocks have reached, or all that are in reach."""
+        told = (self.greetings[peer].date_s for peer in self.others if self.reaches(peer))
+        return sorted((self.date_s, *told), reverse=True)[: self.replicas // 2 + 1][-1]
 
     def listening(self) -> set[int]:
         """The others that would now hear a report, and know what it is about."""

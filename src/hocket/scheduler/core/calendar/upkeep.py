@@ -1,5 +1,6 @@
 """What keeps the calendar as time passes: jobs make way, and broken servers are replaced."""
 
+import math
 from collections.abc import Iterator
 
 from hocket.model import words
@@ -26,15 +27,18 @@ def advance(state: State, has_clock_moved: bool) -> None:
         changes.put(state, (each for each in entries if now_s < each.end_s))
 
 
-def due(state: State) -> Iterator[Command]:
-    """What the leader proposes, every `LOOK_S`."""
-    ledger = state.ledger
+def due(state: State, agreed_s: float = math.inf) -> Iterator[Command]:
+    """What the leader proposes, every `LOOK_S`.
+
+    Its clock may be ahead, so no job leaves before most clocks say so: `agreed_s` is their date.
+    """
+    ledger, date_s = state.ledger, min(state.ledger.date_s, agreed_s)
     for entry in ledger.calendar:
         if _swaps(state, entry):
             yield MendReservation(entry.name)
     for job in state.placed() if ledger.calendar else ():
         may_leave = job.spec.stoppable or job.latest.leaves_by_s
-        if _is_too_late(state, job) or (may_leave and _to_leave_for(state, job)):
+        if _is_too_late(state, job) or (may_leave and _to_leave_for(state, job, date_s)):
             yield MakeWay(job.id, job.attempt)
 
 
@@ -45,7 +49,7 @@ def make_way(state: State, command: MakeWay) -> None:
     if _is_too_late(state, job):
         event = "is called off for the calendar, unless it has begun"
         orders.put_job(state, job.with_attempt(too_late=True), event)
-    elif entry := _to_leave_for(state, job):
+    elif entry := _to_leave_for(state, job, state.ledger.date_s):
         reason = f"{calendar.title(entry)} needs its servers"
         if state.ledger.planner_may_stop(job):
             stop_proposals.propose(state, job, reason, by_planner=True)
@@ -75,9 +79,9 @@ def _is_too_late(state: State, job: Job) -> bool:
     return is_delayed and calendar.objection(state, job, job.placement) is not None
 
 
-def _to_leave_for(state: State, job: Job) -> Reservation | None:
+def _to_leave_for(state: State, job: Job, date_s: float) -> Reservation | None:
     ledger, spec = state.ledger, job.spec
-    gone_s = ledger.date_s + max(spec.grace_s, spec.save_limit_s * spec.stoppable) + LEAVING_SLACK_S
+    gone_s = date_s + max(spec.grace_s, spec.save_limit_s * spec.stoppable) + LEAVING_SLACK_S
     soon = (each for each in ledger.calendar if each.start_s < gone_s)
     servers = job.placement.servers
     if not (job.is_placed and any(calendar.has_any(state, each, servers) for each in soon)):

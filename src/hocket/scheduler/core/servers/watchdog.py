@@ -3,6 +3,7 @@
 None of them frees a slot on which a task may have begun.
 """
 
+import math
 from collections.abc import Collection, Iterator
 from itertools import chain
 
@@ -41,7 +42,9 @@ class Watchdog:
         self._since_s: dict[Command, float] = {}
         self._looked_s = self._kept_up_s = 0.0
 
-    def overdue(self, state: State, lost_replicas: Collection[int], now_s: float) -> list[Command]:
+    def overdue(
+        self, state: State, lost_replicas: Collection[int], now_s: float, agreed_s: float = math.inf
+    ) -> list[Command]:
         if now_s - self._looked_s >= 2 * SWEEP_S:
             self._since_s.clear()  # servers cannot be blamed for the scheduler's own absence
         self._looked_s = now_s
@@ -56,7 +59,7 @@ class Watchdog:
         self._since_s.update(dict.fromkeys(due, now_s))
         if now_s - self._kept_up_s >= upkeep.LOOK_S:
             self._kept_up_s = now_s
-            due += upkeep.due(state)
+            due += upkeep.due(state, agreed_s)
         return due
 
 
