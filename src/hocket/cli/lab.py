@@ -69,6 +69,7 @@ def up(
     from hocket.lab.lab import Lab, lab_cluster
     from hocket.lab.power import enable_fencing
     from hocket.site.cluster_file import load_cluster
+    from hocket.store.programs import find_or_fetch_programs
 
     if (cores or core_link_mbps) and not racks_per_pod:
         raise typer.BadParameter("--cores and --core-link-mbps need --racks-per-pod")
@@ -88,6 +89,7 @@ def up(
             cores=cores or 0,
             core_link_gbps=core_link_mbps and core_link_mbps / 1000,
         )
+    find_or_fetch_programs(note)
     let_go = _fork() if detach else None
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     note(f"Starting a lab of {shape.servers} servers in {shape.racks} racks...")
