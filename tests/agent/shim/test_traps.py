@@ -2,7 +2,9 @@
 
 import os
 import shlex
+import signal
 import subprocess
+import time
 
 import pytest
 
@@ -208,3 +210,26 @@ def test_but_its_trap_keeps_the_results_of_a_program_that_cannot_save(start, she
     script = shlex.quote(f"trap ': >kept; exit' TERM; {work}; publish")
     (job := start(f"exec {shell} -c {script}", stoppable=False)).cancel()
     assert job.has("kept")
+
+
+@pytest.mark.parametrize("further", [signal.SIGRTMAX, signal.SIGUSR1])
+def test_further_signals_neither_cost_a_script_its_trap_nor_let_it_go_on(tmp_path, further):
+    """One that came just as bash 5.2 read a `$(...)` of the prelude made it drop the rest."""
+    write_prelude(prelude := tmp_path / "prelude")
+    variables = os.environ | prelude_variables({}, str(prelude))
+    script = "trap : USR1; trap 'echo kept' TERM; sh -c 'echo up; exec cat' && echo published"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    for _ in range(200):
+        with subprocess.Popen(["bash", "-c", script], env=variables, **pipes) as bash:
+            assert bash.stdout.readline() == b"up\n"
+            bash.send_signal(signal.SIGRTMAX)
+            bash.stdin.close()
+            for _ in range(30):
+                time.sleep(0.0001)
+                bash.send_signal(further)
+            assert (bash.stdout.read(), bash.wait()) == (b"kept\n", 143)
+
+
+def test_a_script_does_not_go_on_if_the_preludes_own_trap_fails(start):
+    job = start(f"trap : TERM; FUNCNEST=1; {TRAIN}; : >published")
+    assert job.saves() and not job.has("published")

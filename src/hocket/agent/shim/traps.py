@@ -19,14 +19,16 @@ OWN_VARIABLE = "HOCKET_BASH_ENV"  # the job's own BASH_ENV, which the prelude re
 
 PRELUDE = r"""# Hocket ends this script by SIGRTMAX, so that only its traps run.
 { _hocket_last=$_ _hocket_options=$-; set +a; } 2>/dev/null  # `bash -x` shows none of this file
+# The trap has a second line, with which bash goes on if an error cuts this function short.
 _hocket_end() {
+    trap '' RTMAX  # a reminder may come late
     trap - CHLD ERR DEBUG RETURN  # bash misreads a $(...) during which another trap comes
     _hocket_options=$-; set +e  # a trap on the signal expects a living trainer
     ulimit -Sn hard
     wait() { if (($#)); then builtin wait "$@"; else _hocket_wait $(jobs -p); fi; }
     local _hocket_own _hocket_exit _hocket_signal=${HOCKET_SIGNAL:-SIGTERM}
-    eval "_hocket_own=($(trap -p "$_hocket_signal" "${_hocket_signal/INT/TERM}"))"
-    eval "_hocket_exit=($(trap -p EXIT))"
+    eval "_hocket_own=(`trap -p "$_hocket_signal" "${_hocket_signal/INT/TERM}"`)"
+    eval "_hocket_exit=(`trap -p EXIT`)"
     if [[ $_hocket_options == *e* ]]; then  # the trap on EXIT may rest on that
         trap "_hocket_errexit \$? && :; ${_hocket_exit[2]-}" EXIT
     fi
@@ -44,12 +46,14 @@ _hocket_wait() { ((!$#)) || builtin wait "$@" || :; }  # a bare wait would hang 
     # Any trap keeps `bash -c COMMAND` from becoming its command, so ours may await its first.
     if [[ " ${BASH_EXECUTION_STRING-trap }" != *[^[:alnum:]_-]"trap "* ]]; then
         trap() {
-            { unset -f trap; ((BASH_SUBSHELL)) || trap '_hocket_end "$@"' RTMAX; } 2>/dev/null
+            {
+                unset -f trap; ((BASH_SUBSHELL)) || trap $'_hocket_end "$@"\nexit 143' RTMAX
+            } 2>/dev/null
             [[ $* == *RETURN* ]] || { trap "$@"; return; }
             trap "trap - RETURN; trap $(printf '%q ' "$@")" RETURN  # or our return would run it
         }
     else
-        trap '_hocket_end "$@"' RTMAX
+        trap $'_hocket_end "$@"\nexit 143' RTMAX
     fi
     eval "_hocket_next=\"${HOCKET_BASH_ENV-}\""  # as bash expands BASH_ENV
     export -n _hocket_last _hocket_options
