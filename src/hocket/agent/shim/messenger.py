@@ -1,9 +1,9 @@
 """A program that carries a shim's roll to its neighbours, and brings back theirs. See `peers`.
 
-Its first line of input has the settings. Each later one has some neighbours and a roll. For each
-neighbour it prints the node rank, and that shim's roll or why there is none. It keeps one
-connection to each. It is a process of its own, since the network that jobs use may not be the
-shim's. It imports nothing of ours, since it may outlive an upgrade.
+Its first line of input has the settings. Each later one has neighbours to call, a roll, and the
+node ranks to which it is to keep a connection. For each call it prints the node rank, and that
+shim's roll or why there is none. It is a process of its own, since the network that jobs use may
+not be the shim's. It imports nothing of ours, since it may outlive an upgrade.
 """
 
 import json
@@ -43,6 +43,11 @@ class Messenger:
         with self._printing:
             print(json.dumps([rank, answer]), flush=True)
 
+    def hang_up_on_all_but(self, ranks: list[int]) -> None:
+        for rank in self._connections.copy().keys() - ranks:
+            if connection := self._connections.pop(rank, None):
+                connection.close()
+
     def _exchange(self, rank: int, host: str, port: int, roll: object) -> object:
         settings = self._settings
         if not (connection := self._connections.pop(rank, None)):
@@ -61,7 +66,8 @@ def main() -> None:
     """It leaves when the shim closes its input. The shim need not be its parent, as under sudo."""
     try:
         messenger = Messenger(json.loads(sys.stdin.readline()))
-        for neighbours, roll in map(json.loads, sys.stdin):
+        for neighbours, roll, kept in map(json.loads, sys.stdin):
+            messenger.hang_up_on_all_but(kept)
             for neighbour in neighbours:
                 threading.Thread(target=messenger.carry_roll, args=[*neighbour, roll]).start()
     finally:

@@ -58,7 +58,7 @@ def calling(orders: Orders, verb: str, wait_s: float) -> Iterator[Call]:
     with Popen(_messenger_command(orders), stdin=PIPE, stdout=PIPE, text=True) as messenger:
 
         def call(ranks: list[int], body: Json) -> dict[int, Any]:
-            line = [(rank, *orders["peers"][rank]) for rank in ranks], body
+            line = [(rank, *orders["peers"][rank]) for rank in ranks], body, ranks
             print(json.dumps(line), file=messenger.stdin, flush=True)
             answers = map(json.loads, islice(messenger.stdout or (), len(ranks)))
             return {rank: answer for rank, answer in answers if isinstance(answer, dict)}
@@ -154,14 +154,15 @@ class Peers:
         """
         self._read_answers()
         roll, known_to = self._roll, self._known_to if self.are_there else {}
+        neighbours = self._neighbours(roll)
         behind = {
             rank
-            for rank in roll.neighbours(self._own, self._servers)
+            for rank in neighbours
             if rank not in known_to or known_to[rank].merged(roll) != known_to[rank]
         }
         if due := behind - self._calling:
             try:
-                self._call(due, roll)
+                self._call(due, roll, neighbours)
             except OSError:
                 self.recall_messenger()
         return behind <= self._closed
@@ -176,7 +177,7 @@ class Peers:
         while self.are_there and not self.spread() and time.monotonic() < until_s:
             time.sleep(ENDING_POLL_S)
         self.recall_messenger()
-        unheard = self._roll.neighbours(self._own, self._servers) - self._known_to.keys()
+        unheard = self._neighbours(self._roll) - self._known_to.keys()
         return sorted(self._silent | unheard)[:MOST_UNREACHED]
 
     def collected(self, pid: int) -> None:
@@ -192,6 +193,19 @@ class Peers:
             os.waitpid(self.messenger, 0)
         self.messenger, self._line, self._unfinished = 0, None, b""
         self._calling, self._closed = set(), set()
+
+    def _neighbours(self, roll: Roll) -> set[int]:
+        """One that knew that all are held has passed that on, and is not replaced when it goes.
+
+        Otherwise every shim of a stopped job would end by calling the slowest.
+        """
+        informed = sum(
+            1 << rank
+            for rank, its in self._known_to.items()
+            if its.held | its.gone == everyone(self._servers)
+        )
+        found = roll._replace(gone=roll.gone & ~informed).neighbours(self._own, self._servers)
+        return {rank for rank in found if not roll.gone >> rank & 1}
 
     def _learn(self, news: Roll) -> None:
         with self._lock:
@@ -219,12 +233,13 @@ class Peers:
             self._known_to[rank] = Roll.from_json(answer, self._servers)
             self._learn(self._known_to[rank])
 
-    def _call(self, ranks: set[int], roll: Roll) -> None:
+    def _call(self, ranks: set[int], roll: Roll, neighbours: set[int]) -> None:
         if not self._line and time.monotonic() >= self._again_s:
             self._again_s = time.monotonic() + PUT_OFF_S
             self._send_messenger()
         if self._line:
-            self._say([[(rank, *self._orders["peers"][rank]) for rank in ranks], roll.to_json()])
+            called = [(rank, *self._orders["peers"][rank]) for rank in ranks]
+            self._say([called, roll.to_json(), list(neighbours)])
             self._calling |= ranks
 
     def _say(self, message: object) -> None:
