@@ -28,6 +28,7 @@ SLOW = {
     "mesh",
     "pods",
     "scale",
+    "shims",
     "steps",
     "store",
     "stream",

@@ -1,0 +1,1 @@
+"""How many connections real shims need to start, stop and end a wide job."""
