@@ -56,6 +56,10 @@ SHARED_SITE: dict[str, Any] = {"sharing": True, "jobs_per_s": 3.0, "gangs": 3}
 TRAINING_SITE: dict[str, Any] = {"servers": 18, "jobs_per_s": 2.0, "gangs": 0}
 SMALL_SITE: dict[str, Any] = {"servers": 6, "jobs_per_s": 2.0, "gangs": 1}
 
+# What a cluster lasts if it has one of these, measured. It decides only the order of their starts.
+MINUTES_WITH = {"worst-queue": 10, "relays-and-home": 9, "dead-server": 11}
+MINUTES_A_SCHEDULE = 0.35
+
 
 def plan(
     seed: int, clusters: int, minutes: float, cgroups: bool, lossy: bool = True
@@ -170,17 +174,25 @@ def room() -> int:
     return max(1, int(len(os.sched_getaffinity(0)) / CORES_A_CLUSTER))
 
 
+def usual_minutes(campaign: Campaign) -> float:
+    return max(
+        campaign.random_for_s / 60,
+        MINUTES_A_SCHEDULE * len(campaign.schedules),
+        *(MINUTES_WITH.get(name, 0) for name in campaign.schedules),
+    )
+
+
 def play(campaigns: list[Campaign], folders: list[Path], at_once: int) -> list[int]:
-    """Starts each cluster as soon as there is room for it, and returns their exit codes."""
-    started: list[subprocess.Popen[bytes]] = []
+    """Starts the longest cluster that is left whenever there is room. Returns the exit codes."""
+    started: dict[int, subprocess.Popen[bytes]] = {}
     try:
-        for campaign, folder in zip(campaigns, folders, strict=False):
-            while sum(process.poll() is None for process in started) >= at_once:
+        for number, campaign in sorted(enumerate(campaigns), key=lambda it: -usual_minutes(it[1])):
+            while sum(process.poll() is None for process in started.values()) >= at_once:
                 time.sleep(1)
-            started.append(launch(campaign, folder))
-        return [process.wait() for process in started]
+            started[number] = launch(campaign, folders[number])
+        return [started[number].wait() for number in sorted(started)]
     finally:
-        for process in started:
+        for process in started.values():
             process.kill()
 
 
