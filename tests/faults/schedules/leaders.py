@@ -3,6 +3,8 @@
 import signal
 from functools import partial
 
+from msgspec.structs import replace
+
 from hocket.model.spec import new_key
 from tests.faults.checkers.deadlines import FAILOVER_S
 from tests.faults.history import read_verdicts
@@ -67,7 +69,8 @@ def stale_leader(scene: Scene) -> None:
         faults.hold(lambda passage: passage.replica != old, [uninformed])
         stale = rig.tap.sent[informed][-1]
     scene.successor(old)
-    scene.until_finished(scene.submit(BRIEF))
+    scene.submit(BRIEF)  # which cannot start, if it is placed on the uninformed server
+    scene.until_finished(scene.submit(replace(BRIEF, exclude=(uninformed,))))
     expect("a newer epoch", lambda: read_verdicts(rig.records, informed)[-1].epoch > stale.epoch)
     faults.resume(node)
     faults.replay(stale)

@@ -120,8 +120,12 @@ def at_the_end(scene: Scene) -> None:
             jobs.append(scene.submit(order))
             scene.wait(0.0, 0.08)
         keys = {job.key for job in jobs}
-        starts = (start for start in read_starts(scene.rig.records) if start.key in keys)
+        starts = [start for start in read_starts(scene.rig.records) if start.key in keys]
         _move_off(scene, {start.server for start in starts} - {0})
+        late = keys - {start.key for start in starts}  # on a busy machine, all of them
+        for job in jobs:
+            if job.key in late and job.order.stoppable:
+                _move_off(scene, {scene.starts(job.key)[0].server} - {0})
         ends = [scene.until_finished(job) for job in jobs]
     expect("a job that was moved", lambda: any(end.attempt > 1 for end in ends), 0)
 
