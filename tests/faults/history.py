@@ -17,6 +17,7 @@ from hocket.model.api import FINISHED
 from tests.faults.records import (
     Aside,
     Call,
+    Census,
     Challenge,
     Charged,
     Episode,
@@ -76,6 +77,7 @@ class History:
         self.execs: list[Exec] = by_type[Exec]
         self.signs_of_step = grouped(by_type[Stepped], lambda sign: str(sign.name))
         self.asides_of = grouped(by_type[Aside], lambda aside: str(aside.key))
+        self.censuses: list[Census] = by_type[Census]
         self.charges: list[Charged] = by_type[Charged]
         self.challenges: list[Challenge] = by_type[Challenge]
         self.settings: list[Setting] = by_type[Setting]
@@ -243,6 +245,7 @@ def read_history(folder: Path) -> History:
     records += _read(folder / "usage.jsonl", Charged)
     records += read_power_offs(folder)
     records += (one for path in folder.glob("heard/*") for one in _read(path, Heard))
+    records += (one for path in folder.glob("census-*.jsonl") for one in _read(path, Census))
     origins_s = {path.name: float(path.read_text()) for path in folder.glob("origin-*")}
     for name, kinds in ("processes", _Sign), ("audit", Verdict):
         for path in folder.glob(f"{name}-*.jsonl"):

@@ -123,12 +123,31 @@ def _wire_agent(wires: Tripwires, name: str) -> None:
     patch.object(runner, "spawn_shim", wired_spawn).start()
 
 
+def _take_censuses(records: Path, name: str) -> None:
+    from hocket.agent.core.events import Audit
+    from hocket.agent.executor.disk import AuditFile
+    from tests.faults.records import Census, RecordFile
+
+    append, censuses = AuditFile.append, RecordFile(records / f"census-{name}.jsonl")
+
+    def append_and_count(file: AuditFile, audit: Audit) -> None:
+        append(file, audit)
+        for launch in audit.launches if audit.verdict == "accept" else ():
+            if launch.save:
+                pids = frozenset(int(path.name) for path in Path("/proc").glob("[0-9]*"))
+                censuses.append(Census(launch.job, launch.attempt, pids))
+
+    patch.object(AuditFile, "append", append_and_count).start()
+
+
 def main(records: str, name: str, bug: str, *arguments: str) -> int:
     patch.object(time, "time", SteppedClock(records, name).time).start()
     wire = _wire_replica if arguments[0] == "scheduler" else _wire_agent
     wire(Tripwires(Path(records)), name)
     if arguments[0] == "scheduler":
         _wire_disk(hang_sign(Path(records), name))
+    else:
+        _take_censuses(Path(records), name)
     if bug != "none":
         from tests.faults.planted import BUGS, RELAY_BUGS, SMALL_BUGS
         from tests.faults.planted_in_sharing import SHARING_BUGS

@@ -11,6 +11,7 @@
     stepped.jsonl       what the processes of steps wrote about themselves
     asides.jsonl        what trainings' scripts ran after their trainers, or beside them
     audit-N.jsonl       what the agent of server N accepted and rejected
+    census-NAME.jsonl   which processes existed as that agent accepted an order to save
     origin-N            on separate machines, the Unix time at which N's monotonic clock was 0
 
 None of them is on a disk that is faulted. Every moment is on the monotonic clock, which no clock
@@ -261,6 +262,17 @@ class Exited(Record, frozen=True):
     process: str
     at_s: float
     code: int  # over 128 if it was told to stop
+
+
+class Census(Record, frozen=True):
+    """The kernel's process ids, once an agent had accepted an order to save, and before it acted.
+
+    A process is among them until its shim has collected its exit code.
+    """
+
+    job: str
+    attempt: int
+    pids: frozenset[int]
 
 
 class Exec(Record, frozen=True):

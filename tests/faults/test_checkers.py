@@ -15,6 +15,7 @@ from tests.faults.checkers import CHECKERS, judge
 from tests.faults.history import History
 from tests.faults.records import (
     Call,
+    Census,
     Challenge,
     Episode,
     Exited,
@@ -91,6 +92,8 @@ STOPPABLE = replace(SUBMIT, order=Order(3.0, servers=2, stoppable=True))
 STOPS, SIGNALLED = Window("stops", 4.0, 9.0), Signalled("a", 4.6)
 SAVE = accept(4.5, stop=True, save=True)
 UNCONFIRMED: list[Line] = [STOPPABLE, shown_stop("unconfirmed")]
+LATE_SAVE, STILL_THERE = replace(SAVE, at_s=5.001), Census("1", 1, frozenset([FIRST.pid]))
+GONE = replace(STILL_THERE, pids=frozenset([FIRST.pid + 1]))
 MOVE, KILLED = Setting("drained", 0, 1, 4.1, 4.2), Fault("kill job", 4.4, 4.5, servers=(2,))
 AGAIN = replace(FIRST, process="c", attempt=2, at_s=6.0)
 UNSAVING = replace(SUBMIT, order=Order(3.0, servers=2, stoppable=True, save_fault="crash"))
@@ -151,6 +154,9 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("saves", "did not save", [SUBMIT], [STOPPABLE, shown_stop("saved")]),
     ("saves", "having failed", [SUBMIT], [STOPPABLE, *ALL_SAVED, shown_stop("failed")]),
     ("saves", "as unconfirmed", [SUBMIT], [*UNCONFIRMED, replace(SAVE, at_s=5.2)]),
+    ("saves", "as unconfirmed", [SUBMIT], [*UNCONFIRMED, LATE_SAVE, GONE]),
+    ("saves", "unconfirmed", [SUBMIT], [*UNCONFIRMED, LATE_SAVE, replace(STILL_THERE, attempt=2)]),
+    ("saves", "as unconfirmed", [SUBMIT], [*UNCONFIRMED, SAVE, STILL_THERE, SIGNALLED]),
     ("saves", "as unconfirmed", [SUBMIT], [*UNCONFIRMED, SAVE, SIGNALLED]),
     ("saves", "as unconfirmed", [SUBMIT, EXIT], [*UNCONFIRMED, SAVE, replace(EXIT, code=1)]),
     ("saves", "by the planner", [SUBMIT], [UNSAVING, shown_stop("failed"), *STOPPED_AGAIN]),
@@ -339,6 +345,7 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("P2", [], [RELEASE, RELEASED]),
     ("saves", [SUBMIT], [STOPPABLE, SIGNALLED, Saved("a", 4.9), shown_stop("saved")]),
     ("saves", [SUBMIT], [*UNCONFIRMED, SAVE]),
+    ("saves", [SUBMIT], [*UNCONFIRMED, LATE_SAVE, STILL_THERE]),
     ("saves", [SUBMIT], [UNSAVING, SIGNALLED, shown_stop("failed")]),
     ("P2", [SUBMIT], [STOPPABLE, STOPS, SAVE, AGAIN]),
     ("P2", [SUBMIT], [STOPPABLE, STOPS, MOVE, KILLED, AGAIN]),

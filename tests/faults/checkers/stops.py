@@ -71,11 +71,19 @@ def _finished_as_it_was_stopped(history: History, gang: list[Process]) -> bool:
     """A process that is already exiting cannot record its signal, and its shim cannot know that."""
     if not all(each.signalled_s is None and each.exited and not each.exited.code for each in gang):
         return False
+    return any(_outlived_the_order(history, each) for each in gang)
+
+
+def _outlived_the_order(history: History, process: Process) -> bool:
+    """It records its exit before it leaves, so only the kernel can tell if that came first."""
+    started = process.started
+    attempt = started.job, started.attempt
+    if any((it.job, it.attempt) == attempt and started.pid in it.pids for it in history.censuses):
+        return True
     return any(
-        launch.save and (launch.job, launch.attempt) == (each.started.job, each.started.attempt)
-        for each in gang
-        for verdict in history.verdicts_on[each.started.server]
-        if verdict.verdict == "accept" and verdict.at_s < each.last_sign_s
+        launch.save and (launch.job, launch.attempt) == attempt
+        for verdict in history.verdicts_on[started.server]
+        if verdict.verdict == "accept" and verdict.at_s < process.last_sign_s
         for launch in verdict.launches
     )
 
