@@ -155,9 +155,16 @@ class Store:
 
     async def _ask(self, endpoint: str, request: object) -> "_Transacted":
         """An election ends the wait, since what went to a dead leader is never answered."""
+        term = self._term
+        watching: asyncio.TimerHandle | asyncio.Task[None]
+
+        def watch() -> None:  # most calls are over by now, and need no task
+            nonlocal watching
+            watching = asyncio.create_task(self._end_at_an_election(wait, endpoint, term))
+
         try:
             async with asyncio.timeout(None) as wait:
-                watching = asyncio.create_task(self._end_at_an_election(wait, endpoint))
+                watching = asyncio.get_running_loop().call_later(TERM_POLL_S, watch)
                 try:
                     answer = await self._gateway.call(
                         endpoint, "kv/txn", request, _Transacted, self._deadline_s
@@ -169,10 +176,8 @@ class Store:
         self._term = answer.header.raft_term
         return answer
 
-    async def _end_at_an_election(self, wait: asyncio.Timeout, endpoint: str) -> None:
-        term = self._term
+    async def _end_at_an_election(self, wait: asyncio.Timeout, endpoint: str, term: int) -> None:
         while term:
-            await asyncio.sleep(TERM_POLL_S)
             with suppress(OutcomeUnknown):  # only a member that has a leader answers
                 now = await self._gateway.call(
                     endpoint, "maintenance/status", {}, _Answer, HEALTH_S
@@ -181,6 +186,7 @@ class Store:
                     self._term = now.header.raft_term
                     wait.reschedule(0)
                     return
+            await asyncio.sleep(TERM_POLL_S)
 
     def _leave(self, endpoint: str, error: OutcomeUnknown) -> None:
         if endpoint == self._endpoints[0]:

@@ -10,22 +10,27 @@ from collections.abc import AsyncIterator
 from hocket.store.timeouts import OWN_TICK_S
 
 
+class _Countdown:
+    """No closure, since one that calls itself is a cycle, and is left to the garbage collector."""
+
+    def __init__(self, timeout: asyncio.Timeout, ticks: int) -> None:
+        self._timeout = timeout
+        self._tick(ticks)
+
+    def _tick(self, left: int) -> None:
+        loop = asyncio.get_running_loop()
+        if left:
+            self.timer = loop.call_later(OWN_TICK_S, self._tick, left - 1)
+        else:
+            self._timeout.reschedule(loop.time())
+
+
 @contextlib.asynccontextmanager
 async def own_timeout(own_s: float) -> AsyncIterator[None]:
     """Raises `TimeoutError` after so many ticks, of which a pause of any length is one."""
-    loop = asyncio.get_running_loop()
-    timer: asyncio.Handle
-
-    def tick(left: int) -> None:
-        nonlocal timer
-        if left:
-            timer = loop.call_later(OWN_TICK_S, tick, left - 1)
-        else:
-            timeout.reschedule(loop.time())
-
     async with asyncio.timeout(None) as timeout:
-        tick(max(1, round(own_s / OWN_TICK_S)))
+        countdown = _Countdown(timeout, max(1, round(own_s / OWN_TICK_S)))
         try:
             yield
         finally:
-            timer.cancel()
+            countdown.timer.cancel()

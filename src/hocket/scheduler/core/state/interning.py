@@ -51,7 +51,13 @@ def interned_request(request: Request) -> Request:
 
 
 def _shared(word: str) -> str:
-    return _first_equal(word) if len(word) <= LONGEST_WORD else word
+    return _first_word(word) if len(word) <= LONGEST_WORD else word
+
+
+@lru_cache(WORDS_KEPT)
+def _first_word(word: str) -> str:
+    """As `_first_equal`, whose keys are tuples that the garbage collector has to walk."""
+    return word
 
 
 @lru_cache(WORDS_KEPT, typed=True)
