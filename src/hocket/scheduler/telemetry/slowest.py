@@ -7,6 +7,7 @@ take turns at being slow, the job is slower than any one of them.
 """
 
 import math
+import struct
 from array import array
 from dataclasses import dataclass, field
 
@@ -23,12 +24,13 @@ MOST_LOOPS_KEPT = (MOST_WAITING + 2) * MAX_LOOPS
 # A loop's columns: its longest compute and shortest burst, how many servers have reported it, which
 # of them was slowest, the sum of their computes, when the slowest was ready for the burst, and the
 # sum of those times for all.
-_COMPUTE, _BURST, _HEARD, _SLOWEST, _TOTAL, _READY, _ALL_READY = range(_WIDTH := 7)
+_COMPUTE, _BURST, _HEARD, *_ = range(_WIDTH := 7)
+_ROW = struct.Struct(f"{_WIDTH}d")
 _UNHEARD = array("d", (-1.0, math.inf, 0, 0, 0.0, 0.0, 0.0))
 
 
 class _Loops:
-    """Consecutive loops, as rows of one array. As objects they kept the garbage collector busy."""
+    """Consecutive loops, as rows of one lasting array. New objects burden the collector."""
 
     __slots__ = ("_first", "_rows")
 
@@ -42,27 +44,26 @@ class _Loops:
     def add(self, measurement: Measurement, servers: int) -> "array[float]":
         """Returns the loops that every server has now reported, for `Stragglers`."""
         whole = array("d")
-        self._cover(measurement.first_loop, measurement.last_loop + 1)
-        rows, at = self._rows, (measurement.first_loop - self._first) * _WIDTH
+        first, node_rank, others = measurement.first_loop, measurement.node_rank, servers - 1
+        self._cover(first, first + len(measurement.burst_ms))
+        rows, at = self._rows, (first - self._first) * (size := _ROW.size)
+        read, write = _ROW.unpack_from, _ROW.pack_into
         now_ms, hold_ms = _first_compute_began_ms(measurement), measurement.report.hold_ms
         for compute_ms, burst_ms in zip(measurement.compute_ms, measurement.burst_ms, strict=True):
+            longest_ms, least_ms, heard, slowest, total_ms, last_ms, all_ms = read(rows, at)
             ready_ms = now_ms + compute_ms
             now_ms = ready_ms + hold_ms + burst_ms
-            if compute_ms > rows[at + _COMPUTE]:
-                rows[at + _COMPUTE], rows[at + _SLOWEST] = compute_ms, measurement.node_rank
-                rows[at + _READY] = ready_ms
-            if burst_ms < rows[at + _BURST]:
-                rows[at + _BURST] = burst_ms
-            rows[at + _TOTAL] += compute_ms
-            rows[at + _ALL_READY] += ready_ms
-            rows[at + _HEARD] += 1
-            if rows[at + _HEARD] == servers:
-                longest_ms = rows[at + _COMPUTE]
-                others_ms = (rows[at + _TOTAL] - longest_ms) / (servers - 1)
-                late_ms = (servers * rows[at + _READY] - rows[at + _ALL_READY]) / (servers - 1)
-                delay_ms = min(longest_ms - others_ms, late_ms)
-                whole.extend((rows[at + _SLOWEST], delay_ms, others_ms, rows[at + _BURST]))
-            at += _WIDTH
+            if compute_ms > longest_ms:
+                longest_ms, slowest, last_ms = compute_ms, node_rank, ready_ms
+            if burst_ms < least_ms:
+                least_ms = burst_ms
+            heard, total_ms, all_ms = heard + 1.0, total_ms + compute_ms, all_ms + ready_ms
+            write(rows, at, longest_ms, least_ms, heard, slowest, total_ms, last_ms, all_ms)
+            if heard == servers:
+                others_ms = (total_ms - longest_ms) / others
+                delay_ms = min(longest_ms - others_ms, (servers * last_ms - all_ms) / others)
+                whole.fromlist([slowest, delay_ms, others_ms, least_ms])
+            at += size
         return whole
 
     def heard(self, number: int) -> float:
@@ -77,19 +78,25 @@ class _Loops:
         start, stop = first - self._first, first - self._first + count
         if start < 0 or stop > len(self):
             return None
-        taken, self._rows = self._rows[start * _WIDTH : stop * _WIDTH], self._rows[stop * _WIDTH :]
+        taken = self._rows[start * _WIDTH : stop * _WIDTH]
+        del self._rows[: stop * _WIDTH]
         self._first += stop
         if not all(taken[_HEARD::_WIDTH]):
             return None
         return taken[_COMPUTE::_WIDTH], taken[_BURST::_WIDTH]
 
     def _cover(self, first: int, stop: int) -> None:
-        span = max(stop, self._first + len(self)) - min(first, self._first)
-        if span > MOST_LOOPS_KEPT or not self._rows:  # as when a server counts differently
-            self._first, self._rows = first, array("d")
+        rows = self._rows
+        end = self._first + len(rows) // _WIDTH
+        if self._first <= first and stop <= end:
+            return
+        span = max(stop, end) - min(first, self._first)
+        if span > MOST_LOOPS_KEPT or not rows:  # as when a server counts differently
+            self._first = end = first
+            del rows[:]
         if first < self._first:
-            self._first, self._rows = first, _UNHEARD * (self._first - first) + self._rows
-        self._rows += _UNHEARD * (stop - self._first - len(self))
+            self._first, rows[:0] = first, _UNHEARD * (self._first - first)
+        rows += _UNHEARD * (stop - end)
 
 
 def _first_compute_began_ms(measurement: Measurement) -> float:
@@ -127,8 +134,8 @@ class Merger:
         self._gated |= is_first
         if len(measurement.burst_ms) != report.loops:
             return [self._unmerged(measurement)] if is_first else []
-        whole = self._loops.add(measurement, self.servers)
-        (self.stragglers if self.whole_loops is None else self.whole_loops).extend(whole)
+        if whole := self._loops.add(measurement, self.servers):
+            (self.stragglers if self.whole_loops is None else self.whole_loops).extend(whole)
         if is_first:
             self._waiting.append(measurement.without_single_loops())
         ready = []

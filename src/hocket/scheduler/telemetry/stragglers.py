@@ -38,7 +38,7 @@ class Stragglers:
     """Finds the straggler of one attempt, from the loops that every server has reported."""
 
     __slots__ = (
-        "_latest", "_looped_ms", "_loops", "_most_at_once", "_named", "_since",
+        "_latest", "_looped_ms", "_loops", "_most_at_once", "_named", "_none_before", "_since",
         "best_burst_ms", "burst_ms", "lasting",
     )  # fmt: skip
 
@@ -48,7 +48,8 @@ class Stragglers:
         self.lasting: LastingLag | None = None
         self._loops, self._looped_ms = 0, 0.0
         self._named: int | None = None  # at the last look
-        self._since = 0, 0.0  # the loops, and their time, when that changed
+        self._none_before = 0  # so many loops, before which none can have been slowest often enough
+        self._since = 0, 0.0  # the loops, and their time, when `_named` changed
         self.burst_ms, self.best_burst_ms = 0.0, math.inf  # the recent mean, and its lowest ever
 
     def extend(self, loops: "array[float]") -> None:
@@ -68,7 +69,8 @@ class Stragglers:
                     best_ms = mean_ms
             self._loops, self.burst_ms, self.best_burst_ms = count, mean_ms, best_ms
             self._looped_ms += sum(some) - sum(some[_RANK::COLUMNS])
-            self._latest = (self._latest + some)[-LOOPS * COLUMNS :]
+            self._latest += some
+            del self._latest[: -LOOPS * COLUMNS]
             if count // LOOPS_A_LOOK > before // LOOPS_A_LOOK:
                 self._look()
 
@@ -85,11 +87,14 @@ class Stragglers:
 
         Two that are about as slow take turns at being last. The first of them is named then.
         """
+        if self._loops < self._none_before:
+            return None
         node_ranks = self._latest[_RANK::COLUMNS]
         counts = Counter(node_ranks).most_common(self._most_at_once)
         if counts and counts[0][1] >= LEAST_SHARE * LOOPS:
             del counts[1:]
-        if sum(times for _, times in counts) < LEAST_SHARE * LOOPS:
+        if (lacking := LEAST_SHARE * LOOPS - sum(times for _, times in counts)) > 0:
+            self._none_before = self._loops + int(lacking)
             return None
         node_rank = min(node_rank for node_rank, _ in counts)
         loops = zip(node_ranks, self._latest[_DELAY::COLUMNS], strict=True)
