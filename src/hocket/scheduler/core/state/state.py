@@ -76,6 +76,7 @@ class State:
         self.agenda_steps = 0, 0  # an entry's position, and how many were taken in it
         self.held_by_restore: set[str] = set()  # jobs
         self.partly_gone: set[str] = set()  # jobs that could be partly released
+        self.with_lost_peers: set[str] = set()  # jobs
         self.hung: set[str] = set()  # jobs
         self.asked_to_stop: set[str] = set()  # jobs with a proposed stop
         self.alarms: list[tuple[float, str]] = []  # a heap of jobs' `alarm_s`, some outdated
@@ -190,6 +191,8 @@ class State:
             self.partly_gone.add(job.id)
         else:
             self.partly_gone.discard(job.id)
+        bereaved = self.with_lost_peers
+        (bereaved.add if job.latest.lost_peers else bereaved.discard)(job.id)
         (self.hung.add if job.is_hung else self.hung.discard)(job.id)
         (self.asked_to_stop.add if job.latest.proposal else self.asked_to_stop.discard)(job.id)
         if job.alarm_s and (old is None or old.alarm_s != job.alarm_s):
