@@ -173,6 +173,16 @@ def test_a_job_that_reached_its_limit_teaches_a_run_time_and_no_save_time() -> N
     assert stats.runs and stats.save_s is None
 
 
+def test_a_planner_that_takes_over_saves_its_recipes_only_later() -> None:
+    driver = Driver(one_spine(1, 1))
+    driver.tell(JobQueued(Request("a", 8, user="ann", recipe="r")))
+    driver.planner.stand_by()
+    driver.end("a", after_s=HOUR_S)
+    assert driver.learned == []
+    driver.tell(after_s=60)
+    assert "r" in [each.recipe for each in driver.learned]
+
+
 def test_a_start_that_was_handed_back_teaches_nothing() -> None:
     driver = Driver(one_spine(1, 2))
     request = Request("a", 8, user="ann", recipe="r")
