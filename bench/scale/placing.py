@@ -21,11 +21,12 @@ from hocket.lab.processes import send_signal
 from hocket.model import api, routes
 from hocket.site.authority import issue
 from hocket.site.identity import Identity
+from hocket.store.operator import operate
 
 QUEUED = 140_000
 CANCELS_PER_S = 50
 BEFORE_S, AFTER_S = 2.0, 13.0  # a fault
-RETURN_S = 30.0  # for a replica to read the log and brief its planner
+RETURN_S = 30.0  # for a replica that is back to brief its planner, and get its share of agents
 ADDED_EVERY_S = 0.4
 
 
@@ -45,9 +46,22 @@ async def placing(rig: Rig, replicas: Replicas) -> dict[str, float]:
         view = await rig.view()
         leader = [number for number in replicas.nodes if view.replicas[number].leader]
         gaps_s.append(await _gap_s(rig, _kill(replicas, leader)))
-        replicas.start()
+        await _bring_back(rig, replicas)
         await asyncio.sleep(max(RETURN_S * rig.load, RETURN_S / 3))
     return figures | {"placing_gap_s": max(gaps_s), "placing_least_gap_s": min(gaps_s)}
+
+
+async def _bring_back(rig: Rig, replicas: Replicas) -> None:
+    """Waits until all vote, or the next kill would take a second member of three."""
+    position = max(each.position for each in (await rig.view()).replicas)
+    replicas.start()
+    async with asyncio.timeout(PATIENCE_S), operate(rig.site) as store:
+        while True:
+            view, members = await rig.view(), await store.members()
+            are_current = view and all(each.position >= position for each in view.replicas)
+            if are_current and all(each.state == "voter" for each in members):
+                return
+            await asyncio.sleep(0.5)
 
 
 async def _gap_s(rig: Rig, event: Awaitable[None]) -> float:
