@@ -83,8 +83,7 @@ Applying a plain submission went from 32 to 37 µs, and a cancellation from 20 t
 
 ## What is left
 
-- **A whole year's list** of 20,000 jobs takes 1.2 to 1.5 s, and 6 to 8 s from a cold disk, since each record is a random read. Keeping
-  records in the order of their users would mend that, but they are fetched and checked in the order of their serials.
+- **A list with servers' names, or of arrays,** still reads each job's record, at random. See the last section but one.
 - **A backup** of 150,000 scripts takes 11.6 s, where a plain copy of the store took 1. Nearly all of it builds the state, with a flat profile,
   and that is the price of a backup with no log.
 - Each backup holds the whole history, and a restore sends it at 5 MB a second, which is the proxy's limit.
@@ -110,9 +109,33 @@ shrinks. So the room inside it counts towards the 500 MB too, and a full history
 
 ## Listing a year, again
 
-The target of 1 s is still missed: 21,735 jobs among 400,000 took 1.0 to 1.4 s at a load of 50. The profile is flat. For each job, reading,
+The target of 1 s was still missed: 21,735 jobs among 400,000 took 1.0 to 1.4 s at a load of 50. The profile is flat. For each job, reading,
 inflating and decoding take 31 µs, its summary 10, and JSON both ways 5. Summaries in the index by user would spare most of that, and the cold
-reads, but an index has no checksum, and each new field would need it rebuilt. That was not built.
+reads, but an index has no checksum, and each new field would need it rebuilt. That was not built then.
 
 `hocket jobs` then spent another 0.47 to 0.54 s of processor on its table of 20,000. Remembering repeated cells made that 0.12 to 0.26
 (three runs of each, not alternated).
+
+## Summaries by user
+
+Of 0.74 s of processor for 20,034 jobs, finding them took 0.02 and JSON 0.05. All the rest went into turning records into summaries. So a table now keeps
+each job's summary in the order of the users. Its checksum covers the record's serial and the names of the fields, which answers both objections above:
+a summary that fails it is passed over for the record, and the read-back writes it again. A column in the index by user was not built, since every search would have read it too.
+
+These are three alternate runs of the benchmark's `whole_year`, for 20,034 of a million jobs, through a real replica, at a load of 64 to 73. A warm figure is the worst of three.
+
+| | warm, s | cold, s |
+| --- | --- | --- |
+| before | 1.20, 1.18, 1.24 | 2.41, 1.69, 2.21 |
+| only the read-back mended, as below | 1.70, 1.15, 1.19 | 2.90, 2.36, 3.19 |
+| with summaries | 0.62, 0.67, 0.66 | 0.72, 0.84, 0.96 |
+
+A first run with summaries, at a load of 140, took 1.02 s and 1.68 cold. The first of the old code took 2.87 and 4.03. **Twenty million have not been run again.**
+A job now takes 1,205 bytes in place of 1,023, and storing it costs 90 to 94 µs in place of 74 to 83, in another thread.
+Each page of a list by dates also read every row of `blocks`. It now stops at the first and the last that match, which was not timed by itself.
+
+## A read-back that skipped most jobs
+
+The plan of the read-back's query showed a sort. Its `ORDER BY serial` meant the column of `jobs`, which is null for a reading. So each step, once a second, scanned
+the rest of the file and took the readings first. With 300 hourly readings, after 12 days, it jumped over all the jobs between them, and their damage would have been found only by a question.
+No test had so many. Among a million records the first step took 0.42 to 1.15 s of processor and ended at record 34,087. It now takes 0.01 to 0.03 s, and ends at 300.

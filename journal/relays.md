@@ -134,3 +134,19 @@ and a site of the last release that was upgraded and given relays under a runnin
 Six of the other fault schedules passed behind relays: `changed-credentials`, `changed-data-folder`, `stop-and-failover`, `full-store`, `rolling-restart` and `restore`.
 `live-fence` and `agent-restarts` never reached their situations, since they need an agent at a replica. `revoked-agent` failed P11, since its agent never returned to its relay:
 the schedule renews only the tap's credentials, and the agent's own were rightly refused.
+
+## What a running job costs
+
+The guess was that something visits every job each second. Nothing in the profile does. A one-server job reports every 30 s, so 180,000 send each replica 6,000 reports a second,
+each about a job that has long left the processor's cache. These are milliseconds of processor a second, for the telemetry and sessions alone with 180,000 such jobs and
+33,000 sessions. The versions ran side by side, three times, at a load of about 80.
+
+| change | before | after |
+| --- | --- | --- |
+| `Looping.expire` has a list for each second, in place of a heap of all jobs. A job drops out up to a second later. | 30.9, 32.2, 25.8 | 2.6, 2.4, 2.2 |
+| A sweep seeks the worst clocks among those already named and those that have pinged since, and not among all sessions. | 8.9, 7.8, 9.2 | 3.1, 3.2, 3.2 |
+| none: decoding and recording the reports | 83, 85, 75 | 82, 74, 66 |
+
+Those two had 12% of the profile's samples, so 0.65 of a core should now be about 0.58. That is an estimate, and **still a miss.** With 11,250 jobs the thread already uses 0.25,
+so the target leaves almost nothing for small jobs. Relays would have to keep their samples and send only sums, and digests would have to follow the changes without walking the state.
+Neither was built. Reports every 60 s would save about 0.04 more, but `hocket status` would show older loops.

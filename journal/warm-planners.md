@@ -70,8 +70,29 @@ three alternate runs of nine kills, at a load of 99 to 129 on 32 cores. No confi
 | each run's median | 1.41, 1.37, 1.38 | 1.21, 1.26, 1.18 |
 | its worst | 4.88, 2.35, 1.41 | 1.56, 1.37, 1.37 |
 
-**`placing_gap_s` has not been measured since.** Only 2 of the 27 old waits exceeded 2 s, so the store alone hardly explains four gaps of six
+**`placing_gap_s` has not been measured at 12,000 servers since.** Only 2 of the 27 old waits exceeded 2 s, so the store alone hardly explains four gaps of six
 above that. The rest may be the reports of 4,000 agents that reconnect, behind which a start waits in the leader's inbox.
+
+## Where the pause goes
+
+A run of `bench/run scale --servers 4000 --load 0.5 --parts placing --seed 77102`, with five kills, traced every entry and round. The load was 60 to 110.
+
+| kill | elected after, s | the first start is decided, s | the longest time with no start, s |
+| --- | --- | --- | --- |
+| 1 | 0.2 | 0.53 | 0.89 |
+| 2 | 1.1 | 2.23 | 1.27, since some had been decided before |
+| 3 | 1.2 | 1.44 | 1.66 |
+| 4 | not until the member was back | | 12.43 |
+| 5 | 1.0 | after 3.2 | 5.73 |
+
+- **The fourth was the benchmark's fault.** It slept for a fixed time after a restart, and the last victim's member was still checking its copy. So the kill left one voter of three.
+  The fifth came 3 s after the store had recovered from that. The benchmark now waits until every member votes and every replica has caught up, and then sleeps as before.
+- **Agents that reconnect fill the leader's thread.** About 1,400 took 0.5 s of its processor, so 4,000 would take about 1.4. Added to etcd's election of 0.7 to 1.4 s, that fits the gaps at 12,000 servers.
+  A start needs several entries in turn, and each then takes 0.2 to 0.4 s. The guess about the inbox seems wrong, since one entry takes up to 900 reports: it is the turns of the event loop that are long.
+- **Every new leader's first round saved 64 recipes,** and its second waited for those to reach the log: 0.03, 0.43, 0.04 and 1.5 s. They now wait for its next look, 30 s later.
+  The gain in `placing_gap_s` has not been measured.
+
+Admitting agents more slowly would leave the thread room for starts, but it would lengthen `converged_s`, and was not tried. Behind relays no agent reconnects, so `--relays 3` should show the rest alone.
 
 ## With real processes
 
