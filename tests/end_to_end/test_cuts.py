@@ -3,6 +3,7 @@
 import subprocess
 import time
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -16,6 +17,13 @@ SCRIPT = """#!/bin/bash
 [ $HOCKET_ATTEMPT = 1 ] || exit 0
 srun sh -c ': >up$SLURM_PROCID; until [ -e crash ]; do sleep 0.1; done; exit 1'
 """
+AFTER_A_WORD = """#!/bin/bash
+#SBATCH --nodes=2 --gpus-per-node=1 --requeue
+[ $HOCKET_ATTEMPT = 1 ] || exit 0
+srun sh -c 'echo $HOCKET_SHIM_PID >shim$SLURM_PROCID; echo up
+    until [ -e crash ]; do sleep 0.1; done; exit 1' >said
+"""
+BRIEF_S = 4.0
 
 
 @pytest.mark.usefixtures("namespaces")
@@ -36,3 +44,42 @@ def test_it_runs_again_though_its_srun_fails_only_once_the_cut_is_over(tmp_path,
         subprocess.check_call([*rule, "del", "prio", "1"])
         ended = client.wait(job, DEADLINE_S)
         assert (ended.state, ended.attempt) == ("succeeded", 2), ended.reason
+
+
+@pytest.fixture(scope="module")
+def lab(namespaces, tmp_path_factory):
+    with Lab(lab_cluster(1, 2), tmp_path_factory.mktemp("lab") / "site", replicas=1) as lab:
+        yield lab
+
+
+def begin(client, folder):
+    (script := folder / "job.sh").write_text(AFTER_A_WORD)
+    (said := folder / "said").touch()
+    job = client.submit(replace(batch_job(script, client.pools()), workdir=str(folder))).job
+    eventually(lambda: said.read_text().count("up") == 2)
+    return job
+
+
+@pytest.mark.parametrize("where", ["rack0", "server0"])
+def test_it_runs_again_after_a_brief_cut_that_the_scheduler_never_saw(lab, tmp_path, where):
+    rule = [*lab.fabric.enter(where), "ip", "rule"]
+    with lab.client() as client:
+        job = begin(client, tmp_path)
+        subprocess.check_call([*rule, "add", "blackhole", "prio", "0"])
+        time.sleep(BRIEF_S)
+        (tmp_path / "crash").touch()
+        subprocess.check_call([*rule, "del", "blackhole", "prio", "0"])
+        ended = client.wait(job, DEADLINE_S)
+    assert (ended.state, ended.attempt) == ("succeeded", 2), ended.reason
+
+
+def test_a_server_that_is_only_slow_to_answer_excuses_no_failure(lab, tmp_path):
+    with lab.client() as client:
+        job = begin(client, tmp_path)
+        shim = psutil.Process(int((tmp_path / "shim1").read_text()))
+        shim.suspend()
+        time.sleep(STEP_UNREACHED_S + 1)
+        (tmp_path / "crash").touch()
+        shim.resume()
+        ended = client.wait(job, DEADLINE_S)
+    assert (ended.state, ended.attempt) == ("failed", 1), ended.reason

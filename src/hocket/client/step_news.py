@@ -20,7 +20,7 @@ from contextlib import suppress
 
 from hocket.client.errors import OutcomeUnknown, Refused, Unavailable
 from hocket.client.steps import Ask, Step
-from hocket.client.timeouts import STEP_NEWS_S, STEP_UNREACHED_S
+from hocket.client.timeouts import STEP_CUT_NEWS_S, STEP_NEWS_S, STEP_UNREACHED_S
 from hocket.model import routes, steps
 from hocket.model.routes import Gives, Route, Takes
 
@@ -35,6 +35,7 @@ class Teller:
         self._lock = threading.Lock()
         self._open: set[str] = set()
         self._name = ""
+        self._told_of_cut_s = -math.inf
         self.unreached: set[int] = set()  # node ranks, since it last said `over`
 
     def opening(self, step: str) -> None:
@@ -53,6 +54,15 @@ class Teller:
             if was_last:
                 unreached, self.unreached = self.unreached, set()
                 self._tell(steps.News("over", unreached=tuple(sorted(unreached))[:_MOST_UNREACHED]))
+
+    def cut_from(self, node_rank: int) -> None:
+        """It is an `over` in nobody's name, which a shim from before an upgrade passes over."""
+        with self._lock, suppress(Refused, OutcomeUnknown):
+            if time.monotonic() >= self._told_of_cut_s + STEP_CUT_NEWS_S:
+                try:
+                    self._send("nobody", steps.News("over", cut_from=node_rank))
+                finally:
+                    self._told_of_cut_s = time.monotonic()
 
     def cut_short(self, news: steps.News) -> None:
         """Returns once the job has been signalled."""

@@ -322,6 +322,8 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     # If it failed or was cut short: those of its neighbours, by node rank, whose shims did not
     # answer as it ended. Each server is the neighbour of up to 14. None: it asked nobody.
     unreached: Annotated[tuple[Natural, ...], Meta(max_length=32)] | None = None
+    # A node rank whose kernel did not answer its srun, shortly before its work ended.
+    cut_from: Natural | None = None
     # If any process of it was killed for lack of memory: its limit, or 0 if the server ran out.
     out_of_memory_gib: Annotated[float, Meta(ge=0, le=1e9)] | None = None
     requeue: bool = False  # a batch job asked to run again, by `scontrol requeue`

@@ -148,6 +148,7 @@ class News(Struct, frozen=True):
     what: Literal["open", "over", "refused", "lost", "warned", "finished"]
     node_rank: Position = 0  # of the step that was refused or lost
     unreached: tuple[Position, ...] = ()  # with `over`: the node ranks that were silent for a time
+    cut_from: Position | None = None  # a node rank to which the network is cut, or has just been
 
 
 class Heard(Struct, frozen=True):

@@ -204,13 +204,14 @@ def test_a_script_runs_again_if_a_cut_made_it_crash_long_after(site: Driver) -> 
     assert site.state_of(job) == "queued"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a silence in the log counts")
-def test_a_script_runs_again_if_only_its_srun_saw_the_cut(site: Driver) -> None:
+@pytest.mark.parametrize(("cut_from", "state"), [(1, "queued"), (None, "failed")])
+def test_a_script_runs_again_if_only_its_srun_saw_the_cut(site: Driver, cut_from, state) -> None:
+    """A shim that is merely slow is `unreached` too."""
     script = Batch("#!/bin/sh\n", only_if_lost=True)
     job = site.run(JobSpec(("script",), 16, process_per="job", batch=script, restarts=3), 0, 1)
-    site.report(0, job, replace(CRASH, unreached=(1,)))
+    site.report(0, job, replace(CRASH, unreached=(1,), cut_from=cut_from))
     site.report(1, job, TOLD)
-    assert site.state_of(job) == "queued"
+    assert site.state_of(job) == state
 
 
 @pytest.mark.parametrize("first", [0, 1])

@@ -105,6 +105,7 @@ ANY_EXIT = st.sampled_from(EXITS) | st.builds(
     out_of_memory_gib=st.sampled_from([None, None, 0.0, 4.0]),
     cut_short=st.sampled_from([None, "told", "step_refused", "step_lost"]),
     unreached=st.sampled_from([None, (), (1,), (0, 5)]),
+    cut_from=st.none() | st.integers(0, 5),
     lost_peer=st.integers(0, 5),
     ended_by=st.none() | st.integers(0, 5),
     save=st.sampled_from([None, None, "in_time", "failed", "too_late"]),

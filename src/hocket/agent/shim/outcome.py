@@ -25,6 +25,7 @@ class Saved(TypedDict, total=False):
 class Circumstances(TypedDict, total=False):
     cut_short: str
     lost_peer: int
+    cut_from: int
     ended_by: int
     left_steps: bool
     requeue: bool

@@ -6,11 +6,14 @@ After bad news the process is kept waiting until the job has been signalled, so 
 cannot go on as if the step had run.
 """
 
+import math
 import threading
+import time
 
 from hocket.agent.shim.orders import Json
 from hocket.agent.shim.outcome import Circumstances
 from hocket.agent.shim.signals import wake_main_thread
+from hocket.agent.timeouts import CUT_COUNTS_S
 
 MOST_OPEN = 4096  # any more are not listed, and count as open for good
 _MOST_NODE_RANK = 1 << 20
@@ -26,6 +29,7 @@ class StepNews:
         self._open: set[str] = set()
         self._has_overflowed = self._was_refused = False
         self._lost_peer: int | None = None
+        self._cut_from, self._cut_s = 0, -math.inf
 
     @property
     def has_lost_a_step(self) -> bool:
@@ -38,9 +42,12 @@ class StepNews:
     def hear(self, teller: str, body: Json, is_ending: bool) -> bool:
         """Takes a `model.steps.News`. True if it is bad, as any start is in an ending job."""
         what, node_rank = body["what"], int(body.get("node_rank", 0))
-        if not 0 <= node_rank < _MOST_NODE_RANK:
+        cut_from = body.get("cut_from")
+        if not all(0 <= each < _MOST_NODE_RANK for each in (node_rank, int(cut_from or 0))):
             raise ValueError("the node rank is out of bounds")
         with self._lock:
+            if cut_from is not None:
+                self._cut_from, self._cut_s = int(cut_from), time.monotonic()
             if what == "over":
                 self._open.discard(teller)
                 return False
@@ -64,6 +71,8 @@ class StepNews:
             found = Circumstances()
             if self._open or self._has_overflowed:
                 found["left_steps"] = True
+            if time.monotonic() < self._cut_s + CUT_COUNTS_S:
+                found["cut_from"] = self._cut_from
             if self._lost_peer is not None:
                 found["cut_short"], found["lost_peer"] = "step_lost", self._lost_peer
             elif self._was_refused:

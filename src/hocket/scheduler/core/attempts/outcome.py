@@ -120,12 +120,12 @@ class Evidence:
 
     def server_at_fault(self, task: EndedTask) -> int:
         is_step = task.exit.cause == "exited" and task.exit.cut_short == "step_lost"
-        return self._server_of(task.exit.lost_peer) if is_step else task.row.server
+        return self.server_of(task.exit.lost_peer) if is_step else task.row.server
 
     def in_words(self, task: EndedTask) -> str:
         end, name = task.exit, self.name_of(self.server_at_fault(task))
         if task.verdict == "stopped" and end.ended_by is not None:
-            return f"it was ended on {self.name_of(self._server_of(end.ended_by))}"
+            return f"it was ended on {self.name_of(self.server_of(end.ended_by))}"
         match end.cause, end.cut_short:
             case "exited", "step_lost":
                 return f"its step on {name} was lost"
@@ -143,7 +143,7 @@ class Evidence:
         }[end.cause]
         return f"task {task.node_rank} on {name} {what}" + (end.detail and f" ({end.detail})")
 
-    def _server_of(self, node_rank: int) -> int:
+    def server_of(self, node_rank: int) -> int:
         """An agent may name a node rank that the job does not have."""
         return self.attempt.rows[min(node_rank, self.attempt.width - 1)].server
 
@@ -245,6 +245,16 @@ def _cut_off(evidence: Evidence) -> Outcome | None:
     return Outcome("failure", reason, crash.code, avoid=row.server, lost=row.server)
 
 
+def _network_cut(evidence: Evidence) -> Outcome | None:
+    """Only srun saw it, so nobody knows which end is at fault, and no server is blamed."""
+    cut = (task for task in evidence.claiming["crash"] if task.exit.cut_from is not None)
+    if not (task := min(cut, key=_precedence, default=None)):
+        return None
+    other = evidence.name_of(evidence.server_of(task.exit.cut_from or 0))
+    reason = f"srun could not reach {other} for a time, and then {evidence.in_words(task)}"
+    return Outcome("failure", reason, task.code)
+
+
 def _crashed(evidence: Evidence) -> Outcome | None:
     if not (task := evidence.first("crash")):
         return None
@@ -292,6 +302,7 @@ RULES: list[tuple[str, Rule]] = [
     ("out of memory", _out_of_memory),
     ("server lost", _lost),
     ("server cut off", _cut_off),
+    ("network cut", _network_cut),
     ("crashed", _crashed),
     ("declared failed", _ordered("failure")),
     ("saved unasked", _saved_unasked),
