@@ -79,7 +79,6 @@ def test_a_step_can_name_any_of_its_jobs_servers(hocket):
     assert status.state == "succeeded", log
 
 
-@pytest.mark.xfail(strict=True, reason="a lab's node lists give addresses")
 def test_the_first_node_is_listed_by_its_host_name(hocket):
     script = "[ $(hostname) = $(scontrol show hostnames | head -n 1) ]"
     assert run(hocket, script, batch=True)[0].state == "succeeded"

@@ -69,9 +69,9 @@ class Fabric:
         for server in range(cluster.servers):
             self._batch(f"server{server}", "ip", wiring.server_routes(server))
             self._run(f"server{server}", [tool("hostname"), _host_name(cluster, server)])
-        self._hosts = log.with_name(HOSTS_FILE)
+        self.hosts = log.with_name(HOSTS_FILE)
         lines = (f"{wiring.address(n)} {_host_name(cluster, n)}\n" for n in range(cluster.servers))
-        self._hosts.write_bytes("".join(lines).encode() + Path("/etc/hosts").read_bytes())
+        self.hosts.write_bytes("".join(lines).encode() + Path("/etc/hosts").read_bytes())
         self._switches = wiring.switches(cluster)
         for number, switch in enumerate(self._switches):
             if len(switch.ways_up) > 1:
@@ -79,6 +79,9 @@ class Fabric:
                 self._set(switch.name, _ECMP_SETTINGS if is_rack else _SPINE_ECMP_SETTINGS)
             self._batch(switch.name, "ip", wiring.switch_routes(cluster, switch))
             self._batch(switch.name, "tc", wiring.switch_queues(cluster, switch))
+
+    def host_name(self, server: int) -> str:
+        return _host_name(self._cluster, server)
 
     def enter(self, namespace: str) -> list[str]:
         """What to put before a command to run it in `server3`, `rack1` or `spine0`.
@@ -94,7 +97,7 @@ class Fabric:
         """
         script = f'{shlex.quote(tool("mount"))} -n --bind "$0" /etc/hosts && exec "$@"'
         own_mounts = [tool("unshare"), "--mount", "--propagation=slave", "sh", "-c", script]
-        return [*self.enter(f"server{server}"), *own_mounts, str(self._hosts)]
+        return [*self.enter(f"server{server}"), *own_mounts, str(self.hosts)]
 
     def route_hook(self, server: int) -> list[str]:
         """The command with which this server's agent pins its flows to spines and cores."""

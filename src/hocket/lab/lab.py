@@ -28,6 +28,7 @@ from hocket.model import api, routes
 from hocket.model.cluster import Cluster, Routing
 from hocket.model.errors import HocketError
 from hocket.model.flow_settings import INTERFACES
+from hocket.model.job_hosts import HOSTS_VARIABLE
 from hocket.model.planning import Policy
 from hocket.model.relays import RelayAddress
 from hocket.model.topology import Topology, pods_problem
@@ -216,7 +217,7 @@ class Lab:
         else:
             in_server = self.fabric.enter(f"server{server}")
             network = {
-                "address": wiring.address(server),
+                "address": self.fabric.host_name(server),
                 "launcher": shlex.join(self.fabric.launcher(server)),
                 "enter-network": shlex.join(in_server),
                 "route-hook": shlex.join(self.fabric.route_hook(server)),
@@ -227,6 +228,7 @@ class Lab:
         if self.fabric:
             interfaces = [wiring.SERVER_INTERFACE] * self.cluster.flows_per_pair
             node.environment[INTERFACES] = ",".join(interfaces)
+            node.environment[HOSTS_VARIABLE] = str(self.fabric.hosts)
         return node
 
     def _missing(self, client: Client, with_agents: bool) -> str | None:

@@ -12,6 +12,8 @@ from collections.abc import Sequence
 from itertools import pairwise
 from math import ceil
 
+from hocket.model.job_hosts import for_the_agent
+
 _FIRST_BASES = "0X", "0x"  # not octal, which some libraries would read as decimal
 _REST_BASES = "0", "0X", "0x"
 _MOST_FIRST_PARTS = 120  # since Python allows 63 letters in a part of a host name
@@ -49,7 +51,7 @@ class Rendezvous:
 
 def _ipv4_address(host: str, neighbour: str) -> str:
     """Many servers know their own name as 127.0.1.1. Their neighbours need another address."""
-    address = socket.gethostbyname(host)
+    address = socket.gethostbyname(for_the_agent(host))
     if address == host or not address.startswith("127."):
         return address
     with socket.socket(type=socket.SOCK_DGRAM) as route:

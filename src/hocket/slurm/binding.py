@@ -9,6 +9,7 @@ from pathlib import Path
 from hocket.gate import job_servers
 from hocket.model import hostlist
 from hocket.model.errors import HocketError
+from hocket.model.job_hosts import host_rows
 from hocket.slurm.options import Options, number
 from hocket.slurm.shape import gpu_counts
 
@@ -40,10 +41,9 @@ def nodes_in(text: str) -> list[str]:
 def _names_of(addresses: set[str]) -> dict[str, str]:
     """No name server is asked, since --exclude may list thousands of other hosts."""
     try:
-        lines = Path("/etc/hosts").read_text("utf-8", "replace").splitlines()
+        rows = reversed(host_rows("/etc/hosts"))
     except OSError:
         return {}
-    rows = (line.partition("#")[0].split() for line in reversed(lines))
     return {name: row[0] for row in rows for name in row[1:] if row[0] in addresses}
 
 

@@ -15,6 +15,7 @@ from typing import NoReturn
 
 from hocket.agent.core.events import TaskId
 from hocket.agent.timeouts import ROUTE_HOOK_RETRY_S, ROUTE_HOOK_S
+from hocket.model.job_hosts import for_the_agent
 from hocket.model.messages import Launch
 
 Table = dict[tuple[int, str], tuple[int, ...]]  # by destination server and address, the spines
@@ -39,7 +40,7 @@ class Routes:
         if spines and not self._hook:
             log.warning("Job %s has pinned spines, but no --route-hook applies them.", launch.job)
         self._wanted[TaskId(launch.job, launch.attempt)] = {
-            (peer.server, peer.address): spines.get(peer.server, ())
+            (peer.server, for_the_agent(peer.address)): spines.get(peer.server, ())
             for peer in launch.peers
             if peer.server != here
         }

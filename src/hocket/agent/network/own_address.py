@@ -13,6 +13,7 @@ from hocket.agent.network import netlink
 from hocket.agent.network.namespace import Namespace
 from hocket.agent.timeouts import LOOK_UP_S
 from hocket.model.flow_settings import INTERFACES
+from hocket.model.job_hosts import for_the_agent
 
 _ANY_PORT = 9
 _GET_ADDRESSES, _OF_IPV4 = 22, struct.pack("=B7x", socket.AF_INET)
@@ -45,7 +46,7 @@ async def own_interfaces(network: Namespace, ipv4: str) -> str:
 
 
 def _look_up(name: str, other_host: str) -> str:
-    address = socket.gethostbyname(name)
+    address = socket.gethostbyname(for_the_agent(name))
     if address != name and address.startswith("127."):  # as Debian has a server's own name
         address = _source_address(other_host)
         first, aliases, _ = socket.gethostbyaddr(address)

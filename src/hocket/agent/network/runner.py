@@ -40,6 +40,7 @@ from hocket.agent.network.steering import Rules, Steering
 from hocket.agent.network.switches import Switches
 from hocket.agent.telemetry.loops import Progress
 from hocket.agent.timeouts import STEER_WITHIN_S
+from hocket.model.job_hosts import for_the_agent
 from hocket.model.messages import (
     CheckRack,
     Flows,
@@ -309,6 +310,6 @@ def _address_of(peer: Peer) -> bytes | None:
 def _resolve(host: str) -> bytes | None:
     """The host's address. None for one on loopback, where there is no fabric to see."""
     with suppress(OSError, UnicodeError):
-        address = IPv4Address(socket.gethostbyname(host))
+        address = IPv4Address(socket.gethostbyname(for_the_agent(host)))
         return None if address.is_loopback else address.packed
     return None
