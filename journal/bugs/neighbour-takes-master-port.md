@@ -15,6 +15,11 @@ cgroups and more than one account.
 would keep out the job's own `bind` too. We tried Landlock in a small program: it refused a plain TCP `bind`, and its
 65,535 rules took 0.14 s to load. But it needs Linux 6.7, and it covers plain TCP alone, while an MPTCP socket takes the
 same ports (we could not try that here). It would stop accidents and not attackers, so the agent does not use it.
+A second trial found a worse cost: with only that rule, even root may not open `/proc/PID/ns` of a process outside. So
+`nsenter` would fail in a `--launcher` or a job. Not tried: a seccomp filter that has the shim judge each `bind`.
+
+The likeliest accident needs no guard. Without BPF, the first slot's port was 29500, which any later neighbour with PyTorch's
+default then took. An agent with accounts now gives out the higher ports there too.
 
 `tests/agent/test_inheritance.py`: `test_no_job_can_take_the_port_of_one_that_lives_on_elsewhere`, and
 `test_no_neighbour_can_take_a_job_s_port`, whose neighbour works out the others' ports from its own. Its case with

@@ -3,6 +3,7 @@
 import os
 import platform
 import shutil
+import socket
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -216,6 +217,22 @@ def test_nor_one_that_comes_later(server: AgentProcess, scheduler: Scheduler) ->
     )
     scheduler.desire(first, launch("2", command=python(take), slots=(1,)))
     assert not scheduler.exit_of("2").is_success
+
+
+def test_a_later_neighbour_that_names_the_usual_port_takes_nobody_s(
+    server: AgentProcess, scheduler: Scheduler
+) -> None:
+    """Many scripts name PyTorch's default, which is the agent's first port too."""
+    usual = 61_000 + os.getpid() % 4000
+    listen = f"import socket, time; kept = socket.create_server(('127.0.0.1', {usual}))"
+    server.start(scheduler, "--no-cgroups", single_user=False)
+    first = launch("1", "echo $MASTER_PORT; sleep 600", peers=(Peer(0, "127.0.0.1", usual),))
+    scheduler.desire(first)
+    own = int(eventually(lambda: scheduler.log("1")))
+    take = python(f"{listen}; print('taken', flush=True); time.sleep(600)")
+    scheduler.desire(first, launch("2", command=take, slots=(1,)))
+    assert eventually(lambda: scheduler.log("2")).startswith("taken")
+    socket.create_server(("127.0.0.1", own)).close()
 
 
 LEAVE_A_CONNECTION = """

@@ -2,8 +2,9 @@
 
 A BPF program on each task's cgroup refuses to let it bind the ports of the other slots and seats,
 and those of jobs that began on this server and live on elsewhere. Many scripts name 29500,
-PyTorch's default, or a port just above it. So the guarded ports lie further up.
-They are for jobs of one server, so nothing outside that server needs to reach them.
+PyTorch's default, or a port just above it. So the guarded ports lie further up, as do those of an
+agent that has accounts and no BPF. They are for jobs of one server, so nothing outside that server
+needs to reach them.
 """
 
 import errno
