@@ -33,6 +33,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [time-that-cannot-jump](time-that-cannot-jump.md) | The log counts its own time, so no wall clock can break a promise. |
 | [one-procedure-for-every-end](one-procedure-for-every-end.md) | Only a trainer learns of a stop, and an unsafe stop is declined. |
 | [a-container-for-a-step](a-container-for-a-step.md) | A step's container is kept by a child of the shim, so stops work in it. [Counting public scripts](counting-public-scripts.md) shows what is still refused. |
+| [cuts-that-only-srun-sees](cuts-that-only-srun-sees.md) | The kernel's probes tell a brief cut from a slow shim. |
 | [the-last-wrong-results](the-last-wrong-results.md) | Which evidence tells a safe end from an unsafe one, and where there is none. |
 | [a-record-for-each-attempt](a-record-for-each-attempt.md) | An attempt has a row for each task, and its outcome is one function of them. |
 | [old-formats](old-formats.md) | All that opens a released format lives in one folder. |

@@ -110,6 +110,28 @@ def test_a_restart_that_keeps_reading_is_loading_and_not_stalled(server: Server)
         loader.kill()
 
 
+@pytest.mark.parametrize(
+    ("goes_on", "said"),
+    [
+        ("True", [80]),
+        pytest.param(
+            "turns < 10**10",
+            [],
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks the same"),
+        ),
+    ],
+)
+def test_a_restart_that_spins_stalls_and_one_that_computes_does_not(server, goes_on, said) -> None:
+    server.launch = replace(server.launch, first_loops_within_s=80)
+    program = f"print(turns := 0)\nwhile {goes_on}: turns += 1"
+    with Popen([sys.executable, "-uc", program], stdout=PIPE) as busy:
+        server.processes = {busy.pid}
+        busy.stdout.readline()
+        heard = server.wait(700)
+        busy.kill()
+    assert heard == said
+
+
 def test_a_save_is_no_stall_and_excuses_no_later_one(server: Server) -> None:
     assert server.loop() + server.loop() == []
     server.saves = True
