@@ -23,6 +23,6 @@ The first test hung three times by its own fault: it removed the rack's own rout
 
 - **`[ $(hostname) = $head ]` in a lab.** Its agents went by address, since they are outside the jobs' network and could not look
   names up. They now read the jobs' hosts file. Putting them in the lab's user namespace would have made each root. A real agent goes
-  by its host name unless it is given `--address`. Then the list must have that, since scripts connect to it.
+  by its host name unless it is given `--address`. Then the list has that, since scripts connect to it, and the bug is still open.
 - **A restart that only computes** cannot be told from a collective that spins: neither reads nor grows, and both use a whole core.
   Its times double with each such restart, and a job's last attempt is never ended for it.

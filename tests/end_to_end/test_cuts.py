@@ -73,6 +73,16 @@ def test_it_runs_again_after_a_brief_cut_that_the_scheduler_never_saw(lab, tmp_p
     assert (ended.state, ended.attempt) == ("succeeded", 2), ended.reason
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it falls between srun's probes")
+def test_it_runs_again_after_a_cut_of_a_moment(lab, tmp_path):
+    cut = b"rule add blackhole prio 0\nrule del blackhole prio 0\n"
+    with lab.client() as client:
+        job = begin(client, tmp_path)
+        subprocess.run([*lab.fabric.enter("rack0"), "ip", "-batch", "-"], input=cut, check=True)
+        (tmp_path / "crash").touch()
+        assert client.wait(job, DEADLINE_S).attempt == 2
+
+
 def test_a_server_that_is_only_slow_to_answer_excuses_no_failure(lab, tmp_path):
     with lab.client() as client:
         job = begin(client, tmp_path)
