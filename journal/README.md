@@ -42,6 +42,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [what-a-job-uses](what-a-job-uses.md) | Agents decide which accelerators are unused, and a job is named only on evidence. |
 | [hearing-of-finished-jobs](hearing-of-finished-jobs.md) | The log holds only how far through the history the site's command has got. |
 | [more-flows](more-flows.md) | Each start gets the number of flows that loses least, and its library is given a factor. |
+| [a-hundred-real-shims](a-hundred-real-shims.md) | A stopped job's shims keep to their neighbours as they leave. |
 | [porters](porters.md) | TLS is ended in processes beside the replica. |
 | [relays](relays.md) | The log names the relay that holds an agent, so a lost replica costs no connection. |
 | [when-a-server-has-room](when-a-server-has-room.md) | The promise is worked out again only for servers that have changed. |
