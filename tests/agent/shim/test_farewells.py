@@ -18,12 +18,16 @@ class Shim(Peers):
         self.called |= ranks
 
 
+def carry_calls(shims, caller):
+    while caller.calls:
+        rank, roll = caller.calls.pop()
+        caller._take_answer(rank, shims[rank].hear(roll.to_json()))
+
+
 def talk(shims, callers):
     while not all([shim.spread() for shim in callers]):  # noqa: C419, since each must call
         for shim in callers:
-            while shim.calls:
-                rank, roll = shim.calls.pop()
-                shim._take_answer(rank, shims[rank].hear(roll.to_json()))
+            carry_calls(shims, shim)
 
 
 def leave_the_first_behind(shims):
@@ -58,3 +62,27 @@ def test_two_shims_that_are_left_far_apart_still_agree():
 def test_a_task_that_outlasts_all_others_is_called_by_few():
     leave_the_first_behind(shims := list(map(Shim, range(SERVERS))))
     assert sum(0 in shim.called for shim in shims) <= 2 * NEIGHBOURS
+
+
+def test_a_shim_that_missed_its_neighbours_farewells_hears_from_one_that_is_left():
+    shims = list(map(Shim, range(SERVERS)))
+    slowest, cut_off, others = shims[0], shims[50], shims[:50] + shims[51:]
+
+    def go_on(callers):
+        for shim in 10 * callers:
+            shim.spread()
+            carry_calls(shims, shim)
+
+    for shim in shims:
+        shim.note_held()
+    shims[49].hear(Roll(held=1 << 50).to_json())
+    cut_off.hear = lambda _: "silent"
+    go_on(others)
+    for rank in set(range(SERVERS)) - {0, 50}:
+        shims[rank].hear(Roll(gone=1 << rank).to_json())
+    go_on(others)
+    for shim in others[1:]:
+        shim.hear = lambda _: "closed"
+    del cut_off.hear
+    go_on([slowest, cut_off])
+    assert not cut_off.unheld

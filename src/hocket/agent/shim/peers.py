@@ -195,10 +195,13 @@ class Peers:
         self._calling, self._closed = set(), set()
 
     def _neighbours(self, roll: Roll) -> set[int]:
-        """One that knew that all are held has passed that on, and is not replaced when it goes.
+        """A shim that leaves replaces no neighbour that knew that all are held.
 
-        Otherwise every shim of a stopped job would end by calling the slowest.
+        Otherwise every shim of a stopped job would end by calling the slowest. One that stays
+        replaces all, and so reaches any that was cut off while its own neighbours left.
         """
+        if not self.is_gone(self._own):
+            return roll.neighbours(self._own, self._servers)
         informed = sum(
             1 << rank
             for rank, its in self._known_to.items()
