@@ -134,6 +134,10 @@ A first run with summaries, at a load of 140, took 1.02 s and 1.68 cold. The fir
 A job now takes 1,205 bytes in place of 1,023, and storing it costs 90 to 94 µs in place of 74 to 83, in another thread.
 Each page of a list by dates also read every row of `blocks`. It now stops at the first and the last that match, which was not timed by itself.
 
+An independent check found no wrong answer. For about 50,000 jobs that finished in the tests of the core and of upgrades, the kept summary equalled the one that the old
+code made from the record, arrays aside. It also flipped 592 single bits in the headers and keys of the table's pages. In 410 cases every list was right and no error came. In the other 182
+SQLite reported the file as corrupt. So a bad summary costs nothing, but a bad page of them has the whole file copied anew, as a bad page of an index does.
+
 ## A read-back that skipped most jobs
 
 The plan of the read-back's query showed a sort. Its `ORDER BY serial` meant the column of `jobs`, which is null for a reading. So each step, once a second, scanned
