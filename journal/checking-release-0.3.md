@@ -1,0 +1,79 @@
+# Checking release 0.3 under faults
+
+`bench/run faults` had never passed as a whole. An independent check ran its clusters three at a time, to find what would fail it.
+It found no bug in the product, and mended three mistakes of the harness. The load is the load average of 32 cores, which other work shared.
+
+## Every run
+
+`bench/run faults --seed SEED --part N`, with seed 583021 at 22aab3e5, and 583023 at 157d05d7. The minutes include the start and the judging.
+Core-minutes are those of all the run's processes, sampled every 4 s.
+
+| commit | cluster | faults | acknowledged jobs | load | minutes | core-minutes | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 22aab3e5 | 2: ordinary schedules | 136 | 4,957 | 6 to 208 | 11.7 | 46 | 0 |
+| 22aab3e5 | 6: two proxies | 157 | 4,520 | 6 to 208 | 10.4 | 41 | 0 |
+| 22aab3e5 | 9: trusted disks | 38 | 1,872 | 105 to 421 | 8.7 | 24 | **2** |
+| 22aab3e5 | 11: a shared site | 112 | 4,045 | 61 to 421 | 11.3 | 38 | 0 |
+| 22aab3e5 | 13: lost writes | 18 | 892 | 242 to 421 | 6.5 | 14 | 0 |
+| 22aab3e5 | 15: trainings | 71 | 1,115 | 74 to 359 | 6.2 | 15 | 0 |
+| 22aab3e5 | 17: relays | 26 | 4,202 | 6 to 208 | 9.8 | 39 | 0 |
+| 22aab3e5 | 18: 3,000 agents | 10 | 269 | 85 to 112 | 1.5 | 3 | 0 |
+| 157d05d7 | 4: restores | 18 | 2,730 | 82 to 400 | 9.6 | 29 | 0 |
+| 157d05d7 | 5: a short history | 8 | 221 | 199 to 274 | 2.0 | 5 | 0 |
+| 157d05d7 | 10: a false word | 4 | 378 | 237 to 400 | 2.0 | 5 | 0 |
+| 157d05d7 | 12: a shared site restored | 2 | 1,181 | 237 to 328 | 3.0 | 10 | 0 |
+| 157d05d7 | 15: trainings | 71 | 1,098 | 56 to 297 | 5.9 | 19 | 0 |
+| 157d05d7 | 16: revocations restored | 42 | 355 | 164 to 400 | 5.2 | 9 | 0 |
+
+With `--only`:
+
+| commit | seed | schedules | faults | load | violations |
+| --- | --- | --- | --- | --- | --- |
+| 22aab3e5, with the changes below | 583022 | `stop-at-the-end` and 3, ten times each | 30 | 61 to 81 | 0 |
+| 157d05d7 | 583024 | `reservation`, `extension` | 7 | 108 to 204 | 0 |
+| 157d05d7 | 583024 | `flush-history` | 1 | 79 to 113 | 0 |
+| 157d05d7 | 583024 | `snapshot-deaths`, then three of `damaged-database` and two of `damaged-log` | 27 | 56 to 195 | 0 |
+
+No try of any schedule missed its situation. **Clusters 0, 1, 3, 7, 8 and 14 were not run.** In [the last check](checking-ranges-and-relays.md)
+each lasted 10 to 12 minutes. If they take four cores too, a whole run is about 550 core-minutes, and about 24 minutes with seven at a time. That is an estimate.
+
+## The two violations
+
+Both are of P11. After a blackout with a damaged disk, a new job must run within 15 s, counted from 7 s after the restart.
+
+- **`damaged-database`: 37 s**, at a load of 255 to 361. The damaged disk was the furthest, and making its seed took 14 s before the wrong checksum showed.
+  The next disk's seed took 6 s more, and starting from it 9 s.
+- **`damaged-log`: just over 15 s**, at a load of 358 to 412. The seed took 6 s, and loading the snapshot and leading 4 s.
+
+The logs show progress throughout, and a seed is work for the processor: one took 4.6 s at a load of about 40.
+The last run above tested that explanation, and its slowest new job ran after 3.6 s. It does not replace the failed run.
+This cluster has failed in earlier overloaded runs too, so a whole run needs the machine to itself.
+
+The next closest deadlines were the agents' return to a relay (39 of 60 s, of which 30 are a fixed wait), and a new job after schedule 14 (20 of 30 s).
+
+## Changes of the harness
+
+No limit or seed changed, and no job or fault was removed. **Nobody else has read these yet.**
+
+- **`saves`.** A process records its exit before it leaves, so its record can precede an order to save that still finds it there. That was a false alarm in waiting.
+  Some slack in time would have been looser. Instead each agent is patched to list the kernel's processes as it accepts such an order, and only a process in that list is newly excused.
+  Of 133 real stops, all 130 whose process was listed were `unconfirmed`, and the other three `finished`. The false alarm itself did not arise, and is tested by a hand-made history. Three more such histories must fail.
+- **Schedule 3** missed 2 of 10 earlier tries, since the job that it awaited was placed on the server that it had cut off. That job is still submitted.
+  The schedule now awaits a second, which excludes that server.
+- **`stop-at-the-end`** missed 2 of 6 earlier tries. It moved only the servers of jobs that had started by the last submission: once none had, and once the moves came too late.
+  It now also moves each later stoppable job as it starts.
+- **The longest clusters start first.** Before, the relays' ten minutes began last. By the durations above, that should save about three minutes.
+
+Two rarer misses of an earlier, overloaded run were left to their retries. `vouch-blackout` gave its word before the replicas reached each other (1 of 11 tries).
+In `leftovers-and-shims` (1 of 4) the struck server got no job for 30 s, during the first 8 of which jobs waited. It may have been kept for a restarting gang that avoided it. That was not proved.
+
+## A second reading of others' changes
+
+| change | verdict |
+| --- | --- |
+| The relays' schedules | Stricter. A hidden server is now a violation, not a retry, and the fault lasts 4 s longer. The 20 s are judged only once a new job has run, which may take 22 s. Reconnections are counted by a line of the agents' log, which they do write. |
+| `health.py` | Stricter. Each relay needs its whole share of agents, where the share was rounded down. |
+| `test_a_start_that_takes_the_first_jobs_quota_is_caught` | As strict for its purpose. It has 93 streams in place of one, but switches off the check that could stand in. With `_judge_quota` removed, it fails. |
+| `_finished_as_it_was_stopped` | Right, and looser only where the old rule was wrong. A shim that never signals would pass this rule with short jobs, but not the schedules whose jobs run until they are stopped. |
+| `FILLING_QUEUE_S` | As strict. The least pace is still 0.25 MB a second, and the failover has the same deadline with twice the queue. |
+| `check_amounts` | Stricter, since it only adds to the sums. Beside a training that names an amount, an earlier job in the margin is still judged only against the margin. |
