@@ -38,10 +38,12 @@ is reported as unstarted, and the job is queued in its old place.
 Dating every entry by the replicas' median clock would mend placements too. It was not built: a delayed greeting would
 move the log's dates back, and keys and promised starts rest on those. So only the proposal that a job should leave waits until most
 clocks have reached its time. Placements still go by the leader's clock, as P18 says.
+The price is that with one of three replicas down, a follower's slow clock makes jobs leave late.
 
 ## Not mended
 
-- A job whose recipe has failed to save is still not asked to leave. It loses no work, and `hocket requeue` asks it. So it is listed under time.
+- A job whose recipe has failed to save is still not asked to leave. `hocket requeue` asks it.
+  An independent check kept it among the losses, with a job that a wrong clock lets in: both lose their work when the servers go off.
 - A gang's port after two restores. Turning the reserve by the restore's date would pass the test, and still collide once in 16.
   The first server's agent could remember its ports, but not through an emptied disk, and firewalls open only 16 of them.
   The one complete cure found is to start no gang until every server has reported or been fenced.
