@@ -286,6 +286,30 @@ cannot be compared. Two more runs, one at 12,000 servers, were given up at a loa
 The part `placing` had begun to fail with "no job started in the new rack". The scheduler was not to blame. The benchmark's filter for
 the agents of one machine left out servers that were added later.
 
+## After telemetry in slices
+
+[The changes](slow-acknowledgements.md#a-second-look-at-12000-servers) ran alternately with release 0.2 on a fresh machine of 32 cores, with the seeds 620301 to 620303.
+The steps were those of the last section, but each wait for quiet was cut to 1 s, so more jobs were still being replanned.
+The commit before the changes was not run there, so some of the gain over the last section may be the machine's.
+
+| | target | release 0.2 (9f4f987) | 157d05d7 |
+| --- | --- | --- | --- |
+| waited, s | | 385, 1.1, 0.7 | 0.5, 0.8, 0.5 |
+| `burst_s` | 1.2 | **1.55**, **2.03**, **1.59** | **1.92**, **1.80**, **2.29** |
+| `ack_p50_ms` | | 13.1, 14.9, 12.6 | 14.6, 14.0, 14.1 |
+| `ack_p99_ms` | 50 | 28.1, 31.8, 28.9 | 34.1, 28.5, 33.4 |
+| `ack_max_ms` | | 70, 45, 45 | 51, 42, 50 |
+| `status_p99_ms` | | 23.3, 24.5, 22.9 | 25.9, 23.8, 25.8 |
+| the busiest replica meanwhile, cores | | 0.59, 0.66, 0.65 | 0.72, 0.74, 0.78 |
+| the other two | | 0.46 to 0.51 | 0.61 to 0.65 |
+| running jobs that got a new plan meanwhile | | 150, 159, 234 | 197, 178, 213 |
+| `timed_jobs` | | 193, 231, 277 | 205, 176, 192 |
+| `replica_mib` with 30,000 queued | | 747, 749, 746 | 852, 841, 851 |
+| `violations` | 0 | 0, 0, 0 | 0, 0, 0 |
+
+The acknowledgements meet their target, though the median p99 is 4.5 ms above that of 0.2. **The burst misses, and was slower than in 0.2 in two
+of three pairs.** On a busy machine the leader's planner used 1.0 s of processor time during one, a quarter of it in learning running jobs' loops.
+
 ## The method
 
 At most a twelfth of the agents share a process. The jobs' stand-ins start at once, loop under the real gate rule with jitter, and meet no network. Users

@@ -42,3 +42,34 @@ Copying the state's references takes 3 ms with 50,000 jobs, and freeing the last
 The longest turns were young garbage collections, of 20 to 34 ms about every 6 to 8 s. They walk 25,000 objects, over half of
 them tuples. The first guess was that they walked the copied jobs, but those are not tracked. Collecting more often would shorten
 each, but bring on more full collections, and was not tried.
+
+## A second look, at 12,000 servers
+
+The p99 had since risen to 57 to 79 ms. The leader's stack was sampled every 2 ms for 20 s, at 500 submissions a second. Each column
+is one run on 8 cores of a busy machine, so differences of a third may be noise.
+
+| | 0.2 | before | after |
+| --- | --- | --- | --- |
+| the machine's load | 68 | 91 | 109 |
+| merging loops, % of the time | 9.0 | 17.3 | 16.6 |
+| writing snapshots | 1.6 | 3.8 | 3.0 |
+| digests | | 2.2 | 2.2 |
+| answering pings | | 4.7 | 2.5 |
+| young collections, ms | 32, 15, 15 | 85, 40, 35, 33 | 31, 16, 16 |
+
+| change | gain by itself |
+| --- | --- |
+| The deadline of a call to the store was a closure that called itself, and so a cycle. | A collection found 7,220 objects of garbage, and now 0 to 27. |
+| Arrays of loops change in place, and shared words need no tuple as their key. Jobs' deadlines lost their tuples too. | Those were 6,600, 4,500 and 7,300 of the 34,500 objects that a collection walked. It now walks 18,000. |
+| A row of a loop is read and written in one call each. | 12.2, 11.7 and 14.1 µs a report became 9.7, 10.1 and 11.0 with warm caches, for the same results. In a replica it hardly shows. |
+| A straggler is not looked for until enough loops have passed for there to be one. | None beyond the noise: 11.3, 13.7 and 14.0 µs. |
+| A ping looks up no job unless some job has lost a server. | About 2% of the thread. |
+| Other replicas' reports are merged four in each turn of the event loop, and not 32 or more. | **Not shown.** Switched off and on in a running site at a load of 300 to 400, the p99 was 787, 580 and 641 ms without, and 730, 498 and 605 with. |
+| A call to the store gets its watching task only after 0.1 s. | Not timed. |
+
+With all of them [the p99 was 29 to 34 ms](scale-results.md#after-telemetry-in-slices). **A replica still uses about 0.12 of a core more than in 0.2.**
+The first guesses were the history and that task, and neither had 1% of the samples.
+
+Every replica still merges every report. One replica for each job, as with relays, would save an estimated 5% of a core. It was not built, since
+replicas that reach different peers would choose differently, and delay the planner's measurements. The hourly reading of usage walks all running
+jobs in one turn, which took 115 ms under a profiler.
