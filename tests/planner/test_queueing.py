@@ -123,6 +123,19 @@ def test_a_job_waits_for_a_better_hole_and_says_so_but_not_for_ever() -> None:
     assert [decision.job for decision in driver.tell(after_s=why.until_s + 1)] == ["new"]
 
 
+@pytest.mark.parametrize(("idle_s", "starts"), [(60.0, False), (8 * HOUR_S, True)])
+def test_a_new_job_takes_poor_leftovers_that_have_stood_idle_for_long(idle_s, starts) -> None:
+    driver = Driver(one_spine(2, 3))
+    driver.adopt("stranger", (0, 3), loop(1300, 0.4), limit_s=900 * HOUR_S)
+    for server in 1, 4:
+        driver.adopt(f"old{server}", (server,), None, limit_s=900 * HOUR_S)
+    driver.tell(JobQueued(Request("whole site", 48)))
+    new = Request("new", 16, idle_s, declared=loop(300, 0.05), time_limit_s=HOUR_S)
+    driver.tell(JobQueued(new), after_s=idle_s)
+    assert ("new" in driver.placements) == starts
+    assert starts or driver.planner.explain("new").reason == "fit"
+
+
 def test_why_a_job_waits_can_be_sent_to_the_scheduler() -> None:
     assert msgpack.encode(waiting_for_a_better_hole().planner.explain("new"))
 

@@ -2,7 +2,8 @@
 
 Any job accepts a slight excess over what is fair for it. One that has servers held for it accepts
 more as time passes, so that it waits about as long as the poorer place would have cost it. The
-first job accepts anything once it is overdue.
+first job accepts anything once it is overdue. Every job also accepts more of servers that nobody
+has taken for long, or else all could refuse the same leftovers for ever.
 """
 
 import math
@@ -17,6 +18,7 @@ LONGEST_RUN_S = 12 * 3600.0  # that counts for this
 BRIEFLY = 0.02  # of its run: the most that a job waits if there is room for all, or it has priority
 BRIEFLY_S = 900.0  # and never longer than this
 A_WHILE = 0.25  # in place of those if it is larger than a rack, and has no priority
+POOREST_LEFTOVERS = 0.5  # the most excess that is accepted because servers have stood idle
 
 
 class Patience(NamedTuple):
@@ -31,6 +33,10 @@ class Patience(NamedTuple):
 
     def accepts_s(self, excess: float) -> float:
         return min(self.until_s, self.since_s + (excess - SLIGHT) * self.scale_s)
+
+
+def tolerance_for_leftovers(entry: Entry, window: Window) -> float:
+    return SLIGHT + min(POOREST_LEFTOVERS, window.stood_idle_s(entry) / window.run_s(entry))
 
 
 def patience_of(entry: Entry, held_s: float | None, window: Window, promise: Promise) -> Patience:
