@@ -69,3 +69,16 @@ At 12312099, which also has [the mended prelude](bugs/a-second-signal-lets-a-scr
 
 All that published are of [the known kinds](trainers-that-park.md#the-evidence). Three of the six are shutdowns without the jobs' unit, which are a race:
 in three more runs 1, 2 and 3 of those published before the changes, and 2, 1 and 2 after.
+
+## An independent check
+
+**The first change had a cost.** A shim that was held, and cut off while its neighbours left, was called by nobody once it was back.
+Without a scheduler its trainer got no signal. In a model with random orders that happened in 26 of 40 runs, and in none before.
+Now only a shim that is itself leaving keeps to its neighbours, and it happens in none. In a stop, the busiest real shim then had
+13 and 14 sockets at 25 servers, and 18 and 18 at 100, without and with `srun`.
+
+**Two of three stops with `srun` on 100 servers failed the benchmark's check**, on 3 cores at a load of 300 to 420. The one that was examined was `lost`:
+a shim had saved, waited 2 s for `srun` to ask again, and left. With a paused `srun` the earlier shims do the same (`tests/end_to_end/test_slow_srun.py`).
+It is open. A longer wait was not tried, and would also delay each stop whose first server has died.
+
+The prelude acted as before in 756 scripts, which combined 21 traps with shell options, loops and functions. None went on.
