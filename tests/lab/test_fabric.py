@@ -11,7 +11,7 @@ import pytest
 from bench.fabric import BareFabric, bare_fabric
 from hocket.gate import Timing
 from hocket.lab import wiring
-from hocket.lab.fabric import NoFabricError
+from hocket.lab.fabric import NoFabricError, tool
 from hocket.lab.lab import SERVER_OVER_LINK, Lab, lab_cluster
 from hocket.model.cluster import Cluster, Routing
 from hocket.model.flows import seen_link_shares
@@ -127,8 +127,9 @@ def test_a_link_does_not_count_the_headers_of_many_small_packets() -> None:
     with bare_fabric(lab_cluster(2, 1, link_gbps=0.05)) as bare:
         bare.start("job", (0, 1), f"{ONE_BURST} --gbps 0.002 --flows-per-pair 32", Timing())
         bare.finish()
-        show = [*bare.fabric.enter("rack0"), "tc", "-s", "-j", "qdisc", "show", "dev", "spine0"]
-        charged_bytes = json.loads(subprocess.check_output([*show, "root"]))[0]["bytes"]
+        show = [*bare.fabric.enter("rack0"), tool("tc"), "-s", "-j", "qdisc", "show"]
+        shown = subprocess.check_output([*show, "dev", "spine0", "root"])
+        charged_bytes = json.loads(shown)[0]["bytes"]
     assert charged_bytes == pytest.approx(BURST_BYTES / 100, rel=0.4)
 
 

@@ -9,6 +9,7 @@ import pytest
 
 from hocket.agent.network.link_checks import FOLLOW_UP_S, LinkChecks, sightings
 from hocket.agent.network.probes import SPINE_HOP, Answer
+from hocket.lab.fabric import tool
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.lab.trial import Emulation, Trial
 from hocket.model.job import Profile
@@ -71,7 +72,7 @@ def test_a_dead_link_is_named_and_the_next_job_keeps_off_it_both_ways(tmp_path):
         trial = Trial(lab)
         trial.start([first])
         eventually(lambda: trial.status(first).measured)
-        queue = ["tc", "qdisc", "replace", "dev", "spine1", "root", "pfifo", "limit", "0"]
+        queue = [tool("tc"), "qdisc", "replace", "dev", "spine1", "root", "pfifo", "limit", "0"]
         subprocess.run([*lab.fabric.enter("rack1"), *queue], check=True)
         named = eventually(lambda: [link.name for link in client.links() if link.fault])
         assert named == ["rack1>spine1", "spine1>rack1"]

@@ -13,6 +13,7 @@ from hocket.agent.network.packets import Ends
 from hocket.agent.network.probes import Prober
 from hocket.agent.network.switches import Switches
 from hocket.lab import wiring
+from hocket.lab.fabric import tool
 from hocket.lab.lab import lab_cluster
 from hocket.model.messages import Peer
 from hocket.model.plan import Pin, Plan
@@ -119,7 +120,7 @@ def test_spines_are_numbered_though_every_peer_is_pinned_to_one(fabric):
 )
 def test_a_new_agent_numbers_its_spines_beside_a_dead_link(fabric, monkeypatch, is_known):
     wait_for_answers(monkeypatch, 1.0)
-    queue = ["tc", "qdisc", "replace", "dev", "spine0", "root", "pfifo", "limit", "0"]
+    queue = [tool("tc"), "qdisc", "replace", "dev", "spine0", "root", "pfifo", "limit", "0"]
     subprocess.run([*fabric.enter("rack0"), *queue], check=True)
 
     async def find():
