@@ -178,6 +178,16 @@ def test_a_silent_shim_costs_only_a_wrapped_trainer_its_warning(
     assert ("got no signal" in job.end().reason) != is_warned
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a warning could let it publish")
+def test_a_wrapped_trainer_is_warned_beside_a_silent_server(lab, client, tmp_path):
+    (job := Pair(lab, client, tmp_path, f"{ONLOOKER} {WRAPPED}", grace_s=1.0)).await_training()
+    with paused(job.agents[0], job.shim(0)):
+        client.cancel(job.id)
+        job.await_no_processes(1)
+    assert job.end().state == "cancelled"
+    assert job.saves
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing there can hold the script")
 def test_a_script_on_a_silent_server_does_not_go_on_when_its_peer_is_killed(lab, client, tmp_path):
     os.mkfifo(tmp_path / "peer")

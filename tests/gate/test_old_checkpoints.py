@@ -74,3 +74,9 @@ def test_a_generator_that_it_seeded_for_each_batch_is_refused_by_name(tmp_path):
     given = tmp_path, "Trainer-own-generators", "own generators"
     assert "harmless=['train_dataset.rng" in resume(*given)[0].error
     assert not resume(*given, more="harmless.append('train_dataset.rng')\n")[0].error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checkpoint has no trace of it")
+def test_state_that_it_never_noticed_is_not_silently_lost(tmp_path):
+    job, result = resume(tmp_path, "Lightning-queue", "a queue")
+    assert job.error or job.results == [result]

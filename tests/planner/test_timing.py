@@ -138,6 +138,17 @@ def test_jobs_that_collide_in_every_loop_are_timed() -> None:
     assert driver.turns("0") and driver.turns("1")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are taken to meet by chance")
+def test_equal_jobs_whose_bursts_never_meet_are_not_slowed_by_turns() -> None:
+    driver = chain(*(profiles := (loop(500, 0.4, jitter=0.04),) * 2))
+    driver.tell(TimingSwitched(None, on=False))
+    unhindered = Report(4, 300, 20, 200, 200, 200 * 400 * 125_000, free_loops=4)
+    for _ in range(50):
+        driver.tell(JobMeasured("0", unhindered), JobMeasured("1", unhindered), after_s=2.0)
+    driver.tell(TimingSwitched(None, on=True))
+    assert not driver.plans["0"].turns or max(simulated_losses(driver, profiles)) < 0.01
+
+
 def test_a_new_period_leaves_the_next_turn_where_it_was() -> None:
     driver = chain(loop(500), loop(500))
     driver.now_s = 1.8e9

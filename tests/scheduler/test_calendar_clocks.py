@@ -1,4 +1,4 @@
-"""One replica's wrong clock ends no job for the calendar, though that replica leads."""
+"""The calendar under wrong clocks. One replica's ends no job, though that replica leads."""
 
 from contextlib import closing
 
@@ -30,3 +30,58 @@ def test_a_job_is_ended_only_once_most_clocks_say_that_it_is_time(jumping, is_en
             site.nodes[site.state.ledger.leader - number].clock_error_s = 2 * LOAN_S
         site.wait(20.0)
         assert (site.state.jobs[job.id].state != "running") == is_ended
+
+
+@pytest.fixture
+def site():
+    with closing(World(seed=0)) as world:
+        yield Site(world)
+
+
+def maintain(site, in_s):
+    entry = NewReservation(
+        "tuesday", site.state.ledger.date_s + in_s, duration_s=3600, maintenance=True
+    )
+    site.write(commands.Reserve(entry))
+    site.wait(1.0)
+
+
+def is_asked_to_leave(site, in_s):
+    """Whether a running job that can save is asked to, for a maintenance that is so near."""
+    maintain(site, in_s)
+    site.wait(20.0)
+    return any("tuesday needs its servers" in it.what for it in site.state.jobs["1"].history)
+
+
+def run_a_job_that_can_save(site):
+    spec = JobSpec(("sleep", "1000"), 8, stoppable=True, checkpoint="/run")
+    site.write(commands.Submit("alice", "key", spec))
+    site.wait(10.0)
+    assert site.state.jobs["1"].state == "running"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows which are right")
+def test_no_job_leaves_early_though_most_clocks_jump_ahead(site):
+    run_a_job_that_can_save(site)
+    for number in range(2):
+        site.nodes[site.state.ledger.leader - number].clock_error_s = 3600
+    assert not is_asked_to_leave(site, in_s=3660)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows which are right")
+def test_nor_late_though_one_of_two_lags(site):
+    run_a_job_that_can_save(site)
+    site.nodes[site.state.ledger.leader - 1].crash()
+    site.nodes[site.state.ledger.leader - 2].clock_error_s = -3600
+    site.wait(10.0)
+    assert is_asked_to_leave(site, in_s=60)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader alone dates the log")
+def test_a_leader_whose_clock_lags_places_no_job_into_a_maintenance(site):
+    maintain(site, in_s=0)
+    site.nodes[site.state.ledger.leader].clock_error_s = -3600
+    site.wait(10.0)
+    site.write(commands.Submit("alice", "key", JobSpec(("sleep", "1000"), 8, time_limit_s=600)))
+    site.wait(10.0)
+    assert site.state.jobs["1"].state == "queued"

@@ -1,9 +1,11 @@
 """The data that a machine kept when it left the site is not used when it comes back."""
 
 import asyncio
+import shutil
 from collections.abc import Sequence
 from pathlib import Path
 
+import pytest
 from msgspec import structs
 
 from hocket.cli.main import run
@@ -95,6 +97,28 @@ def test_a_machine_that_comes_back_under_another_name_waits_too(tmp_path: Path) 
             )
             report = await members.peers.report(0)
             assert report and isinstance(report.status, Stopped)
+
+    asyncio.run(story())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a power cut would look the same")
+def test_so_does_one_that_has_kept_its_site_folder(tmp_path: Path) -> None:
+    seen = []
+
+    def has_decided(view) -> bool:
+        seen.append(it := view[0])
+        return isinstance(it, Running) or (isinstance(it, Stopped) and bool(it.stop.damage))
+
+    async def story() -> None:
+        async with running_members(tmp_path, count=1) as members:
+            await members.write(1)
+            await members.kill(0)
+            home, kept = members.site, shutil.copytree(members.site.folder, tmp_path / "kept")
+            issue_for(members, local_replicas(1, "localhost"))
+            members.site = structs.replace(home, folder=kept)
+            await members.start(0)
+            await members.until(has_decided)
+            assert isinstance(seen[-1], Stopped)
 
     asyncio.run(story())
 

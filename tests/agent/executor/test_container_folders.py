@@ -32,3 +32,11 @@ def test_a_fresh_disk_that_is_mounted_there_is_used(
     orders |= {"container_folder": str(disk.container_folder(TASK))}
     disk.prepare(TASK, cast(Orders, orders | {"record_file": str(disk.record_file(1))}))
     assert disk.tasks_with_containers() == [TASK]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other place is safe")
+def test_an_image_lies_outside_the_data_folder_though_others_may_replace_its_neighbours(
+    disk: AgentDisk,
+) -> None:
+    disk.folder.parent.chmod(0o777)
+    assert not disk.container_folder(TASK).is_relative_to(disk.folder)

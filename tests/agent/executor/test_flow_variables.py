@@ -1,6 +1,7 @@
 """How the planner's number of flows reaches a job's library, and when a user's own prevails."""
 
 import asyncio
+import os
 
 import pytest
 from msgspec.structs import replace
@@ -130,6 +131,14 @@ def test_no_rank_is_given_interfaces_if_the_script_may_name_its_own(script):
         assert INTERFACES not in given and given[QUEUE_PAIRS] == "4"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ssh passes on no variables")
+def test_a_rank_that_ssh_starts_has_as_many_queue_pairs_as_the_first():
+    (launch,) = desired(started(8).state, 0).launches
+    spec = JobSpec(("sh", "-c", "ssh host1 train & train"), 16, process_per="job")
+    given = default_variables(replace(launch, spec=spec))
+    assert given.get(QUEUE_PAIRS) == os.environ.get(QUEUE_PAIRS)
+
+
 @pytest.mark.parametrize(
     ("fields", "factor"),
     [
@@ -150,6 +159,19 @@ def test_no_rank_is_given_interfaces_if_the_script_may_name_its_own(script):
 )
 def test_a_user_s_own_setting_is_found(fields, factor):
     assert from_here(JobSpec(("train",), **fields)).flow_factor == factor
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the command is read")
+def test_so_is_one_inside_the_program(tmp_path):
+    (tmp_path / "train.py").write_text(f"import os\nos.environ['{QUEUE_PAIRS}'] = '4'\n")
+    assert from_here(JobSpec(("python", "train.py"), workdir=str(tmp_path))).flow_factor == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the client looks for it")
+def test_and_one_that_comes_by_plain_http():
+    site = Driver(SITE)
+    job = site.submit(JobSpec(("train",), 16, env={QUEUE_PAIRS: "4"}))
+    assert site.state.jobs[job].request.flow_factor == 4
 
 
 @pytest.mark.parametrize("name", [THREADS, SOCKETS])

@@ -279,6 +279,26 @@ def test_a_restore_keeps_the_calendar_and_ends_no_job_for_it(site: Driver) -> No
     assert on_loan in in_the_way(site.state, site.state.ledger.calendar[0])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="agents report no time limits")
+def test_a_job_whose_extension_a_restore_forgot_is_named_in_advance(site: Driver) -> None:
+    agent, job = AgentState("boot", "host0", 9000), site.submit(SHORT)
+    site.place(job, 0)
+    agent.handle(replace(desired(site.state, 0), incarnation=agent.incarnation))
+    agent.handle(TaskStarted(TaskId(job, 1)))
+    site.report(0, job)
+    backup = snapshot.encode(site.state)
+    assert site.refusal(limit(job, 4 * HOUR_S)) is None
+    agent.handle(Disconnected())
+    *_, status = agent.handle(replace(desired(site.state, 0), incarnation=agent.incarnation))
+
+    site.state = loaded(backup)
+    site.do(commands.Restored(int(site.now_s)))
+    site.do(commands.Reported(0, 0, replace(status, replaces=desired(site.state, 0).incarnation)))
+    site.do(maintenance())
+    assert site.state_of(job) == "running" and 0 not in site.state.unheard
+    assert in_the_way(site.state, site.state.ledger.calendar[0]) == [job]
+
+
 def delayed_launch(site: Driver, width: int, has_begun: bool) -> tuple[str, set[type]]:
     """The job, and what its first server does when it is heard again just before a maintenance."""
     agent = AgentState("boot", "host0", 9000)

@@ -67,6 +67,16 @@ def test_a_job_s_own_crash_is_not_excused(site, problem, spec, fate):
     assert (record.state, record.restarts_used) == fate
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fault may be heard of last")
+def test_nor_if_a_server_dies_while_the_job_ends(site):
+    site.report(1, job := looping(site, RESTARTS), CRASH)
+    site.wait(5)
+    site.say(0, job)
+    site.fence(0)
+    assert site.state_of(job) == "queued"
+    assert site.state.jobs[job].restarts_used == 1
+
+
 @pytest.mark.parametrize(("lasts_s", "state"), [(700, "failed"), (50_000, "queued")])
 def test_a_job_that_keeps_breaking_its_servers_is_not_excused_for_ever(site, lasts_s, state):
     job = site.submit(replace(SAVES, time_limit_s=None))

@@ -171,6 +171,21 @@ def test_nor_if_it_has_its_address_too(site: Driver, waiting: str, board: str, r
     assert site.refusal(commands.Release(waiting, "admin")) == refusal
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reboot would look the same")
+def test_nor_if_it_has_even_its_firmware_s_uuid(site: Driver, waiting: str) -> None:
+    assert boot(site, "table", "host0", 2000, board="same")
+    backup = loaded(snapshot.encode(site.state))
+    assert boot(site, "successor", "host0", 2000, board="same")
+    site.place(waiting, 0)
+    assert site.state_of(waiting) == "starting"
+    kept, site.state = commands.Revoke(site.state.ledger.revoked_ms), backup
+    site.do(commands.Restored(int(START_S) + 60), kept)
+    assert boot(site, "rebooted", "host0", 2000, board="same")
+    for server in 1, 2, 3:
+        site.fence(server)
+    assert site.refusal(commands.Release(waiting, "admin")) == "conflict"
+
+
 @pytest.mark.parametrize("first", ["the successor", "a fence"])
 def test_a_move_holds_nothing_up_if_the_old_machine_stays_away(
     site: Driver, waiting: str, first: str

@@ -193,6 +193,17 @@ def test_a_replacement_that_turns_slow_later_is_left_too(site):
     assert is_asked(site, job) and avoided(site) == {1, 2}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="slow servers would look the same")
+def test_a_rank_that_turns_slow_late_on_every_server_is_left_there_in_the_end(site):
+    job = site.run(PAIR, 0, 1)
+    for spare in range(2, 8):
+        site.wait(86_400)
+        lag(site, job, 1)
+        if is_asked(site, job):
+            resume(site, job, 0, spare)
+    assert site.state.jobs[job].placement.servers != (0, 7)
+
+
 def test_a_job_that_cannot_move_blames_only_a_server_that_turned_slow(site):
     job = site.run(RIGID, 0, 1)
     lag(site, job, 0, from_the_start=True)

@@ -6,7 +6,7 @@ from statistics import fmean, pstdev
 import pytest
 
 from hocket.model.cluster import Cluster
-from hocket.model.job import Report
+from hocket.model.job import Profile, Report
 from hocket.model.planning import JobMeasured, Running
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
@@ -42,6 +42,27 @@ def test_a_change_of_leader_replans_no_steady_job(seed: int) -> None:
     assert [site.state.jobs[job].plan for job in jobs] == plans
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a new planner adopts jobs as they are"
+)
+@pytest.mark.parametrize("change", ["a link is slowed", "timing is switched on"])
+def test_jobs_are_planned_again_though_the_leader_dies_just_as(change: str) -> None:
+    site = Site(Cluster.regular(3, 2, oversubscription=2))
+    site.do(commands.SwitchTiming(None, on=change == "a link is slowed"))
+    spec = JobSpec(("train",), 24, pattern="ring", declared=Profile(500.0, 0.4, 400.0))
+    jobs = [site.submit(spec, Conduct(DAY_S)) for _ in range(2)]
+    site.run(1800)
+    assert len(list(site.state.placed())) == 2
+    plans = [site.state.jobs[job].plan for job in jobs]
+    if change == "a link is slowed":
+        site.do(commands.SetLink(min(site.planner.explain(jobs[0]).neighbours), 300.0))
+    else:
+        site.do(commands.SwitchTiming(None, on=True))
+    site.elect()
+    site.run(600)
+    assert [site.state.jobs[job].plan for job in jobs] != plans
+
+
 def test_a_job_that_is_queued_again_keeps_its_measured_loop() -> None:
     site = Site(Cluster.regular(3, 1))
     job = site.submit(JobSpec(("train",), 24, stoppable=True), Conduct(DAY_S))
@@ -56,3 +77,19 @@ def test_a_job_that_is_queued_again_keeps_its_measured_loop() -> None:
     why = site.planner.explain(job)
     assert isinstance(why, Running) and why.profile_source == "measured"
     assert learned and site.state.jobs[job].profile == learned
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loop is kept without its size")
+def test_but_not_if_it_starts_at_another_size() -> None:
+    site = Site(Cluster.regular(4, 1))
+    spec = JobSpec(("train",), 32, min_accelerators=16, resizable=True, stoppable=True)
+    job = site.submit(spec, Conduct(DAY_S))
+    site.settle()
+    loop_steadily(site, Random(0), 300)
+    learned = site.state.jobs[job].profile
+    site.do(
+        commands.Drain(0, "repair"), commands.Drain(1, "repair"), commands.Requeue(job, "alice")
+    )
+    site.run(600)
+    assert learned and site.state.jobs[job].latest.accelerators == 16
+    assert site.state.jobs[job].profile != learned
