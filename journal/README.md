@@ -52,6 +52,6 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [pods-in-real-bytes](pods-in-real-bytes.md) | How a running site gets pods, and how probes number its cores. |
 | [checking-failures-from-outside](checking-failures-from-outside.md) | An independent check of kept servers, rack fences and the history, with every run. |
 | [checking-ranges-and-relays](checking-ranges-and-relays.md) | An independent check of ranges, CPU jobs, the calendar and relays, with every run. |
-| [checking-release-0.3](checking-release-0.3.md) | The fault run before the release: every run, what each cluster costs, and the changes of the harness. |
+| [checking-release-0.3](checking-release-0.3.md) | The fault run and the outside check before the release: every run and violation, what each cluster costs, and the changes of the harness. |
 | [what-a-restore-forgets](what-a-restore-forgets.md) | A release names a forgotten size, and no job leaves for the calendar by one replica's clock. |
 | [the-calendar](the-calendar.md) | A job starts on reserved servers only if it can be gone in time, and nothing that runs is killed for them. |

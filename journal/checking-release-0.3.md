@@ -53,7 +53,7 @@ The next closest deadlines were the agents' return to a relay (39 of 60 s, of wh
 
 ## Changes of the harness
 
-No limit or seed changed, and no job or fault was removed. **Nobody else has read these yet.**
+No limit or seed changed, and no job or fault was removed. A second reader's verdicts are [below](#a-second-reading-of-the-last-changes).
 
 - **`saves`.** A process records its exit before it leaves, so its record can precede an order to save that still finds it there. That was a false alarm in waiting.
   Some slack in time would have been looser. Instead each agent is patched to list the kernel's processes as it accepts such an order, and only a process in that list is newly excused.
@@ -77,3 +77,68 @@ In `leftovers-and-shims` (1 of 4) the struck server got no job for 30 s, during 
 | `_finished_as_it_was_stopped` | Right, and looser only where the old rule was wrong. A shim that never signals would pass this rule with short jobs, but not the schedules whose jobs run until they are stopped. |
 | `FILLING_QUEUE_S` | As strict. The least pace is still 0.25 MB a second, and the failover has the same deadline with twice the queue. |
 | `check_amounts` | Stricter, since it only adds to the sums. Beside a training that names an amount, an earlier job in the margin is still judged only against the margin. |
+
+## A second reading of the last changes
+
+By a reader who wrote none of them.
+
+| change | verdict |
+| --- | --- |
+| `saves` | Looser only where the old rule was wrong. It newly excuses a process that had recorded its exit but still existed at the order, and only if no process of its gang recorded a signal or a failure. |
+| Schedule 3 | As strict. Both jobs are judged, and the stale order is still played again. |
+| `stop-at-the-end` | Stricter. It only adds moves. Those come as a job starts, so it is still the first moves that aim at its end. |
+| The longest clusters start first | The same clusters, seeds and judging. Each exit code stays with its cluster. |
+| The part `placing` waits until the last victim's member votes | The target and the measure are the same, **but the workload is easier.** Before, a kill could take a second member of three, which is an outage and no failover. New figures cannot be compared with the 3.01 and 2.32 s of earlier runs. |
+| `test_calendar_clocks.py` excuses one stop from P7 | Right. It does so only in the case whose job must end, and asserts that it does. With one wrong clock, P7 is judged in full. |
+| `test_a_script_runs_again_if_only_its_srun_saw_the_cut` | As strict. The old input is also what a slow shim gives, which must get no restart. The new test is told of the cut, so the real 4 s cuts of `test_cuts.py` carry the proof. Shorter cuts keep a test that is expected to fail. |
+
+## The outside check at the final code
+
+An independent check ran [the outside check](checking-ranges-and-relays.md) six times side by side, at a load of 59 to 158. The last change of src is 7ab87fb0.
+That is 32 minutes of the unmodified check with 747 faults, and 14 of the extended one with 597. Every run was judged, and none was repeated.
+**The aim of no violation was missed: they had 18.** Twelve are the checks' own, and six come from two small bugs that stay open.
+No job was lost, had an attempt that P2 does not allow, or shared a slot.
+
+| commit | check | seed | minutes | faults | acknowledged jobs | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 78ab9f4e | unmodified | 694101 | 8 | 175 | 2,839 | 3 of finding 1 |
+| 78ab9f4e | unmodified, 5 replicas | 694102 | 8 | 200 | 3,242 | 1 of finding 1 |
+| 78ab9f4e | unmodified, lost writes | 694103 | 8 | 176 | 2,961 | 2 of finding 1 |
+| 78ab9f4e | unmodified, 5 replicas, lost writes | 694104 | 8 | 196 | 2,982 | 3 of finding 1, 2 of finding 2 |
+| 78ab9f4e | extended | 694105 | 7 | 283 | 4,227 | 1 each of findings 3, 4 and 5 |
+| 78ab9f4e | extended, 5 replicas | 694106 | 7 | 314 | 4,015 | 4 of finding 4 |
+| d2b99db1 | an earlier trial of only the two new faults, at a load of 127 to 391 | 694001 | 1.8 | 3 | 2,135 | 5 of finding 6 |
+
+1. **The unmodified check** has an outdated rule for P2. Each of the nine jobs had restarts or a checkpoint, and ran again after its server lost power or was shut down.
+   The same records pass the extended rule, which wants a recorded fault for each free restart. Three of the jobs had finished, but their servers went down before that was in the log.
+2. **The check** expects only its own program's lines in a log. It emptied an agent's folder just as a job began in it, so `sh` printed `getcwd() failed`.
+   The log has that line and then the job's 5,120 bytes, and was read twice.
+3. **The check** takes any `malformed` for a wrong answer. It had retried a maintenance through 29 s of outage, until its end had passed.
+4. **The product.** A CPU job that a training ends backs off as if it had failed. After nine such ends, three jobs each waited 256 s, long after the load had stopped.
+   `hocket why` said of two that they had failed, which is untrue. All three started again, but after the check's 150 s.
+   The end counts as a requeue, to which `lifecycle._renewed` gives the doubling wait.
+5. **The product.** A server was paused for 9 s just as its job reached its time limit, so the 5 s to save ran out. Meanwhile a requeue was answered with
+   "Unless it declines, it will be queued again". The job failed, since [a time limit counts before a stop](../docs/outcomes.md#which-cause-counts).
+   It would have failed without the requeue too, but the answer was wrong, and its status names the requeue as the stop's reason.
+6. **The extended check** did not know that a server takes no job for `timeout_s` after its power command has failed. It now allows 65 s, for that reason alone,
+   and the same records have no violation. The six runs came after that change, which nobody else has read.
+
+Findings 4 and 5 each have a test that is expected to fail, and a line in the known issues.
+
+| what the two extended runs met | cases |
+| --- | --- |
+| Declined stops | 31, and 61 in the unmodified runs |
+| Attempts in the pool with segments and kept servers | 139 |
+| Free restarts | 51 |
+| Episodes in racks, and racks fenced by hand | 65 and 16 |
+| Attempts below their range's most, and jobs that changed size | 235 and 23 |
+| CPU jobs | 140 |
+| Calendar entries, and extensions | 53 and 48 |
+| Answers about jobs that had left memory | 3,292 |
+| Faults of relays | 71 |
+
+**The two new faults** cut off a server as jobs are placed on it, and begin a maintenance before it is heard again. With the trial, 11 launches were called off.
+Ten, of which two were gangs, started nothing and used no restart. The other had begun, and ran on. No late launch began within an entry.
+Two rules were added for this, and all 118 falsified records were caught.
+
+**Not judged:** the outside check makes no restore and steps no clock. So it says nothing of a release that needs a size, or of the replicas' agreement on the date.

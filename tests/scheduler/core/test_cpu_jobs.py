@@ -190,3 +190,17 @@ def test_after_a_restore_each_forgotten_gang_ends_with_its_own_command(site):
         status = Status("new", known.incarnation, known.address, 9000, tasks, holdings=held)
         site.do(commands.Reported(server, 0, status))
     assert desired(site.state, 0).spared == ("91", "93")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it backs off as if it had failed")
+def test_a_job_that_trainings_keep_ending_waits_no_longer_each_time(site):
+    job, waits_s = site.submit(cpu(96, restarts=1)), []
+    for attempt in 1, 2, 3:
+        site.place(job, 0, slots=())
+        site.report(0, job, attempt=attempt)
+        other = site.run(training(), 0)
+        site.report(0, job, Exit("exited", 143, cut_short="told"), attempt=attempt)
+        site.report(0, other, OK)
+        waits_s.append(site.state.jobs[job].backoff.wait_s)
+        site.wait(10)
+    assert waits_s[-1] == waits_s[0]

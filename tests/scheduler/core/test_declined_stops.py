@@ -241,3 +241,13 @@ def test_a_job_that_was_parked_gets_time_to_loop_before_it_counts_as_hung(site):
     site.now_s += hangs.RESUMING_S
     site.do(restart)
     assert site.state.jobs[job].stop_cause == "hang"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the limit counts before the stop")
+def test_a_requeued_job_runs_again_though_it_had_failed_to_save_at_its_limit_unheard(site):
+    job = site.run(replace(STOPPABLE, time_limit_s=600, requeue_at_limit=True), 0, 1)
+    site.wait(601)
+    site.do(commands.Requeue(job, "alice"))
+    is_promised = bool(site.state.jobs[job].latest.proposal)
+    leave(site, job, *[Exit("time_limit", save="too_late", ran_s=600.0)] * 2)
+    assert site.state_of(job) == ("queued" if is_promised else "failed")
