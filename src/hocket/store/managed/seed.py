@@ -156,12 +156,15 @@ async def with_lone_etcd(
     folder = scratch / "lone"
     from_member = folder.exists()
     folder.mkdir(exist_ok=True)
+    made = folder.stat()
     if source and not from_member:
         await unpack(source, folder, {"skip-hash-check": bare})
     lone = Etcd.start(folder, _LONE | {"force-new-cluster": from_member})
     working = asyncio.create_task(work(folder))
     try:
         while lone.is_alive() and not working.done():
+            if not os.path.samestat(made, folder.stat()):  # then its socket would never appear
+                raise FileNotFoundError(f"{folder} has been replaced")
             await asyncio.wait([working], timeout=0.1)
         if not working.done() or await _died_under(working, lone):
             words = last_words(folder) if lone.has_failed() else "it was ended by a signal"
