@@ -310,6 +310,42 @@ The commit before the changes was not run there, so some of the gain over the la
 The acknowledgements meet their target, though the median p99 is 4.5 ms above that of 0.2. **The burst misses, and was slower than in 0.2 in two
 of three pairs.** On a busy machine the leader's planner used 1.0 s of processor time during one, a quarter of it in learning running jobs' loops.
 
+## The present figures
+
+These are all the runs of 78ab9f4e, on fresh machines of 32 cores. **Misses** are bold.
+
+### Starts, acknowledgements and the flood
+
+**The flood and a replica's memory are worse than in release 0.2, in every pair.** The two ran alternately at 12,000 servers, with the seeds
+620401 to 620403. A plain `bench/run scale` gives each part a new site. Here the part `acks` followed `starts` on the same one,
+so it began with the burst's 400 jobs running. Every load, wait and limit was the usual one.
+
+| | target | release 0.2 (9f4f987) | 78ab9f4e |
+| --- | --- | --- | --- |
+| waited for the host, s | | 18.0, 5.9, 1.4 | 4.9, 2.4, 1.4 |
+| `timed_jobs` | | 230, 223, 236 | 199, 210, 245 |
+| `start_p50_ms` | | 27.7, 25.8, 38.5 | 32.4, 30.7, 30.1 |
+| `start_p99_ms` | 250 | 78.8, 101.9, 246.8 | 247.7, 140.9, 87.9 |
+| `start_max_ms` | | 108, 229, 209,591 | 578, 224, 5,382 |
+| `burst_s` | 1.2 | **2.05**, **1.91**, **1.52** | **1.68**, **1.57**, **1.47** |
+| `ack_p50_ms` | | 14.9, 13.7, 13.4 | 15.7, 15.5, 13.6 |
+| `ack_p99_ms` | 50 | 33.1, 34.8, 31.2 | 28.7, 34.8, 25.3 |
+| `ack_max_ms` | | 53, 65, 49 | 38, 56, 34 |
+| `status_p99_ms` | | 28.0, 25.9, 23.5 | 25.3, 28.0, 22.8 |
+| the busiest replica meanwhile, cores | | 0.57, 0.58, 0.64 | 0.72, 0.70, 0.69 |
+| running jobs that got a new plan meanwhile | | 9, 0, 17 | 30, 28, 0 |
+| `acks_per_s`, of 3,000 offered | 2,000 | 2,933, 2,916, 2,995 | 2,608, **1,568**, 2,685 |
+| their p99, s | | 1.4, 3.1, 0.18 | 13.0, 17.2, 7.9 |
+| `replica_mib` with 100,000 queued | 1,024 | 937, 919, 931 | **1,091**, **1,176**, **1,075** |
+| of which the planner | | 348, 345, 347 | 387, 385, 386 |
+| `store_mib` | | 286, 257, 275 | 293, 309, 282 |
+| `violations` | 0 | 0, 0, 0 | 0, 0, 0 |
+
+The flood had not been run since 5ab62010, which took about 2,800 a second in 950 to 964 MiB. So the cause lies somewhere after that, and is not known.
+The memory is a peak, and was highest in the run with the slowest flood, so waiting requests may be part of it. The planner accounts for 40 MiB.
+
+With the third seed, a job in 0.2 had still not started when the benchmark stopped waiting. The new version's slowest took 5.4 s. Neither was looked into.
+
 ## The method
 
 At most a twelfth of the agents share a process. The jobs' stand-ins start at once, loop under the real gate rule with jitter, and meet no network. Users
