@@ -142,3 +142,13 @@ Ten, of which two were gangs, started nothing and used no restart. The other had
 Two rules were added for this, and all 118 falsified records were caught.
 
 **Not judged:** the outside check makes no restore and steps no clock. So it says nothing of a release that needs a size, or of the replicas' agreement on the date.
+
+## Whole fault runs
+
+`bench/run faults`, with all 19 clusters, seven at a time on 32 cores. Seeds were drawn at random. Simulations ran beside them at idle priority.
+
+| src | seed | minutes | faults | acknowledged | violations |
+| --- | --- | --- | --- | --- | --- |
+| 7ab87fb0 | 752301 | 22 | 1,171 | 50,652 | 0 |
+| 7ab87fb0 | 831185 | 21 | 1,261 | 52,040 | **1**: [a member did not rejoin](bugs/a-swapped-disk-hangs-a-check.md) |
+| 7ab87fb0 | 759768 | 3 | | | not judged: we stopped it to mend that |
