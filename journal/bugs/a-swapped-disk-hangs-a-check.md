@@ -8,3 +8,6 @@ socket for as long as the process lives. The process lived on the disk that had 
 that check, and a test of this order of events hung in the same way.
 
 **The fix.** The wait ends with an error once its folder is missing or is another. That is an error of the disk, so it never counts against the data.
+
+**An independent check** swapped real members' disks at four moments, in five ways. The old code was stuck after 40 s, and the new rejoined all 20 times with every write.
+Deleting the socket alone still hangs the wait, and is a known issue. 500 removals of the whole folder at random moments never did.
