@@ -70,6 +70,7 @@ ARRAY = [submit("1", elements=2, at_once=1), *ran("1_0", 2, 3), shown("1_0", 3.5
 ENDED_ARRAY = [*ARRAY, *ran("1_1", 4, 5, code=1), shown("1_1", 6, "failed")]
 ONE_EACH = {"succeeded": 1, "failed": 1}
 HOLD, RELEASE = asked("hold", 1.2), asked("release", 1.5)
+RESTORED = [submit("1", elements=2), replace(ran("1_0", 2, 3)[0], attempt=2 * 10**12)]
 SHORT, UPDATE = submit("1", time_limit_s=4.0), asked("update", 1.2, time_limit_s=9.0)
 SENT = input_of("step")
 STEP = Exec("step", "1", 2.5, 4.0, "ended", code_of("step"), taken(SENT), taken(SENT[::EVERY]))
@@ -78,6 +79,9 @@ CHARGED = Charged("default", 102.0, 102.1, 4.0)
 
 # The checker, what it must say, and the history. With no words it must say nothing.
 CASES: list[tuple[str, str, Sequence[Record]]] = [
+    ("P2", "", [*RESTORED, RELEASE]),
+    ("P2", "its user allowed 1", RESTORED),
+    ("P2", "its user allowed 1", [*RESTORED, replace(RELEASE, key="1_1")]),
     ("P15", "", [*OK, *ran("2", 5.5, 7)]),
     ("P15", "before job 1 had ended", [*OK, *ran("2", 4, 7)]),
     ("P15", "before job 1 had ended", [*OK, *ran("2", 5.5, 7), shown("1", 5.6, "running")]),

@@ -207,7 +207,9 @@ def _was_released_for(history: History, key: str, attempt: int) -> bool:
     """An operator's release is good for one attempt, however often a restore forgets it."""
     starts = [p.started for p in history.processes_of[key] if p.started.attempt > RELEASED_ATTEMPTS]
     began_s = min(start.at_s for start in starts) + history.setup.slack_s
-    releases = (c for c in history.calls_of[key] if c.verb == "release" and c.outcome != "refused")
+    of_its_array = history.calls_of.get(key.rpartition("_")[0], [])
+    calls = *history.calls_of[key], *of_its_array
+    releases = (c for c in calls if c.verb == "release" and c.outcome != "refused")
     is_only = all(start.attempt == attempt for start in starts)
     return is_only and any(release.sent_s < began_s for release in releases)
 

@@ -172,7 +172,11 @@ def cut_off_jobs_loop_on(history: History) -> Iterator[str]:
             if at_s < earlier_s:
                 continue
             late = (loop for loop in process.loops if loop.at_s > at_s + TAKING_UP_S)
-            interrupted = history.struck(server, at_s, at_s + TAKING_UP_S, {"kill", "pause"})
+            faults = history.struck(
+                server, at_s, at_s + TAKING_UP_S, {"kill", "pause", "pause job"}
+            )
+            # A plan reaches the gate by way of the shim.
+            interrupted = any(it.kind != "pause job" or it.detail == "shim" for it in faults)
             if any(loop.version < version for loop in late) and not interrupted:
                 yield f"{process} looped on an older plan after version {version} was accepted"
         if history.windows("ending") and _was_cut_short(history, accepted, process):
