@@ -152,3 +152,13 @@ Two rules were added for this, and all 118 falsified records were caught.
 | 7ab87fb0 | 752301 | 22 | 1,171 | 50,652 | 0 |
 | 7ab87fb0 | 831185 | 21 | 1,261 | 52,040 | **1**: [a member did not rejoin](bugs/a-swapped-disk-hangs-a-check.md) |
 | 7ab87fb0 | 759768 | 3 | | | not judged: we stopped it to mend that |
+| 0ffbd278 | 734663 | 22 | 1,239 | 52,302 | **7**, from two mistakes of the checkers |
+
+So the run has passed as a whole once, and not three times in a row. The seven:
+
+- **Six elements of one array ran "though their user allowed 1".** A restore had held them, the array was released as a whole, and each then ran once. The checker looked
+  for a release only under the element's own key. It now looks under the array's too.
+- **A process stayed on an older plan.** The schedule had paused its shim half a second before the plan came, and the shim is what writes a plan into the gate's file.
+  The checker excused a paused agent, but not a paused shim. It still excuses no paused job.
+
+With those two rules, the same records show no violation. The run stays on record as failed.
