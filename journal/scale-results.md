@@ -346,6 +346,61 @@ The memory is a peak, and was highest in the run with the slowest flood, so wait
 
 With the third seed, a job in 0.2 had still not started when the benchmark stopped waiting. The new version's slowest took 5.4 s. Neither was looked into.
 
+### One wide job
+
+`bench/run scale --servers 17000 --parts wide` ran alternately with 22aab3e5, since release 0.2 lacks the part. The seeds were 620501 to 620503.
+
+| | target | 22aab3e5 | 78ab9f4e |
+| --- | --- | --- | --- |
+| waited for the host, s | | 11.3, 2.6, 0.3 | counted with the next table's |
+| `wide_start_s` | 10 | 5.53, 4.33, 3.99 | 3.25, 5.38, 4.25 |
+| `wide_start_cpu_s` | | 4.85, 3.96, 3.68 | 3.05, 4.82, 3.80 |
+| `wide_restart_s` | 10 | **11.14**, 9.72, **10.06** | **10.15**, **10.29**, 9.91 |
+| `wide_restart_cpu_s` | | 9.30, 8.52, 8.51 | 8.24, 8.54, 8.44 |
+| `wide_elections` | 0 | 0, 0, 0 | 0, 0, 0 |
+| `replica_mib` | 1,536 | 965, 948, 945 | 945, 962, 942 |
+| `violations` | 0 | 0, 0, 0 | 0, 0, 0 |
+
+The two cannot be told apart. Neither repeated the restart of 8.3 s that an earlier version had on another machine.
+
+### Failovers, placing and the planner
+
+**No older version ran beside these,** for want of time. Each run followed one of `wide`, with its seed. They differ from a plain run at 12,000 servers in two ways:
+
+- The wait for quiet at the end of the fill was cut from 60 s to 1. The later waits, before the first fault, were whole.
+- `placing` followed `failovers` on the same site, once the fourth replica had been ended. So its replicas had been through a storm.
+
+| | target | first | second | third |
+| --- | --- | --- | --- | --- |
+| waited for the host, s, in about 800 | | 89 | 29 | 3.6 |
+| `failover_s`, after a kill and a pause | 3 | 2.20, 1.68 | 0.77, 1.73 | 1.79, 1.68 |
+| `failover_slowest_ack_s` | | 3.77 | 3.44 | 4.31 |
+| `converged_s`, after a kill and a pause | 5 | 1.67, 4.10 | 1.51, 3.95 | 1.71, 4.18 |
+| `storm_s` | 15 | **15.46** | **21.92** | 11.89 |
+| `storm_next_ack_s` | | 8.37 | 13.76 | 10.34 |
+| the storm's slowest acknowledgement, s | | 12.23 | 22.27 | 12.39 |
+| `storm_rejections` | | 5,880 | 15,196 | 4,226 |
+| `disturbed_jobs` | 0 | 0 | 0 | 0 |
+| the longest time with no start, with no fault, s | | 0.12 | 0.13 | 0.16 |
+| while a rack is added | 0.5 | 0.27 | 0.35 | 0.36 |
+| after each of three killed leaders | 2 | 0.35, 1.51, **2.13** | 1.48, 1.90, 0.57 | 0.93, **2.47**, **2.21** |
+| the leader's planner and a follower's, cores | | 0.50, 0.024 | 0.50, 0.026 | 0.50, 0.028 |
+| `replica_mib` with 140,000 queued, and its planner's part | | 1,279, 428 | 1,261, 425 | 1,277, 427 |
+| `violations` | 0 | 0 | 0 | 0 |
+
+**Every storm was slower than the 6.9 to 9.0 s of the last three before release 0.2.** The scale page shows the last of those, at 8a6e9ae.
+The host was busier in the two that missed, but the worst storm was not in the busiest run. The cause is not known.
+
+Each kill in `placing` now waits until all three members vote, so these gaps cannot be compared with the earlier 3.01 and 2.32 s.
+
+`bench/run large_planner` ran while each site filled, and was over before any other figure was taken. Its figures are processor time.
+
+| at 100,000 servers | target | two tiers | pods |
+| --- | --- | --- | --- |
+| `start_ms` | 50 | 23.05, 20.78, 21.05 | 12.51, 13.79, 12.65 |
+| `wide_scattered_s` | | 0.59, 0.68, 0.77 | 0.66, 0.62, 0.69 |
+| `wide_empty_s` | | 0.17, 0.15, 0.19 | 0.33, 0.32, 0.42 |
+
 ## The method
 
 At most a twelfth of the agents share a process. The jobs' stand-ins start at once, loop under the real gate rule with jitter, and meet no network. Users
