@@ -1,6 +1,6 @@
 # The goodput of release 0.3
 
-All runs are of 7ab87fb0, at the usual stride of 8, and 32 under faults. The only later change of the source is in the store, which no simulation uses.
+All runs are of 7ab87fb0, at the usual stride of 8, and 32 under faults. The only later changes of the source are in the store and in `srun`, which no simulation uses.
 Some baselines ran at 22aab3e5, with the same policies. [The manual](../docs/results.md) has the means. Pairs are without stops, and with.
 
 | | result | aim |

@@ -110,6 +110,8 @@ def _forward(started: _Steps, is_over: threading.Event) -> None:
     shims = 0, int(os.environ.get("HOCKET_SHIM_PID", 0))  # 0 if this is in a PID namespace
     received = started.received
     sent: dict[Step, int] = {}  # how many of those, since a step may be added after a signal
+    warning: StepSignal | None = None
+    warned = 0  # steps, likewise
     while True:
         caught = take_signal(FORWARDED, STEP_FORWARD_S)
         if is_over.is_set():
@@ -120,7 +122,10 @@ def _forward(started: _Steps, is_over: threading.Event) -> None:
             if not (is_from_shim and name == os.environ.get("HOCKET_SIGNAL")):
                 received.append(name)
             else:
-                _in_thread(partial(_warn_if_finished, list(started), name))
+                warning, warned = name, 0
+        if warning and (unwarned := started[warned:]):
+            warned += len(unwarned)
+            _in_thread(partial(_warn_if_finished, unwarned, warning))
         for step in list(started) if received else ():
             for name in received[sent.get(step, 0) :]:
                 _in_thread(partial(step.signal, name))
