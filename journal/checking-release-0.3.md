@@ -162,3 +162,39 @@ So the run has passed as a whole once, and not three times in a row. The seven:
   The checker excused a paused agent, but not a paused shim. It still excuses no paused job.
 
 With those two rules, the same records show no violation. The run stays on record as failed.
+
+## An independent reading of the last fix and the two checkers
+
+**0ffbd278 is sound.** A learner's disk was swapped in five ways, at four moments of its check. It rejoined all 20 times with every write, 18 times within 2.2 s and twice in 11 s.
+The code before it was still stuck after 40 s. Two swaps in a cold start lost nothing, and no disk counted as damaged. A swap while a restore makes its seed drops that restore, even if the disk is back
+in 0.3 s. The command says to run it again, which works. One wait remains, if only the socket is deleted. 500 runs of `rm -rf` at random moments never caused it.
+
+**The seven violations of seed 734663 are the checkers' own.** On the records of clusters 6 and 12, the old rules give those seven, and the new ones none.
+
+| change in 9e06b551 | the records | verdict |
+| --- | --- | --- |
+| An array's release | An operator released the array twice after the restore, before any element began. Each element started once in the whole run. | As strict as for a single job: one attempt, and only after a release. |
+| A paused shim | The shim was paused 0.52 s before the plan came, and until after the job's end. Its process looped on, and the other two took the plan within 0.17 s. | Right, but a little wider than needed. The fault names only a server, so other jobs there are excused during the pause too. In this cluster none needed that. |
+
+The records show one thing more. After the restore, the array's own status named only its user's hold, which is why the load released it. An operator's release ends the elements' restore hold first,
+so an operator can allow a rerun without that status having told of the restore.
+
+## The outside check, repeated after that fix
+
+Four runs of the unmodified check, 7.5 minutes each, side by side at b0b4dcaa (src 0ffbd278), at a load of 44 to 192. Every run was judged, and none was repeated.
+**They had 718 faults and 3 violations: two are the check's own, and one is the product's.** No job was lost or shared a slot. The extended check was not repeated.
+
+| check | seed | faults | acknowledged jobs | violations |
+| --- | --- | --- | --- | --- |
+| 3 replicas | 695101 | 172 | 3,091 | 0 |
+| 5 replicas | 695102 | 184 | 3,088 | 0 |
+| lost writes | 695103 | 159 | 3,107 | 0 |
+| 5 replicas, lost writes | 695104 | 203 | 2,939 | **3** |
+
+- **Two are finding 1 above.** Each of two gangs had two free restarts, after power cuts or killed shims. All four records pass the extended rule for P2.
+- **The product left three lines out of a script's output file, with no notice there.** The job was requeued just as its second server was paused for 9 s. Its `srun`, on the first,
+  had 2 s of grace. The task printed its last lines around the pause, the last two after it, when by those times nothing was left to copy them. It saved, and the next attempt went on from there.
+  The known issue of an `srun` that stalls is similar, but there it is `srun` that stands still. This was traced from the records, and not reproduced.
+
+**These runs predate d7f2edfd**, by which `srun` passes the job's warning to a step that is added after it. That change was only read, and no fault was found:
+each step is considered once for each warning, and is still signalled only if it is on another server and the job has finished.
