@@ -193,7 +193,7 @@ Four runs of the unmodified check, 7.5 minutes each, side by side at b0b4dcaa (s
 
 - **Two are finding 1 above.** Each of two gangs had two free restarts, after power cuts or killed shims. All four records pass the extended rule for P2.
 - **The product left three lines out of a script's output file, with no notice there.** The job was requeued just as its second server was paused for 9 s. Its `srun`, on the first,
-  had 2 s of grace. The task printed its last lines around the pause, the last two after it, when by those times nothing was left to copy them. It saved, and the next attempt went on from there.
+  was gone about 2 s before the pause ended. The task printed one line as the pause began and two after it, when nothing was left to copy them. It saved, and the next attempt went on from there.
   The known issue of an `srun` that stalls is similar, but there it is `srun` that stands still. This was traced from the records, and not reproduced.
 
 **These runs predate d7f2edfd**, by which `srun` passes the job's warning to a step that is added after it. That change was only read, and no fault was found:
