@@ -21,6 +21,8 @@ from tests.scheduler.core.test_digest import digest
 from tests.scheduler.invariants import loaded, validate
 from tests.scheduler.stored_logs import Meddler, shrink_bounds
 
+FORMATS = 1, 5  # test_format_6.py has the next
+
 
 class History(NamedTuple):
     seed: int

@@ -7,7 +7,6 @@ import pytest
 from msgspec import msgpack
 
 from hocket.model.api import Done, Problem
-from hocket.model.formats import STATE
 from hocket.model.messages import Exit
 from hocket.scheduler.core.attempts import tasks
 from hocket.scheduler.core.machine import apply
@@ -30,7 +29,7 @@ def site():
 
 
 @pytest.mark.parametrize("number", range(LOGS))
-@pytest.mark.parametrize("version", STATE.earlier)
+@pytest.mark.parametrize("version", replay.FORMATS)
 def test_a_stored_history_gives_the_same_answers_and_states(version, number):
     """If this fails, a rule has changed: see `scheduler/upgrade/rules.py`."""
     replay.check(replay.read(FOLDER / f"format-{version}.histories.xz")[number])
@@ -72,7 +71,7 @@ def test_an_answer_of_format_1_is_known_to_a_retry(site: Driver) -> None:
     assert site.state.servers[0].drained is None
 
 
-@pytest.mark.parametrize("version", STATE.earlier)
+@pytest.mark.parametrize("version", replay.FORMATS)
 def test_a_command_that_finished_before_the_upgrade_does_not_run_again(site, version):
     checked = 0
     for state in stored_states(version):
@@ -87,7 +86,7 @@ def test_a_command_that_finished_before_the_upgrade_does_not_run_again(site, ver
     assert checked
 
 
-@pytest.mark.parametrize("version", STATE.earlier)
+@pytest.mark.parametrize("version", replay.FORMATS)
 def test_an_attempt_that_was_ending_ends_as_its_user_was_told(site, version):
     checked = set()
     for state in stored_states(version):

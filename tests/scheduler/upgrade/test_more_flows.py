@@ -3,14 +3,13 @@
 import pytest
 
 from hocket.model.api import Done
-from hocket.model.formats import STATE
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.stored_backup import FOLDER
 from tests.scheduler.upgrade import replay
 
 
-@pytest.mark.parametrize("version", STATE.earlier)
+@pytest.mark.parametrize("version", replay.FORMATS)
 def test_a_new_bound_leaves_the_jobs_of_an_earlier_release_as_they_are(version):
     factors = set()
     for history in replay.read(FOLDER / f"format-{version}.histories.xz")[:2]:

@@ -3,7 +3,6 @@
 import pytest
 
 from hocket.model.api import Done, NewServer, PodSettings
-from hocket.model.formats import STATE
 from hocket.scheduler.core.state import commands, snapshot
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.core.test_digest import digest
@@ -12,7 +11,7 @@ from tests.scheduler.stored_backup import FOLDER
 from tests.scheduler.upgrade import replay
 
 
-@pytest.mark.parametrize("version", STATE.earlier)
+@pytest.mark.parametrize("version", replay.FORMATS)
 @pytest.mark.parametrize("is_restored", [False, True])
 def test_its_jobs_learn_their_pods_and_stay_where_they_are(version, is_restored):
     histories, wide = replay.read(FOLDER / f"format-{version}.histories.xz"), 0

@@ -6,7 +6,6 @@ from contextlib import closing
 import pytest
 from msgspec import msgpack
 
-from hocket.model.formats import STATE
 from hocket.scheduler.replication import compaction
 from hocket.store import layout
 from tests.scheduler.simulation.nodes import START_S, Node
@@ -33,7 +32,7 @@ def stored(history, position):
 
 @pytest.mark.parametrize("restored_s", [0, int(START_S) + 9000], ids=["upgraded", "restored"])
 @pytest.mark.parametrize("number", [0, 2, 4])  # those that were written with the real bounds
-@pytest.mark.parametrize("version", STATE.earlier)
+@pytest.mark.parametrize("version", replay.FORMATS)
 def test_none_is_taken_to_have_diverged(version, number, restored_s, monkeypatch):
     history = replay.read(FOLDER / f"format-{version}.histories.xz")[number]
     monkeypatch.setattr(StoreClient, "restored_s", restored_s)

@@ -1,8 +1,9 @@
-"""Opening the state that an earlier release stored, in format 1 or 5.
+"""Opening the state that an earlier release stored, in format 1, 5 or 6.
 
     snapshots   migrates a snapshot's records as they are loaded
     entries     translates the entries that follow it into today's commands
-    rules       the rules that have changed since, by which those entries are still applied
+    format_6    the rules that have changed since, by which those entries are still applied
+    rules       likewise for formats 1 and 5
     exits       the longest of them: how an attempt's outcome followed from one exit after another
     stops       and how a stop was recorded
     attempts    what those two noted on an attempt

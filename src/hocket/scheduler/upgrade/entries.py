@@ -1,4 +1,4 @@
-"""Decodes an entry of the log. One of format 1 or 5 gets today's commands, and its own rules."""
+"""Decodes an entry of the log. One of an earlier format gets today's commands, and its rules."""
 
 from typing import Any, ClassVar
 
@@ -7,6 +7,7 @@ from msgspec import msgpack
 from hocket.model.formats import STATE, Decoder
 from hocket.scheduler.core.state.commands import Entry
 from hocket.scheduler.core.state.replaceable import Rules
+from hocket.scheduler.upgrade.format_6 import FORMAT_6
 from hocket.scheduler.upgrade.rules import FORMAT_1, FORMAT_5
 from hocket.scheduler.upgrade.specs import migrate_spec
 
@@ -28,6 +29,11 @@ class _EntryOfFormat5(Entry, frozen=True):
     rules: ClassVar[Rules] = FORMAT_5
 
 
+class _EntryOfFormat6(Entry, frozen=True):
+    rules: ClassVar[Rules] = FORMAT_6
+
+
+_FORMAT_6 = msgpack.Decoder(_EntryOfFormat6)
 _PRESENT = Decoder[Entry](STATE, "the store's log", Entry)
 _EARLIER: dict[bytes, "msgpack.Decoder[Entry]"] = {
     b"\x01": msgpack.Decoder(_EntryOfFormat1),
@@ -36,6 +42,8 @@ _EARLIER: dict[bytes, "msgpack.Decoder[Entry]"] = {
 
 
 def decode_entry(data: bytes) -> Entry:
+    if data[:1] == b"\x06":
+        return _FORMAT_6.decode(data[1:])
     if (decoder := _EARLIER.get(data[:1])) is None:
         return _PRESENT.decode(data)
     entry = msgpack.decode(data[1:])

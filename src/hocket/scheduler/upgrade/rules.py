@@ -1,7 +1,6 @@
-"""The rules of formats 1 and 5 that differ from today's, each beside the function that it replaces.
+"""The rules of formats 1 and 5 that differ from format 6's, each beside the function it replaces.
 
-When you change what a command does, mark the rule as `replaceable` and add its old version here.
-Leave out what can neither change a job's fate nor be seen by a client, such as the planner's facts.
+It omits what can neither change a job's fate nor be seen by a client, such as the planner's facts.
 """
 
 from collections.abc import Iterator
@@ -52,6 +51,7 @@ from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.sizes import STRING_BYTES
 from hocket.scheduler.core.state.state import HISTORY_EVENTS, State
 from hocket.scheduler.upgrade import exits, forgetting, stops
+from hocket.scheduler.upgrade.format_6 import FORMAT_6
 
 
 def _not_found(state: State, task: Task, was_unheard: bool) -> None:
@@ -69,6 +69,7 @@ def _with_a_fixed_limit(state: State, job: Job, placement: Placement, untimed: b
 
 
 FORMAT_5: Rules = {
+    **FORMAT_6,
     lifecycle.with_its_charge: lambda state, job: job,
     validator.new_attempt: _with_a_fixed_limit,
     operations.tell_of_growth: _ignore_pending_decisions,

@@ -75,11 +75,11 @@ class _MigratingDecoder(Decoder[Part]):
     """A snapshot has all its servers before its jobs."""
 
     def __init__(self) -> None:
-        super().__init__(STATE, "the store's snapshot", Part)
+        super().__init__(STATE, "the store's snapshot", Part, stored=True)
         self._tasks: dict[str, dict[int, _Task]] = {}  # by job and node rank
 
     def decode(self, data: bytes, /) -> Part:
-        if data[0] not in STATE.earlier:
+        if data[0] not in (1, 5):  # format 6 lacks only fields that have defaults
             return super().decode(data)
         part = msgpack.decode(data[1:])
         for server in part.get("servers", ()):
