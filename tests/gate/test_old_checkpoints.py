@@ -5,6 +5,7 @@ in scripts/, with the result that they gave with no stop. Never make it anew wit
 """
 
 import shutil
+from ast import literal_eval
 from pathlib import Path
 
 import pytest
@@ -39,12 +40,19 @@ PLAIN = PLAIN.replace(
 )
 
 
+def ends_with(job, result):
+    """Processors round differently, by 1e-7 at most here. The rest of a result is not PyTorch's."""
+    weights, rest = literal_eval(result)
+    return [*map(literal_eval, job.results)] == [(pytest.approx(weights, rel=0, abs=1e-6), rest)]
+
+
 @pytest.mark.parametrize("framework", ["Lightning", "Trainer"])
 @pytest.mark.parametrize("name", ["objects", "plain"])
 def test_it_resumes_exactly_and_can_be_stopped_again(tmp_path, framework, name):
     shutil.unpack_archive(Path(__file__).parent / f"release_0_2/{framework}-{name}.zip", tmp_path)
     job = run(tmp_path, script("habits", framework, PLAIN if name == "plain" else HABIT), [1, 2])
-    assert (job.error, job.results, job.steps) == ("", [(tmp_path / "result").read_text()], 4)
+    assert (job.error, job.steps) == ("", 4)
+    assert ends_with(job, (tmp_path / "result").read_text())
     if name == "plain":
         assert (job.declines, job.attempts) == ([], 3)
 
@@ -67,7 +75,8 @@ def resume(folder, archive, case, stops_at=(), more=""):
 )
 def test_draws_loaders_and_counts_go_on_as_under_that_release(tmp_path, archive, case, stops_at):
     job, result = resume(tmp_path, archive, case, stops_at)
-    assert (job.error, job.results, job.attempts) == ("", [result], 1 + len(stops_at))
+    assert (job.error, job.attempts) == ("", 1 + len(stops_at))
+    assert ends_with(job, result)
 
 
 def test_a_generator_that_it_seeded_for_each_batch_is_refused_by_name(tmp_path):
@@ -79,4 +88,4 @@ def test_a_generator_that_it_seeded_for_each_batch_is_refused_by_name(tmp_path):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checkpoint has no trace of it")
 def test_state_that_it_never_noticed_is_not_silently_lost(tmp_path):
     job, result = resume(tmp_path, "Lightning-queue", "a queue")
-    assert job.error or job.results == [result]
+    assert job.error or ends_with(job, result)

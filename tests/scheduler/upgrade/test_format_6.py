@@ -80,4 +80,5 @@ def test_every_record_of_its_history_opens_whole():
     envelopes = [envelope_of(sealed) for *_, history in stored()[1] for sealed in history]
     assert {each.is_job for each in envelopes} == {False, True}
     for each in envelopes:
-        assert holds(msgpack.decode(msgpack.encode(each.content())), msgpack.decode(each.body[1:]))
+        old, new = msgpack.decode(each.body[1:]), msgpack.decode(msgpack.encode(each.content()))
+        assert holds(new, old["jobs"][0] if each.is_job else old)
