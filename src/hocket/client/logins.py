@@ -24,7 +24,8 @@ from hocket.model.spec import JobSpec
 SITE_VARIABLES = "HOCKET_SITE", "HOCKET_USER"  # with these, a job can submit others
 NOT_TEXT = re.compile("[\ud800-\udfff]")  # as Python holds bytes that are not UTF-8
 
-_OF_A_JOB = SEPARATE_VARIABLE, SORTED_VARIABLE, STARTS_VARIABLE  # and of its steps
+# And of its steps.
+_OF_A_JOB = SEPARATE_VARIABLE, SORTED_VARIABLE, STARTS_VARIABLE, "HOCKET_SAVE_EVERY_S"
 _OF_THIS_PROCESS = re.compile(
     r"(HOCKET|SLURMD)_.*|(CUDA|NVIDIA|ROCR|HIP)_VISIBLE_DEVICES|GPU_DEVICE_ORDINAL|HOSTNAME|_"
 )

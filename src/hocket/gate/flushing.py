@@ -16,7 +16,7 @@ _FILES = frozenset((io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom))
 
 def flush_output() -> None:
     """Log handlers, the standard streams, open files on disks, and the C library's streams."""
-    everything = gc.get_objects()
+    everything = _all_objects()
     handlers = [each for each in everything if issubclass(type(each), logging.Handler)]
     files = [each for each in everything if type(each) in _FILES and _is_on_a_disk(each)]
     for each in (*handlers, sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__, *files):
@@ -30,6 +30,19 @@ def sync_files(checkpoint: Path) -> None:
     for file in filter(Path.is_file, (checkpoint, *checkpoint.rglob("*"))):
         with suppress(FileNotFoundError), file.open("rb") as opened:
             os.fsync(opened.fileno())
+
+
+def _all_objects() -> list[Any]:
+    """`gc.get_objects` leaves out those that are frozen."""
+    everything = gc.get_objects()
+    # Python 3.12 counts some objects as frozen from its start, so the count proves nothing.
+    if not any(each is sys.modules for each in everything):
+        everything.clear()
+        gc.collect()  # or its garbage would be frozen too
+        gc.unfreeze()
+        everything = gc.get_objects()
+        gc.freeze()
+    return everything
 
 
 def _is_on_a_disk(file: Any) -> bool:
