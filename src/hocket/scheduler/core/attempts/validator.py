@@ -180,13 +180,20 @@ def _start(state: State, job: Job, start: Start, command: Decided) -> None:
     if spec_range := size_range.has_range(job.spec) and size_range.as_text(job.spec):
         sentence += f"; it has {attempt.accelerators} accelerators, of {spec_range}"
     if ledger.calendar and (hit := calendar.ahead_of(state, placed)):
-        placed = placed.with_attempt(leaves_by_s=hit.start_s)
+        if needs_a_loan(state, job):
+            placed = placed.with_attempt(leaves_by_s=hit.start_s)
         sentence += f", until {calendar.title(hit)} begins at {dates.in_utc(hit.start_s)}"
     transitions.move(state, placed, "place", sentence)
     if placement.slots:
         cpu_jobs.make_way(state, job, placement)
     if job.spec.stoppable:  # see `checkpoints.tell_planner`
         state.changes.facts.append(StoppableChanged(job.id, ledger.planner_may_stop(job)))
+
+
+@replaceable
+def needs_a_loan(state: State, job: Job) -> bool:
+    """One that is let in ahead of an entry because it can save keeps its right to decline."""
+    return not state.ledger.planner_may_stop(job)
 
 
 def _with_latest_kept(state: State, job: Job) -> Job:

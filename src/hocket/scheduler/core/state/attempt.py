@@ -206,7 +206,7 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     placed_s: float = 0.0
     placed_uptime_s: float = 0.0
     late_launch_s: float = 0.0  # by so much at most, a lost connection put off a task's start
-    leaves_by_s: float = 0.0  # the date of the first reservation in its way, as it was placed
+    leaves_by_s: float = 0.0  # the start of the first entry in its way, if placed on loan
     too_late: bool = False  # for the calendar, so a task that has not begun must not
     limit_version: int = 0  # rises with each new time limit; 0 if its shims cannot take one
     standby: bool = False  # no task may start yet; see `standby`
