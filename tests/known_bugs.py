@@ -21,8 +21,8 @@ def known_bug(reason):
 
 
 @contextmanager
-def the_bug():
+def the_bug(*kinds):
     try:
         yield
-    except AssertionError as error:
+    except kinds or AssertionError as error:  # noqa: B030
         raise BugShown(*error.args) from error
