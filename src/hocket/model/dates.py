@@ -2,7 +2,7 @@
 
 import re
 import time
-from datetime import UTC, datetime, timedelta
+from datetime import datetime, timedelta
 
 from hocket.model.errors import HocketError
 
@@ -38,8 +38,11 @@ def parse_next_date(text: str) -> float:
 
 
 def in_utc(at_s: float) -> str:
-    """For the scheduler's sentences, which are the same on every replica."""
-    return f"{datetime.fromtimestamp(at_s, UTC):%Y-%m-%d %H:%M} UTC"
+    """For the scheduler's sentences, which are the same on every replica.
+
+    Time limits can add up to a date after 9999, which `datetime` refuses.
+    """
+    return time.strftime("%Y-%m-%d %H:%M UTC", time.gmtime(round(at_s, 6)))
 
 
 def parse_period(since: str | None, until: str | None) -> tuple[float | None, float | None]:
