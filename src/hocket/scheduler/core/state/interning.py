@@ -7,9 +7,10 @@ from collections.abc import Hashable
 from functools import lru_cache
 from typing import Any
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
-from hocket.model.job import Request
+from hocket.model.job import Profile, Request
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.job import Job
 
@@ -27,7 +28,7 @@ def interned(job: Job) -> Job:
         user=_shared(job.user),
         stored_spec=spec if isinstance(spec, bytes) else _interned_spec(spec),
         recipe=_shared(job.recipe),
-        profile=job.profile and _first_equal(job.profile),
+        profile=job.profile and _same_profile(msgpack.encode(job.profile)),
     )
 
 
@@ -39,7 +40,7 @@ def _interned_spec(spec: JobSpec) -> JobSpec:
         login_env=spec.login_env and {n: _shared(value) for n, value in spec.login_env.items()},
         workdir=spec.workdir and _shared(spec.workdir),
         tenant=_shared(spec.tenant),
-        declared=spec.declared and _first_equal(spec.declared),
+        declared=spec.declared and _same_profile(msgpack.encode(spec.declared)),
         pool=spec.pool and _shared(spec.pool),
     )
 
@@ -58,6 +59,12 @@ def _shared(word: str) -> str:
 def _first_word(word: str) -> str:
     """As `_first_equal`, whose keys are tuples that the garbage collector has to walk."""
     return word
+
+
+@lru_cache(WORDS_KEPT)
+def _same_profile(encoded: bytes) -> Profile:
+    """By its bytes, as a digest goes: 0.0 equals -0.0, but must not take its place."""
+    return msgpack.decode(encoded, type=Profile)
 
 
 @lru_cache(WORDS_KEPT, typed=True)
