@@ -7,7 +7,6 @@ from hocket.model.cluster import Cluster
 from hocket.model.job_control import JobUpdate
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.queueing.site import DAY_S, Conduct, Site
 from tests.waiting import without_spinning
 
@@ -23,7 +22,6 @@ def submit(site, accelerators, run_s=DAY_S, user="alice", **fields):
     return site.submit(JobSpec(("train",), accelerators, **fields), Conduct(run_s), user)
 
 
-@known_bug("its latest start is after the year 9999")
 def test_a_wide_range_with_a_long_limit_halts_no_replica():
     site = site_of(2)
     wide = submit(site, 1_000_000, min_accelerators=8, time_limit_s=365 * DAY_S)
@@ -31,24 +29,21 @@ def test_a_wide_range_with_a_long_limit_halts_no_replica():
     behind = submit(site, 32)
     site.settle()
     site.do(commands.Update(wide, "alice", JobUpdate(time_limit_s=300 * DAY_S)))
-    with the_bug(ValueError):
-        site.settle()
+    site.settle()
     assert site.first()[0] == behind
 
 
-@known_bug("the planner spins")
 @pytest.mark.parametrize("policy", ["best-fit", "first-fit"])
 def test_a_segment_that_no_rack_holds_keeps_no_other_job_waiting(policy):
     site = site_of(2, policy)
     site.do(commands.Drain(0, "fan"), commands.Drain(2, "fan"))
     submit(site, 16, segment=2)
     other = submit(site, 8)
-    with the_bug(), without_spinning():
+    with without_spinning():
         site.settle()
     assert other in site.started_s
 
 
-@known_bug("the planner spins or raises")
 @pytest.mark.parametrize("policy", BASELINES)
 def test_nor_does_a_range_that_excludes_the_idle_servers(policy):
     site = site_of(2, policy)
@@ -56,12 +51,11 @@ def test_nor_does_a_range_that_excludes_the_idle_servers(policy):
     site.settle()
     submit(site, 32, min_accelerators=16, exclude="server[0-1]")
     other = submit(site, 8)
-    with the_bug(AssertionError, ValueError), without_spinning():
+    with without_spinning():
         site.settle()
     assert other in site.started_s
 
 
-@known_bug("servers are gathered for a job that the promise would never let start")
 @pytest.mark.parametrize(
     ("rack", "least", "most", "other", "both"),
     [(2, 8, 24, 24, {"exclude": "server0"}), (3, 16, 48, 32, {"segment": 2})],
@@ -73,5 +67,4 @@ def test_two_jobs_do_not_wait_for_each_other(rack, least, most, other, both):
     jobs = {submit(site, most, min_accelerators=least, **both)}
     jobs.add(submit(site, other, user="bob", **both))
     site.run(600)
-    with the_bug():
-        assert jobs & site.started_s.keys()
+    assert jobs & site.started_s.keys()
