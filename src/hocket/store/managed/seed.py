@@ -51,6 +51,7 @@ _NO_FAULT_OF_THE_DATA = (
     *("read-only file", "by a signal", "timed out", "deadline exceeded"),
     *("out of memory", "allocate memory", "too many open files", "temporarily unavailable"),
     "failed to create new os thread",
+    "downgrade",  # this machine's etcd is older than the one that wrote the data
 )
 
 
