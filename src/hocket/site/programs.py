@@ -10,6 +10,8 @@ from contextlib import suppress
 from threading import Thread
 from typing import BinaryIO, NamedTuple
 
+from hocket.site import linux
+
 OUTPUT_BYTES = 4096
 
 
@@ -66,4 +68,4 @@ def _exit_of(process: subprocess.Popen[bytes]) -> asyncio.Future[int]:
 
 def _file_in_memory() -> BinaryIO:
     """A file for a program's output. A pipe would stay open while a child is stuck in a driver."""
-    return os.fdopen(os.memfd_create("hocket"), "r+b")
+    return os.fdopen(linux.memfd_create("hocket"), "r+b")

@@ -3,10 +3,11 @@ import os
 
 from hocket.agent.telemetry.loops import LoopReader
 from hocket.gate.channel import CHANNEL_BYTES, Loop, ring_of, write_loop
+from hocket.site import linux
 
 
 def test_a_server_reports_each_loop_once_as_its_slowest_process_made_it() -> None:
-    with os.fdopen(os.memfd_create("channel")) as file:
+    with os.fdopen(linux.memfd_create("channel")) as file:
         os.ftruncate(file.fileno(), CHANNEL_BYTES)
         channel, reader = mmap.mmap(file.fileno(), CHANNEL_BYTES), LoopReader()
 

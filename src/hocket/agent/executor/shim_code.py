@@ -14,11 +14,12 @@ from importlib.util import MAGIC_NUMBER
 from pathlib import Path
 
 import hocket
+from hocket.site import linux
 
 _FILES = (
     *("__init__.py", "agent/__init__.py", "agent/timeouts.py", "agent/shim/*.py"),
     *("model/__init__.py", "model/hostlist.py"),
-    *("site/__init__.py", "site/prctl.py", "site/signal_wait.py"),
+    *("site/__init__.py", "site/linux.py", "site/prctl.py", "site/signal_wait.py"),
 )
 _NEVER_STALE = MAGIC_NUMBER + (1).to_bytes(4, "little") + bytes(8)  # a header, as in PEP 552
 _ABOVE_A_SHIM_S_FILES = 32
@@ -28,7 +29,7 @@ _ABOVE_A_SHIM_S_FILES = 32
 def shim_code() -> int:
     """The archive's descriptor. The first call reads what is installed."""
     package = Path(hocket.__file__).parent
-    with os.fdopen(os.memfd_create("hocket-shim-code"), "w+b") as file:
+    with os.fdopen(linux.memfd_create("hocket-shim-code"), "w+b") as file:
         with zipfile.ZipFile(file, "w") as archive:
             for path in (path for pattern in _FILES for path in package.glob(pattern)):
                 name = f"hocket/{path.relative_to(package)}"

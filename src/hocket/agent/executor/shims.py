@@ -54,6 +54,7 @@ from hocket.gate.channel import CHANNEL_BYTES, Timing, pack_timing
 from hocket.model.errors import HocketError
 from hocket.model.messages import Exit, Holding, Meeting
 from hocket.model.spec import as_line
+from hocket.site import linux
 
 _ARGUMENTS = ["-S", "-P", "-m", shim.__name__]
 _RECORD_NAME = "hocket-record"
@@ -108,11 +109,11 @@ class ShimHandle:
 
     def send(self, number: int) -> None:
         with suppress(ProcessLookupError):
-            signal.pidfd_send_signal(self.process, number)
+            linux.pidfd_send_signal(self.process, number)
 
     def close(self) -> None:
         with suppress(ChildProcessError):  # an earlier agent's child
-            os.waitid(os.P_PIDFD, self.process, os.WEXITED | os.WNOHANG)
+            os.waitid(linux.P_PIDFD, self.process, os.WEXITED | os.WNOHANG)
         for descriptor in self.process, self.record, self.bell, self.channel, self.plans:
             os.close(descriptor)
 
@@ -150,7 +151,7 @@ def spawn_shim(
 ) -> ShimHandle:
     """Starts a shim. An OSError means that no process was made."""
     with ExitStack() as on_failure, ExitStack() as always:
-        record = _closed_by(on_failure, os.memfd_create(_RECORD_NAME))
+        record = _closed_by(on_failure, linux.memfd_create(_RECORD_NAME))
         os.write(record, format_record(orders))
         bell, ringer = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
         _closed_by(on_failure, bell)
@@ -220,7 +221,7 @@ def _spawn(tag: int, files: dict[int, int]) -> tuple[int, int]:
         setsigmask=(*SIGNALS, BEGIN, GIVE_UP),
     )
     try:
-        return pid, os.pidfd_open(pid)
+        return pid, linux.pidfd_open(pid)
     except OSError as error:
         os.kill(pid, signal.SIGKILL)
         os.waitpid(pid, 0)
@@ -238,7 +239,7 @@ def find_shims(is_wanted: Callable[[int], bool]) -> Iterator[ShimHandle]:
                 continue
             if _RECORD_NAME not in str(Path(f"/proc/{pid}/fd/{RECORD}").readlink()):
                 continue  # it is a shim's fork, on its way to exec
-            process = _closed_by(on_failure, os.pidfd_open(pid))
+            process = _closed_by(on_failure, linux.pidfd_open(pid))
             record, bell, channel, plans = (
                 _closed_by(on_failure, _reopen(pid, number, mode))
                 for number, mode in _REOPENED.items()

@@ -14,6 +14,7 @@ from pathlib import Path
 from hocket.agent.shim.launcher import is_shell_name
 from hocket.agent.shim.orders import ContainerOrders, Json, Orders
 from hocket.agent.shim.spawn import become_job
+from hocket.site import linux
 from hocket.site.prctl import adopt_orphans
 
 _TAIL_BYTES = 4096
@@ -62,7 +63,7 @@ class Files:
 class Container:
     def __init__(self, orders: Orders, command: list[str]) -> None:
         self.files = Files(orders)
-        self._output = os.memfd_create("hocket-container")
+        self._output = linux.memfd_create("hocket-container")
         self.pid = _keep({**orders, "command": command}, None, self._output)
 
     def last_words(self) -> str:

@@ -14,6 +14,7 @@ from hocket.agent.shim.orders import Orders
 from hocket.agent.shim.process_tree import send
 from hocket.agent.shim.spawn import become_job
 from hocket.agent.timeouts import SHIM_POLL_S
+from hocket.site import linux
 
 MOST_ANSWER_BYTES = 1 << 18
 
@@ -29,7 +30,7 @@ def ask(job: Orders, command: list[str], limit_s: float) -> str | None:
         "makes_workdir": False,
     }
     with suppress(OSError), ExitStack() as stack:
-        stack.callback(os.close, answer := os.memfd_create("hocket-errand"))
+        stack.callback(os.close, answer := linux.memfd_create("hocket-errand"))
         if (pid := os.fork()) == 0:
             become_job(orders, {}, (None, answer, answer), None)
         if _has_ended(pid, limit_s):
@@ -42,7 +43,7 @@ def ask(job: Orders, command: list[str], limit_s: float) -> str | None:
 
 def _has_ended(child: int, within_s: float) -> bool:
     poll = select.poll()
-    with os.fdopen(os.pidfd_open(child)) as process:
+    with os.fdopen(linux.pidfd_open(child)) as process:
         poll.register(process, select.POLLIN)
         poll.poll(1000 * max(0.0, within_s))
     return os.waitpid(child, os.WNOHANG)[0] == child

@@ -15,6 +15,8 @@ import threading
 import time
 from typing import Any
 
+from hocket.site import linux
+
 MOST_REPLY_BYTES = 1 << 18
 
 
@@ -23,7 +25,7 @@ class Messenger:
         self._settings = settings
         self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._tls.check_hostname = False
-        os.write(key := os.memfd_create("hocket-step-key"), settings["key"].encode())
+        os.write(key := linux.memfd_create("hocket-step-key"), settings["key"].encode())
         self._tls.load_cert_chain(f"/proc/self/fd/{key}")
         self._tls.load_verify_locations(f"/proc/self/fd/{key}")
         self._connections: dict[int, ssl.SSLSocket] = {}

@@ -23,6 +23,7 @@ from hocket.agent.shim.orders import LISTENER, TMPFS, Json, Orders
 from hocket.agent.shim.step_port import StepPort
 from hocket.agent.shim.steps import Refusal, Steps
 from hocket.agent.timeouts import SHIM_POLL_S, STEP_CONNECTION_S
+from hocket.site import linux
 
 MOST_REQUEST_BYTES = 256 * 1024
 MOST_CONNECTIONS = 256  # of each kind
@@ -159,7 +160,7 @@ def _tls_wrapper(key: str) -> Callable[[socket.socket], socket.socket]:
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.verify_mode = ssl.CERT_REQUIRED
     context.num_tickets = 0
-    with os.fdopen(os.memfd_create("hocket-step-key"), "wb", buffering=0) as file:
+    with os.fdopen(linux.memfd_create("hocket-step-key"), "wb", buffering=0) as file:
         file.write(key.encode())
         context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
         context.load_verify_locations(f"/proc/self/fd/{file.fileno()}")

@@ -19,6 +19,7 @@ from hocket.agent.shim.process_tree import children_of
 from hocket.agent.shim.signals import SAVE, orders_so_far, waiting_orders
 from hocket.agent.shim.time_limit import TimeLimit
 from hocket.agent.timeouts import OUTPUT_FLUSH_S, WATCHDOG_S
+from hocket.site import linux
 
 
 @contextmanager
@@ -59,6 +60,6 @@ def _kill(cgroup: str | None) -> None:
         Cgroup(cgroup).kill()
         return
     for pid in children_of(os.getpid()):
-        with suppress(OSError), os.fdopen(os.pidfd_open(pid)) as child:
-            os.waitid(os.P_PIDFD, child.fileno(), os.WEXITED | os.WNOHANG | os.WNOWAIT)  # ours?
-            signal.pidfd_send_signal(child.fileno(), signal.SIGKILL)
+        with suppress(OSError), os.fdopen(linux.pidfd_open(pid)) as child:
+            os.waitid(linux.P_PIDFD, child.fileno(), os.WEXITED | os.WNOHANG | os.WNOWAIT)  # ours?
+            linux.pidfd_send_signal(child.fileno(), signal.SIGKILL)

@@ -1,0 +1,36 @@
+"""Calls that a Python lacks, whatever the kernel, if it was built for an old glibc.
+
+conda-forge's is such a build. So they are made through the C library under every Python.
+"""
+
+import ctypes
+import os
+
+P_PIDFD = 3  # for `os.waitid`
+
+_PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434  # on every processor
+_MFD_CLOEXEC = 1
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def memfd_create(name: str) -> int:
+    return _checked(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))
+
+
+def pidfd_open(pid: int) -> int:
+    return _call(_PIDFD_OPEN, pid, 0)
+
+
+def pidfd_send_signal(process: int, number: int) -> None:
+    _call(_PIDFD_SEND_SIGNAL, process, number, 0, 0)
+
+
+def _call(*numbers: int) -> int:
+    return _checked(_libc.syscall(*map(ctypes.c_long, numbers)))
+
+
+def _checked(result: int) -> int:
+    if result < 0:
+        raise OSError(number := ctypes.get_errno(), os.strerror(number))
+    return result
