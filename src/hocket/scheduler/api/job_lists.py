@@ -232,6 +232,7 @@ def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
             shown = "stopping" if job.cancelled else "running"
         elif not job.is_finished and "queued" not in counts and "held" in counts:
             shown = "held"
+        job = _with_its_restore(state, job)
     pool = state.ledger.cluster.pool(job.spec.pool)
     first_s = job.standing.first_s if job.standing and job.state == "queued" else None
     servers = job.placement.servers if with_nodes and job.state not in api.PENDING else ()
@@ -251,6 +252,15 @@ def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
         awaits_reservation=entry.name if (entry := calendar.awaited(state, job)) else None,
         nodes=hostlist.compress(names) if names else "",
     )
+
+
+def _with_its_restore(state: State, array: Job) -> Job:
+    """The elements carry that hold, but an operator's release of the array ends it."""
+    if not (held := elements.held_by_restore(state, array)) or "restore" in array.holds:
+        return array
+    doubt = f"{len(held):,} of its elements may have run since the backup that was restored"
+    reason = ", and ".join(filter(None, [array.reason, doubt]))
+    return replace(array, holds=(*array.holds, "restore"), reason=reason)
 
 
 def _in_its_pool(state: State, bare: api.JobSummary) -> api.JobSummary:

@@ -25,7 +25,8 @@ def of_array(job: JobDetail) -> Iterator[str]:
     if job.state in FINISHED:
         yield f"It {job.outcome}."
     elif job.reason:
-        yield f"No further element starts, because {job.reason}."
+        held = "Some are held" if job.holds == ("restore",) else "No further element starts"
+        yield f"{held}, because {job.reason}."
         yield from _what_ends_it(job)
     elif "held" in counts:
         yield "Those that are held were put on hold one by one, or by a restore."

@@ -84,7 +84,7 @@ def release(state: State, command: commands.Release) -> Done:
     if issued_ms is not None and issued_ms <= credentials.revoked_ms(state, role, command.by):
         raise Refused("unauthenticated", "these credentials have been revoked")
     job = elements.shown(state, command.job)
-    if not command.by_user and job.array and (restored := _held_by_restore(state, job)):
+    if not command.by_user and job.array and (restored := elements.held_by_restore(state, job)):
         return _release_restored(state, restored, command)
     if not command.by_user and "restore" in job.holds:
         if objection := _objection(state, job, command.accelerators):
@@ -117,11 +117,6 @@ def _end_holds(state: State, job: Job, command: commands.Release) -> None:
         job = credentials.approved(state, job)
     job = replace(job, holds=left, queued_uptime_s=state.ledger.uptime_s)
     holds.reconsider(state, job, f"was released by {command.by}")
-
-
-def _held_by_restore(state: State, array: Job) -> list[Job]:
-    held = [] if array.is_finished else elements.made(state, array, ["held"])
-    return [element for element in held if "restore" in element.holds]
 
 
 def _release_restored(state: State, held: list[Job], command: commands.Release) -> Done:

@@ -62,6 +62,11 @@ def made(state: State, array: Job, states: Iterable[JobState]) -> list[Job]:
     return [state.jobs[element_id(array.id, index)] for index in indices]
 
 
+def held_by_restore(state: State, array: Job) -> list[Job]:
+    may_be = state.ledger.restored_s and array.id in state.arrays
+    return [job for job in made(state, array, ["held"]) if "restore" in job.holds] if may_be else []
+
+
 def counts(state: State, array: Job) -> dict[JobState, int]:
     """How many of an array's elements are shown in each state."""
     found = Counter(array.progress.ended)
