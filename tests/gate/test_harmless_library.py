@@ -9,7 +9,6 @@ import pytest
 from tests.gate import test_huggingface_saving, test_lightning_saving
 from tests.gate.in_process import attempts_in_process  # noqa: F401
 from tests.installed import needs
-from tests.known_bugs import known_bug, the_bug
 
 pytestmark = [needs("lightning", "transformers"), pytest.mark.filterwarnings("ignore")]
 
@@ -42,7 +41,6 @@ def fit(path, rows, step=lambda batch: 1, callbacks=()):
     trainer.fit(Model(), loader, ckpt_path=path if path.exists() else None)
 
 
-@known_bug("the output is built anew")
 def test_taking_turns_only_reads_a_sharded_model_s_output():
     import torch
 
@@ -63,11 +61,9 @@ def test_taking_turns_only_reads_a_sharded_model_s_output():
     Parallel.__init__(sharded, [model])
     sharded.watch(calls.append)
     model().parts["logits"][0].backward()
-    with the_bug():
-        assert (model.bias.grad.item(), calls) == (0.5, [0])
+    assert (model.bias.grad.item(), calls) == (0.5, [0])
 
 
-@known_bug("Hocket's own hooks are counted")
 def test_only_the_script_s_hooks_are_state():
     import torch
 
@@ -79,28 +75,23 @@ def test_only_the_script_s_hooks_are_state():
     Parallel.__init__(replicated, [model])
     replicated.watch(print)
     model.weight.register_post_accumulate_grad_hook(lambda weight: None)
-    with the_bug():
-        assert settings_of(model.weight)["hooks"] == 1
+    assert settings_of(model.weight)["hooks"] == 1
 
 
-@known_bug("it succeeds untrained")
 def test_an_epoch_that_is_now_shorter_than_its_place_does_not_end_the_training(tmp_path):
     with pytest.raises(SystemExit):
         fit(tmp_path / "last", 9, lambda batch: (batch == 5 and os.kill(os.getpid(), 15)) or 1)
     error = refusal(fit, tmp_path / "last", 3)
-    with the_bug():
-        assert "now has only 3" in error
+    assert "now has only 3" in error
 
 
-@known_bug("both write one file")
 def test_no_other_callback_may_write_the_checkpoint(tmp_path):
     from lightning.pytorch.callbacks import ModelCheckpoint
 
     fit(tmp_path / "a/own.ckpt", 2, callbacks=[ModelCheckpoint(tmp_path / "a", save_last=True)])
     other = ModelCheckpoint(tmp_path, save_last=True)
     error = refusal(fit, tmp_path / "last.ckpt", 2, callbacks=[other])
-    with the_bug():
-        assert "would overwrite" in error
+    assert "would overwrite" in error
 
 
 def refusal(action, *given, **more):
@@ -111,19 +102,15 @@ def refusal(action, *given, **more):
     return ""
 
 
-@known_bug("a stop's checkpoint counts against the limit")
 def test_a_stop_displaces_none_of_the_trainer_s_checkpoints(tmp_path):
     test_huggingface_saving.train(tmp_path, range(7, 8), save_strategy="epoch", save_total_limit=3)
     found = {each.name for each in tmp_path.glob("*checkpoint-*")}
-    with the_bug():
-        assert found == {"checkpoint-3", "checkpoint-6", "checkpoint-9"}
+    assert found == {"checkpoint-3", "checkpoint-6", "checkpoint-9"}
 
 
-@known_bug("no folder is synced")
 def test_both_callbacks_sync_a_checkpoint_and_its_name(tmp_path, monkeypatch):
     synced = set()
     monkeypatch.setattr(os, "fsync", lambda fd: synced.add(Path(f"/proc/self/fd/{fd}").resolve()))
     test_lightning_saving.train(tmp_path / "a/last", None, 2, max_epochs=1)
     test_huggingface_saving.train(tmp_path / "b", range(0), max_steps=2, save_strategy="no")
-    with the_bug():
-        assert {tmp_path, *tmp_path.rglob("*")} <= synced
+    assert {tmp_path, *tmp_path.rglob("*")} <= synced

@@ -1,4 +1,4 @@
-"""The Trainer's checkpoints that were saved on Hocket's advice, and not by the script's settings.
+"""The Trainer's checkpoints of stops and advised saves, which the script did not ask for.
 
 Each has a usual name, since a script's hooks may write and read there. It is kept only until the
 next save of any kind, and never counts against `save_total_limit`.
@@ -7,7 +7,7 @@ next save of any kind, and never counts against `save_total_limit`.
 import shutil
 from pathlib import Path
 
-from hocket.gate.flushing import sync_files
+from hocket.gate.durable import make_durable
 
 EARLIER = "earlier-"  # before a checkpoint's name, so that `save_total_limit` does not count it
 MARK = "hocket_advised"  # a file in the checkpoint
@@ -35,5 +35,5 @@ def set_aside(folder: Path) -> None:
 def drop_earlier(folder: Path) -> None:
     """Once every rank has saved into `folder`."""
     for each in list(folder.parent.glob(f"{EARLIER}checkpoint-*/{MARK}")):
-        sync_files(folder)
+        make_durable(folder)
         shutil.rmtree(each.parent, ignore_errors=True)

@@ -68,8 +68,7 @@ class Progress:
             fetcher._start_profiler = fetcher._stop_profiler = swap
         if is_first and not self._has_state():
             iter(fetcher)  # which `set_up_data` has left until the epoch is set
-            for _ in range(self._done):
-                next(fetcher)
+            self._skip_done(fetcher)
             fetcher.fetched -= self._done  # which Lightning is about to add
         if saved and saved.get("draws_before_reading_ahead"):
             self._fit_loop._combined_loader._load_state_dicts(saved["loaders"])
@@ -84,6 +83,16 @@ class Progress:
         if saved:
             kept.restore(kept_now if "kept_at_start" in saved else {})
             self.restore(saved)
+
+    def _skip_done(self, fetcher: Any) -> None:
+        for count in range(self._done):
+            try:
+                next(fetcher)
+            except StopIteration:  # which Lightning would take for the end of training
+                raise ValueError(
+                    f"the checkpoint was saved after {self._done} batches of an epoch that now has "
+                    f"only {count}. Finish that epoch with the ranks, batch size and data it had"
+                ) from None
 
     def can_be_saved(self) -> bool:
         """Before an epoch's first batch, a loader's state may still be that of the last epoch."""

@@ -3,6 +3,7 @@
 Modules are held weakly, so that taking turns never keeps a model's memory alive.
 """
 
+import dataclasses
 import weakref
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Sequence
@@ -12,7 +13,6 @@ import torch
 import torch._dynamo
 from torch import nn
 from torch.distributed.fsdp import FSDPModule
-from torch.distributed.utils import _apply_to_tensors
 from torch.nn.parallel import DistributedDataParallel
 from torch.utils.hooks import RemovableHandle
 
@@ -88,13 +88,10 @@ class Sharded(Parallel):
             raise CannotTime("its FSDP2 modules have no parameters")
 
     def watch(self, on_gradient: OnGradient) -> list[RemovableHandle]:
-        def watch_output(output: torch.Tensor) -> torch.Tensor:
-            if output.requires_grad:
-                output.register_hook(lambda _: on_gradient(0))
-            return output
-
         def after_forward(module: nn.Module, inputs: object, outputs: object) -> None:
-            _apply_to_tensors(watch_output, outputs)
+            for output in _tensors_in(outputs):
+                if output.requires_grad:
+                    output.register_hook(lambda _: on_gradient(0))
 
         hook = torch.compiler.disable(after_forward)
         # It goes before FSDP's forward hook, so that its backward hook does too.
@@ -128,6 +125,23 @@ def _outermost(module: nn.Module) -> Iterator[nn.Module]:
     else:
         for child in module.children():
             yield from _outermost(child)
+
+
+def _tensors_in(outputs: object) -> Iterator[torch.Tensor]:
+    """It only reads: to build a container anew would run the model's own code again."""
+    waiting, seen = [outputs], {}
+    while waiting:
+        if id(each := waiting.pop()) in seen:
+            continue
+        seen[id(each)] = each
+        if isinstance(each, torch.Tensor):
+            yield each
+        elif dataclasses.is_dataclass(each):
+            waiting += [getattr(each, field.name, None) for field in dataclasses.fields(each)]
+        elif isinstance(each, dict):
+            waiting += each.values()
+        elif isinstance(each, list | tuple | set):
+            waiting += each
 
 
 def _size(module: nn.Module) -> int:

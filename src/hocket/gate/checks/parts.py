@@ -86,7 +86,8 @@ def parts_of(thing: Any) -> Parts:  # noqa: C901
 
 def settings_of(tensor: Any) -> Parts:
     """What a checkpoint does not hold of a tensor."""
-    hooks = len(tensor._backward_hooks or ()) + len(tensor._post_accumulate_grad_hooks or ())
+    added = {**(tensor._backward_hooks or {}), **(tensor._post_accumulate_grad_hooks or {})}
+    hooks = sum(getattr(it, "__module__", "") != "hocket.gate.parallel" for it in added.values())
     own = {key: it for key, it in vars(tensor).items() if not key.startswith("_dynamo")}
     identity = isinstance(tensor, torch.nn.Parameter) and id(tensor)  # by which optimizers know it
     form = f"{tensor.dtype} {tensor.shape} {identity}"
