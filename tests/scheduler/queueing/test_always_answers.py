@@ -62,10 +62,10 @@ def test_nor_does_a_range_that_excludes_the_idle_servers(policy):
 )
 def test_two_jobs_do_not_wait_for_each_other(rack, least, most, other, both):
     site = site_of(rack)
-    submit(site, 16 * rack, run_s=120, time_limit_s=600)
+    submit(site, 16 * rack, run_s=5)
     site.settle()
-    jobs = {submit(site, most, min_accelerators=least, time_limit_s=DAY_S, **both)}
-    site.run(60)
+    jobs = {submit(site, most, min_accelerators=least, time_limit_s=14 * DAY_S, **both)}
+    site.run(1)
     jobs.add(submit(site, other, user="bob", time_limit_s=DAY_S, **both))
     site.run(600)
     assert jobs & site.started_s.keys()
