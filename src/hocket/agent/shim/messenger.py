@@ -6,6 +6,7 @@ shim's roll or why there is none. It is a process of its own, since the network 
 not be the shim's. It imports nothing of ours, since it may outlive an upgrade.
 """
 
+import ctypes
 import json
 import os
 import socket
@@ -15,8 +16,6 @@ import threading
 import time
 from typing import Any
 
-from hocket.site import linux
-
 MOST_REPLY_BYTES = 1 << 18
 
 
@@ -25,7 +24,8 @@ class Messenger:
         self._settings = settings
         self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._tls.check_hostname = False
-        os.write(key := linux.memfd_create("hocket-step-key"), settings["key"].encode())
+        key = ctypes.CDLL(None).memfd_create(b"hocket-step-key", 0)  # as in `site.linux`
+        os.write(key, settings["key"].encode())
         self._tls.load_cert_chain(f"/proc/self/fd/{key}")
         self._tls.load_verify_locations(f"/proc/self/fd/{key}")
         self._connections: dict[int, ssl.SSLSocket] = {}
