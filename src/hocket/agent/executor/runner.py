@@ -8,6 +8,7 @@ import asyncio
 import logging
 import os
 import secrets
+import select
 import signal
 import socket
 from collections.abc import Awaitable, Callable, Sequence
@@ -74,6 +75,7 @@ from hocket.model.resources import SEATS
 
 LOG_READERS = 4  # threads, apart from those that starts need
 
+SHIM_ERRORS = "shim.errors"
 SHIM_DIED = Exit("lost", detail="its shim process died")
 
 log = logging.getLogger(__name__)
@@ -343,8 +345,21 @@ class ProcessRunner:
         task.channel = Channel(task.shim.channel, task.shim.plans)
         self._routes.follow(launch)
         await _readable(task.shim.bell)
+        if _has_no_writer(task.shim.bell) and task.entry not in self._host.table.entries():
+            await self._start_again_later(task, task.shim, task.channel)
+            return
         self._tell(TaskStarted(task.name))
         await self._watch(task)
+
+    async def _start_again_later(self, task: _Task, shim: ShimHandle, channel: Channel) -> None:
+        """Its shim has died without an entry in the launch table, so nothing has begun."""
+        task.shim = task.channel = None
+        errors_file = self._host.disk.log_folder(task.name) / SHIM_ERRORS
+        self._routes.drop(task.name)
+        await _dismiss(shim)
+        channel.close()
+        await asyncio.to_thread(remove_channel, task.entry.tag)
+        await self._put_off(task, OSError(f"a shim died as it started; see {errors_file}"))
 
     def _prepare(self, task: _Task, launch: Launch) -> Orders:
         orders = self._host.orders_for(launch, task.entry.tag)
@@ -366,7 +381,7 @@ class ProcessRunner:
         self, task: _Task, launch: Launch, orders: Orders, listener: socket.socket | None
     ) -> ShimHandle:
         tag, table = task.entry.tag, self._host.table
-        errors_file = self._host.disk.log_folder(task.name) / "shim.errors"
+        errors_file = self._host.disk.log_folder(task.name) / SHIM_ERRORS
         table.reserve(task.entry)
         if self._host.limits and task.entry.cgroup:
             Cgroup(task.entry.cgroup).create()
@@ -432,9 +447,7 @@ class ProcessRunner:
             await in_own_thread(partial(self._host.disk.keep_success, task.name, success))
         if shim := task.shim:
             await in_own_thread(partial(self._host.disk.claim_log, task.name, shim.submission))
-            shim.send(signal.SIGKILL)
-            await _readable(shim.process)
-            await asyncio.to_thread(shim.close)
+            await _dismiss(shim)
         if task.channel:
             task.channel.close()
         await self._forget_on_disk(task)
@@ -459,6 +472,18 @@ async def _outcome_of(shim: ShimHandle, fetch_news: Callable[[], None]) -> Exit 
             if NEWS in rings:
                 fetch_news()
     return exit
+
+
+async def _dismiss(shim: ShimHandle) -> None:
+    shim.send(signal.SIGKILL)
+    await _readable(shim.process)
+    await asyncio.to_thread(shim.close)
+
+
+def _has_no_writer(pipe: int) -> bool:
+    poll = select.poll()
+    poll.register(pipe, select.POLLHUP)
+    return bool(poll.poll(0))
 
 
 async def _either(*futures: asyncio.Future[Any]) -> None:
