@@ -34,6 +34,7 @@ from hocket.agent.core.events import (
     TaskStarted,
 )
 from hocket.agent.core.state import AgentState
+from hocket.agent.core.status_size import fitted
 from hocket.agent.telemetry.reporting import Reporting, contained, is_sendable
 from hocket.agent.telemetry.stalls import Stalls
 from hocket.agent.timeouts import (
@@ -360,7 +361,7 @@ class Agent:
                     self._audit(instruction)
                 case Status():
                     assert self._connection
-                    self._connection.send(self._with_totals(instruction))
+                    self._connection.send(fitted(self._with_totals(instruction)))
                 case CheckHealth(accelerators):
                     assert self._health_check
                     self._group.create_task(self._health_check.run(accelerators, self._handle))
