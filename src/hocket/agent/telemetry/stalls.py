@@ -75,9 +75,10 @@ class Watch:
         limit_s = max(self._least_s, TIMES_LONGEST_PAUSE * self.longest_pause_s)
         limit_s = limit_s if self.longest_pause_s else self._first_s
         if progress.token != self._token:
+            is_start_up = self._first_s and not (self._token or self.longest_pause_s)
             self._token, self._moved_s, self.stalled_s = progress.token, now_s, 0.0
             if progress.is_habit:
-                pause_s = 0.0 if self._first_s and not self.longest_pause_s else quiet_s
+                pause_s = 0.0 if is_start_up else quiet_s
                 self.longest_pause_s = max(self.longest_pause_s, pause_s, PING_EVERY_S)
         elif limit_s and quiet_s > limit_s:
             self.stalled_s = limit_s
