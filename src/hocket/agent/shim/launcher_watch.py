@@ -122,11 +122,15 @@ class LauncherWatch:
         passed_s = (now_s := time.monotonic()) - (self._scanned_s or now_s)
         is_busy = False
         left = [(root, False) for root in roots]
+        given_inputs = {_input_of(root) for root, _ in left}
         for process, is_launched in islice(left, MOST_PROCESSES):  # which grows
             member, key = Member(process, None), (process.pid, process.started)
-            if member.process.is_ending or member.role in ("helper", "filter", "mount"):
+            if member.process.is_ending or member.role in ("helper", "mount"):
                 continue
-            if key in self.launchers or _is_launcher(member):
+            if member.role == "filter":  # which is at work of its own, unless the job feeds it
+                source = _input_of(process)
+                is_busy |= source in given_inputs or not source.startswith("pipe:")
+            elif key in self.launchers or _is_launcher(member):
                 launcher = found[key] = self.launchers.get(key) or Launcher(process)
                 launcher.pass_time(process, passed_s if key in self.launchers else 0.0)
                 self.has_other_work |= not launcher.is_judged
@@ -154,6 +158,12 @@ class LauncherWatch:
 def _is_launcher(member: Member) -> bool:
     is_named_so = member.process.title == _TORCHRUN_TITLE or _LAUNCHER.fullmatch(member.name)
     return bool(is_named_so) and not member.process.is_fork and member.role != "shell"
+
+
+def _input_of(process: Process) -> str:
+    with suppress(OSError):
+        return str(Path(f"/proc/{process.pid}/fd/0").readlink())
+    return ""
 
 
 def _variables(process: Process) -> dict[str, str]:
