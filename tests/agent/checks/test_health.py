@@ -53,7 +53,8 @@ def test_an_exit_is_reported_with_the_result_of_a_check_that_began_after_it(
     state: AgentState,
 ) -> None:
     feed(state, desired(1, launch()), PASSED, TaskStarted(TaskId("1", 1)), HealthCheckDue())
-    assert feed(state, TaskGone(ONE, DONE)) == []
+    crash = replace(DONE, code=1)
+    assert feed(state, TaskGone(ONE, crash)) == []
     assert feed(state, PASSED) == [CheckHealth(0)]
-    gone = status(TaskStatus("1", 1, DONE))
+    gone = status(TaskStatus("1", 1, crash))
     assert feed(state, HealthChecked("ECC")) == [replace(gone, problem="health check: ECC")]

@@ -1,8 +1,9 @@
 """When the operator's health check runs, and what waits for it. No I/O and no clock.
 
-It runs when the agent starts, after every task, and at intervals, one run at a time. A task's exit
-is not reported until a run that began after it has ended. So the scheduler learns of the free slots
-and of a failed check together, and places nothing in between.
+It runs when the agent starts, after every task, and at intervals, one run at a time. Nothing starts
+on a task's slots until a run that began after it has ended. Nor is its exit reported until then, so
+that the scheduler learns of a failure and of a failed check together. A success is reported at
+once, since no check can change it, and the server may die meanwhile.
 """
 
 from hocket.agent.core.events import Event, HealthCheckDue, HealthChecked, TaskGone, TaskId

@@ -150,6 +150,7 @@ class AgentState:
         self._replaces: str | None = None  # none until this connection has brought a `Desired`
         self._sent: Status | None = None  # on this connection
         self._tasks: dict[TaskId, _Task] = {}
+        self._unchecked: dict[TaskId, tuple[int, ...]] = {}  # the slots of forgotten tasks
         self._released: list[TaskStatus] = []  # by attempt
         self._untold_attempt = 0
         self._finished: deque[TaskStatus] = deque(maxlen=MAX_FINISHED)
@@ -167,6 +168,8 @@ class AgentState:
                 adopted=True,
                 stalled_s=found.stalled_s,
             )
+            if found.exit and found.exit.cause != "lost":
+                self._health.hear(TaskGone(found.task, found.exit))
 
     def note_begun(self, names: Iterable[TaskId]) -> None:
         """Remembers the begun tasks of released jobs, in case their backup is restored again."""
@@ -309,7 +312,7 @@ class AgentState:
         launches = {TaskId(launch.job, launch.attempt): launch for launch in desired.launches}
         for name, task in list(self._tasks.items()):
             if task.exit and name not in launches:
-                del self._tasks[name]
+                self._unchecked[name] = self._tasks.pop(name).slots
                 has_finished = task.exit.is_success and not task.stopping
                 has_saved = task.exit.save and task.exit.cause != "lost"
                 is_kept = task.meeting and (has_finished or has_saved)
@@ -322,6 +325,7 @@ class AgentState:
             elif not (task.exit or task.called_off) and name in launches and launches[name].stop:
                 task.called_off = True
                 yield CallOffStart(name)
+        self._unchecked = {n: it for n, it in self._unchecked.items() if self._health.holds_back(n)}
         for name, launch in launches.items():
             if name in self._tasks:
                 continue
@@ -394,16 +398,23 @@ class AgentState:
                 yield PrepareStop(name, stop)
 
     def _may_start(self, launch: Launch) -> bool:
-        return not self._health.problem and all(
+        is_checked = all(set(it).isdisjoint(launch.places) for it in self._unchecked.values())
+        if self._health.problem or not is_checked:
+            return False
+        return all(
             task.exit or (name.job != launch.job and set(task.slots).isdisjoint(launch.places))
             for name, task in self._tasks.items()
         )
+
+    def _exit_to_tell(self, name: TaskId, exit: Exit) -> Exit | None:
+        has_finished = exit.is_success and not exit.cut_short
+        return exit if has_finished or not self._health.holds_back(name) else None
 
     def _report(self) -> list[Status]:
         if self._replaces is None:
             return []
         tasks = tuple(
-            TaskStatus(*name, None if self._health.holds_back(name) else task.exit)
+            TaskStatus(*name, self._exit_to_tell(name, task.exit))
             if task.exit
             else task.status(name)
             for name, task in self._tasks.items()
