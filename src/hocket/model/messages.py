@@ -74,6 +74,9 @@ MAX_LOST_PEERS = 64  # in one launch; if a job loses more, its shims wait for `a
 NOT_CHECKED_YET = "its health check has not finished yet"  # every new agent's first problem
 FAILED_CHECK = "health check: "  # begins the problem of a server whose check has failed
 
+# Above an agent's first port. They lie between those of jobs of one server and that for steps.
+GANG_PORT_OFFSETS = range(300, 428)
+
 RELEASED_ATTEMPTS = 10**12  # a job that is released after a restore has attempts above this
 
 StepVerb = Literal["start", "read", "write", "signal", "end"]

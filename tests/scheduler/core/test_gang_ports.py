@@ -59,7 +59,9 @@ def test_the_next_job_on_that_server_may_not_bind_the_gang_s_port() -> None:
     leave_a_late_rank(site, 1)
     site.run(WHOLE_SERVER, 0)
     [launch] = presence.desired(site.state, 0).launches
-    assert ports_of_others(launch)[len(SEATS) :] == [meeting_place(site, 1)[1]]
+    of_gangs = [port for port in ports_of_others(launch) if port - 9000 in range(300, 428)]
+    assert len(ports_of_others(launch)) == 1 + 2 * len(SEATS)
+    assert of_gangs == [meeting_place(site, 1)[1]]
 
 
 def test_more_gangs_than_the_usual_ports_still_get_one_each() -> None:

@@ -1,10 +1,11 @@
 """How jobs that share a server are kept from taking each other's `MASTER_PORT`.
 
 A BPF program on each task's cgroup refuses to let it bind the ports of the other slots and seats,
-and those of jobs that began on this server and live on elsewhere. Many scripts name 29500,
-PyTorch's default, or a port just above it. So the guarded ports lie further up, as do those of an
-agent that has accounts and no BPF. They are for jobs of one server, so nothing outside that server
-needs to reach them.
+those of their steps, and those of jobs that began on this server and live on elsewhere.
+
+Many scripts name 29500, PyTorch's default, or a port just above it. So the guarded ports lie
+further up, as do those of an agent that has accounts and no BPF. They are for jobs of one server,
+so nothing outside that server needs to reach them.
 """
 
 import errno
@@ -19,8 +20,9 @@ from msgspec.structs import replace
 
 from hocket.agent.executor.bpf import QUESTION, READ, SKIP_UNLESS_EQUAL, answer, attach, instruction
 from hocket.agent.timeouts import CLEAR_PORT_S
-from hocket.model.messages import Launch
+from hocket.model.messages import GANG_PORT_OFFSETS, Launch
 from hocket.model.resources import SEATS
+from hocket.model.steps import PORT_OFFSET
 
 GUARDED_OFFSET = 200  # above the port that the scheduler names
 
@@ -48,9 +50,12 @@ def _with_port(launch: Launch, port: int) -> Launch:
 
 
 def ports_of_others(launch: Launch) -> list[int]:
-    first = launch.peers[launch.node_rank].port - min(launch.places) + GUARDED_OFFSET
-    places = (each for each in (*range(launch.size.slots), *SEATS) if each not in launch.places)
-    return [*(first + place for place in places), *launch.taken_ports]
+    """A gang may come to a CPU job's server at any time, so that is kept from all gangs' ports."""
+    first = launch.peers[launch.node_rank].port - min(launch.places)
+    places = [each for each in (*range(launch.size.slots), *SEATS) if each not in launch.places]
+    offsets = [place + above for place in places for above in (GUARDED_OFFSET, PORT_OFFSET)]
+    offsets += () if launch.slots else GANG_PORT_OFFSETS
+    return sorted({*(first + each for each in offsets), *launch.taken_ports} - {launch.gang_port})
 
 
 def deny_ports(cgroup: Path, ports: Iterable[int]) -> None:

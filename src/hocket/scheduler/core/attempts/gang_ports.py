@@ -10,13 +10,13 @@ from itertools import chain
 
 from msgspec.structs import replace
 
+from hocket.model.messages import GANG_PORT_OFFSETS
 from hocket.model.steps import PORT_OFFSET
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
-# Above an agent's first port. They lie between those of jobs of one server and that for steps.
-OFFSETS = range(300, 428)
+OFFSETS = GANG_PORT_OFFSETS
 _ORDINARY, _RESERVE = OFFSETS[:-16], OFFSETS[-16:]
 _LAST_PORT = 65_535
 
