@@ -1,0 +1,103 @@
+"""Neither an agent's guess nor its server's trouble costs a sound job anything."""
+
+import asyncio
+import os
+import subprocess
+from pathlib import Path
+from unittest.mock import Mock
+
+from msgspec.structs import replace
+
+from hocket.agent.agent import Agent
+from hocket.agent.core.events import HealthChecked, StartTask, Survivor, TaskGone, TaskId
+from hocket.agent.core.state import AgentState
+from hocket.agent.executor.ports import ports_of_others
+from hocket.agent.shim.launcher_watch import LauncherWatch
+from hocket.agent.shim.process_tree import read_process
+from hocket.model.formats import AGENT_PROTOCOL
+from hocket.model.messages import MAX_FROM_AGENT_BYTES, Desired, Exit, Peer, Status
+from hocket.model.resources import SEATS
+from hocket.model.steps import PORT_OFFSET
+from hocket.scheduler.core.attempts import gang_ports
+from tests.agent.launches import launch
+from tests.agent.telemetry import test_stalls
+from tests.waiting import eventually
+
+watched = test_stalls.server
+
+
+def test_a_restart_s_slow_loops_set_its_limit(watched):
+    watched.launch = replace(watched.launch, first_loops_within_s=1000)
+    assert [it for _ in range(15) for it in watched.loop(1) + watched.wait(58)] == []
+    assert watched.wait(200) == [240]
+
+
+def test_a_job_waits_while_shims_cannot_load(unstarted, scheduler, tmp_path):
+    (broken := tmp_path / "broken").touch()
+    unstarted.program = (
+        "import os; from hocket.agent.executor import shims; code = shims.shim_code\n"
+        f"empty = os.dup2(os.open('{broken}', os.O_RDONLY), 99)\n"
+        f"shims.shim_code = lambda: empty if os.path.exists('{broken}') else code()\n"
+    ) + unstarted.program
+    unstarted.start(scheduler)
+    scheduler.desire(launch())
+    status = eventually(lambda: it if (it := scheduler.status).problem or it.tasks else None)
+    assert "cannot start jobs" in status.problem and not status.tasks
+    broken.unlink()
+    assert scheduler.exit_of("1").is_success
+
+
+def test_a_status_fits_whatever_its_tasks_printed():
+    async def sent():
+        agent = Agent([], None, "here", 29_500, Mock(), Mock())
+        end = Exit("time_limit", 137, output="\N{ROCKET}" * 600)
+        agent.state.adopt(Survivor(TaskId(str(it), 1), (it,), exit=end) for it in SEATS)
+        agent._connection = Mock()
+        agent._handle(Desired(1, 1, 0, ""))
+        return agent._connection.send.call_args.args[0]
+
+    status = asyncio.run(sent())
+    assert [it.exit.code for it in status.tasks if it.exit.output] == [137] * len(SEATS)
+    assert len(AGENT_PROTOCOL.encode(status)) <= MAX_FROM_AGENT_BYTES
+
+
+def checking(*survivors):
+    state = AgentState("boot", "here", 29_500, checks_health=True)
+    state.adopt(survivors)
+    return state, state.handle(Desired(1, 1, 0, state.incarnation, (launch(),)))
+
+
+def exits(instructions):
+    statuses = (it for it in instructions if isinstance(it, Status))
+    return [task.exit for status in statuses for task in status.tasks if task.exit]
+
+
+def test_a_success_is_told_at_once_and_its_slots_wait_for_the_check():
+    state, _ = checking()
+    state.handle(HealthChecked(""))
+    assert exits(state.handle(TaskGone(TaskId("1", 1), Exit("exited", 0))))
+    start = StartTask(launch("2"))
+    assert start not in state.handle(Desired(1, 2, 0, state.incarnation, (start.launch,)))
+    assert start in state.handle(HealthChecked(""))
+
+
+def test_a_failure_that_a_new_agent_finds_waits_for_the_check():
+    state, said = checking(Survivor(TaskId("1", 1), (0,), exit=Exit("exited", 1)))
+    assert not exits(said)
+    assert exits(state.handle(HealthChecked("GPU 0 is gone")))
+
+
+def test_a_cpu_job_cannot_take_the_ports_of_later_gangs():
+    peers = (Peer(0, "here", 29_500 + SEATS[0]), Peer(1, "there", 29_500 + SEATS[0]))
+    closed = set(ports_of_others(launch(slots=(), seat=SEATS[0], peers=peers, gang_port=29_810)))
+    assert {29_500 + it for it in gang_ports.OFFSETS} - closed == {29_810}
+    assert {29_500 + it + PORT_OFFSET for it in (0, *SEATS[1:])} <= closed
+
+
+def test_a_server_that_copies_with_cat_is_not_idle(tmp_path):
+    os.mkfifo(data := tmp_path / "data")
+    watch = LauncherWatch()
+    with subprocess.Popen(["cat", data], stdin=subprocess.DEVNULL) as cat, Path(data).open("w"):
+        for _ in range(2):
+            watch.scan([read_process(cat.pid)])
+    assert watch.idle_s == 0
