@@ -17,6 +17,7 @@ from typing import NamedTuple
 from hocket.agent.shim.family import MOST_PROCESSES, Member
 from hocket.agent.shim.process_tree import Process
 from hocket.agent.shim.work import program_source, work_digest
+from hocket.agent.timeouts import TCP_BACKOFF_S
 
 SEPARATE_VARIABLE = "HOCKET_SEPARATE_WORLDS"  # a launcher that has it set to 1 is not judged
 STARTS_VARIABLE = "HOCKET_STARTS"  # how many launchers, and steps, the job's scripts have
@@ -134,7 +135,7 @@ class LauncherWatch:
                 launcher = found[key] = self.launchers.get(key) or Launcher(process)
                 launcher.pass_time(process, passed_s if key in self.launchers else 0.0)
                 self.has_other_work |= not launcher.is_judged
-                is_busy |= bool(launcher.world) or not launcher.waited_s
+                is_busy |= bool(launcher.world) or launcher.waited_s <= 0
             elif member.role in ("unknown", "tool"):
                 is_busy = True
                 if is_launched:
@@ -143,6 +144,12 @@ class LauncherWatch:
             left += ((child, is_launched or key in found) for child in process.children())
         self.launchers, self._scanned_s = found, now_s
         self.idle_s = 0.0 if is_busy else self.idle_s + passed_s
+
+    def wait_anew(self, away_s: float) -> None:
+        """After a cut or a pause of that length, in which no launchers could have met."""
+        self.idle_s, self._scanned_s = 0.0, time.monotonic()
+        for launcher in self.launchers.values():
+            launcher.waited_s = -min(away_s, TCP_BACKOFF_S)
 
     def find_worlds(self) -> None:
         """Cheap, so that it can be called often enough to see a worker that ends at once."""

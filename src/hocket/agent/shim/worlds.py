@@ -5,7 +5,8 @@
                       that the job did. A check that other work follows may run for `CHECK_COPIES_S`
     no rendezvous     torchrun has waited for `RENDEZVOUS_S`, and no server can still join it
 
-A shim asks its neighbours only when one of these is due, so a sound job costs one question.
+A shim asks its neighbours only when one of these is due, so a sound job costs one question. In a
+slow rendezvous it asks earlier, and the wait begins anew whenever one of them does not answer.
 """
 
 import os
@@ -22,6 +23,7 @@ from hocket.agent.shim.peers import calling
 from hocket.agent.shim.process_tree import read_process
 from hocket.agent.shim.signals import wake_main_thread
 from hocket.agent.timeouts import (
+    ABSENCE_S,
     ASK_WORLDS_S,
     CHECK_COPIES_S,
     COPIES_S,
@@ -69,6 +71,7 @@ class Worlds:
         self._judged: set[Launcher] = set()
         self._checks: dict[Launcher, str] = {}  # copies that other work must follow, and the fault
         self._ask_at_s = 0.0
+        self._in_touch_s = time.monotonic()  # when there was last no sign of a cut
 
     def watch(self, strangers: Callable[[], Collection[int]]) -> None:
         """`strangers` gives the ids of the shim's children that are no part of the job.
@@ -117,6 +120,8 @@ class Worlds:
             launchers = self._watch.launchers.values()
             is_due = any(not it.world and now_s < it.seen_s + NEW_LAUNCHER_S for it in launchers)
             time.sleep(WORKER_POLL_S if is_due else until_s - now_s)
+        if now_s - until_s > ABSENCE_S:  # this server was paused
+            self._watch.wait_anew(now_s - until_s)
 
     def _lasting_copies(self) -> str:
         lasting = {it for it in self._watch.launchers.values() if it.ran_s > COPIES_S}
@@ -147,9 +152,21 @@ class Worlds:
 
     def _failed_rendezvous(self) -> str:
         """Of a row of servers that wait, only the first asks all the others."""
-        if not (waiting := self._waiting()) or time.monotonic() < self._ask_at_s:
+        launchers = self._watch.launchers.values()
+        waited_s = max((it.waited_s for it in launchers if not it.world), default=0.0)
+        if 0 <= waited_s < self._patience_s() / 4:
+            self._in_touch_s = time.monotonic() - waited_s
             return ""
-        command, before = waiting[0].command, self._ask([self._node_rank - 1])
+        if time.monotonic() < self._ask_at_s:
+            return ""
+        if None in (neighbours := self._ask([self._node_rank - 1, self._node_rank + 1])):
+            self._watch.wait_anew(time.monotonic() - self._in_touch_s)
+        else:
+            self._in_touch_s = time.monotonic()
+        if not (waiting := self._waiting()):
+            self._ask_at_s = time.monotonic() + min(ASK_WORLDS_S, self._patience_s() - waited_s)
+            return ""
+        command, before = waiting[0].command, neighbours[: min(1, self._node_rank)]
         leads = not any(it and it is not _FINISHED and it["waits"] for it in before)
         has_failed = leads and self._can_none_join(command, [*before, self._report()])
         self._ask_at_s = time.monotonic() + ASK_WORLDS_S
