@@ -215,6 +215,7 @@ class Agent:
         """Returns whether it was let in."""
         self._connection = connection = Connection(self._receive, door.relay)
         patience_s = self._patience_s.get(door.relay, REPLICA_SILENT_S)
+        heard_s = self._contact_s[1] if self._contact_s else time.monotonic()
         try:
             await connection.open(door.host, door.port, door.tls, patience_s)
             self._patience_s.clear()
@@ -227,6 +228,8 @@ class Agent:
                 self._patience_s[door.relay] = min(2 * patience_s, LONGEST_CONNECT_S)
             if isinstance(error, TimeoutError) or connection.heard:
                 self._wasted_s[door] = time.monotonic()
+            if self._stalls and not isinstance(error, ConnectionError):  # which is an answer
+                self._stalls.note_cut(heard_s)
             log.warning("Cannot use %s: %s.", door, str(error) or "it does not answer")
             return False
         finally:

@@ -33,6 +33,7 @@ from hocket.agent.executor.routes import Routes
 from hocket.agent.executor.runner import ProcessRunner
 from hocket.agent.executor.shim_code import shim_code
 from hocket.agent.executor.use_meter import UseMeter
+from hocket.agent.network.counters import received_by_socket
 from hocket.agent.network.namespace import Namespace
 from hocket.agent.network.own_address import own_interfaces, own_ipv4
 from hocket.agent.network.rdma import uncounted_ports
@@ -113,7 +114,7 @@ async def serve(settings: AgentSettings) -> None:
             network=runner,
             health_check=_health_check(settings.health_check, host, is_idle),
             ramp_up_s=settings.ramp_up_s,
-            stalls=Stalls(processes, runner.progress, time.monotonic()),
+            stalls=Stalls(processes, runner.progress, time.monotonic(), received_by_socket),
             steps=processes,
             use=UseMeter(processes, runner.progress, host.devices, use_record),
             machine=structs.replace(

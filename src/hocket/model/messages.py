@@ -172,6 +172,7 @@ class Launch(Struct, frozen=True, gc=False):
     )
     seat: int = 0  # in place of slots, if it has no accelerators; see `resources.SEATS`
     limit_version: int = 1  # of the time limit; a restore may bring back a lower one, which is void
+    ungated: bool = False  # only traffic has shown its loops, so they are expected only in that
 
     @property
     def places(self) -> tuple[int, ...]:
@@ -377,6 +378,7 @@ class TaskStatus(Struct, frozen=True, omit_defaults=True, gc=False):
     declined: Objection = ""  # why it declined that stop; empty: it has prepared
     objection: Objection | None = None  # why it would decline a stop now; none: it has not said
     save_stall_s: Annotated[float, Meta(ge=0, le=1e6)] = 0.0  # for each save; 0: not measured
+    ungated: bool = False  # only its traffic shows that it has looped
 
 
 class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):

@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.agent.core.events import TaskId, TaskLooped, TaskStalled
+from hocket.agent.network.counters import received_by_socket
 from hocket.agent.shim.launch_table import LaunchEntry, LaunchTable, StallNote, write_entry
 from hocket.agent.telemetry.loops import Progress
 from hocket.agent.telemetry.stalls import Stalls
@@ -33,7 +34,7 @@ class Server:
 
     def restart_agent(self) -> None:
         write_entry(self._table.descriptor, self._entry)
-        self._stalls = Stalls(self, lambda _: self.traffic, self._now_s)
+        self._stalls = Stalls(self, lambda _: self.traffic, self._now_s, received_by_socket)
 
     def gate_file(self, name: TaskId) -> bytes:
         return bytes(self._memory)
@@ -63,10 +64,12 @@ class Server:
         for _ in range(seconds // 2):
             self._now_s += 2
             said += self._stalls.look([self.launch], self._now_s)
-            for loading in self._stalls._loading.values():
-                loading._reader.join()
+            of_gates = (reading for _, reading in self._stalls._gates.values())
+            for reading in (*self._stalls._loading.values(), *of_gates):
+                if reading._reader:
+                    reading._reader.join()
         assert all(event.task == TaskId("1", 1) for event in said)
-        self.said_looped += said.count(TaskLooped(TaskId("1", 1)))
+        self.said_looped += sum(isinstance(event, TaskLooped) for event in said)
         return [event.stalled_s for event in said if isinstance(event, TaskStalled)]
 
     def look_away(self, seconds: int) -> None:

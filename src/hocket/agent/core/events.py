@@ -54,6 +54,7 @@ class TaskLooped(Struct, frozen=True):
     """It has looped often enough to be expected to go on."""
 
     task: TaskId
+    ungated: bool = False  # only its traffic shows that
 
 
 class TaskStalled(Struct, frozen=True):

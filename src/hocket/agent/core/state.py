@@ -93,6 +93,7 @@ class _Task:
     may_await_peers: bool = True  # until this boot has let it begin
     stopping: bool = False
     looped: bool = False
+    ungated: bool = False
     stalled_s: float = 0.0
     saving: bool = False  # it was stopped with time to save, which a plain stop cuts short
     held: bool = False
@@ -115,6 +116,7 @@ class _Task:
             name.attempt,
             stalled_s=self.stalled_s,
             looped=self.looped,
+            ungated=self.ungated,
             held=self.held,
             save_stall_s=self.save_stall_s,
             answered_stop=self.answer.stop if self.answer else 0,
@@ -240,8 +242,8 @@ class AgentState:
                 self._tasks[name].starting, self._tasks[name].listed = False, True
             case TaskPutOff(name):
                 del self._tasks[name]
-            case TaskLooped(name) if name in self._tasks:
-                self._tasks[name].looped = True
+            case TaskLooped(name, ungated) if name in self._tasks:
+                self._tasks[name].looped, self._tasks[name].ungated = True, ungated
             case TaskStalled(name, stalled_s) if name in self._tasks:
                 self._tasks[name].stalled_s = stalled_s
             case TaskHeld(name):

@@ -23,7 +23,7 @@ _REQUEST = struct.Struct("=BxxB48sI4x")  # family, attributes wanted, identity, 
 _IDENTITY = slice(4, 52)
 _INODE_AT, _ATTRIBUTES_AT = 68, 72
 _ANY_COOKIE = b"\xff" * 8
-_BYTES_ACKED_AT = 120
+_BYTES_ACKED_AT, _BYTES_RECEIVED_AT = 120, 128
 _MAPPED_IPV4 = bytes(10) + b"\xff\xff"
 
 _GET_ROUTE, _GET_STATISTICS = 26, 94
@@ -95,6 +95,20 @@ def inode_of(sock_diag: socket.socket, ends: Ends) -> int:
     ports, addresses = (ends.source_port, ends.destination_port), (ends.source, ends.destination)
     identity = struct.pack("!HH16s16s4x8s", *ports, *addresses, _ANY_COOKIE)
     (answer,) = netlink.ask(sock_diag, _GET_TCP_SOCKETS, _request(socket.AF_INET, identity))
+    return _inode(answer)
+
+
+def received_by_socket() -> dict[str, int]:
+    """The bytes of each TCP connection, by the name that its socket has among open files."""
+    received, everything = {}, _request(socket.AF_INET, bytes(48))
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, netlink.SOCK_DIAG) as sock_diag:
+        for answer in netlink.answers(sock_diag, _GET_TCP_SOCKETS, everything, netlink.DUMP):
+            with suppress(ConnectionError):
+                received[f"socket:[{_inode(answer)}]"] = _count(answer, _BYTES_RECEIVED_AT)
+    return received
+
+
+def _inode(answer: bytes) -> int:
     return int(struct.unpack_from("=I", answer, _INODE_AT)[0])
 
 
@@ -118,9 +132,13 @@ def _cgroup(answer: bytes) -> int:
 
 
 def _bytes_acked(answer: bytes) -> int:
+    return _count(answer, _BYTES_ACKED_AT)
+
+
+def _count(answer: bytes, at: int) -> int:
     if (info := netlink.attributes(answer, _ATTRIBUTES_AT).get(_TCP_INFO)) is None:
         raise ConnectionError("the connection is closing")
-    return int(struct.unpack_from("=Q", info, _BYTES_ACKED_AT)[0])
+    return int(struct.unpack_from("=Q", info, at)[0])
 
 
 class PortCounters:

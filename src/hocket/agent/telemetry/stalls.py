@@ -2,21 +2,23 @@
 
 A stall is seen on the spot and reported, and is never inferred from reports that do not come. Time
 counts only while the agent is running and connected. So a task that waits for a network that is
-down is not blamed, and has its full time again once the network is back.
+down is not blamed, and has its full time again once the network is back and TCP has tried again.
 
 What has been seen is noted in the launch table, so the next agent counts on from there.
 """
 
 import logging
+import math
 from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Protocol
 
 from hocket.agent.core.events import TaskId, TaskLooped, TaskStalled
 from hocket.agent.shim.launch_table import StallNote
-from hocket.agent.telemetry.loading import Loading
+from hocket.agent.telemetry.loading import Loading, Received
 from hocket.agent.telemetry.loops import Progress, gate_progress
-from hocket.agent.timeouts import ABSENCE_S
+from hocket.agent.telemetry.open_files import Reading, have_left_the_gate
+from hocket.agent.timeouts import ABSENCE_S, TCP_BACKOFF_S
 from hocket.model.messages import PING_EVERY_S, Launch
 
 TIMES_LONGEST_PAUSE = 4
@@ -86,26 +88,39 @@ class Watch:
 
 class Stalls:
     def __init__(
-        self, tasks: Tasks, traffic_of: Callable[[TaskId], Progress | None], now_s: float
+        self,
+        tasks: Tasks,
+        traffic_of: Callable[[TaskId], Progress | None],
+        now_s: float,
+        received: Received = dict,
     ) -> None:
-        """A task's gate shows its progress. If it has none, its traffic may."""
+        """A task's gate shows its progress. While it has none open, its traffic may."""
         self._tasks = tasks
         self._traffic_of = traffic_of
+        self._received = received
         self._began_s = now_s
         self._watches: dict[TaskId, Watch] = {}
         self._loading: dict[TaskId, Loading] = {}  # restarts that have yet to loop
+        # Each gate's latest token, and whether the task has left it since.
+        self._gates: dict[TaskId, tuple[int, Reading[bool]]] = {}
+        self._cut_s: float | None = None  # when one began, until the next look
+        self._excused_until_s = -math.inf
+
+    def note_cut(self, since_s: float) -> None:
+        """The network may have been down since then."""
+        self._cut_s = since_s if self._cut_s is None else self._cut_s
 
     def look(self, launches: Iterable[Launch], now_s: float) -> list[TaskLooped | TaskStalled]:
         """Looks at every task, and returns those that have begun to loop, stalled or resumed."""
         watches, self._watches, news = self._watches, {}, list[TaskLooped | TaskStalled]()
         loading, self._loading = self._loading, {}
+        self._gates = {name: it for name, it in self._gates.items() if name in watches}
+        if self._cut_s is not None:
+            self._excused_until_s = now_s + min(now_s - self._cut_s, TCP_BACKOFF_S)
+            self._cut_s = None
         for launch in launches:
             name = TaskId(launch.job, launch.attempt)
-            contents = self._tasks.gate_file(name)
-            by_gate = None if contents is None else gate_progress(contents)
-            progress = None if contents is None else by_gate or self._traffic_of(name)
-            if contents is not None and launch.first_loops_within_s:
-                progress = progress or Progress(0, is_habit=False)
+            progress, has_gate = self._progress(name, launch)
             if not (progress or name in watches or now_s > self._began_s + ABSENCE_S):
                 continue  # a new agent takes a moment to begin measuring
             watch = self._watches[name] = watches.get(name) or Watch(
@@ -115,16 +130,39 @@ class Stalls:
                 launch.first_loops_within_s,
             )
             stalled_s, had_looped = watch.stalled_s, name in watches and watch.longest_pause_s
-            is_busy = self._tasks.is_saving(name)
+            may_await_tcp = now_s < self._excused_until_s and not stalled_s
+            is_busy = may_await_tcp or self._tasks.is_saving(name)
             if progress and launch.first_loops_within_s and not watch.longest_pause_s:
-                self._loading[name] = loading.get(name) or Loading(partial(self._tasks.pids, name))
+                pids = partial(self._tasks.pids, name)
+                self._loading[name] = loading.get(name) or Loading(pids, self._received)
                 is_busy |= self._loading[name].has_advanced()
             watch.look(None if is_busy else progress, now_s)
             if watch.longest_pause_s and not had_looped:
-                news.append(TaskLooped(name))
-            if progress and (note := watch.note(has_gate=bool(by_gate))):
+                news.append(TaskLooped(name, ungated=not has_gate))
+            if progress and (note := watch.note(has_gate)):
                 self._tasks.keep_stall_note(name, note)
             if watch.stalled_s != stalled_s:
                 log.info("Saw that %s %s.", name, "has stalled" if watch.stalled_s else "goes on")
                 news.append(TaskStalled(name, watch.stalled_s))
         return news
+
+    def _progress(self, name: TaskId, launch: Launch) -> tuple[Progress | None, bool]:
+        """None if it cannot be seen. Also says whether the gate shows it."""
+        if (contents := self._tasks.gate_file(name)) is None:
+            return None, False
+        by_gate, by_traffic = gate_progress(contents), self._traffic_of(name)
+        if by_gate and not self._has_left_its_gate(name, by_gate.token):
+            return by_gate, True
+        if by_gate:
+            is_habit = by_gate.is_habit
+            return by_traffic and by_traffic._replace(is_habit=is_habit), False
+        if by_traffic is None and launch.first_loops_within_s and not launch.ungated:
+            return Progress(0, is_habit=False), False
+        return by_traffic, False
+
+    def _has_left_its_gate(self, name: TaskId, token: int) -> bool:
+        if (known := self._gates.get(name)) and known[0] == token:
+            return known[1].latest()
+        reading = Reading(lambda: have_left_the_gate(self._tasks.pids(name)), at_first=False)
+        self._gates[name] = token, reading
+        return False
