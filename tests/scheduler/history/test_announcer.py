@@ -17,6 +17,7 @@ from hocket.scheduler.core.jobs import history
 from hocket.scheduler.core.state.announcements import Announcements
 from hocket.scheduler.core.state.commands import Announced, Cancel
 from hocket.scheduler.history import disk, keeper
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.history.test_answers import HELD, SCRIPT, SECRET, store_all
 from tests.scheduler.served import Served, request
@@ -148,3 +149,32 @@ def test_one_run_that_hangs_does_not_hold_up_a_later_job(monkeypatch):
     monkeypatch.setattr(announcer.Announcer, "_tell_of", tell_of)
     asyncio.run(finish_two())
     assert told[-1] == history.last_serial(site.state)
+
+
+@known_bug("no new job is taken while many wait to be tried again")
+def test_no_number_of_bad_records_stops_another(site, tmp_path):
+    jobs = [finish(site, name) for name in ["poison", "job"] * 5]
+    eventually(lambda: view(site).failed >= 3)
+    with the_bug():
+        eventually(lambda: jobs_heard(site) == set(jobs[1::2]))
+    (tmp_path / "cured").touch()
+    eventually(lambda: view(site) == api.FinishedJobCommand(0, 0, 0, ""))
+    assert jobs_heard(site) == set(jobs)
+
+
+@known_bug("the leader reads only its own history")
+def test_a_leader_with_a_full_disk_tells_from_the_others(site, tmp_path, monkeypatch):
+    eventually(lambda: view(site))
+    full = site.data_folder(site.store.truth.ledger.leader)
+
+    def check_room(self, _):
+        if self.file.is_relative_to(full):
+            raise OSError("its disk is full")
+
+    monkeypatch.setattr(disk.Disk, "check_room", check_room)
+    jobs = {finish(site, "poison") for _ in range(3)}
+    store_all(site, monkeypatch)
+    (tmp_path / "cured").touch()
+    with the_bug():
+        eventually(lambda: jobs_heard(site) == jobs)
+    assert {record["spec"]["batch"]["script"] for record in heard(site)} == {SCRIPT}
