@@ -64,7 +64,7 @@ async def restore(operator: Operator, backup: Path, without: frozenset[int]) -> 
     await asyncio.to_thread(backup_file.check, backup)
     with tempfile.TemporaryDirectory() as private:
         backup_file.copy_the_store(backup, history, store := Path(private, backup.name))
-        await operator.restore(store, without)
+        await operator.restore(store, without, whole=backup)
     try:
         await copying.restore(operator.site, operator.me, backup, history)
     except HocketError as error:
@@ -81,8 +81,8 @@ async def restore_history(operator: Operator, backup: Path) -> None:
         raise HocketError(f"{backup} holds no history")
     if lacking := await copying.restore(operator.site, operator.me, backup, history):
         raise HocketError(
-            f"the history still lacks record {lacking.serial:,}; try a later backup, or go on "
-            "without it by `hocket give-up-history`"
+            f"the history still lacks record {lacking.serial:,}; try another backup, or go on "
+            "without it by `hocket give-up-history`, unless that has been done"
         )
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -10,10 +11,12 @@ from hocket.site.tls import store_context
 from hocket.store.client import Store
 from hocket.store.gateway import Gateway
 from hocket.store.managed.maintenance import QUOTA_BYTES
-from hocket.store.managed.process import Etcd
+from hocket.store.managed.process import Etcd, folder_of
 from hocket.store.managed.supervisor import Supervisor
 from hocket.store.programs import find_programs
 from hocket.store.timeouts import CANCEL_AGAIN_S, ETCD_GRACE_S
+
+STORE_FOLDER = "store"  # in a replica's data folder
 
 
 @contextlib.asynccontextmanager
@@ -37,7 +40,7 @@ async def open_store(
             return
         find_programs()
         endpoints = site.store_urls
-        supervisor = Supervisor(site, replica, data_folder / "store", gateway, quota_bytes)
+        supervisor = Supervisor(site, replica, data_folder / STORE_FOLDER, gateway, quota_bytes)
         async with supervisor.serving():
             supervising = asyncio.create_task(supervisor.run())
             try:
@@ -49,9 +52,16 @@ async def open_store(
                     await stop_member(data_folder, ETCD_GRACE_S)
 
 
+def data_folder_of(site: Site, replica: int) -> Path | None:
+    """That of a replica whose member runs on this machine."""
+    owners = {0, os.getuid(), site.store_credentials_file(replica).stat().st_uid}
+    folder = folder_of(site.replicas[replica].store_url, owners)
+    return folder and folder.parents[1]
+
+
 async def stop_member(data_folder: Path, grace_s: float = 0.0) -> bool:
     """End the member that a replica left running, and say whether there was one."""
-    found = Etcd.find(data_folder / "store")
+    found = Etcd.find(data_folder / STORE_FOLDER)
     for etcd in found:
         await etcd.stop(grace_s)
     return bool(found)

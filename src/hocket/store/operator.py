@@ -143,12 +143,20 @@ class Operator:
         await self._check_clocks()
         await self._carry_out(Order("recover", without, at_ms=_now_ms()))
 
-    async def restore(self, backup: Path, without: frozenset[int]) -> None:
+    async def restore(
+        self, backup: Path, without: frozenset[int], whole: Path | None = None
+    ) -> None:
+        """`whole` is the file of which this is the store's part. The replica gets that first."""
         backup = await asyncio.to_thread(backup.resolve, strict=True)
         with backup.open("rb") as file:
             await _check_backup(backup, f"nothing was done, because {backup}")
             digest = await asyncio.to_thread(digest_of, file)
             behind_ms = await self._check_clocks()
+            if whole and (why := await self._peers.give_whole_backup(self.me, whole)):
+                advice = "if this command is cut short, run `hocket store restore-history`"
+                log.warning(
+                    "Replica %d keeps no copy of the history (%s), so %s.", self.me, why, advice
+                )
             order = Order("restore", without, at_ms=_now_ms())
             await self._peers.give_backup(self.me, order, file)
         if await self._await_store(order.at_ms, behind_ms) != digest:

@@ -99,6 +99,7 @@ class Makers:
             c.Stored: (15, self._stored),
             c.Announced: (1, self._announced),
             c.GiveUpHistory: (0.3, lambda: (ledger().history.days[0].link.serial, Link())),
+            c.RegainHistory: (0.3, lambda: (max(ledger().history.holes, default=0),)),
             c.Revoke: (0.5, lambda: ({"user carol": int(self._site.now_s * 1000)},)),
             c.HandOver: (1, lambda: (1,)),
             c.LinkFound: (1, lambda: (self._cable(), one(1.0, 100.0), one(0.0, 0.5))),

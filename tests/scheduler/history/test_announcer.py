@@ -17,7 +17,6 @@ from hocket.scheduler.core.jobs import history
 from hocket.scheduler.core.state.announcements import Announcements
 from hocket.scheduler.core.state.commands import Announced, Cancel
 from hocket.scheduler.history import disk, keeper
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.history.test_answers import HELD, SCRIPT, SECRET, store_all
 from tests.scheduler.served import Served, request
@@ -39,7 +38,7 @@ def site(tmp_path, monkeypatch):
     monkeypatch.setattr(timeouts, "ANNOUNCE_ROUND_S", 0.1)
     monkeypatch.setattr(timeouts, "ANNOUNCE_AGAIN_S", 0.3)
     monkeypatch.setattr(announcer, "JOBS_A_ROUND", 2)
-    monkeypatch.setattr(announcer, "MOST_FAILED", 3)
+    monkeypatch.setattr(announcer, "MOST_FAILED_RUNS", 3)
     served = Served(tmp_path / "site", replicas=3)
     served.site = replace(served.site, finished_job_command=("sh", "-c", COMMAND, str(tmp_path)))
     with served:
@@ -78,7 +77,7 @@ def test_a_bad_record_stops_no_other_and_a_backlog_is_told_from_the_history(
 
     later = [finish(site, name) for name in ["poison"] * 4 + ["job"] * 3]
     store_all(site, monkeypatch)
-    eventually(lambda: view(site).failed == 3)
+    eventually(lambda: (view(site).waiting, view(site).failed) == (5, 5))
     site.__exit__()
     (tmp_path / "cured").touch()
     site.again().__enter__()
@@ -151,18 +150,15 @@ def test_one_run_that_hangs_does_not_hold_up_a_later_job(monkeypatch):
     assert told[-1] == history.last_serial(site.state)
 
 
-@known_bug("no new job is taken while many wait to be tried again")
 def test_no_number_of_bad_records_stops_another(site, tmp_path):
     jobs = [finish(site, name) for name in ["poison", "job"] * 5]
     eventually(lambda: view(site).failed >= 3)
-    with the_bug():
-        eventually(lambda: jobs_heard(site) == set(jobs[1::2]))
+    eventually(lambda: jobs_heard(site) == set(jobs[1::2]))
     (tmp_path / "cured").touch()
     eventually(lambda: view(site) == api.FinishedJobCommand(0, 0, 0, ""))
     assert jobs_heard(site) == set(jobs)
 
 
-@known_bug("the leader reads only its own history")
 def test_a_leader_with_a_full_disk_tells_from_the_others(site, tmp_path, monkeypatch):
     eventually(lambda: view(site))
     full = site.data_folder(site.store.truth.ledger.leader)
@@ -175,6 +171,5 @@ def test_a_leader_with_a_full_disk_tells_from_the_others(site, tmp_path, monkeyp
     jobs = {finish(site, "poison") for _ in range(3)}
     store_all(site, monkeypatch)
     (tmp_path / "cured").touch()
-    with the_bug():
-        eventually(lambda: jobs_heard(site) == jobs)
+    eventually(lambda: jobs_heard(site) == jobs)
     assert {record["spec"]["batch"]["script"] for record in heard(site)} == {SCRIPT}

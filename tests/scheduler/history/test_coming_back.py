@@ -17,7 +17,6 @@ from hocket.scheduler.history import backup_file, copying, database, disk, keepe
 from hocket.scheduler.history.database import Database
 from hocket.scheduler.history.queries import Queries
 from hocket.scheduler.history.records import DamagedFile, Span
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.history.test_answers import site, troubles
 from tests.scheduler.history.test_damage import files, finish, overwrite, pages_of, written
 from tests.waiting import eventually
@@ -25,7 +24,6 @@ from tests.waiting import eventually
 __all__ = ["site"]
 
 
-@known_bug("a hole is never closed")
 def test_records_that_were_given_up_come_back_from_a_backup(site, monkeypatch, tmp_path):
     made = finish(site, monkeypatch, 3)
     (backup := tmp_path / "backup").write_bytes(bytes(4096 + 32))
@@ -39,30 +37,25 @@ def test_records_that_were_given_up_come_back_from_a_backup(site, monkeypatch, t
     made |= finish(site, monkeypatch, 1)
 
     assert not asyncio.run(copying.restore(site.site, 0, backup, backup_file.extent(backup)))
-    with the_bug():
-        assert not site.store.truth.ledger.history.holes
+    assert not site.store.truth.ledger.history.holes
     for replica in range(3):
         alice = site.client("alice", replica)
         assert all(alice.call(routes.SUBMIT, one).job == job for job, one in made.items())
 
 
-@known_bug("a negative number of bytes is read")
 def test_an_empty_file_is_no_backup(tmp_path):
     (backup := tmp_path / "backup").touch()
-    with the_bug(ValueError):
-        pytest.raises(HocketError, backup_file.check, backup).match("not a whole backup")
+    with pytest.raises(HocketError, match="not a whole backup"):
+        backup_file.check(backup)
 
 
-@known_bug("a schema that still parses counts as sound")
 def test_a_flipped_bit_in_the_schema_is_damage(tmp_path):
     file, _, _ = written(tmp_path, 1)
     overwrite(file, file.read_bytes().index(b"previous"), b"q")
-    with closing(Database.open(file, "rwc")) as opened:
-        with the_bug(pytest.fail.Exception):
-            pytest.raises(DamagedFile, opened.made)
+    with closing(Database.open(file, "rwc")) as opened, pytest.raises(DamagedFile):
+        opened.made()
 
 
-@known_bug("nothing checks the dates by which a search is narrowed")
 @pytest.mark.parametrize("name", ["blocks", "readings_by_date"])
 def test_a_flipped_bit_in_a_date_shortens_no_answer(tmp_path, name):
     file, span, jobs = written(tmp_path, 3)
@@ -78,28 +71,23 @@ def test_a_flipped_bit_in_a_date_shortens_no_answer(tmp_path, name):
         overwrite(file, at, bytes([whole[at] ^ 0x80]))
         with closing(Database.open(file, "ro")) as opened, suppress(*keeper._FAULTS):
             queries = Queries(opened, span)
-            with the_bug():
-                assert len(queries.jobs(api.JobQuery(since_s=at_s), [], [])) == 3
-                assert queries.readings_around(at_s + 1) == readings[:2]
+            assert len(queries.jobs(api.JobQuery(since_s=at_s), [], [])) == 3
+            assert queries.readings_around(at_s + 1) == readings[:2]
 
 
-@known_bug("SQLite before 3.35 needs the target of an upsert")
 def test_every_upsert_names_its_target():
     upserts = [text for text in vars(database).values() if "DO UPDATE" in str(text)]
     assert upserts
-    with the_bug():
-        assert all("ON CONFLICT (" in text for text in upserts)
+    assert all("ON CONFLICT (" in text for text in upserts)
 
 
-@known_bug("the version is not checked")
 def test_an_sqlite_that_is_too_old_is_named_at_the_start(tmp_path, monkeypatch):
     monkeypatch.setattr(sqlite3, "sqlite_version_info", (3, 22, 0))
-    with the_bug(pytest.fail.Exception):
-        pytest.raises(HocketError, disk.Disk, tmp_path).match("SQLite")
+    with pytest.raises(HocketError, match="SQLite"):
+        disk.Disk(tmp_path)
 
 
-@known_bug("the error escapes, and is logged with a traceback")
 def test_a_restore_may_hang_up_on_a_slow_replica():
     request = Mock(clone=lambda **_: Mock(read=AsyncMock(side_effect=ConnectionAbortedError)))
-    with the_bug(ConnectionError):
-        pytest.raises(Refused, asyncio.run, history_pages.serve(Mock(), request))
+    with pytest.raises(Refused):
+        asyncio.run(history_pages.serve(Mock(), request))

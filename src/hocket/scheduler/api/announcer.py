@@ -9,12 +9,14 @@ import asyncio
 import logging
 from collections.abc import Sequence
 from contextlib import suppress
+from itertools import islice
 from typing import NamedTuple, NoReturn
 
 from msgspec import json
 from msgspec.structs import replace
 
 from hocket.scheduler import timeouts
+from hocket.scheduler.api import serial_runs
 from hocket.scheduler.api.jobs import detail
 from hocket.scheduler.core.jobs.history import last_serial
 from hocket.scheduler.core.state.announcements import Announcements
@@ -26,7 +28,7 @@ from hocket.site.programs import run_program
 
 JOBS_A_ROUND = 64  # so a new leader repeats at most twice as many
 RUNS_AT_ONCE = 8
-MOST_FAILED = 512  # with more, later jobs wait until some of these get through
+MOST_FAILED_RUNS = 2048  # with more, some jobs that lie between two are told again
 
 logger = logging.getLogger(__name__)
 
@@ -43,6 +45,7 @@ class Announcer:
         self._command = command
         self._runs = asyncio.Semaphore(RUNS_AT_ONCE)
         self._retry_s = 0.0  # when those that failed are next due
+        self._retried = 0  # the serial that was last tried again
         replica.peers.announces = bool(command)
 
     async def run(self) -> NoReturn:
@@ -62,7 +65,7 @@ class Announcer:
         old = state.ledger.announcements
         if not self._command:
             if old.on and len(peers.not_announcing()) == peers.replicas:
-                untold = last_serial(state) - old.last + len(old.failed)
+                untold = last_serial(state) - old.last + old.failures
                 logger.warning("No finished_job_command is left, with %d records untold.", untold)
                 await self._record(Announcements(old.round))
             return False
@@ -71,8 +74,10 @@ class Announcer:
                 Announcements(old.round, True, state.ledger.history.head.link.serial)
             )
             return True
-        again = old.failed[:JOBS_A_ROUND] if timeouts.now_s() >= self._retry_s else ()
-        last = min(last_serial(state), old.last + min(JOBS_A_ROUND, MOST_FAILED - len(old.failed)))
+        due = old.failed_runs if timeouts.now_s() >= self._retry_s else []
+        again = list(islice(serial_runs.in_turn(due, self._retried), JOBS_A_ROUND))
+        self._retried = again[-1] if again else self._retried
+        last = min(last_serial(state), old.last + JOBS_A_ROUND)
         if again or last > old.last:
             await self._record(await self._tell(old, again, last))
         return last - old.last == JOBS_A_ROUND
@@ -83,7 +88,8 @@ class Announcer:
         troubles = {n: it.trouble for n, it in zip(serials, found, strict=True) if it.trouble}
         if troubles and (troubles.keys() >= set(again) if again else not old.failed):
             self._retry_s = timeouts.now_s() + timeouts.ANNOUNCE_AGAIN_S
-        failed = (*old.failed[len(again) :], *troubles)
+        waiting = serial_runs.without(old.failed_runs, again)
+        failed = serial_runs.joined([*waiting, *((n, n) for n in troubles)], MOST_FAILED_RUNS)
         return replace(
             old,
             last=last,

@@ -138,7 +138,7 @@ def _finished_job_command(replica: Replica) -> api.FinishedJobCommand | None:
         and state.ledger.uptime_s - since_s > ANNOUNCE_LATE_S,
     }
     trouble = "; ".join(text for text, holds in troubles.items() if holds)
-    return api.FinishedJobCommand(untried + len(told.failed), len(told.failed), told.lost, trouble)
+    return api.FinishedJobCommand(untried + told.failures, told.failures, told.lost, trouble)
 
 
 async def usage(

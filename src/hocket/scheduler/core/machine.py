@@ -76,6 +76,7 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.Stored: history.drop_stored,
     commands.Announced: history.note_announced,
     commands.GiveUpHistory: history.give_up,
+    commands.RegainHistory: history.regain,
     commands.Decided: validator.carry_out,
     commands.Cancel: job_control.cancel,
     commands.PutOnHold: job_control.hold,

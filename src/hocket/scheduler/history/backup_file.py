@@ -81,5 +81,5 @@ def pages(backup: Path, history: range) -> Iterator[bytes]:
 
 
 def _first(file: BinaryIO, size_bytes: int) -> Iterator[bytes]:
-    while data := file.read(min(_COPIED_BYTES, size_bytes - file.tell())):
+    while data := file.read(min(_COPIED_BYTES, max(0, size_bytes - file.tell()))):
         yield data

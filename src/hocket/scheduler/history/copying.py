@@ -1,9 +1,11 @@
 """Copies the history from the replicas into a backup, and back. It runs on a replica's machine."""
 
 import asyncio
+import sqlite3
 import time
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, closing, suppress
+from functools import cached_property
 from pathlib import Path
 
 import aiohttp
@@ -13,6 +15,8 @@ from hocket.model.api import Problem
 from hocket.model.errors import HocketError
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.history import backup_file, records
+from hocket.scheduler.history.database import Database
+from hocket.scheduler.history.disk import FILE, FOLDER
 from hocket.scheduler.history.records import Span
 from hocket.scheduler.replication.peers import Page, Wanted
 from hocket.scheduler.timeouts import HISTORY_COPY_S, HISTORY_ROUND_S, SENDING_S, now_s
@@ -21,6 +25,7 @@ from hocket.site.authority import issued_ms
 from hocket.site.config import Site
 from hocket.site.identity import Credential, Identity
 from hocket.site.tls import token_context
+from hocket.store.opening import data_folder_of
 
 READ_PATH, WRITE_PATH = "/history/read", "/history/write"
 
@@ -86,7 +91,7 @@ async def _replicas(site: Site, me: int) -> AsyncIterator["_Replicas"]:
 class _Replicas:
     def __init__(self, session: aiohttp.ClientSession, site: Site, me: int) -> None:
         self._session, self._site = session, site
-        self._source = me
+        self._source = self._me = me
 
     async def page(self, link: Link) -> tuple[bytes, Link]:
         """From any replica. Also returns the record before the page's oldest."""
@@ -95,8 +100,9 @@ class _Replicas:
             failures = []
             for _ in self._site.replicas:
                 try:
-                    data = await self._call(self._source, READ_PATH, msgpack.encode(link))
-                    before = _before(page := msgpack.decode(data, type=Page), link, self._source)
+                    before = _before(
+                        page := await self._read(self._source, link), link, self._source
+                    )
                     for name, sealed in page.scripts.items():
                         page.scripts[name] = sealed or await self._script(name)
                     return msgpack.encode(page), before
@@ -111,10 +117,23 @@ class _Replicas:
         """Sealed. Empty if no replica that answers has a sound copy."""
         for replica in range(len(self._site.replicas)):
             with suppress(HocketError):
-                data = await self._call(replica, READ_PATH, msgpack.encode(name))
-                if sealed := msgpack.decode(data, type=Page).scripts[name]:
+                if sealed := (await self._read(replica, name)).scripts[name]:
                     return sealed
         return b""
+
+    async def _read(self, replica: int, wanted: Wanted) -> Page:
+        """This machine's replica may have been stopped, as for a move. Then its file is read."""
+        try:
+            data = await self._call(replica, READ_PATH, msgpack.encode(wanted))
+        except HocketError:
+            if replica != self._me or self._own_data is None:
+                raise
+            return await asyncio.to_thread(_page_in, self._own_data / FOLDER / FILE, wanted)
+        return msgpack.decode(data, type=Page)
+
+    @cached_property
+    def _own_data(self) -> Path | None:
+        return data_folder_of(self._site, self._me)
 
     async def insist(self, replica: int, path: str, body: bytes) -> bytes:
         deadline_s = now_s() + HISTORY_COPY_S
@@ -136,6 +155,14 @@ class _Replicas:
         if not answer.ok:
             raise HocketError(f"replica {replica} says: {json.decode(data, type=Problem).message}")
         return data
+
+
+def _page_in(file: Path, wanted: Wanted) -> Page:
+    try:
+        with closing(Database.open(file, "ro")) as database, database.transaction():
+            return database.page(wanted)
+    except sqlite3.Error as error:
+        raise HocketError(f"{file} cannot be read ({error})") from None
 
 
 def _before(page: Page, link: Link, replica: int) -> Link:

@@ -7,7 +7,7 @@ being here. `breaks` lists those that do not follow from the one before them. Th
 to find the latest that is lacking, going back from the link that the state names.
 
 SQLite has no checksums, and a damaged index would say that a job or a key does not exist. So those
-two indexes have twins, which must agree with them.
+two indexes have twins, which must agree with them. So have the dates that narrow a search.
 
 A script is no part of the chain. One that is damaged is empty until a sound copy comes, and its
 jobs count all the same.
@@ -16,7 +16,7 @@ jobs count all the same.
 import sqlite3
 import zlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Literal
@@ -51,6 +51,7 @@ _SCHEMA = """
     CREATE TABLE IF NOT EXISTS readings (serial INTEGER PRIMARY KEY, at_s);
     CREATE INDEX IF NOT EXISTS readings_by_date ON readings (at_s);
     CREATE TABLE IF NOT EXISTS blocks (block INTEGER PRIMARY KEY, submitted_s, finished_s);
+    CREATE INDEX IF NOT EXISTS blocks_twin ON blocks (block, submitted_s, finished_s);
     CREATE TABLE IF NOT EXISTS shares (user, part, last, bytes, PRIMARY KEY (user, part));
     CREATE TABLE IF NOT EXISTS summaries (
         user, serial INTEGER, summary, PRIMARY KEY (user, serial)
@@ -69,16 +70,16 @@ _SCHEMA = """
     ) WHERE element < 0;
 """
 _NOTE_BLOCK = """
-    INSERT INTO blocks VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET
+    INSERT INTO blocks VALUES (?, ?, ?) ON CONFLICT (block) DO UPDATE SET
     submitted_s = min(submitted_s, excluded.submitted_s),
     finished_s = max(finished_s, excluded.finished_s)
 """
 _NOTE_SCRIPT = """
-    INSERT INTO scripts VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET
+    INSERT INTO scripts VALUES (?, ?, ?) ON CONFLICT (name) DO UPDATE SET
     serial = max(serial, excluded.serial), sealed = coalesce(nullif(excluded.sealed, x''), sealed)
 """
 _NOTE_SHARE = """
-    INSERT INTO shares VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET
+    INSERT INTO shares VALUES (?, ?, ?, ?) ON CONFLICT (user, part) DO UPDATE SET
     last = max(last, excluded.last), bytes = bytes + excluded.bytes
 """
 _NOTE_BREAKS = """
@@ -139,6 +140,11 @@ class Database:
 
     def made(self) -> "Database":
         """With its tables, and set up for writing."""
+        with closing(sqlite3.connect(":memory:")) as sound:
+            sound.executescript(_SCHEMA)
+            query = "SELECT type, name, tbl_name, sql FROM sqlite_master"
+            if not set(self.sql.execute(query)) <= set(sound.execute(query)):
+                raise DamagedFile
         self.sql.executescript(_SCHEMA)
         return self
 

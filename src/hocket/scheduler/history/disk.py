@@ -13,6 +13,7 @@ from itertools import count
 from pathlib import Path
 from typing import Literal, TypeVar
 
+from hocket.model.errors import HocketError
 from hocket.scheduler.history import salvage
 from hocket.scheduler.history.database import Database
 from hocket.scheduler.history.records import Span
@@ -23,7 +24,8 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 Lane = Literal["writes", "lookups", "surveys"]
 
-FILE = "history.db"
+FOLDER, FILE = "history", "history.db"
+OLDEST_SQLITE = (3, 24)
 SPARED_BYTES = 500_000_000  # of the disk, for the store's member, without which nothing works
 LEAST_QUOTA_BYTES = 1_000_000_000  # so that a disk which something else fills keeps few users out
 TIMES_THE_FREE = 9  # that one user may hold, which is nine tenths of what the others leave
@@ -35,6 +37,7 @@ _SALVAGED_A_STEP = 2_000
 
 class Disk:
     def __init__(self, folder: Path) -> None:
+        _check_sqlite()
         self.file = folder / FILE
         self._lanes = {lane: ThreadPoolExecutor(n, "history") for lane, n in _THREADS.items()}
         self._database: Database | None = None  # for writes
@@ -131,6 +134,16 @@ class Disk:
             self._salvaged.pop(file, None)
             logger.info("The damaged file is kept as %s.", _rename(file, "damaged"))
         return True
+
+
+def _check_sqlite() -> None:
+    with closing(sqlite3.connect(":memory:")) as sql, suppress(sqlite3.OperationalError):
+        if sqlite3.sqlite_version_info >= OLDEST_SQLITE and sql.execute("SELECT json(0)"):
+            return
+    raise HocketError(
+        "the history needs SQLite 3.24 or later with its JSON functions, and this Python has "
+        f"{sqlite3.sqlite_version}"
+    )
 
 
 def _rename(file: Path, prefix: str) -> Path:

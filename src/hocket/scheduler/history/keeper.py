@@ -10,7 +10,7 @@ import asyncio
 import logging
 import math
 import sqlite3
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from hocket.scheduler.core.jobs.admission import has_room
 from hocket.scheduler.core.jobs.history import unstored
-from hocket.scheduler.core.state.commands import GiveUpHistory, Refused, Stored
+from hocket.scheduler.core.state.commands import GiveUpHistory, Refused, RegainHistory, Stored
 from hocket.scheduler.core.state.history_marks import Link, Reading
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.scripts import name_in
@@ -80,6 +80,7 @@ class Keeper:
         self._proposals = proposals
         self._pages = Questions[Page](nonce)
         self._asked = asyncio.Queue[tuple[int, AskHistory]]()
+        self._asking = defaultdict[int, asyncio.Lock](asyncio.Lock)  # by peer
         self._proposed, self._proposed_s = Link(), -math.inf
         self._most_since_s = math.inf  # since when most have had records that are in the state
         self._stored_s = now_s()
@@ -179,6 +180,18 @@ class Keeper:
     async def page(self, wanted: Wanted) -> Page:
         return await self._read("lookups", lambda database: database.page(wanted))
 
+    async def record(self, serial: int) -> Page | None:
+        """None if it has expired, or was given up. While this is no copy, another answers."""
+        if self.trouble(self._peers.me):
+            for peer in filter(self._peers.reaches, self._peers.others):
+                page = None if self.trouble(peer) else await self._page_of(peer, serial)
+                if page and page.records:
+                    return page
+        return await self._own_record(serial)
+
+    async def _own_record(self, serial: int) -> Page | None:
+        return await self.ask("lookups", lambda queries: queries.record(serial), bool)
+
     async def sound_script(self, name: str) -> bytes:
         """Sealed, from another replica. Empty if none that answers has it."""
         reached = filter(self._peers.reaches, self._peers.others)
@@ -188,10 +201,15 @@ class Keeper:
     async def take(self, page: Page) -> Wanted | None:
         """Stores what it lacks of a backup's page. Returns the latest that it then still lacks.
 
-        The state must have just been read.
+        That may be one that was given up. The state must have just been read.
         """
         try:
-            return await self._disk.write(partial(self._take, page, self.span))
+            lacking = await self._disk.write(partial(self._take, page, span := self.span))
+            if lacking or not span.holes:
+                return lacking
+            lacking = await self._disk.write(partial(self._take, page, span._replace(holes={})))
+            await self._close_holes()
+            return lacking or next((Link(last) for last in self.span.holes), None)
         except _FAULTS as error:
             raise _unavailable(self._note(error)) from None
 
@@ -210,6 +228,14 @@ class Keeper:
             raise Refused("conflict", "the history is whole, so there is nothing to give up")
         rest = max((held.rest for held in holdings.values()), key=lambda link: link.serial)
         return GiveUpHistory(lacking.serial, rest)
+
+    async def _close_holes(self) -> None:
+        """Those whose records have come back. The chain proves that they are the right ones."""
+        for last in (span := self.span).holes:
+            others = {n: rest for n, rest in span.holes.items() if n != last}
+            is_lacking = partial(Database.lacking, span=span._replace(holes=others))
+            if not await self._disk.write(is_lacking):
+                await self._proposals.propose(RegainHistory(last), REQUEST_S)
 
     async def _read(self, lane: Lane, work: Callable[[Database], T]) -> T:
         try:
@@ -243,6 +269,7 @@ class Keeper:
             if now_s() - self._counted_s > HISTORY_QUOTA_S:
                 self._over_quota = await self._disk.write(self._disk.users_over_quota)
                 self._counted_s = now_s()
+                await self._close_holes()
             await self._store(self._held if lacking else HistoryHeld())
             await self._read_back()
             return has_expired
@@ -288,10 +315,11 @@ class Keeper:
     def _last_written(self) -> Link:
         return self._written[-1][1] if self._written else self._head
 
-    async def _page_of(self, peer: int, wanted: Wanted) -> Page | None:
-        return await self._pages.ask(
-            lambda question: self._peers.send(peer, AskHistory(question, wanted)), HISTORY_PAGE_S
-        )
+    async def _page_of(self, peer: int, wanted: Wanted | int) -> Page | None:
+        async with self._asking[peer]:  # it drops questions beyond one from each replica
+            return await self._pages.ask(
+                lambda number: self._peers.send(peer, AskHistory(number, wanted)), HISTORY_PAGE_S
+            )
 
     async def _mend_scripts(self) -> None:
         """Asks for each damaged one in turn, and for ever, since a sound disk may come back."""
@@ -311,11 +339,13 @@ class Keeper:
     async def _send_pages(self) -> None:
         while True:
             peer, asked = await self._asked.get()
-            try:
-                page = await self.page(asked.wanted)
-            except Refused:
-                page = Page([], {})
-            self._peers.send(peer, HistoryPage(asked.question, page))
+            page = None
+            with suppress(Refused):
+                if isinstance(asked.wanted, int):
+                    page = await self._own_record(asked.wanted)
+                else:
+                    page = await self.page(asked.wanted)
+            self._peers.send(peer, HistoryPage(asked.question, page or Page([], {})))
 
     async def _store(self, held: HistoryHeld) -> None:
         if len(due := self._due(held)) > len(self._written):

@@ -5,6 +5,7 @@ import re
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from itertools import islice
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -16,6 +17,7 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.history import records, summaries
 from hocket.scheduler.history.database import BLOCK_JOBS, Database, state_bits
 from hocket.scheduler.history.records import DamagedFile, DamagedRecord, Span
+from hocket.scheduler.replication.peers import Page
 
 Place = tuple[int, int]  # a job's number and element
 _NUMBER = re.compile("[1-9][0-9]{0,17}")
@@ -52,13 +54,14 @@ class Queries:
         array = self.job(str(place[0])) if place[1] >= 0 else None
         return array and elements.unmade_of(array, job_id)
 
-    def record(self, serial: int) -> Job | Reading | None:
-        """None if it has expired, or was given up."""
+    def record(self, serial: int) -> Page | None:
+        """With its script. None if it has expired, or was given up."""
         query = f"SELECT 1 FROM (SELECT ? AS serial) WHERE {self._counts}"
         if not self._sql.execute(query, [serial]).fetchone():
             return None
-        envelope = self._envelope(serial)
-        return self._job(serial) if envelope.is_job else envelope.content()
+        name = self._envelope(serial).script
+        scripts = {name: self._database.script(name)} if name else {}
+        return Page([self._database.sealed(serial)], scripts)
 
     def made_by(self, user: str, key: str) -> Job | None:
         return self._only("by_key", "element < 0 AND key = ? AND user = ?", [key, user])
@@ -93,10 +96,11 @@ class Queries:
 
     def readings_around(self, at_s: float) -> list[Reading]:
         """The last up to this date and the first after it, of those that exist."""
-        select = f"SELECT serial FROM readings INDEXED BY readings_by_date WHERE {self._counts}"
+        select = f"SELECT serial FROM readings {{0}} WHERE {self._counts}"
         found = []
-        for side in "<= ? ORDER BY at_s DESC", "> ? ORDER BY at_s":
-            for (serial,) in self._sql.execute(f"{select} AND at_s {side} LIMIT 1", [at_s]):
+        for side in "<= ? ORDER BY at_s DESC, serial DESC", "> ? ORDER BY at_s, serial":
+            query = f"{select} AND at_s {side} LIMIT 1"
+            for (serial,) in self._agreed(query, [at_s], "readings_by_date"):
                 if not isinstance(reading := self._envelope(serial).content(), Reading):
                     raise DamagedRecord(serial)
                 found.append(reading)
@@ -129,19 +133,27 @@ class Queries:
             befores.append((first + 1, -1))
         elif query.since_s is not None or query.until_s is not None:
             where = "finished_s >= coalesce(?1, -9e999) AND submitted_s < coalesce(?2, 9e999)"
-            block = f"SELECT block FROM blocks WHERE {where} ORDER BY block"
+            block = f"SELECT block FROM blocks {{0}} WHERE {where} ORDER BY block"
             select = f"SELECT ({block} LIMIT 1), ({block} DESC LIMIT 1)"
-            low, high = self._sql.execute(select, [query.since_s, query.until_s]).fetchone()
+            ((low, high),) = self._agreed(select, [query.since_s, query.until_s], "blocks_twin")
             first = BLOCK_JOBS * (low or 0)
             befores.append((0 if high is None else BLOCK_JOBS * (high + 1), -1))
         return first, min(befores)
 
     def _only(self, index: str, where: str, values: Sequence[object]) -> Job | None:
-        query = f"SELECT serial FROM jobs INDEXED BY {{}} WHERE {self._counts} AND {where}"
-        found = self._sql.execute(query.format(index), values).fetchall()
-        if found != self._sql.execute(query.format(f"{index}_twin"), values).fetchall():
-            raise DamagedFile
+        query = f"SELECT serial FROM jobs {{0}} WHERE {self._counts} AND {where}"
+        found = self._agreed(query, values, index, f"{index}_twin")
         return self._job(found[0][0]) if found else None
+
+    def _agreed(
+        self, query: str, values: Sequence[object], index: str, twin: str | None = None
+    ) -> list[Any]:
+        """The rows that an index and its twin both give. By default the twin is the table."""
+        ways = (f"INDEXED BY {name}" if name else "NOT INDEXED" for name in (index, twin))
+        found, again = (self._sql.execute(query.format(way), values).fetchall() for way in ways)
+        if found != again:
+            raise DamagedFile
+        return found
 
     def _is(self, number: int, name: str | None) -> bool:
         where = "number = ? AND element = -1 AND name = ?"
@@ -158,9 +170,13 @@ class Queries:
 
     def _job(self, serial: int) -> Job:
         job = _job_in(envelope := self._envelope(serial))
-        if envelope.script and (sealed := self._database.script(envelope.script)):
-            return replace(job, stored_spec=scripts.joined(job.spec, records.unsealed(sealed)))
+        return with_script(job, self._database.script(envelope.script)) if envelope.script else job
+
+
+def with_script(job: Job, sealed: bytes) -> Job:
+    if not sealed:
         return job
+    return replace(job, stored_spec=scripts.joined(job.spec, records.unsealed(sealed)))
 
 
 def _job_in(envelope: records.Envelope) -> Job:

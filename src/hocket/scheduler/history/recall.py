@@ -23,8 +23,8 @@ from hocket.scheduler.core.state.history_marks import Reading
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history.keeper import Keeper
-from hocket.scheduler.history.queries import place_of
-from hocket.scheduler.history.records import unsealed
+from hocket.scheduler.history.queries import place_of, with_script
+from hocket.scheduler.history.records import envelope_of, unsealed
 
 TRIES = 5
 
@@ -44,8 +44,12 @@ async def record(history: Keeper, serial: int) -> Job | Reading | None:
     """A job as from `find`. None if the record has expired, or was given up."""
     if isinstance(found := unstored_at(history.state, serial), Job):
         return await find(history, found.id)
-    found = found or await history.ask("surveys", lambda queries: queries.record(serial), bool)
-    return await _with_a_script(history, found) if isinstance(found, Job) else found
+    if found or not (page := await history.record(serial)):
+        return found
+    if isinstance(found := (envelope := envelope_of(page.records[0], serial)).content(), Job):
+        found = with_script(found, page.scripts.get(envelope.script, b""))
+        return await _with_a_script(history, found)
+    return found
 
 
 async def _with_a_script(history: Keeper, job: Job) -> Job:

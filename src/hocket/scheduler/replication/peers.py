@@ -118,7 +118,7 @@ Wanted = Link | str  # of the history: a record and those before it, or a script
 
 class AskHistory(Struct, frozen=True, tag=True):
     question: int
-    wanted: Wanted
+    wanted: Wanted | int  # or one record by its serial, from a history that is whole
 
 
 class Page(Struct, frozen=True, array_like=True):

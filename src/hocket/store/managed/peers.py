@@ -4,7 +4,6 @@ import asyncio
 import logging
 from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager
-from http import HTTPStatus
 from pathlib import Path
 from typing import BinaryIO
 
@@ -119,12 +118,10 @@ class Supervisors:
             return None
 
     async def revocations(self, member: int) -> dict[str, int] | None:
-        """What that replica's `revoked.toml` says, if it answers. An earlier release tells none."""
+        """What that replica's `revoked.toml` says, if it answers."""
         url = f"{self._urls[member]}/revoked"
         try:
             async with asyncio.timeout(SUPERVISOR_S), self._session.get(url) as answer:
-                if answer.status == HTTPStatus.NOT_FOUND:
-                    return {}
                 answer.raise_for_status()
                 return msgspec.json.decode(await answer.read(), type=dict[str, int])
         except (aiohttp.ClientError, OSError, msgspec.DecodeError):
@@ -151,6 +148,17 @@ class Supervisors:
                 pass
         except (aiohttp.ClientError, TimeoutError) as error:
             raise HocketError(f"replica {member} may not have taken the order: {error}") from None
+
+    async def give_whole_backup(self, member: int, backup: Path) -> str:
+        """Returns why it was not kept, if it was not."""
+        url = f"{self._urls[member]}/whole-backup"
+        timeout = aiohttp.ClientTimeout(total=BACKUP_QUIET_S, connect=SEED_QUIET_S)
+        try:
+            with backup.open("rb") as file:
+                async with self._session.post(url, data=file, timeout=timeout) as answer:
+                    return await answer.text()
+        except (aiohttp.ClientError, TimeoutError) as error:
+            return repr(error)
 
     async def give_backup(self, member: int, order: Order, backup: BinaryIO) -> None:
         url, headers = (

@@ -5,7 +5,7 @@ import contextlib
 import os
 import signal
 import subprocess
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Container, Iterator, Mapping
 from pathlib import Path
 from typing import Self
 
@@ -39,12 +39,7 @@ class Etcd:
     def find(cls, folder: Path) -> list[Self]:
         """This account's etcd processes that were started under a folder, even a deleted one."""
         mark = b"\0--data-dir=" + bytes(folder.resolve()) + b"/"
-        found = []
-        for process in Path("/proc").glob("[0-9]*"):
-            with contextlib.suppress(OSError):
-                if process.stat().st_uid == os.getuid() and mark in _read(process, "cmdline"):
-                    found.append(cls(int(process.name)))
-        return found
+        return [cls(pid) for pid, line in _command_lines({os.getuid()}) if mark in line]
 
     def is_alive(self) -> bool:
         if self._child:
@@ -87,6 +82,22 @@ class Etcd:
                 os.kill(self.pid, how)
         while self.is_alive():  # noqa: ASYNC110 (it may not be our child, so nothing tells us)
             await asyncio.sleep(0.02)
+
+
+def folder_of(url: str, owners: Container[int]) -> Path | None:
+    """Where the etcd that serves at this address was started, if one of these accounts runs it."""
+    for _, line in _command_lines(owners):
+        settings = dict(word.partition("=")[::2] for word in os.fsdecode(line).split("\0"))
+        if settings.get("--advertise-client-urls") == url:
+            return Path(settings["--data-dir"]).parent
+    return None
+
+
+def _command_lines(owners: Container[int]) -> Iterator[tuple[int, bytes]]:
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if process.stat().st_uid in owners:
+                yield int(process.name), _read(process, "cmdline")
 
 
 async def run_tool(program: Path, *arguments: object, cwd: Path) -> bytes:

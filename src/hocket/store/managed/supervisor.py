@@ -98,6 +98,7 @@ class Supervisor:
         app.router.add_get("/revoked", self._serve_revoked)
         app.router.add_post("/order", self._serve_order)
         app.router.add_post("/restore", self._serve_restore)
+        app.router.add_post("/whole-backup", self._serve_whole_backup)
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
         await runner.setup()
         try:
@@ -541,6 +542,13 @@ class Supervisor:
         except FormatMismatch as mismatch:
             raise web.HTTPBadRequest(reason=str(mismatch)) from None
         log.warning("An operator gave the store an order: %s", self._order)
+        return web.Response()
+
+    async def _serve_whole_backup(self, request: web.Request) -> web.Response:
+        try:
+            await self._backups.keep_whole(request.content.iter_any())
+        except (HocketError, OSError) as error:
+            return web.Response(status=400, text=str(error))
         return web.Response()
 
     async def _serve_restore(self, request: web.Request) -> web.Response:

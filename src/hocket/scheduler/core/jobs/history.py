@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from hocket.model.api import Done
 from hocket.scheduler.core.jobs.admission import credible_date_s
-from hocket.scheduler.core.state.commands import Announced, GiveUpHistory, Stored
-from hocket.scheduler.core.state.history_marks import Mark, Reading
+from hocket.scheduler.core.state.commands import Announced, GiveUpHistory, RegainHistory, Stored
+from hocket.scheduler.core.state.history_marks import KeyDates, Mark, Reading
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
@@ -92,6 +92,13 @@ def give_up(state: State, command: GiveUpHistory) -> Done:
     holes = {last: command.rest} | marks.holes
     state.ledger.history = replace(marks, holes=holes, lost_keys=marks.head.keys)
     return Done(f"The history goes on without {last - holes[last].serial:,} of its records.")
+
+
+def regain(state: State, command: RegainHistory) -> None:
+    marks = state.ledger.history
+    holes = {last: rest for last, rest in marks.holes.items() if last != command.last}
+    lost_keys = marks.lost_keys if holes else KeyDates()
+    state.ledger.history = replace(marks, holes=holes, lost_keys=lost_keys)
 
 
 @replaceable

@@ -130,6 +130,12 @@ class GiveUpHistory(_Command, frozen=True):
     rest: Link  # the record before the first of them
 
 
+class RegainHistory(_Command, frozen=True):
+    """A replica has the records of a hole again, so the others are to fetch them."""
+
+    last: int
+
+
 class Submit(_Command, frozen=True):
     user: str
     key: str
@@ -467,6 +473,7 @@ Command = (
     | Stored
     | Announced
     | GiveUpHistory
+    | RegainHistory
     | Submit
     | Cancel
     | PutOnHold
