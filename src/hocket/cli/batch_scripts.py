@@ -8,7 +8,7 @@ from typing import Any
 from hocket.cli.output import note
 from hocket.client import Client
 from hocket.model.errors import HocketError
-from hocket.slurm.batch import job_fields, resized, tell_if_no_gpu
+from hocket.slurm.batch import job_fields, tell_if_no_gpu, with_sizes
 from hocket.slurm.script import is_batch_script, options_of, read_script
 
 # The options that change how the script's lines are read.
@@ -43,13 +43,12 @@ def script_fields(given: dict[str, Any], site: Path | None) -> dict[str, Any]:
         return {}
     script = read_script(Path(command[0]))
     options = options_of(script, {})
-    if "accelerators" in given:
-        options = resized(options, given["accelerators"])
-    if given.get("min_accelerators") and "ntasks" in options:
-        raise HocketError("with a range of sizes, use --ntasks-per-node in place of --ntasks")
     options |= {name: given[field] for field, name in _SLURM_NAMES.items() if field in given}
     with Client.for_site(site) as client:
         pools = client.cluster().pools
+    options = with_sizes(options, given, pools)
+    if given.get("min_accelerators") and "ntasks" in options:
+        raise HocketError("with a range of sizes, use --ntasks-per-node in place of --ntasks")
     fields = job_fields(script, command, options, pools, note)
     tell_if_no_gpu(fields["accelerators"], options, pools, note)
     if "restarts" in given:

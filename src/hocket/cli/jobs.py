@@ -56,6 +56,8 @@ def jobs(
     as_json: AsJson = False,
 ) -> None:
     """List your waiting and running jobs, an array on one line. An operator sees everyone's."""
+    if name == "":  # as from a variable that is not set
+        raise HocketError("--name is empty")
     state = state or (None if every or key or array or since or until else "active")
     most = min(limit + 1, JOBS_A_PAGE)
     period = parse_period(since, until)

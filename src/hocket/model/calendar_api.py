@@ -10,8 +10,10 @@ from hocket.model.spec import Count, Line, Name, in_words
 
 _Input = TypeVar("_Input", bound=Input)
 
+MOST_NAMES = 64  # of users, and of tenants
+
 Moment = Annotated[float, Meta(ge=0, le=1e11)]
-Names = Annotated[tuple[Name, ...], Meta(max_length=64)]
+Names = Annotated[tuple[Name, ...], Meta(max_length=MOST_NAMES)]
 
 
 class NewReservation(Input, frozen=True):
@@ -42,6 +44,12 @@ class ReservationChange(Input, frozen=True):
     tenants: Names | None = None
     users: Names | None = None
     reason: Line | None = None
+    # These apply to the reservation as it then is, so that no change undoes another.
+    longer_by_s: Annotated[float, Meta(ge=-1e9, le=1e9)] = 0.0
+    add_tenants: Names = ()
+    add_users: Names = ()
+    remove_tenants: Names = ()
+    remove_users: Names = ()
 
 
 class ReservationView(Struct, frozen=True):

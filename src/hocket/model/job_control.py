@@ -39,3 +39,9 @@ class JobUpdate(Input, frozen=True):
     time_limit_s: TimeLimit | None = None  # of a running job too, which only an operator extends
     name: Line | None = None
     trainer: Program | None = None  # of a running job too
+
+
+class JobChange(JobUpdate, frozen=True):
+    """A change to a job, which may build on how it then is. What is left out stays as it is."""
+
+    longer_by_s: Annotated[float, Meta(ge=-1e9, le=1e9)] | None = None  # is added to its time limit

@@ -60,6 +60,7 @@ class PoolView(Pool, frozen=True, kw_only=True):
     busy_accelerators: int
     free_accelerators: int  # on servers that take jobs
     queued_jobs: int
+    most_grace_s: float = 3600.0  # that a job may ask for
 
     @property
     def accelerators(self) -> int:

@@ -4,19 +4,20 @@ spec = batch_job(Path("train.sbatch"), client.cluster().pools)
 client.submit(spec)
 """
 
+import math
 import re
 import socket
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 from hocket.client.logins import login_variables
 from hocket.model.errors import HocketError
-from hocket.model.pool import Pool
+from hocket.model.pool import Pool, PoolView
 from hocket.model.spec import MOST_PRIORITY, JobSpec, to_spec
 from hocket.slurm import pyxis
-from hocket.slurm.allocation import Allocation, variables_of
-from hocket.slurm.commands import SBATCH
+from hocket.slurm.allocation import Allocation, allocate, variables_of
+from hocket.slurm.commands import SBATCH, overridden
 from hocket.slurm.early_checks import check_steps, needs_runtime
 from hocket.slurm.environment import exported, job_named, umask_variable
 from hocket.slurm.node_ranges import allocate_range
@@ -24,6 +25,7 @@ from hocket.slurm.options import Options, number, time_limit_s
 from hocket.slurm.script import check_text, options_of, read_script
 from hocket.slurm.shape import GPU_OPTIONS, gpu_counts, gpu_type, wants_no_gpus
 
+KILL_WAIT_S = 30.0  # from SIGTERM to SIGKILL, as in Slurm
 RESTARTS = 3  # what --requeue allows, after servers are lost
 
 _AS_THEY_ARE = {
@@ -41,7 +43,8 @@ def batch_job(path: Path, pools: Sequence[Pool], *arguments: str, **options: str
     """The options override the script's, as in `job_name="trial"`."""
     script = read_script(path)
     words = [
-        f"--{name.replace('_', '-')}={value}".removesuffix("=") for name, value in options.items()
+        f"--{name.replace('_', '-')}" + f"={value}" * (value != "")
+        for name, value in options.items()
     ]
     given = {name: it for word in words for name, it in SBATCH.parse([word])[0].items()}
     return to_spec(job_fields(script, [str(path), *arguments], options_of(script, given), pools))
@@ -49,7 +52,9 @@ def batch_job(path: Path, pools: Sequence[Pool], *arguments: str, **options: str
 
 def resized(options: Options, accelerators: int) -> Options:
     """The options for the same job on this many accelerators, with as many tasks on a node."""
-    kept = {name: options[name] for name in options.keys() - {"nodes", *GPU_OPTIONS}}
+    if not accelerators:
+        return _without(options, *GPU_OPTIONS) | {"gpus": "0"}
+    kept = _without(options, "nodes", *GPU_OPTIONS)
     if (per_task := gpu_counts(options).per_task) and accelerators % per_task:
         raise HocketError(f"--accelerators must be a multiple of --gpus-per-task={per_task}")
     if per_task or "ntasks-per-node" in kept:
@@ -57,6 +62,41 @@ def resized(options: Options, accelerators: int) -> Options:
     if "gpus-per-task" in options:
         kept["gpus-per-task"] = options["gpus-per-task"]
     return kept | {"gpus": f"{gpu_type(options)}:{accelerators}".lstrip(":")}
+
+
+def with_sizes(options: Options, given: Mapping[str, Any], pools: Sequence[Pool]) -> Options:
+    """The options that mean these fields of a `JobSpec`, so that the job's variables are true."""
+    pool = _pool(options, pools)
+    if (accelerators := given.get("accelerators")) is not None:
+        options = resized(options, accelerators)
+        if 0 < accelerators < pool.accelerators_per_server:
+            options = _without(options, "exclusive")
+    if servers := given.get("servers"):
+        options = options | {"nodes": str(servers)}
+        if (nodes := len(allocate(options, pool).tasks)) != servers:
+            raise HocketError(f"--servers {servers} is more than the script's {nodes} tasks")
+    if gib := given.get("memory_gib"):
+        options = overridden(options, {"mem": str(math.ceil(1024 * gib))})
+    return _with_cores(options, given["cores"], pool) if given.get("cores") else options
+
+
+def _with_cores(options: Options, cores: int, pool: Pool) -> Options:
+    """The tasks stay where they were, and share so many cores on each node."""
+    was, _, is_a_range = allocate_range(options, pool)
+    kept = _without(options, "exclusive", "cpus-per-gpu") | {"mincpus": str(cores)}
+    if not is_a_range:
+        kept["nodes"] = str(len(was.tasks))
+    if "exclusive" in options and was.gpus[0]:
+        kept = _without(kept, "gres", "gpus")
+        kept["gpus-per-node"] = f"{gpu_type(options)}:{was.gpus[0]}".lstrip(":")
+    tasks = number(options, "ntasks-per-node") or was.tasks[0]
+    if "cpus-per-task" in options:
+        kept["cpus-per-task"] = str(max(1, cores // tasks))
+    return kept | ({"overcommit": ""} if tasks > cores else {})
+
+
+def _without(options: Options, *names: str) -> Options:
+    return {name: value for name, value in options.items() if name not in names}
 
 
 def job_fields(
@@ -115,6 +155,7 @@ def allocation_fields(
         "name": options.get("job-name", Path(command[0]).name),
         "pool": None if pool is pools[0] else pool.name,
         "time_limit_s": time_limit_s(options.get("time", "0")),
+        "grace_s": min(KILL_WAIT_S, pool.most_grace_s if isinstance(pool, PoolView) else math.inf),
         "priority": _priority(options),
         "hold": "hold" in options,
         "restarts": RESTARTS * ("requeue" in options),

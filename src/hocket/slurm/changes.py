@@ -7,14 +7,16 @@ from typing import Any
 
 from hocket.client import Client
 from hocket.client.several import for_each
-from hocket.model import hostlist
-from hocket.model.api import Done
+from hocket.model import hostlist, routes
+from hocket.model.api import PENDING, Done, JobSummary
 from hocket.model.calendar_api import NewReservation, ReservationChange, ReservationView, checked
 from hocket.model.dates import parse_next_date
 from hocket.model.errors import HocketError
+from hocket.model.job_control import JobChange
 from hocket.slurm.binding import hosts_in
 from hocket.slurm.options import cannot_honour, time_limit_s
 from hocket.slurm.selection import job_ids
+from hocket.slurm.whole_arrays import change_all_of
 
 UNLIMITED_S = 365 * 86_400  # as in Slurm
 
@@ -29,6 +31,7 @@ _SYNONYMS = {
     "job": "jobid",
     "name": "jobname",
 }
+_TAKE_A_SIGN = {"timelimit", "duration", "users", "accounts"}
 _MAINTENANCE = {"MAINT", "MAINTENANCE"}
 _ALWAYS_SO = {"IGNORE_JOBS", "REPLACE_DOWN", "NO_HOLD_JOBS_AFTER", "SPEC_NODES", "PART_NODES"}
 
@@ -63,8 +66,12 @@ def _pairs(arguments: Sequence[str]) -> Pairs:
     for word in arguments:
         key, equals, value = word.partition("=")
         name = key.lower().rstrip("+-")
+        if name != key.lower() and _SYNONYMS.get(name, name) not in _TAKE_A_SIGN:
+            raise cannot_honour(f"{key}=", "give the whole value")
         if not equals and pairs == {"reservationname": ""}:
             pairs["reservationname"] = word
+        elif pairs.get(_SYNONYMS.get(name, name)):
+            raise cannot_honour(f"{key[: len(name)]} twice", "give it once")
         else:
             pairs[_SYNONYMS.get(name, name)] = key[len(name) :] + value
     return pairs
@@ -77,18 +84,29 @@ def _read(pairs: Pairs, readers: _Readers) -> dict[str, Any]:
 
 
 def _update_jobs(client: Client, jobs: list[str], pairs: Pairs) -> list[Done]:
+    readers: _Readers = {
+        "timelimit": _span_reader(pairs.get("timelimit", ""), "time_limit_s"),
+        "priority": ("priority", _whole),
+        "jobname": ("name", str),
+    }
+    asked = checked(JobChange, _read(pairs, readers))
+    if asked.priority == 0:  # which to Slurm is a hold
+        raise cannot_honour("Priority=0", "use `scontrol hold`, or `hocket update --priority 0`")
+    if asked.longer_by_s is not None and any(client.status(job).array for job in jobs):
+        raise HocketError("as in Slurm, an array's TimeLimit takes no + or -; give the whole limit")
+
     def update(job: str) -> Done:
-        def limit_s(text: str) -> float:
-            return _span_s(text, client.status(job).spec.time_limit_s if _sign(text) else None)
+        return client.call(routes.UPDATE, asked, job=job)
 
-        readers: _Readers = {
-            "timelimit": ("time_limit_s", limit_s),
-            "priority": ("priority", _whole),
-            "jobname": ("name", str),
-        }
-        return client.update(job, **_read(pairs, readers))
+    def needs_it(job: JobSummary) -> bool:
+        if job.array:
+            return not PENDING.isdisjoint(job.array)
+        limit_s = job.time_limit_s if job.state in PENDING else None  # or it may be scaled
+        has = (asked.priority, job.priority), (asked.name, job.name), (asked.time_limit_s, limit_s)
+        return any(wanted not in (None, own) for wanted, own in has)
 
-    return list(for_each(jobs, update))
+    answers = for_each(jobs, lambda job: change_all_of(client, job, update, needs_it))
+    return [done for some in answers for done in some]
 
 
 def _create(client: Client, name: str, pairs: Pairs) -> Done:
@@ -111,18 +129,29 @@ def _create(client: Client, name: str, pairs: Pairs) -> Done:
 
 
 def _fields(client: Client, pairs: Pairs, old: ReservationView | None) -> dict[str, Any]:
-    old_s = old.end_s - old.start_s if old else None
     readers: _Readers = {
         "starttime": ("start_s", parse_next_date),
         "endtime": ("end_s", parse_next_date),
-        "duration": ("duration_s", lambda it: _span_s(it, old_s)),
+        "duration": _span_reader(pairs.get("duration", ""), "duration_s"),
         "nodes": ("servers", lambda it: _servers(client, it, must_list=bool(old))),
         "nodecnt": ("count", _whole),
-        "accounts": ("tenants", lambda it: _names(it, old.tenants if old else ())),
-        "users": ("users", lambda it: _names(it, old.users if old else ())),
+        "accounts": ("tenants", str),
+        "users": ("users", str),
         "comment": ("reason", str),
     }
-    return _read(pairs, readers)
+    fields = _read(pairs, readers)
+    for key in pairs.keys() & {"nodes", "nodecnt", *(() if old else _TAKE_A_SIGN)}:
+        if _sign(pairs[key]):
+            raise cannot_honour(f"{key}={pairs[key]}", "give the whole value")
+    kinds = {kind for kind in ("tenants", "users") if old and getattr(old, kind)}
+    had_both = len(kinds) == 2
+    for kind in fields.keys() & {"tenants", "users"}:
+        kinds = kinds | {kind} if fields[kind] else kinds - {kind}
+        fields |= _names(kind, fields.pop(kind))
+    if len(kinds) == 2 and not had_both:
+        why = "it would admit a job that matches either, and Slurm only one that matches both"
+        raise cannot_honour("Users together with Accounts", why)
+    return fields
 
 
 def _named(client: Client, name: str) -> ReservationView:
@@ -146,21 +175,24 @@ def _sign(text: str) -> int:
     return text.startswith("+") - text.startswith("-")
 
 
-def _span_s(text: str, old_s: float | None) -> float:
+def _span_reader(text: str, field: str) -> tuple[str, Callable[[str], float]]:
+    """A difference is sent as such, since another change may come first."""
+    if _sign(text):
+        return "longer_by_s", lambda it: _sign(it) * (time_limit_s(it[1:]) or 0)
+    return field, lambda it: time_limit_s(it) or UNLIMITED_S
+
+
+def _names(kind: str, text: str) -> dict[str, list[str]]:
+    """A name with no sign has that of the first."""
+    names = [name for name in text.split(",") if name]
     if not _sign(text):
-        return time_limit_s(text) or UNLIMITED_S
-    if old_s is None:
-        raise HocketError(f"there is no time yet to change by {text}")
-    return old_s + _sign(text) * (time_limit_s(text[1:]) or 0)
-
-
-def _names(text: str, old: tuple[str, ...]) -> list[str]:
-    names = [name.lstrip("+-") for name in text.split(",") if name]
-    if _sign(text) >= 0:
-        return list(dict.fromkeys([*old * _sign(text), *names]))
-    if not set(names) <= set(old):
-        raise cannot_honour(text, "a reservation names those whom it is for")
-    return [name for name in old if name not in names]
+        if any(map(_sign, names)):
+            raise cannot_honour(text, "give + or - to the first name too, or to none")
+        return {kind: list(dict.fromkeys(names))}
+    return {
+        f"{verb}_{kind}": [it.lstrip("+-") for it in names if (_sign(it) or _sign(text)) == sign]
+        for verb, sign in (("add", 1), ("remove", -1))
+    }
 
 
 def _whole(text: str) -> int:

@@ -3,6 +3,7 @@
 import os
 import signal
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 
 from hocket.client import Client
@@ -26,6 +27,7 @@ from hocket.slurm.selection import (
     states_named,
 )
 from hocket.slurm.show import CONFIG, RECORDS, show
+from hocket.slurm.whole_arrays import change_all_of
 
 _SCANCEL = Syntax(
     "Q,quiet v,verbose f,full me u,user= n,name= p,partition= A,account= t,states= M,clusters=",
@@ -89,7 +91,10 @@ def scontrol(arguments: Sequence[str]) -> int:
             signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
             with Path(os.environ[REQUEUE_VARIABLE]).open("r+") as file:
                 file.write("!")
-        case ["requeue" | "hold" | "release" as verb, *words]:
+        case ["release", *words]:
+            with Client.for_site() as client:
+                list(for_each(job_ids(words), partial(_release, client)))
+        case ["requeue" | "hold" as verb, *words]:
             with Client.for_site() as client:
                 list(for_each(job_ids(words), getattr(client, verb)))
         case ["create" | "update" | "delete" as verb, *_]:
@@ -99,6 +104,10 @@ def scontrol(arguments: Sequence[str]) -> int:
             can += "requeue, hold, release, create, update and delete"
             raise HocketError(f"Hocket cannot honour `{' '.join(arguments[:2])}`; it has {can}")
     return 0
+
+
+def _release(client: Client, job: str) -> None:
+    change_all_of(client, job, client.release, lambda each: bool(each.holds))
 
 
 def _kind(word: str) -> str | None:

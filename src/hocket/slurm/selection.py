@@ -70,6 +70,10 @@ def selected(
         for name in FILTERS
         if name in options
     }
+    for name, values in wanted.items():
+        wanted[name] = [value for value in values if value]
+        if not wanted[name]:  # as from a variable that is not set
+            raise HocketError(f"--{name} is empty")
     if "user" in wanted or "me" in options:
         wanted["user"] = _users(client, wanted.get("user", []), "me" in options)
     if "states" in wanted:

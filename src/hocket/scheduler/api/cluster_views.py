@@ -220,6 +220,7 @@ def _pool(state: State, pool: Pool) -> PoolView:
         busy_accelerators=counters.busy_slots,
         free_accelerators=counters.free_slots,
         queued_jobs=state.queued_for[pool.name] + is_default * state.queued_for[None],
+        most_grace_s=state.ledger.most_grace_s,
     )
 
 

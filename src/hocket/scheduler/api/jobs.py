@@ -9,7 +9,14 @@ from hocket.model import api, routes
 from hocket.model.arrays import split_id
 from hocket.model.batch import LOST_SCRIPT
 from hocket.model.flows import describe_outflows
-from hocket.model.job_control import Cancellation, Cancellations, Cancelled, JobRelease, JobUpdate
+from hocket.model.job_control import (
+    Cancellation,
+    Cancellations,
+    Cancelled,
+    JobChange,
+    JobRelease,
+    JobUpdate,
+)
 from hocket.model.messages import LogChunk, ReadLog
 from hocket.model.planning import Running, Waiting
 from hocket.model.spec import JobSpec
@@ -141,10 +148,12 @@ def check_agents_have_called(replica: Replica) -> None:
 
 
 @handlers.of(routes.UPDATE)
-async def update(call: Call[JobUpdate]) -> api.Done:
+async def update(call: Call[JobChange]) -> api.Done:
     job, limited = await call.job(), not call.is_operator
+    asked = call.input
+    change = JobUpdate(asked.priority, asked.time_limit_s, asked.name, asked.trainer)
     return await call.change_job(
-        job, commands.Update(job.id, call.caller.name, call.input, limited)
+        job, commands.Update(job.id, call.caller.name, change, limited, asked.longer_by_s)
     )
 
 

@@ -9,7 +9,7 @@ from hocket.model import dates, hostlist, words
 from hocket.model.api import Done
 from hocket.model.arrays import id_order
 from hocket.model.calendar import MOST_RESERVATIONS, Reservation, binding
-from hocket.model.calendar_api import NewReservation, ReservationChange
+from hocket.model.calendar_api import MOST_NAMES, NewReservation, ReservationChange
 from hocket.model.spec import DEFAULT_TENANT
 from hocket.scheduler.core.calendar import choosing
 from hocket.scheduler.core.state import calendar, pools
@@ -87,19 +87,38 @@ def _with_terms(
         raise Refused("malformed", "give an end or a duration, but not both")
     start_s = (old.start_s or now_s) if asked.start_s is None else asked.start_s
     lasts_s = asked.duration_s or old.end_s - old.start_s
-    if (end_s := start_s + lasts_s if asked.end_s is None else asked.end_s) <= max(start_s, now_s):
+    edits = asked if isinstance(asked, ReservationChange) else ReservationChange()
+    end_s = (start_s + lasts_s if asked.end_s is None else asked.end_s) + edits.longer_by_s
+    if end_s <= max(start_s, now_s):
         when = "has passed" if end_s <= now_s else "is not after its start"
         raise Refused("malformed", f"its end, {dates.in_utc(end_s)}, {when}")
     given = {"tenants": asked.tenants, "users": asked.users, "reason": asked.reason}
     entry = replace(old, **{field: it for field, it in given.items() if it is not None})
+    entry = replace(
+        entry,
+        tenants=_edited(entry.tenants, edits.add_tenants, edits.remove_tenants),
+        users=_edited(entry.users, edits.add_users, edits.remove_users),
+    )
     if not (entry.maintenance or entry.tenants or entry.users):
         raise Refused(
             "malformed", "say for which tenants or users it is, or that it is maintenance"
         )
     if (known := state.ledger.tenants) or state.ledger.fair_share.on:
-        for tenant in sorted(set(asked.tenants or ()) - known - {DEFAULT_TENANT}):
+        named = {*(asked.tenants or ()), *edits.add_tenants}
+        for tenant in sorted(named - known - {DEFAULT_TENANT}):
             raise Refused("not_found", f"there is no tenant {tenant}")
     return replace(entry, start_s=start_s, end_s=end_s)
+
+
+def _edited(
+    names: tuple[str, ...], added: tuple[str, ...], removed: tuple[str, ...]
+) -> tuple[str, ...]:
+    names += tuple(name for name in dict.fromkeys(added) if name not in names)
+    for name in sorted(set(removed) - set(names)):
+        raise Refused("conflict", f"{name} is not among those whom the reservation is for")
+    if len(names := tuple(name for name in names if name not in removed)) > MOST_NAMES:
+        raise Refused("conflict", f"a reservation can name {MOST_NAMES} users, and as many tenants")
+    return names
 
 
 def _with_servers(

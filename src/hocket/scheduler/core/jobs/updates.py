@@ -20,7 +20,7 @@ from hocket.model.api import PENDING, STATES_NAMED, Done
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import AGENT_SILENT_S
 from hocket.model.planning import LimitChanged
-from hocket.model.spec import JobSpec
+from hocket.model.spec import LONGEST_LIMIT_S, JobSpec
 from hocket.scheduler.core.attempts import stop_proposals
 from hocket.scheduler.core.jobs import admission, job_control, pacing
 from hocket.scheduler.core.state import calendar, elements
@@ -33,6 +33,7 @@ from hocket.scheduler.core.state.state import State
 
 
 def update(state: State, command: Update) -> Done:
+    command = replace(command, change=_with_whole_limit(state, command))
     change = command.change
     if change == JobUpdate():
         raise Refused("malformed", "give a priority, a time limit, a name or a trainer")
@@ -63,6 +64,19 @@ def update(state: State, command: Update) -> Done:
         names = words.listing(list(map(state.server_name, silent)))
         sequel = f" But the old limit holds on {names}, until the agent there is heard again."
     return Done(f"Job {job.id} has {_in_words(change)}.{_at_its_size(job, change)}{sequel}")
+
+
+def _with_whole_limit(state: State, command: Update) -> JobUpdate:
+    change = command.change
+    if command.longer_by_s is None:
+        return change
+    job = elements.shown(state, command.job)
+    if (old_s := change.time_limit_s or job.spec.time_limit_s) is None:
+        raise Refused("conflict", f"job {job.id} has no time limit to make longer or shorter")
+    if not 1 <= (limit_s := old_s + command.longer_by_s) <= LONGEST_LIMIT_S:
+        most = words.duration(LONGEST_LIMIT_S)
+        raise Refused("conflict", f"job {job.id}'s time limit must stay between 1s and {most}")
+    return replace(change, time_limit_s=limit_s)
 
 
 def _at_its_size(job: Job, change: JobUpdate) -> str:

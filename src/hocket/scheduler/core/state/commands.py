@@ -171,6 +171,7 @@ class Update(_Command, frozen=True):
     by: str
     change: JobUpdate
     limited: bool = False  # as in `Submit`
+    longer_by_s: float | None = None
 
 
 class Requeue(_Command, frozen=True):

@@ -1,0 +1,91 @@
+"""A command changes all that it names, and nothing else."""
+
+from concurrent.futures import ThreadPoolExecutor
+from threading import Barrier
+
+import pytest
+
+from hocket.client import Client
+from hocket.slurm.control import scontrol
+from tests.slurm.test_calendar import SCONTROL
+from tests.slurm.test_scripts import printed, shell
+from tests.waiting import DEADLINE_S, eventually
+
+
+@pytest.fixture
+def reservation(client, commands):
+    printed(f"{SCONTROL} create Res=class Duration=60 NodeCnt=2 Users=alice,bob")
+    yield f"{SCONTROL} update Res=class"
+    printed(f"{SCONTROL} delete Res=class")
+
+
+def at_once(monkeypatch, *lines):
+    """No line sends its change before all have read what they need."""
+    have_read, call = Barrier(len(lines)), Client.call
+
+    def late(self, route, *given, **parts):
+        if route.method != "GET":
+            have_read.wait(DEADLINE_S)
+        return call(self, route, *given, **parts)
+
+    with monkeypatch.context() as patch, ThreadPoolExecutor(len(lines)) as pool:
+        patch.setenv("HOCKET_USER", "admin")
+        patch.setattr(Client, "call", late)
+        assert not any(pool.map(scontrol, map(str.split, lines)))
+
+
+def test_an_empty_filter_selects_nothing(client, commands):
+    job = printed("hocket submit --hold -- true")
+    for line in "squeue -h -n", "sacct -n --name", "hocket jobs --name", "scancel -n":
+        done = shell(f"{line} ''")
+        assert "--name is empty" in done.stderr and not done.stdout
+    assert not printed("squeue -h -n a,") and shell("squeue -R ''").returncode
+    assert not client.status(job).cancelled
+
+
+def test_an_array_s_new_limit_reaches_its_running_elements(client, commands):
+    array = printed("sbatch --parsable --array=0-1%1 -t 60 --wrap 'sleep 600'")
+    eventually(lambda: client.status(f"{array}_0").state == "running")
+
+    def limits():
+        return [client.status(f"{array}_{n}").spec.time_limit_s / 60 for n in (0, 1)]
+
+    printed(f"{SCONTROL} update JobId={array} TimeLimit=90")
+    assert limits() == [90, 90]
+    done = shell(f"scontrol update JobId={array} TimeLimit=120")
+    assert done.returncode == 75 and f"job {array}_0 is running" in done.stderr
+    assert limits() == [90, 120]
+    client.cancel(f"{array}_1")
+    printed(f"scontrol update JobId={array} TimeLimit=30")
+    assert limits()[0] == 30
+
+
+def test_an_array_s_release_reaches_an_element_that_was_held_alone(client, commands):
+    array = printed("sbatch --parsable --array=0-1 --hold --wrap true")
+    printed(f"scontrol hold {array}_1 && scontrol release {array}")
+    assert not client.status(f"{array}_1").holds
+
+
+def test_no_change_of_a_reservation_undoes_another(client, reservation, monkeypatch):
+    changes = "Users+=carol Duration+=5", "Users+=dave Duration+=10", "Users-=bob Duration-=1"
+    at_once(monkeypatch, *(f"update Res=class {each}" for each in changes))
+    [entry] = client.calendar()
+    assert sorted(entry.users) == ["alice", "carol", "dave"]
+    assert round(entry.end_s - entry.start_s) == 74 * 60
+
+
+def test_two_extensions_of_a_job_add_up(client, commands, monkeypatch):
+    job = printed("sbatch --parsable --hold -t 60 --wrap true")
+    at_once(monkeypatch, *(f"update JobId={job} TimeLimit+={n}" for n in (5, 10)))
+    assert shell(f"scontrol update JobId={job} TimeLimit-=75").returncode == 1
+    assert client.status(job).spec.time_limit_s == 75 * 60
+
+
+def test_a_setting_means_what_it_does_to_slurm_or_is_refused(client, reservation):
+    job = printed("sbatch --parsable --hold --nice=5 --wrap true")
+    for setting in "Priority-=1", "Priority=0", "JobName+=a":
+        assert "cannot honour" in shell(f"{SCONTROL} update JobId={job} {setting}").stderr
+    for setting in "NodeCnt+=1", "NodeCnt=+1", "Accounts=default", "Users+=eve Users-=bob":
+        assert "cannot honour" in shell(f"{reservation} {setting}").stderr
+    printed(f"{reservation} Users=+carol,-bob")
+    assert client.calendar()[0].users == ("alice", "carol")

@@ -1,0 +1,46 @@
+"""A batch script gets what Slurm would give it, and is told the truth about that."""
+
+from pathlib import Path
+
+import pytest
+
+from hocket.slurm.batch import batch_job, job_fields, with_sizes
+from hocket.slurm.commands import SBATCH
+from tests.slurm.comparison import POOL
+from tests.slurm.test_scripts import output, printed, submit
+
+
+def test_a_script_has_slurm_s_grace_if_the_site_allows_it(client, commands):
+    for most, grace_s in ("20s", 20), ("1h", 30):
+        printed(f"HOCKET_USER=admin hocket stops on --max-grace {most}")
+        job = printed("sbatch --parsable --hold --wrap true")
+        assert client.status(job).spec.grace_s == grace_s
+
+
+def test_a_script_that_is_given_more_servers_runs_tasks_on_all(client):
+    script = "\n#SBATCH -N1 --ntasks-per-node=2 -O\nsrun printenv SLURM_NODEID\ntrue"
+    assert sorted(output(client, submit(script, "--servers 2 job.sh"))) == ["0", "0", "1", "1"]
+
+
+@pytest.mark.parametrize(
+    ("line", "given", "told"),
+    [
+        ("-c 64", {"cores": 4}, {"CPUS_PER_TASK": "4", "CPUS_ON_NODE": "4"}),
+        ("-n 4 -c 48", {"cores": 9}, {"CPUS_PER_TASK": "4", "JOB_CPUS_PER_NODE": "9(x2)"}),
+        ("-n 8", {"cores": 2}, {"NTASKS": "8", "CPUS_ON_NODE": "2"}),
+        ("--exclusive", {"cores": 4}, {"CPUS_ON_NODE": "4", "GPUS_PER_NODE": "8"}),
+        ("--mem-per-cpu=64G", {"memory_gib": 8}, {"MEM_PER_NODE": "8192", "MEM_PER_CPU": None}),
+        ("--exclusive -c 4", {"accelerators": 2}, {"CPUS_ON_NODE": "4"}),
+        ("-N3 --gres=gpu:8", {"accelerators": 0}, {"TASKS_PER_NODE": "1(x3)"}),
+    ],
+)
+def test_a_script_is_told_the_sizes_that_override_its_own(line, given, told):
+    options = with_sizes(SBATCH.parse(line.split())[0], given, [POOL])
+    variables = job_fields("true", ["job.sh"], options, [POOL])["env"]
+    assert {name: variables.get(f"SLURM_{name}") for name in told} == told
+
+
+def test_a_value_from_python_keeps_its_last_equals_sign(tmp_path: Path):
+    (script := tmp_path / "job.sh").write_text("true")
+    spec = batch_job(script, [POOL], export="ALL,CONFIG=YQ==", hold="")
+    assert spec.env["CONFIG"] == "YQ==" and spec.hold
