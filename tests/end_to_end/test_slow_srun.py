@@ -3,7 +3,6 @@
 import time
 
 import psutil
-import pytest
 
 from bench.shims.__main__ import Life
 from hocket.agent.timeouts import STEP_READ_S
@@ -12,7 +11,6 @@ from hocket.site.prctl import STEP_CLIENT_TITLE
 from tests.waiting import eventually
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shim waits only 2 s for it")
 def test_a_stop_counts_as_saved_though_its_srun_stalls(tmp_path):
     cluster = lab_cluster(1, 2, accelerators_per_server=1)
     with Lab(cluster, tmp_path / "site", loopback=True, replicas=1) as lab, lab.client() as client:

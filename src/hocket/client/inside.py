@@ -55,6 +55,8 @@ def start_step(node_rank: int, spec: steps.StepSpec) -> Step:
     if steps.KEY_VARIABLE not in os.environ:
         raise HocketError("steps can be started only inside a job with `--process-per job`")
     shim, attempt = _shim_on(node_rank), int(os.environ["HOCKET_ATTEMPT"])
+    if steps.VISITOR_VARIABLE in os.environ:  # what becomes of its steps is nothing to the job
+        return Step(shim.ask, attempt, node_rank, spec.abandoned_after_s).start(spec)
     with _MAKING_TELLER:
         teller = _teller(os.getpid())
     shim.watch_for_cuts(partial(teller.cut_from, node_rank))
@@ -199,7 +201,8 @@ class _Shim:
         within_s: float,
     ) -> Answer:
         job, key = os.environ["HOCKET_JOB"], os.environ["HOCKET_KEY"]
-        request = steps.ShimRequest(verb, step, Raw(json.encode(given)), job, key)
+        body, for_visitor = Raw(json.encode(given)), steps.VISITOR_VARIABLE in os.environ
+        request = steps.ShimRequest(verb, step, body, job, key, for_visitor=for_visitor)
         if len(line := json.encode(request) + b"\n") > steps.MAX_REQUEST_BYTES:
             raise Refused(
                 "too_large", f"the step is over the limit of {steps.MAX_REQUEST_BYTES} bytes"

@@ -3,7 +3,7 @@
     open      before its first step starts
     over      once it has seen each of them end, or has ended it; with any that were out of reach
     refused   a step could not start, because the job is ending
-    lost      a step's server has gone, or cannot be reached
+    lost      a step's server has gone, or cannot be reached for its start
     warned    it has had the job's warning, and asks whether that is because the job has finished
     finished  that it has; this is for the other servers, whose time limit then fails nothing
 
@@ -89,7 +89,7 @@ class OwnStep(Step):
     def __init__(
         self, teller: Teller, ask: Ask, attempt: int, node_rank: int, abandoned_after_s: float
     ) -> None:
-        super().__init__(self._ask_and_tell, attempt, node_rank, abandoned_after_s, is_inside=True)
+        super().__init__(self._ask_and_tell, attempt, node_rank, abandoned_after_s)
         self._teller, self._ask_shim = teller, ask
         self._unanswered_since_s = math.inf
 

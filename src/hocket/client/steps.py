@@ -33,9 +33,8 @@ class Ask(Protocol):
 class Step:
     """Its methods may be called from different threads. Close it, or use it in a `with`.
 
-    Once it has started, it waits out replicas and agents for as long as they are away, as its shim
-    does. It raises `StepLost` when it is told that the step or its task has gone. From inside the
-    job there is nobody to tell it, so there it waits only for the step's `abandoned_after_s`.
+    Once it has started, it waits out replicas, agents and servers for as long as they are away, as
+    its shim does. It raises `StepLost` when it is told that the step or its task has gone.
     """
 
     def __init__(
@@ -45,7 +44,6 @@ class Step:
         node_rank: int,
         abandoned_after_s: float,
         name: str = "",
-        is_inside: bool = False,
     ) -> None:
         self.name = name or secrets.token_hex(16)
         self.node_rank = node_rank
@@ -53,7 +51,6 @@ class Step:
         self._ask = ask
         self._where: dict[str, Any] = {"attempt": attempt, "node_rank": node_rank}
         self._patience_s = abandoned_after_s
-        self._outage_s = abandoned_after_s if is_inside else math.inf
         self._next_event = self._written_bytes = 0
         self._writing = threading.Lock()
         self._closed = threading.Event()
@@ -129,7 +126,7 @@ class Step:
     def _call(self, route: Route[Takes, Gives], given: Takes) -> Gives | None:
         """None once the step has been closed."""
         try:
-            return None if self._closed.is_set() else self._persist(route, given, self._outage_s)
+            return None if self._closed.is_set() else self._persist(route, given, math.inf)
         except (Refused, OutcomeUnknown) as error:
             if self._closed.is_set():
                 return None

@@ -27,6 +27,7 @@ from hocket.model.spec import (
 
 KEY_VARIABLE = "HOCKET_STEP_KEY"  # a file with which a job's own processes start steps
 SOCKET_VARIABLE = "HOCKET_STEP_SOCKET"  # at which a job of one server reaches its shim
+VISITOR_VARIABLE = "HOCKET_VISITOR"  # set for what has come into a job from outside
 PORT_OFFSET = 437  # a job of several servers reaches each shim this far above its task's port
 SHELL = "shell"  # the name of the step that an interactive job's command runs as
 ENDING, SHUT_DOWN = "the job is ending", "its server is being shut down"  # in a shim's refusals
@@ -164,6 +165,7 @@ class ShimRequest(Struct, frozen=True):
     job: Name
     key: str  # of the job's submission, since a restored backup may use a job's number again
     user: str = ""  # empty from the job's own processes
+    for_visitor: bool = False  # from a process that has `VISITOR_VARIABLE`
 
 
 class _ShimReply(Struct, Generic[Answer], frozen=True):

@@ -2,11 +2,14 @@
 
 import shlex
 import sys
+import time
 from pathlib import Path
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
+from hocket.model.batch import REQUEUE_VARIABLE, Batch
 from hocket.model.messages import Peer
 from hocket.site.create import local_replicas
 from tests.agent.shim.ends import FULL_DISK, TRAIN, Script, python, train
@@ -114,10 +117,31 @@ def test_a_process_that_saved_on_its_peers_word_leaves_only_on_its_own_signal(st
     assert job.stop().save == "in_time"
 
 
-@pytest.mark.parametrize(("checkpoint", "verdict"), [(None, "failed"), ("run", "in_time")])
-def test_submitits_exit_code_is_a_save_only_with_a_named_checkpoint(start, checkpoint, verdict):
-    job = start(train("Path('run').touch(); sys.exit(255)"), checkpoint=checkpoint)
-    assert job.stop().save == verdict
+@pytest.mark.parametrize(
+    ("checkpoint", "request_", "verdict"),
+    [(None, "1", "failed"), ("run", "1", "in_time"), ("run", "", "failed")],
+)
+def test_submitits_exit_code_is_a_save_only_with_a_named_checkpoint_and_a_requeue(
+    start, checkpoint, request_, verdict
+):
+    asks = f"Path(os.environ['{REQUEUE_VARIABLE}']).write_text('{request_}')"
+    batch = Batch(train(f"Path('run').touch(); {asks}; sys.exit(255)"), requeue=True)
+    assert start("", batch=batch, checkpoint=checkpoint).stop().save == verdict
+
+
+@pytest.mark.parametrize("parks", [False, True])
+def test_a_pause_of_its_server_takes_nothing_from_a_save(start, tmp_path):
+    waits = train("Path('saving').touch()\nwhile not Path('go').exists(): time.sleep(0.01)")
+    job = start(f"exec {waits}", save_limit_s=8)
+    trainer = psutil.Process(int(next(tmp_path.glob("ready-*")).name.removeprefix("ready-")))
+    job.order(stop=True, save=True)
+    eventually(lambda: job.has("saving"))
+    (shim := trainer.parent()).suspend()
+    time.sleep(8.5)
+    shim.resume()
+    time.sleep(0.5)  # in which a shim that counted the pause would kill it
+    (tmp_path / "go").touch()
+    assert job.end().save == "in_time"
 
 
 def test_a_program_that_waits_for_its_signal_without_a_handler_gets_it(start):

@@ -23,7 +23,7 @@ from hocket.agent.shim.children import Children
 from hocket.agent.shim.family import Member, processes
 from hocket.agent.shim.freezer import Freezer
 from hocket.agent.shim.orders import Orders
-from hocket.agent.shim.outcome import Saved
+from hocket.agent.shim.outcome import LostOutput, Saved
 from hocket.agent.shim.signals import SAVE, STOP, orders_so_far
 from hocket.agent.shim.steps import Steps
 from hocket.agent.shim.survey import Survey, TaskFacts
@@ -59,6 +59,7 @@ class Ending:
         self._freezer = Freezer(children.cgroup)
         self.waiting = Waiting(orders, children, self._freezer)
         self.began_at = 0  # the offset in its log
+        self.loss = LostOutput()
         self._save_limit_s = orders["save_limit_s"] or 0.0
         self._is_stoppable = orders["save_limit_s"] is not None
         self._changed_s = time.monotonic()
@@ -124,6 +125,7 @@ class Ending:
             survey = self._hold()
         if self._hold_fault == _NOT_PARKED and not self._ask_fault:  # it has only just registered
             self._ask(force=True)
+        self._steps.news.is_held = True
         peers.note_held()
         unsafe = [] if is_alone else self._agree(survey, must_save)
         self._steps.news.holds_back = False
@@ -137,6 +139,7 @@ class Ending:
             saved = Saved(fault=_NOT_TOLD * bool(unsafe))
         if last_steps.fault and not unsafe:
             saved = Saved(save="failed", fault=last_steps.fault)
+        self.loss = last_steps.loss
         last_steps.await_filters()
         waiting.until(lambda: not self._steps.visitors(), FILTERS_S if must_save else math.inf)
         if must_save:
@@ -286,9 +289,14 @@ class Ending:
             self._stop_orders.tell(is_held=True)
 
     def _is_bare(self, trainer: Member, survey: Survey) -> bool:
-        """Whether it is the command that was given, or its rank, so that no server has a script."""
+        """Whether it is the command that was given, or its rank, so that no server has a script.
+
+        A step's command says nothing of the servers on which that step does not run.
+        """
         orders, root = self._orders, trainer.root
-        steps = (it for it in self._steps.at_work() if root.pid in [p.pid for p in it.running])
+        steps = [it for it in self._steps.at_work() if root.pid in [p.pid for p in it.running]]
+        if any(it.servers < len(orders["peers"]) for it in steps):
+            return False
         program, *rest = next(
             (it.command for it in steps), orders["command"][len(orders["wrapper"]) :]
         )

@@ -9,6 +9,7 @@ log that a crash or an old disk has cut short has no seal.
 
 import os
 import selectors
+import threading
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -21,6 +22,7 @@ SEGMENTS = 5  # the last may be nearly empty
 MOST_SEGMENTS = 64  # short ones, since each gap begins another
 SEAL = "sealed"
 _TAIL_BYTES = 1 << 15
+_ADDING = threading.Lock()
 
 
 class Log:
@@ -32,6 +34,11 @@ class Log:
         self._segment_bytes = SEGMENT_BYTES if rank is None else PROCESS_SEGMENT_BYTES
         self._start = self._end = 0
         self.fault = ""  # why some output was not kept
+
+    def resume(self) -> None:
+        """Goes on at the end of what another writer has left."""
+        self._start = max(self._starts(), default=0)
+        self._end = self._end_of(self._start)
 
     def append(self, data: bytes) -> None:
         """A full or wiped disk costs output, and never the job."""
@@ -114,6 +121,14 @@ def _sync(path: Path) -> None:
         os.close(descriptor)
 
 
+def add_to_log(folder: Path, data: bytes) -> LostOutput:
+    """For once `copy_to_logs` has ended."""
+    with _ADDING:
+        (log := Log(folder)).resume()
+        log.append(data)
+        return _loss_of([log], log.sync())
+
+
 def copy_to_logs(pipes: Mapping[int, int], folder: Path, tails: dict[int, bytes]) -> LostOutput:
     """Drains the ranks' pipes until all have closed. `tails` gets their ends, and needs no disk."""
     whole = Log(folder)
@@ -135,7 +150,11 @@ def copy_to_logs(pipes: Mapping[int, int], folder: Path, tails: dict[int, bytes]
         with suppress(OSError):
             (folder / SEAL).touch(0o600)
             _sync(folder / SEAL)
+    return _loss_of(logs, all(have_ends))
+
+
+def _loss_of(logs: list[Log], have_ends: bool) -> LostOutput:
     if not (fault := next((log.fault for log in logs if log.fault), "")):
         return LostOutput()
     loss = LostOutput(lost_output=f"its log could not be kept in full ({fault})")
-    return loss if all(have_ends) else {**loss, "short_log": True}
+    return loss if have_ends else {**loss, "short_log": True}

@@ -1,7 +1,8 @@
 """One step: its processes' streams, and the events that its client has yet to take.
 
 A thread for each process turns its output into events. It stops reading while the step holds
-`MOST_HELD_BYTES`, so a slow client slows the process down. Nothing is dropped until the job ends.
+`MOST_HELD_BYTES`, so a slow client slows the process down. Once the job is ending, a client that is
+away must not hold up a save. The step then holds much more, and counts what it drops beyond that.
 
 The shim's main thread takes the steps' one lock whenever it reaps. A job can keep the reader or
 writer of a pipe waiting in the kernel, so no pipe is touched under that lock, or by that thread.
@@ -19,6 +20,7 @@ from contextlib import ExitStack, suppress
 
 from hocket.agent.shim.launcher import past_launcher
 from hocket.agent.shim.orders import Json
+from hocket.agent.shim.pauses import PAUSES
 from hocket.agent.shim.process_tree import MOST_DEPTH, Process, children_of, read_process, send
 from hocket.agent.shim.signals import is_shutting_down
 from hocket.agent.shim.spawn import Stdio
@@ -42,8 +44,11 @@ class Step:
         self.abandoned_after_s = abandoned_after_s
         self.heard_s = time.monotonic()
         self.hung_up_s: float | None = None
-        self.is_ending = self.has_terminal = self.was_cut_short = self._ended_in_shutdown = False
+        self.room_at_end_bytes = 0  # set once its job is ending
+        self.dropped_bytes = self._gap_bytes = 0  # in all, and since its client was last told
+        self.has_terminal = self.was_cut_short = self._ended_in_shutdown = False
         self.command: list[str] = []
+        self.servers = 0  # on which its srun has tasks
         self.keeper = 0  # of its own container, if it has one
         self.processes: list[StepProcess] = []
         self.holder, self.claims = 0, frozenset[str]()  # its srun, and the GPUs that that locked
@@ -73,6 +78,11 @@ class Step:
     def is_lost(self) -> bool:
         """Whether a shutdown has cut it short. Its exit codes then prove nothing."""
         return self._ended_in_shutdown or (bool(self.running) and is_shutting_down())
+
+    def untaken(self) -> list[str]:
+        """The output that its client is not known to have, in base64."""
+        with self._changed:
+            return [event["data"] for _, event in self._events if "data" in event]
 
     def add_process(
         self,
@@ -253,10 +263,13 @@ class Step:
         for descriptor in set(theirs):
             os.close(descriptor)
         for descriptor, data in drain(streams, process, PAGE_BYTES - EVENT_BYTES):
-            event = {"type": "output", "process": process.number, "stream": streams[descriptor]}
-            self._add(
-                event | {"data": binascii.b2a_base64(data, newline=False).decode()}, len(data)
-            )
+            with self._changed:
+                if self._await_room():
+                    self._mark_gap(process)
+                    self._add_output(process, streams[descriptor], data)
+                else:
+                    self._gap_bytes += len(data)
+                    self.dropped_bytes += len(data)
         with self._changed:
             self._changed.wait_for(lambda: process.code is not None)
         if not process.number:
@@ -265,19 +278,34 @@ class Step:
         for descriptor in streams:
             os.close(descriptor)
         with self._changed:
+            self._mark_gap(process)
             self._add({"type": "ended", "process": process.number, "code": process.code}, 0)
             self._copying -= 1
 
+    def _await_room(self) -> bool:
+        """This and the rest are called under the lock. False if the output must be dropped."""
+        while self._held_bytes >= (self.room_at_end_bytes or MOST_HELD_BYTES):
+            heard_s = max(self.heard_s, PAUSES.woke_s())
+            if self.room_at_end_bytes and time.monotonic() > heard_s + OUTPUT_FLUSH_S:
+                return False
+            self._changed.wait(STEP_READ_S)
+        return True
+
+    def _mark_gap(self, process: StepProcess) -> None:
+        if self._gap_bytes:
+            notice = f"\nhocket: {self._gap_bytes} bytes of output were lost while srun was away\n"
+            self._add_output(process, "stderr", notice.encode())
+            self._gap_bytes = 0
+
+    def _add_output(self, process: StepProcess, stream: str, data: bytes) -> None:
+        event = {"type": "output", "process": process.number, "stream": stream}
+        self._add(event | {"data": binascii.b2a_base64(data, newline=False).decode()}, len(data))
+
     def _add(self, event: Json, data_bytes: int) -> None:
-        with self._changed:
-            while self._held_bytes >= MOST_HELD_BYTES and data_bytes:
-                if self.is_ending and time.monotonic() > self.heard_s + OUTPUT_FLUSH_S:
-                    return  # its client is frozen or away, and must not hold up a save
-                self._changed.wait(STEP_READ_S)
-            if self.hung_up_s is None:
-                self._events.append((EVENT_BYTES + data_bytes, event))
-                self._held_bytes += EVENT_BYTES + data_bytes
-                self._changed.notify_all()
+        if self.hung_up_s is None:
+            self._events.append((EVENT_BYTES + data_bytes, event))
+            self._held_bytes += EVENT_BYTES + data_bytes
+            self._changed.notify_all()
 
     def _close_input(self) -> None:
         if self._input is not None:

@@ -25,6 +25,7 @@ class StepNews:
         self._is_attended = is_attended
         self.has_finished = False  # its command has ended well, by its own will
         self.holds_back = True  # until the job has been signalled
+        self.is_held = False  # for good, so that each server answers for its own steps
         self._lock = threading.Lock()
         self._open: set[str] = set()
         self._has_overflowed = self._was_refused = False
@@ -61,7 +62,7 @@ class StepNews:
                 return False
             if what != "lost":
                 self._was_refused = True
-            elif self._lost_peer is None:
+            elif self._lost_peer is None and not self.is_held:
                 self._lost_peer = node_rank
                 wake_main_thread()
             return True

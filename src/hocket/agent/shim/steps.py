@@ -22,10 +22,12 @@ from typing import NamedTuple
 
 from hocket.agent.shim.batch_folder import asks_for_requeue
 from hocket.agent.shim.container import StepContainers
+from hocket.agent.shim.first_server import FirstServer
 from hocket.agent.shim.job_clock import JobClock
 from hocket.agent.shim.launch_table import contact_s
 from hocket.agent.shim.orders import Json, Orders, owner_of
 from hocket.agent.shim.outcome import SUCCESS, ExitRecord
+from hocket.agent.shim.pauses import PAUSES
 from hocket.agent.shim.peers import Peers
 from hocket.agent.shim.signals import BEGIN, is_shutting_down, wake_main_thread
 from hocket.agent.shim.spawn import fork_step
@@ -48,6 +50,9 @@ MOST_STEPS = 64  # at once
 MOST_PROCESSES = 256  # of those
 MOST_STEPS_EVER = 40_000  # since each name is remembered
 MOST_NAME_LETTERS = 32
+ROOM_AT_END_BYTES = 64 << 20  # for the output of all the steps of a job that is ending
+VISITOR_VARIABLE = "HOCKET_VISITOR"  # of a process whose own steps are no part of the job's work
+_AWAY_AT_END_S = 30 * STEP_FLUSH_S  # for an srun to come back for its output
 SIGNAL_NAMES = "SIGHUP", "SIGINT", "SIGQUIT", "SIGKILL", "SIGUSR1", "SIGUSR2", "SIGTERM", "SIGCONT"
 
 
@@ -70,9 +75,8 @@ class Steps:
         self.worlds = Worlds(orders, self.peers.is_gone)
         self.stop_orders = StopOrders(orders["trainer"], TimeLimit(orders))
         self.containers = StepContainers(orders)
-        # Then their wrappers' codes are hidden, or `srun -K` would kill those that still save.
-        self.have_saved = False
-        self._orders = orders
+        self.have_saved = False  # then the codes of the wrappers that the shim kills are hidden
+        self._orders, self._first = orders, FirstServer(orders)
         self._steps: dict[str, Step] = {}
         self._over: dict[str, str] = {}  # by name, why the step is no more
         self._to_start: list[_Waiting] = []
@@ -119,7 +123,7 @@ class Steps:
         if verb == "start" and name == SHELL:
             raise Refusal("conflict", "that name is kept for an interactive job's command")
         if verb == "start":
-            return self._ask_to_start(name, body, is_own)
+            return self._ask_to_start(name, body, is_own and not request.get("for_visitor"))
         with self.lock:
             self._refuse_if_over(name)
             if (step := self._steps.get(name)) is None:
@@ -127,11 +131,11 @@ class Steps:
             step.heard_s = time.monotonic()
             if verb == "end":
                 self._end(name, "its client ended it")
-        answer = {} if verb == "end" else _pass_to(step, verb, body)
+        answer = {} if verb == "end" else self._pass_to(step, verb, body)
         # The script's own shim sees a request to requeue before the script sees its srun end.
         is_requeued = not orders["processes"] and asks_for_requeue(orders["batch"])
         is_void = step.is_lost or step in self._disavowed or is_requeued
-        if is_own and is_void and (verb == "end" or answer.get("complete")):
+        if is_own and step.is_own and is_void and (verb == "end" or answer.get("complete")):
             if not answer.get("events"):  # its output is given first
                 raise Refusal("conflict", SHUT_DOWN if step.is_lost else ENDING)
             answer["complete"] = False
@@ -190,8 +194,8 @@ class Steps:
         """Refuses any further start."""
         with self.lock:
             self._is_closed = True
-            for step in self.at_work():
-                step.is_ending = True
+            for step in (at_work := self.at_work()):
+                step.room_at_end_bytes = step.room_at_end_bytes or ROOM_AT_END_BYTES // len(at_work)
             while self._to_start:
                 self._to_start.pop().outcome.put(_too_late())
 
@@ -208,11 +212,40 @@ class Steps:
     def flush(self, deadline_s: float) -> None:
         """Lets clients take their steps' last output and exit codes, for as long as they ask."""
         deadline_s = max(deadline_s, time.monotonic() + STEP_FLUSH_S)
-        while (now_s := time.monotonic()) < deadline_s and any(
-            step.hung_up_s is None and now_s < step.heard_s + STEP_FLUSH_S
-            for step in self._steps.values()
-        ):
+        while time.monotonic() < deadline_s and any(map(self._is_awaited, self._steps.values())):
             signal.sigtimedwait([signal.SIGCHLD], SHIM_POLL_S)
+
+    def unsent_output(self) -> tuple[bytes, str]:
+        """What the job's steps still hold at the task's end, and why any output did not arrive."""
+        steps = [it for name, it in self._steps.items() if name != SHELL and not _is_a_visitor(it)]
+        kept = b"".join(binascii.a2b_base64(data) for step in steps for data in step.untaken())
+        if dropped_bytes := sum(step.dropped_bytes for step in self._steps.values()):
+            return kept, f"{dropped_bytes} bytes of a step's were dropped while its srun was away"
+        return kept, "srun did not take a step's last output; this server's log has it" * bool(kept)
+
+    def _is_awaited(self, step: Step) -> bool:
+        may_return = self._orders["node_rank"] and not self.peers.is_gone(0)
+        is_owed = may_return and step.is_own and step.untaken()
+        away_s = time.monotonic() - max(step.heard_s, PAUSES.woke_s())
+        return step.hung_up_s is None and away_s < (_AWAY_AT_END_S if is_owed else STEP_FLUSH_S)
+
+    def _pass_to(self, step: Step, verb: str, body: Json) -> Json:
+        if verb == "read":
+            return step.read(body.get("first", 0))
+        if verb == "write":
+            data = binascii.a2b_base64(body.get("data", ""))
+            return step.write(body.get("offset", 0), data, body.get("close", False))
+        if window := body.get("window"):
+            step.resize(window)
+        if (wanted := body.get("signal")) is not None:
+            if wanted not in SIGNAL_NAMES:
+                raise ValueError(f"the signal must be one of {', '.join(SIGNAL_NAMES)}")
+            key, only = str(body.get("key") or "")[:MOST_NAME_LETTERS], body.get("process")
+            if not ((step.is_own or step.servers) and wanted == "SIGKILL" and only is None):
+                step.signal(signal.Signals[wanted], only, key)
+            elif not self.news.is_held:  # or `srun -K` would kill those that still save
+                step.signal_tree(signal.SIGKILL)  # which a launcher cannot pass on to its workers
+        return {}
 
     def _hear(self, teller: str, body: Json) -> Json:
         if body["what"] in ("warned", "finished"):
@@ -273,12 +306,16 @@ class Steps:
             raise ValueError("its name or its `abandoned_after_s` is out of bounds")
         if spec.get("terminal") and len(processes) > 1:
             raise ValueError("a step with a terminal has one process")
-        self._check_room(len(processes), is_own)
+        servers = _servers_of(spec)
+        self._check_room(len(processes), may_wait=is_own or bool(servers))
         if self._on_its_gpus(spec):  # that has started while this request waited
             raise _gpus_are_taken()
         step = Step(self.lock, is_own, patience_s)
         step.holder, step.claims = _claims(spec)
         step.command = list(map(str, spec.get("command", ())))
+        step.servers = servers
+        if not is_own and self._orders.get("interactive") is None:  # whose work comes from outside
+            processes = [variables | {VISITOR_VARIABLE: "1"} for variables in processes]
         why, enter = ENDING, list[str]()
         try:
             if asked := spec.get("container"):  # one srun's steps share it
@@ -297,13 +334,13 @@ class Steps:
                 self._end(name, why)
                 raise Refusal("unknown" if step.processes else "conflict", why)
 
-    def _check_room(self, processes: int, is_own: bool) -> None:
+    def _check_room(self, processes: int, may_wait: bool) -> None:
         if len(self._over) >= MOST_STEPS_EVER:
             raise Refusal("conflict", f"it has already run {MOST_STEPS_EVER} steps on that server")
         processes += sum(len(step.processes) for step in self._steps.values())
         if len(self._steps) >= MOST_STEPS or processes > MOST_PROCESSES:
             most = f"{MOST_STEPS} steps, with {MOST_PROCESSES} processes in all"
-            code = "retry_later" if is_own else "conflict"  # on which srun waits
+            code = "retry_later" if may_wait else "conflict"  # on which srun waits
             raise Refusal(code, f"on one server a job can have at most {most}")
 
     def _tend(self, name: str, step: Step, now_s: float) -> None:
@@ -318,12 +355,17 @@ class Steps:
             step.kill_strays()
 
     def _is_abandoned(self, name: str, step: Step, now_s: float) -> bool:
-        """A client outside the job needs a replica and the agent, and is not blamed for either."""
-        if now_s <= step.heard_s + step.abandoned_after_s:
-            return False
+        """A client outside the job needs a replica and the agent, and is not blamed for either.
+
+        Nor is one inside it for its server, or for the network.
+        """
+        patience_s, away_s = step.abandoned_after_s, now_s - max(step.heard_s, PAUSES.woke_s())
         if step.is_own and name != SHELL:
-            return True
-        return contact_s(self._orders["table_file"], step.heard_s) > step.abandoned_after_s
+            is_to_blame = away_s > patience_s / 2 and self._first.answered_for_s() > patience_s / 4
+            return is_to_blame and away_s > patience_s
+        if away_s <= patience_s:
+            return False
+        return contact_s(self._orders["table_file"], step.heard_s) > patience_s
 
     def _end(self, name: str, why: str) -> None:
         self._over[name] = why
@@ -343,28 +385,16 @@ def _claims(spec: Json) -> tuple[int, frozenset[str]]:
     return number, frozenset(str(each)[:MOST_NAME_LETTERS] for each in claims)
 
 
+def _servers_of(spec: Json) -> int:
+    """0 unless an srun has started it."""
+    first = spec.get("processes", [{}])[0]
+    count = str((spec.get("env", {}) | first).get("SLURM_STEP_NUM_NODES"))[:MOST_NAME_LETTERS]
+    return int(count) if count.isdecimal() and "SLURM_STEP_ID" in first else 0
+
+
 def _gpus_are_taken() -> Refusal:
     return Refusal("retry_later", "a step whose srun is gone still has its GPUs")
 
 
 def _too_late() -> Refusal:
     return Refusal("conflict", SHUT_DOWN if is_shutting_down() else ENDING)
-
-
-def _pass_to(step: Step, verb: str, body: Json) -> Json:
-    if verb == "read":
-        return step.read(body.get("first", 0))
-    if verb == "write":
-        data = binascii.a2b_base64(body.get("data", ""))
-        return step.write(body.get("offset", 0), data, body.get("close", False))
-    if window := body.get("window"):
-        step.resize(window)
-    if (wanted := body.get("signal")) is not None:
-        if wanted not in SIGNAL_NAMES:
-            raise ValueError(f"the signal must be one of {', '.join(SIGNAL_NAMES)}")
-        key = str(body.get("key") or "")[:MOST_NAME_LETTERS]
-        if step.is_own and wanted == "SIGKILL" and body.get("process") is None:
-            step.signal_tree(signal.SIGKILL)  # which a launcher cannot pass on to its workers
-        else:
-            step.signal(signal.Signals[wanted], body.get("process"), key)
-    return {}

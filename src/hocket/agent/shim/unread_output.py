@@ -45,6 +45,14 @@ def _copy(source: int, path: str) -> None:
                     data = data[os.write(sink, data) :]
 
 
+def say_in_output(member: Member, line: str) -> None:
+    """Prints a line as this process would, if it prints to a pipe that has room."""
+    for end in sorted(member.outputs, key=lambda it: it.number)[-1:]:
+        if (pipe := end.open(os.O_WRONLY)) is not None:
+            with suppress(OSError), os.fdopen(pipe, "wb", buffering=0) as file:
+                file.write(f"hocket: {line}\n".encode())
+
+
 def log_end(folder: Path) -> int:
     try:
         return Log(folder).read(-1, 0)[2]

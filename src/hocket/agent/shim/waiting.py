@@ -7,28 +7,38 @@ from collections.abc import Callable
 from hocket.agent.shim.children import Children
 from hocket.agent.shim.freezer import Freezer
 from hocket.agent.shim.orders import Orders
+from hocket.agent.shim.pauses import PAUSES
 from hocket.agent.shim.signals import SAVE, await_signal, orders_so_far
 from hocket.agent.timeouts import ENDING_POLL_S, SHIM_POLL_S
 
 
 class Waiting:
     def __init__(self, orders: Orders, children: Children, freezer: Freezer) -> None:
-        self.deadline_s = math.inf  # by which the job must be gone, once it is told to end
+        self._unpaused_deadline_s = math.inf
         self.meanwhile: Callable[[], object] = lambda: None
         self._has_only_grace = False
         self._orders, self._children, self._freezer = orders, children, freezer
 
     @property
+    def deadline_s(self) -> float:
+        """By which the job must be gone, once it is told to end. A pause puts it off."""
+        return self._unpaused_deadline_s + PAUSES.total_s()
+
+    @deadline_s.setter
+    def deadline_s(self, at_s: float) -> None:
+        self._unpaused_deadline_s = at_s - PAUSES.total_s()
+
+    @property
     def left_s(self) -> float:
         """A job whose container has ended gets no time, since its files may be gone."""
         has_lost_container = bool(self._orders["container"]) and not self._children.runtime
-        return 0.0 if has_lost_container else max(0.0, self.deadline_s - time.monotonic())
+        return 0.0 if has_lost_container else max(0.0, self._unpaused_deadline_s - _unpaused_s())
 
     def end_within(self, limit_s: float) -> None:
-        self.deadline_s = min(self.deadline_s, time.monotonic() + limit_s)
+        self._unpaused_deadline_s = min(self._unpaused_deadline_s, _unpaused_s() + limit_s)
 
     def leave_at_least(self, least_s: float) -> None:
-        self.deadline_s = max(self.deadline_s, time.monotonic() + least_s)
+        self._unpaused_deadline_s = max(self._unpaused_deadline_s, _unpaused_s() + least_s)
 
     def heed_orders(self) -> None:
         """A cancellation or a shutdown cuts the time down to the job's grace, once."""
@@ -38,15 +48,19 @@ class Waiting:
 
     def until(self, is_so: Callable[[], object], limit_s: float = math.inf) -> bool:
         """False if the limit or the deadline comes first."""
-        until_s, pause_s = time.monotonic() + limit_s, ENDING_POLL_S
+        until_s, pause_s = _unpaused_s() + limit_s, ENDING_POLL_S
         while True:
             self.heed_orders()
             self._children.reap()
             self.meanwhile()
             if is_so():
                 return True
-            if (left_s := min(self.left_s, until_s - time.monotonic())) <= 0:
+            if (left_s := min(self.left_s, until_s - _unpaused_s())) <= 0:
                 return False
             await_signal(min(pause_s, left_s))
             self._freezer.keep_frozen()
             pause_s = min(1.2 * pause_s, SHIM_POLL_S)
+
+
+def _unpaused_s() -> float:
+    return time.monotonic() - PAUSES.total_s()

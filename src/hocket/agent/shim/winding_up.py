@@ -5,18 +5,21 @@ import time
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
 
+from hocket.agent.shim.batch_folder import asks_for_requeue
 from hocket.agent.shim.children import Children
 from hocket.agent.shim.errands import ask
 from hocket.agent.shim.family import Member, family_of, processes
 from hocket.agent.shim.freezer import Freezer
 from hocket.agent.shim.orders import Orders
+from hocket.agent.shim.outcome import LostOutput
 from hocket.agent.shim.survey import Survey
 from hocket.agent.shim.traps import arm_traps, remind
-from hocket.agent.shim.unread_output import drain_into_log
+from hocket.agent.shim.unread_output import drain_into_log, say_in_output
 from hocket.agent.shim.waiting import Waiting
 from hocket.agent.timeouts import BEGINNING_TRAPS_S, FILTERS_S, OUTPUT_FLUSH_S, TRAPS_AT_LEAST_S
 
-_SUBMITIT_CODE = 255
+_SUBMITIT_CODE = 255  # once it has saved and asked for a requeue; from others it is an error
+_SRUN_KILLED = "srun was killed before its tasks had ended, so their last output may be lost"
 
 
 class WindingUp:
@@ -31,6 +34,7 @@ class WindingUp:
         self._filters = {it for it in running if it.role in ("filter", "terminal")}
         self._kept = self._filters | {it for it in running if it.role == "mount"}
         self.fault = ""  # with its traps
+        self.loss = LostOutput()
 
     def tell_trainers(self, trainers: list[Member]) -> tuple[bool, str]:
         """Signals them, and waits. Returns whether they left in time, and any sign of a failure."""
@@ -182,6 +186,9 @@ class WindingUp:
     def _kill(self, members: Iterable[Member]) -> list[Member]:
         killed = list(members)
         for member in killed:
+            if member in self._survey.clients and member.is_alive() and not self.loss:
+                self.loss = LostOutput(lost_output=_SRUN_KILLED)
+                say_in_output(member.root, _SRUN_KILLED)
             if member.process.dies_of(self._number) and self._orders["grace_s"]:
                 self._children.killed_unwarned.add(member.pid)
             member.process.send(signal.SIGKILL)
@@ -214,7 +221,8 @@ class WindingUp:
     def _fault_of(self, reporter: Member) -> str:
         zombie, number = reporter.process.now(), self._number
         code = zombie.exit_code() if zombie else self._children.codes.get(reporter.pid)
-        good = {0, -number, 128 + number, _SUBMITIT_CODE} if self._orders["checkpoint"] else {0}
+        requeued = _SUBMITIT_CODE * asks_for_requeue(self._orders["batch"])
+        good = {0, -number, 128 + number, requeued} if self._orders["checkpoint"] else {0}
         if code is None:
             return "its exit code could not be seen"
         if code < 0 and code not in good:
