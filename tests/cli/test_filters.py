@@ -23,6 +23,14 @@ def test_waiting_by_name_counts_a_job_that_had_already_failed(hocket: Shell) -> 
     assert hocket.attempt("wait --name typo --state active").code == 0
 
 
+def test_a_wait_by_name_exits_as_the_first_job_to_fail(hocket: Shell) -> None:
+    first = hocket.script("--name chain --hold", "exit 3")
+    hocket.script(f"--name chain --dependency afterok:{first}", "true")
+    hocket.script(f"--name chain --dependency afterany:{first}", "exit 4")
+    assert hocket.attempt(f"release {first}").code == 0
+    assert hocket.attempt("wait --name chain").code == 3
+
+
 def test_waiting_for_a_name_that_no_job_has_is_no_success(hocket: Shell) -> None:
     assert "no job matches" in hocket.refused("wait --name misspelt")
 

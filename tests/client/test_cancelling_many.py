@@ -25,3 +25,11 @@ def test_nor_are_those_of_a_request_that_got_no_answer():
     client.call.side_effect = OutcomeUnknown("no answer")
     with pytest.raises(OutcomeUnknown, match=r"up to 64; not tried: 65 and 66$"):
         list(cancel_each(client, JOBS))
+
+
+def test_an_outage_is_waited_out_only_once():
+    client = Mock()
+    client.call.side_effect = client.cancel.side_effect = Unavailable("unavailable", "away")
+    with pytest.raises(Unavailable):
+        list(cancel_each(client, JOBS))
+    assert not client.cancel.called

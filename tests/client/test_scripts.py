@@ -158,3 +158,45 @@ def test_a_launcher_must_fit_every_size_of_a_range(folder: Path, command: str, f
     else:
         with pytest.raises(Refused, match="does not fit every size of 16-32"):
             fitted(folder, command, 32, min_accelerators=16)
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "STRATEGY=deepspeed",
+        "OUT=runs/torchrun; mkdir $OUT",
+        "HOW=mpirun; $PYTHON $SCRIPT --how $HOW --steps 3",
+        "export TITLE='deepspeed with stage 3'",
+        "STRATEGIES=(deepspeed fsdp)",
+        "conda activate deepspeed 2>/dev/null",
+        "conda run -n deepspeed python check.py",
+        "env OUT=runs/deepspeed python check.py",
+        "uv run --with deepspeed check --strategy deepspeed --steps 3",
+        "docker run --rm deepspeed/deepspeed python check.py",
+        "case $1 in\n  deepspeed) STAGE=3 ;;\nesac",
+    ],
+)
+def test_a_script_that_only_names_a_launcher_runs_for_each_accelerator(tmp_path, line):
+    (tmp_path / "run.sh").write_text(f"{line}\npython train.py\n")
+    assert fitted(tmp_path, "bash run.sh").one_process_for_each() == "accelerator"
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "RUN=torchrun; $RUN train.py",
+        'RUN=$VENV/bin/deepspeed; exec "${RUN}" train.py',
+        'go() { $RUN "$@"; }; RUN=torchrun; go train.py',
+        'RUN=(\n  torchrun\n  --nproc-per-node "$N"\n)\n"${RUN[@]}" train.py',
+        'A="accelerate launch"; B="$A train.py"; B="$B --fast"; srun -l bash -c "$B"',
+        'CMD="env A=1 "; CMD+="torchrun train.py"; eval $CMD',
+        "uv run --frozen -- torchrun train.py",
+        "uv run --no-sync torchrun train.py",
+        "stdbuf -oL torchrun train.py",
+        "conda run -n deepspeed deepspeed train.py",
+    ],
+)
+def test_a_launcher_is_found_behind_variables_and_switches(tmp_path, script):
+    (tmp_path / "run.sh").write_text(script)
+    spec = fitted(tmp_path, "bash run.sh")
+    assert (spec.one_process_for_each(), spec.env) == ("server", {"LOCAL_RANK": "0"})

@@ -15,6 +15,7 @@ from hocket.sim.importing.rows import LoggedJob
 from hocket.sim.importing.sacct_log import SACCT_COMMAND
 from hocket.sim.score import Wait
 from hocket.sim.workload import load_workload
+from hocket.site.files import BadFile
 
 SACCT = Path(__file__).parent / "samples" / "sacct.txt"  # as Slurm 22.05.8 printed it
 SWF = """; MaxProcs: 512
@@ -199,3 +200,23 @@ def test_the_sacct_command_asks_for_every_run_of_a_requeued_job() -> None:
     page = (Path(__file__).parents[2] / "docs/importing.md").read_text()
     assert "--duplicates" in SACCT_COMMAND
     assert SACCT_COMMAND in " ".join(page.replace("\\\n", "").split())
+
+
+@pytest.mark.parametrize("place", range(6))
+def test_a_line_break_in_any_column_makes_no_row(tmp_path: Path, place: int) -> None:
+    def line(name, *others):
+        return ",".join(map(str, [*others[:place], name, *others[place:]]))
+
+    header = line("job_name", "id", "submit", "duration", "gpus", "wait", "cores", "memory")
+    rows = [line('"a\nsecond try"', job, "2026-03-02", 7200, 8, 64, 4, 9) for job in range(3)]
+    log = read_log(written(tmp_path / "log", "\n".join([header, *rows])))
+    assert ([job.recipe for job in log.jobs], log.skipped) == (["a\nsecond try"] * 3, {})
+
+
+@pytest.mark.parametrize(
+    "times", ["46083.25|46083.5|02:00:00", "2026-03-02T06:00|2026-03-02T12:00|0.0833"]
+)
+def test_accounts_in_a_spreadsheets_numbers_are_refused(tmp_path: Path, times: str) -> None:
+    text = f"JobID|Submit|Start|Elapsed|AllocTRES\n1|{times}|gres/gpu=8"
+    with pytest.raises(BadFile, match="spreadsheet"):
+        read_log(written(tmp_path / "log", text))

@@ -41,7 +41,8 @@ def wait(
 ) -> None:
     """Wait for jobs to finish, and exit as the first of them that did not succeed.
 
-    Filters choose finished jobs too. `--state active` leaves those out.
+    With filters, that is the first to fail. They choose finished jobs too, which `--state active`
+    leaves out.
     """
     deadline_s = math.inf if timeout is None else time.monotonic() + timeout
     if jobs and state:
@@ -55,6 +56,8 @@ def wait(
                 print_json(job)
             elif job.state == "succeeded":
                 typer.echo(f"Job {job.job} succeeded after {time_taken(job)}.")
+        if query:  # a failure may be the cause of the later ones, and of cancellations
+            ended.sort(key=lambda job: (job.state != "failed", job.finished_s))
         for job in ended:
             exit_as(client, job)
 

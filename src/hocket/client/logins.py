@@ -54,17 +54,31 @@ _OF_A_LOGIN = re.compile(
     r"|JOURNAL_STREAM|SLURM_SUBMIT_HOST"
 )
 _JOBS_COMMANDS = re.compile(r"/dev/shm/hocket-[^/:]*/bin:")
+_PATH_FIELDS = "output", "error", "checkpoint"
 _PYTHON_S_LOCALES = "C.UTF-8", "C.utf8", "UTF-8"
 
 
 def from_here(spec: JobSpec) -> JobSpec:
     """The job with the caller's environment and folder, unless it has its own."""
     login = login_variables() if spec.login_env is None else spec.login_env
+    if not spec.batch and (lacking := set(spec.pass_env) - login.keys()):  # a script has --export
+        login = login | {name: it for name, it in login_variables().items() if name in lacking}
     if spec.interactive:  # it gets a terminal of its own, whose size these would override
         login = {name: value for name, value in login.items() if name not in ("COLUMNS", "LINES")}
-    workdir = "" if spec.workdir == "" else str(Path(spec.workdir or "").absolute())
-    spec = replace(spec, login_env=login, workdir=workdir, login_digest=_digest(spec, login))
+    paths = {name: _with_home(path) for name in _PATH_FIELDS if (path := getattr(spec, name))}
+    spec = replace(spec, **paths, workdir=absolute_workdir(spec.workdir))
+    spec = replace(spec, login_env=login, login_digest=_digest(spec, login))
     return replace(spec, flow_factor=spec.flow_factor or _own_flow_factor(spec))
+
+
+def absolute_workdir(workdir: str | None) -> str:
+    """None is the caller's folder. An empty one stays so, and asks for a new folder."""
+    return "" if workdir == "" else str(Path(_with_home(workdir or "")).absolute())
+
+
+def _with_home(path: str) -> str:
+    """As a shell does, this leaves `~name` alone if there is no such user."""
+    return os.path.expanduser(path)  # noqa: PTH111
 
 
 def _own_flow_factor(spec: JobSpec) -> int:

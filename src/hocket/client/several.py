@@ -2,7 +2,6 @@
 
 import itertools
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import suppress
 from typing import TypeVar
 
 from hocket.client.client import Client
@@ -28,8 +27,10 @@ def cancel_each(
         if (place := next(places)) % MOST_CANCELLATIONS == 0 and len(jobs) > MOST_NAMED:
             some = Cancellations(state, tuple(jobs[place : place + MOST_CANCELLATIONS]))
             try:
-                with suppress(Refused):
-                    sent.update(client.call(routes.CANCEL_SEVERAL, some).jobs)
+                sent.update(client.call(routes.CANCEL_SEVERAL, some).jobs)
+            except Refused as refusal:
+                if isinstance(refusal, Unavailable):
+                    raise
             except OutcomeUnknown as error:
                 sent.update(dict.fromkeys(some.jobs))
                 raise OutcomeUnknown(f"{error}, nor for those up to {some.jobs[-1]}") from None

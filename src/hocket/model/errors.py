@@ -10,6 +10,10 @@ class HocketError(Exception):
 
     exit_code = 1
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """Unpickling skips `__init__`, to which a subclass may give other parameters."""
+        return Exception.__new__, (type(self), *self.args), vars(self)
+
 
 def complain(line: str) -> None:
     """Prints a command's last words. A stream that fails must not change its exit code."""

@@ -65,7 +65,7 @@ def test_an_outage_is_told_by_job_and_by_tenant(served: Served) -> None:
     replicas = range(len(served.site.replicas))
     eventually(lambda: sum(by_tenant(served, name, n)["default"] for n in replicas) == 4 * lasted_s)
     text = request(served.http(Identity("user", "bob")), "GET", "/metrics")[1].decode()
-    assert f'hocket_job_outage_seconds{{job="{job}"}} {lasted_s}' in text
+    assert f'hocket_job_outage_seconds{{job_id="{job}"}} {lasted_s}' in text
 
 
 def test_objections_and_declined_stops_are_counted(served: Served) -> None:

@@ -139,9 +139,9 @@ class Metrics(Collector):
         uptime_s = replica.state.ledger.uptime_s
         outages = {job.id: job.latest.outages for job in self._costliest}
         meaning = "Outages of the unfinished jobs for which they have cost most"
-        yield _by("job", "job_outages", meaning, {job: it.count for job, it in outages.items()})
+        yield _by("job_id", "job_outages", meaning, {job: it.count for job, it in outages.items()})
         lasted_s = {job: it.total_s(uptime_s) for job, it in outages.items()}
-        yield _by("job", "job_outage_seconds", "How long those have lasted", lasted_s)
+        yield _by("job_id", "job_outage_seconds", "How long those have lasted", lasted_s)
         meaning = "Faults of the hardware that end an attempt, for each server and day"
         a_day = replica.state.ledger.fault_rate.a_server_second * DAY_S
         yield GaugeMetricFamily("hocket_faults_per_server_day", meaning, value=a_day)

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from hocket.model.words import listing
 from hocket.sim.importing import cells
-from hocket.sim.importing.rows import Log, LoggedJob, Run, collect
+from hocket.sim.importing.rows import Log, LoggedJob, Run, collect, refuse_dates
 from hocket.site.files import BadFile
 
 DELIMITERS = ",;\t|"
@@ -34,8 +34,6 @@ _UNITS_S = {
     **dict.fromkeys(["h", "hh", "hr", "hrs", "hour", "hours"], 3600.0),
     **dict.fromkeys(["day", "days"], 86_400.0),
 }
-# Numbers that all lie in one of these ranges are likelier to be dates than seconds.
-_DATE_RANGES = {"a spreadsheet's dates": (32_874, 73_051), "YYYYMMDD": (19_900_101, 21_000_101)}
 
 
 class Header(NamedTuple):
@@ -106,7 +104,9 @@ def read_csv(path: Path, lines: Sequence[str], header: Header) -> Log:
 
     log = collect(path, _rows(lines, header, read), read, "accelerator")
     if header.unit_s("submit_s") is None:
-        _refuse_dates(path, header, log.jobs)
+        title = header.titles[header.places["submit_s"]]
+        cure = f'write ISO dates, or put the unit in the header, as in "{title} (days)" or "(s)"'
+        refuse_dates(log.jobs, f"{path}:{header.line}: {title}", cure)
     understood = (
         f"{field} is {header.titles[place]}" + f" times {units_s[field]:g}" * (units_s[field] != 1)
         for field, place in header.places.items()
@@ -115,24 +115,19 @@ def read_csv(path: Path, lines: Sequence[str], header: Header) -> Log:
     return log._replace(columns=", ".join(understood))
 
 
-def _refuse_dates(path: Path, header: Header, jobs: Sequence[LoggedJob]) -> None:
-    odd = len(jobs) // 20
-    first, last = jobs[odd].submit_s, jobs[-1 - odd].submit_s
-    for kind, (least, most) in _DATE_RANGES.items():
-        if least <= first <= last <= most:
-            title = header.titles[header.places["submit_s"]]
-            raise BadFile(
-                f"{path}:{header.line}: {title}: numbers such as {first:.10g} look like {kind};"
-                f' write ISO dates, or put the unit in the header, as in "{title} (days)" or "(s)"'
-            )
-
-
 def _rows(
     lines: Sequence[str], header: Header, read: Callable[[str], object]
 ) -> Iterator[tuple[int, str]]:
-    """A quoted cell may run over several lines, but never over one that is a job by itself."""
+    """A quoted cell may run over several lines, but never over one that is a job by itself.
+
+    The end of a row may read as a job too. So the lines of the two quotes are rows of their own
+    only if each has all the columns.
+    """
 
     def is_job(line: str) -> bool:
+        fewest = min(each.count(header.delimiter) + 1 for each in (lines[first], line))
+        if '"' in line and fewest < len(header.titles):
+            return False
         try:
             read(line)
         except (KeyError, ValueError):

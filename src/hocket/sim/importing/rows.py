@@ -12,6 +12,8 @@ from hocket.site.files import BadFile
 
 UNREADABLE = "that could not be read"
 REPEATED = "that repeat another row"
+# Numbers that all lie in one of these ranges are likelier to be dates than seconds.
+_DATE_RANGES = {"a spreadsheet's dates": (32_874, 73_051), "YYYYMMDD": (19_900_101, 21_000_101)}
 
 
 class LoggedJob(NamedTuple):
@@ -77,3 +79,12 @@ def collect(
     if not (trainings := [job for job in in_order if job.accelerators > 0]):
         raise BadFile(f"{path}: no job in it ever ran")
     return log._replace(jobs=trainings, cpu_jobs=[job for job in in_order if job.accelerators <= 0])
+
+
+def refuse_dates(jobs: Sequence[LoggedJob], where: str, cure: str) -> None:
+    """For a log whose times of submission were taken for seconds."""
+    odd = len(jobs) // 20
+    first, last = jobs[odd].submit_s, jobs[-1 - odd].submit_s
+    for kind, (least, most) in _DATE_RANGES.items():
+        if least <= first <= last <= most:
+            raise BadFile(f"{where}: numbers such as {first:.10g} look like {kind}; {cure}")

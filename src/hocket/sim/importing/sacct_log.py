@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from hocket.sim.importing import cells
-from hocket.sim.importing.rows import Log, LoggedJob, Run, collect
+from hocket.sim.importing.rows import Log, LoggedJob, Run, collect, refuse_dates
 from hocket.site.files import BadFile
 
 SACCT_COMMAND = (
@@ -14,6 +14,7 @@ SACCT_COMMAND = (
 )
 _REQUIRED = {"JobID", "Submit", "Start", "Elapsed", "AllocTRES"}
 _NO_TIME = ("", "None", "Unknown")
+_AS_PRINTED = "import the log as sacct printed it"
 _WITHOUT_ELIGIBLE = (
     "there is none for Eligible, so a job that was held, or waited for another, arrives when it"
     " was submitted"
@@ -24,6 +25,7 @@ def read_sacct(path: Path, lines: Sequence[str]) -> Log:
     gpus = any(re.search("gres/gpu[=:]", row.get("AllocTRES", "")) for _, row in _rows(path, lines))
     unit = "accelerator" if gpus else "server"
     log = collect(path, _rows(path, lines), lambda row: _run(row, unit), unit)
+    refuse_dates(log.jobs, f"{path}: Submit", _AS_PRINTED)
     if any("Eligible" in row for _, row in _rows(path, lines)):
         return log
     return log._replace(columns=_WITHOUT_ELIGIBLE)
@@ -56,6 +58,8 @@ def _run(row: dict[str, str], unit: str) -> Run | str:
         return "job steps"
     if not started:
         return "that never ran"
+    if re.fullmatch(r"\d*\.0*[1-9]\d*", row["Elapsed"]):
+        raise ValueError(f"{row['Elapsed']!r} looks like a spreadsheet's days; {_AS_PRINTED}")
     arrival_s, start_s = cells.moment_s(row["Submit"]), cells.moment_s(row["Start"])
     if row.get("Eligible", "") not in _NO_TIME:
         arrival_s = max(arrival_s, cells.moment_s(row["Eligible"]))

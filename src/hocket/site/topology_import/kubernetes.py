@@ -30,6 +30,12 @@ class _Node(Struct):
 
     @property
     def accelerators(self) -> int:
+        """Where GPUs are shared, by time or by MPS, the capacity counts their shares."""
+        shares, real = (
+            self.metadata.labels.get(f"nvidia.com/gpu.{it}", "") for it in ("replicas", "count")
+        )
+        if shares.isdecimal() and int(shares) > 1 and real.isdecimal():
+            return int(real)
         counts = (self.status.capacity.get(kind, "") for kind in _ACCELERATORS)
         return sum(int(each) for each in counts if each.isdecimal())
 

@@ -1,0 +1,12 @@
+# A script that only named a launcher got one process a server
+
+An independent test of the clients found it. After `STRATEGY=deepspeed` or `conda activate deepspeed`, a job of 16 ran 2 ranks and succeeded.
+Every assigned value was read as a command, and so was any word after a wrapper.
+
+A missed launcher fails loudly and an imagined one does not, so doubt now counts against a word. A variable counts where it stands as a command.
+The word after a wrapper's option is its value, unless the option is a known switch. A word with nothing to launch, or before `python`, is no launcher.
+
+Not mended: a launcher in a branch that is not taken still counts. Text cannot show the branch, and refusing every script
+with both `torchrun train.py` and `python train.py` would break many sound ones.
+
+`tests/client/test_scripts.py`: `test_a_script_that_only_names_a_launcher_runs_for_each_accelerator`.
