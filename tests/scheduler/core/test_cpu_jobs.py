@@ -192,7 +192,6 @@ def test_after_a_restore_each_forgotten_gang_ends_with_its_own_command(site):
     assert desired(site.state, 0).spared == ("91", "93")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it backs off as if it had failed")
 def test_a_job_that_trainings_keep_ending_waits_no_longer_each_time(site):
     job, waits_s = site.submit(cpu(96, restarts=1)), []
     for attempt in 1, 2, 3:

@@ -243,7 +243,6 @@ def test_a_job_that_was_parked_gets_time_to_loop_before_it_counts_as_hung(site):
     assert site.state.jobs[job].stop_cause == "hang"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the limit counts before the stop")
 def test_a_requeued_job_runs_again_though_it_had_failed_to_save_at_its_limit_unheard(site):
     job = site.run(replace(STOPPABLE, time_limit_s=600, requeue_at_limit=True), 0, 1)
     site.wait(601)
@@ -251,3 +250,9 @@ def test_a_requeued_job_runs_again_though_it_had_failed_to_save_at_its_limit_unh
     is_promised = bool(site.state.jobs[job].latest.proposal)
     leave(site, job, *[Exit("time_limit", save="too_late", ran_s=600.0)] * 2)
     assert site.state_of(job) == ("queued" if is_promised else "failed")
+
+
+def test_a_job_whose_limit_cannot_be_renewed_is_promised_no_more_than_that_allows(site):
+    job = site.run(replace(STOPPABLE, time_limit_s=600), 0, 1)
+    site.wait(599)
+    assert "or reaches its time limit first" in site.do(commands.Requeue(job, "alice")).message

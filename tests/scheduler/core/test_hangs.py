@@ -9,6 +9,7 @@ from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import OK, Driver
+from tests.scheduler.core.test_evictions import TOLD
 
 REPORTED = JobSpec(("true",), accelerators=16, restarts=1)
 RESTARTED = JobSpec(("true",), accelerators=16, restarts=1, restart_if_hung=True)
@@ -45,7 +46,7 @@ def test_a_hung_job_that_asked_is_restarted_with_a_clean_slate(site: Driver) -> 
     watch(site, 12)
     assert "it hung" in site.state.jobs[job].reason
     for server in 0, 1:
-        site.report(server, job, OK)
+        site.report(server, job, TOLD)
     assert (site.state_of(job), site.state.jobs[job].restarts_used) == ("queued", 1)
     site.now_s += 3600
     watch(site, 60)
@@ -91,7 +92,7 @@ def test_a_restart_that_never_loops_is_given_longer_each_time(site: Driver) -> N
         site.wait(1)
         watch(site, 12)
         for server in 0, 1:
-            site.report(server, job, OK, attempt=attempt)
+            site.report(server, job, TOLD, attempt=attempt)
         site.wait(10)
         site.place(job, 0, 1)
     assert desired(site.state, 0).launches[0].false_starts == 2
@@ -111,3 +112,12 @@ def test_a_last_restart_that_may_still_be_starting_is_not_ended(site: Driver) ->
     site.wait(3600)
     watch(site, 12)
     assert site.state.hung == {job} and site.state_of(job) == "running"
+
+
+def test_a_job_that_finishes_before_the_order_reaches_it_has_succeeded(site: Driver) -> None:
+    stall(site, job := site.run(RESTARTED, 0, 1), 0, 1)
+    watch(site, 21)
+    assert site.state.jobs[job].stop_cause == "hang"
+    for server in 0, 1:
+        site.report(server, job, OK)
+    assert site.state_of(job) == "succeeded"

@@ -69,7 +69,7 @@ class CpuChecks(Checks):
         for name, state in staying.items() if len(entry.proposals) == 1 else ():
             assert self.truth.jobs[name].state == state, "P3: a training ended it for good"
         for name, attempt in overtaken:
-            if (job := self.truth.jobs[name]).stop_cause == "requeue":
+            if (job := self.truth.jobs[name]).stop_cause == "eviction":
                 assert job.spec.restarts or job.spec.checkpoint, "P2: it may not run twice"
                 self._sent_back.add((name, attempt))
         check_amounts(self.truth)

@@ -76,10 +76,11 @@ def explain(state: State, job: Job) -> Iterator[str]:
 
 def _of_placed(state: State, job: Job) -> Iterator[str]:
     if hit := calendar.ahead_of(state, job):
-        if state.ledger.planner_may_stop(job):
-            fate = "It will be asked to save before that"
-        elif calendar.is_on_loan(job):
-            fate = f"It will be ended by {dates.in_utc(job.latest.leaves_by_s)}, and queued again"
-        else:
-            fate = "It may run into that, and Hocket will not stop it"
+        by = dates.in_utc(job.latest.leaves_by_s)
+        fate = {
+            "stopping": "It is stopping already",
+            "save": "It will be asked to save before that",
+            "eviction": f"It will be ended by {by}, and queued again",
+            "none": "It may run into that, and Hocket will not stop it",
+        }[calendar.way_out(state, job)]
         yield f"Its servers are in {calendar.title(hit)}, {calendar.period(hit)}. {fate}."

@@ -139,12 +139,9 @@ def _judged(state: State, job: Job, tasks: list[EndedTask]) -> Job:
 
 def _ran_s(job: Job, task: EndedTask) -> float | None:
     """How long a task is known to have run: by its shim's count, or until its server died."""
-    silence = task.row.silence
-    if task.exit.ran_s is not None or task.exit.cause != "lost" or not silence:
+    if task.exit.ran_s is not None or (died_s := task.row.died_s) is None:
         return task.exit.ran_s
-    if silence.until_s is not None and silence.until_s < task.row.gone_s:
-        return None
-    return max(0.0, silence.since_s - job.latest.launched_uptime_s)
+    return max(0.0, died_s - job.latest.launched_uptime_s)
 
 
 def conclude(state: State, job: Job) -> Job:

@@ -81,9 +81,9 @@ def _end(state: State, job: Job, reason: str) -> None:
     if job.latest.standby:
         tasks.withdraw(state, job, reason)
     elif job.may_run_again:
-        transitions.stop(state, job, "requeue", reason)
+        transitions.evict(state, job, reason)
     else:  # a release allows one run, so it is held for another
-        transitions.stop(state, replace(job, restored=True), "requeue", reason)
+        transitions.evict(state, replace(job, restored=True), reason)
 
 
 def _held(size: ServerSize, job: Job, slots: int) -> Amount:

@@ -9,6 +9,8 @@ server fails once in some hundred days, so many faults in a row that each came w
 are put down to the job.
 """
 
+import math
+
 from hocket.scheduler.core.attempts import detours
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import replaceable
@@ -41,6 +43,26 @@ def excuses(state: State, job: Job) -> bool:
 def _lacked_memory(job: Job) -> bool:
     exits = (row.exit for row in job.latest.rows if row.exit)
     return any(end.code and end.out_of_memory_gib is not None for end in exits)
+
+
+@replaceable
+def with_dead_time(state: State, job: Job) -> Job:
+    """For an attempt whose tasks are all gone."""
+    if not job.stop_cause:
+        return job
+    attempt = job.latest
+    deaths_s = (died_s for row in attempt.rows if (died_s := row.died_s) is not None)
+    since_s = max(attempt.placed_uptime_s, min(deaths_s, default=math.inf))
+    return job.with_attempt(dead_s=max(0.0, attempt.stopped_uptime_s - since_s))
+
+
+@replaceable
+def has_ended_soundly(state: State, job: Job) -> bool:
+    """Whether its attempt ran until it was stopped, and saved. That ends a row of failures."""
+    is_saved = (
+        it.outcome in ("saved", "unconfirmed") for it in job.stops if it.attempt == job.attempt
+    )
+    return any(is_saved) and fault(state, job) is None
 
 
 def came_soon(job: Job) -> bool:

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.api import Done
 from hocket.model.batch import Batch
+from hocket.model.job import LEAVING_SLACK_S
 from hocket.model.plan import Plan
 from hocket.model.planning import JobGone, TaskLingers
 from hocket.scheduler.core.attempts import (
@@ -107,7 +108,10 @@ def requeue(state: State, command: Requeue) -> Done:
         doing = "ending" if job.state == "running" else job.state
         raise Refused("conflict", f"job {job.id} is {doing}, and only a running job can save")
     stop_proposals.propose(state, job, f"{command.by} requeued it")
-    return Done(f"Job {job.id} is asked to save. Unless it declines, it will be queued again.")
+    saved_s = state.ledger.uptime_s - job.latest.placed_uptime_s + job.leaving_s + LEAVING_SLACK_S
+    is_near_its_end = (job.time_left_s or math.inf) < saved_s and not job.is_renewable
+    unless = "Unless it declines" + ", or reaches its time limit first" * is_near_its_end
+    return Done(f"Job {job.id} is asked to save. {unless}, it will be queued again.")
 
 
 def _run_again(state: State, job: Job, batch: Batch, by: str) -> Done:
@@ -124,8 +128,10 @@ def _run_again(state: State, job: Job, batch: Batch, by: str) -> Done:
 
 def end_attempt(state: State, job: Job) -> None:
     keeps_servers = rooms.is_earned(state, job)
-    job = backoff.after_attempt(_settle(state, job), keeps_servers)
-    if not hardware.came_soon(job):
+    job = backoff.after_attempt(_settle(state, hardware.with_dead_time(state, job)), keeps_servers)
+    if hardware.has_ended_soundly(state, job):
+        job = job.with_backoff(soon_faults=0, wait_s=0.0)
+    elif not hardware.came_soon(job):
         job = job.with_backoff(soon_faults=0)
     if (end := ending(state, job)) == "succeed":
         job = replace(job.with_attempt(outcome=NO_OUTCOME), reason="")
@@ -162,7 +168,7 @@ def _renewed(state: State, job: Job) -> Job:
     job = _with_a_new_limit(replace(job, queued_uptime_s=state.ledger.uptime_s, ran_s=0.0))
     if job.stop_cause == "requeue":  # or a script could go round as fast as the log
         return backoff.before_restart(state, job)
-    was_owed = not job.spec.requeue_at_limit
+    was_owed = job.stop_cause == "time_limit" and not job.spec.requeue_at_limit
     return replace(job, restarts_used=job.restarts_used + was_owed)
 
 
@@ -174,7 +180,7 @@ def _after_a_fault(job: Job) -> Job:
     """
     if not job.spec.lasting_checkpoint:
         return _with_a_new_limit(job)
-    ran_s = max(0.0, job.latest.stopped_uptime_s - job.latest.launched_uptime_s)
+    ran_s = max(0.0, job.latest.stopped_uptime_s - job.latest.dead_s - job.latest.launched_uptime_s)
     resumed = checkpoints.with_limit_used(checkpoints.with_work_saved(job, ran_s), ran_s)
     least_left_s = max(LITTLE_TIME_S, 2 * job.spec.save_limit_s) * job.scale
     used_s = min(resumed.limit_used_s, (job.spec.time_limit_s or math.inf) - least_left_s)

@@ -18,6 +18,8 @@ from hocket.model import words
 from hocket.scheduler.core.attempts.verdicts import EndedTask, Verdict, ended_tasks
 from hocket.scheduler.core.state.attempt import NO_OUTCOME, Outcome, Row, StopCause
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.replaceable import replaceable
+from hocket.scheduler.core.state.state import State
 
 BRIEF_SILENCE_S = 15.0  # an agent restarts within this
 LIMIT_SLACK_S = 5.0  # an undated failure that is heard this shortly before a limit is its effect
@@ -51,6 +53,8 @@ CLAIMS: dict[Verdict, Claim] = {
 class Evidence:
     """Some or all of the rows of a job's latest attempt, sorted by what they claim."""
 
+    unnoticed_s = BRIEF_SILENCE_S  # for so long a server may be cut off before it counts as silent
+
     def __init__(self, job: Job, node_ranks: Iterable[int], name_of: Callable[[int], str]) -> None:
         self.job, self.attempt, self.name_of = job, job.latest, name_of
         self._node_ranks = list(node_ranks)
@@ -81,9 +85,20 @@ class Evidence:
             task.verdict == "stopped" and task.exit.ended_by is not None for task in cut_short
         )
 
+    @property
+    def has_finished(self) -> bool:
+        """Whether every task ended well by itself, before any order reached it."""
+        if self.attempt.order("hang") and not self.attempt.limit_version:
+            return False  # a shim of release 0.2 does not say that it was told to end
+        return len(self.claiming["finished"]) == self.attempt.width
+
+    def ended_s(self, task: EndedTask) -> float:
+        """The uptime of a task's end, as far as the scheduler knows it."""
+        return task.row.gone_s if (died_s := task.row.died_s) is None else died_s
+
     def is_past_limit(self, task: EndedTask) -> bool:
         left_s = self.job.time_left_s
-        return left_s is not None and task.row.gone_s >= self.attempt.placed_uptime_s + left_s
+        return left_s is not None and self.ended_s(task) >= self.attempt.placed_uptime_s + left_s
 
     def silent_at_the_crash(self) -> Row | None:
         """A server that was away as another's task crashed, and may be the cause.
@@ -100,9 +115,11 @@ class Evidence:
             row = self.attempt.rows[node_rank]
             others = (at_s for at_s, other in crashes if other != node_rank or other in alone)
             heard_s = next(others, None)
-            if not row.silence or heard_s is None or row.silence.since_s > crashes[0][0]:
+            if not row.silence or heard_s is None:
                 continue
             since_s, until_s = row.silence.since_s, row.silence.until_s
+            if since_s > crashes[0][0] + self.unnoticed_s * (node_rank in unreached):
+                continue
             if until_s is None:
                 return row
             was_asked = any(task.node_rank != node_rank for task in askers)
@@ -158,6 +175,11 @@ class Evidence:
         return "forgotten" if task.row.forgotten else claim
 
 
+@replaceable
+def evidence_of(state: State, job: Job, node_ranks: Iterable[int]) -> Evidence:
+    return Evidence(job, node_ranks, state.server_name)
+
+
 def _precedence(task: EndedTask) -> tuple[object, ...]:
     """Among tasks of one claim, the likeliest cause is the least."""
     end = task.exit
@@ -176,10 +198,14 @@ def _ordered(*causes: StopCause) -> Rule:
     return rule
 
 
+def _unless_finished(rule: Rule) -> Rule:
+    """No order of the scheduler's own takes a success away. A person's was confirmed, and holds."""
+    return lambda evidence: None if evidence.has_finished else rule(evidence)
+
+
 def _withdrawn(evidence: Evidence) -> Outcome | None:
     """A server that could not start its task may have recovered, and run it before it heard."""
-    order = evidence.attempt.order("withdrawal")
-    if not order or len(evidence.claiming["finished"]) == evidence.attempt.width:
+    if not (order := evidence.attempt.order("withdrawal")):
         return None
     if task := evidence.first_to_run():
         return Outcome("failure", f"{order.reason}, and task {task.node_rank} may have run")
@@ -199,7 +225,8 @@ def _out_of_time(evidence: Evidence) -> Outcome | None:
     def came_first(failed: EndedTask) -> bool:
         if failed.exit.failed_s and task.exit.failed_s:  # by the job's own clock
             return failed.exit.failed_s < task.exit.failed_s
-        return failed.row.gone_s < heard_s - LIMIT_SLACK_S and not evidence.is_past_limit(failed)
+        was_earlier = evidence.ended_s(failed) < heard_s - LIMIT_SLACK_S
+        return was_earlier and not evidence.is_past_limit(failed)
 
     had_failed = any(map(came_first, (*evidence.claiming["lost"], *evidence.claiming["crash"])))
     waited_in_vain = evidence.claiming["forgotten"] and not evidence.job.is_renewable
@@ -294,11 +321,12 @@ def _failure_of(evidence: Evidence, task: EndedTask) -> Outcome:
 RULES: list[tuple[str, Rule]] = [
     ("cancelled", _ordered("cancellation")),
     ("requeued", _ordered("requeue")),
-    ("hung", _ordered("hang")),
-    ("withdrawn", _withdrawn),
+    ("hung", _unless_finished(_ordered("hang"))),
+    ("withdrawn", _unless_finished(_withdrawn)),
     ("requeued itself", _requeued_itself),
     ("time limit", _out_of_time),
     ("stopped", _ordered("time_limit", "checkpoint")),
+    ("evicted", _unless_finished(_ordered("eviction"))),
     ("out of memory", _out_of_memory),
     ("server lost", _lost),
     ("server cut off", _cut_off),

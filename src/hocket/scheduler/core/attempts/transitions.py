@@ -23,14 +23,14 @@ These modules decide when an event happens:
 """
 
 from collections.abc import Callable
-from typing import Literal
+from typing import Literal, get_args
 
 from msgspec.structs import replace
 
 from hocket.model.api import UNSAVED, JobState
 from hocket.model.planning import JobStopping
 from hocket.scheduler.core.attempts import hardware, orders
-from hocket.scheduler.core.attempts.outcome import Evidence
+from hocket.scheduler.core.attempts.outcome import evidence_of
 from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.attempt import Outcome, StopCause, StopOrder
@@ -75,8 +75,8 @@ OF_AN_ARRAY: dict[Event, JobState] = {
 
 # The stops that may be ordered while a job is stopping already, and the causes that they replace.
 OVERRIDES: dict[StopCause, set[StopCause]] = {
-    "cancellation": {"time_limit", "withdrawal", "hang", "failure", "checkpoint", "requeue"},
-    "requeue": {"time_limit", "failure", "checkpoint"},
+    "cancellation": set(get_args(StopCause)) - {"cancellation"},
+    "requeue": {"time_limit", "failure", "checkpoint", "eviction"},
 }
 
 # The last four put the job back in the queue. If it comes from a backup, they hold it instead.
@@ -119,6 +119,12 @@ def _saved_to_go_on(state: State, job: Job) -> bool:
     return outcome not in UNSAVED or outcome == "unconfirmed"
 
 
+@replaceable
+def was_asked_to_go_on(state: State, job: Job) -> bool:
+    """Its limit came during a stop, after which it was to run again however the save went."""
+    return job.is_renewable and bool(job.latest.order("checkpoint"))
+
+
 def _had_little_time(state: State, job: Job) -> bool:
     """Earlier attempts had used most of its limit, so this one may have had no time to start."""
     had_little = job.limit_used_s > (job.time_left_s or 0.0)
@@ -157,6 +163,7 @@ ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
     "cancellation": [(_may_still_be_running, "hold_cancelled"), (_always, "cancel")],
     "time_limit": [
         (_saved_to_go_on, "renew"),
+        (was_asked_to_go_on, "renew"),
         (_had_little_time, "renew"),
         (_may_have_been_renewed, "hold"),
         (_always, "fail"),
@@ -165,6 +172,7 @@ ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
     "hang": _AFTER_FAILURE,
     "checkpoint": [(_had_finished, "succeed"), (_always, "requeue")],
     "requeue": [(_always, "renew")],
+    "eviction": [(_always, "renew")],
     "withdrawal": [(_always, "requeue")],
 }
 
@@ -197,18 +205,24 @@ def stop(state: State, job: Job, cause: StopCause, reason: str) -> Job:
 
 
 @replaceable
+def evict(state: State, job: Job, reason: str) -> None:
+    """Ends an attempt whose place is needed. It cannot decline, but has its time to save."""
+    stop(state, job, "checkpoint" if job.spec.stoppable else "eviction", reason)
+
+
+@replaceable
 def judge(state: State, job: Job, *ended: int) -> Job:
     """Derives the outcome anew, as after these tasks' exits, and stops the job if need be."""
     attempt, now_s = job.latest, state.ledger.uptime_s
     is_over = attempt.rows.gone == attempt.width
     some = (n for n in {0, *attempt.witnesses, *ended} if not attempt.rows[n].forgotten)
     node_ranks = range(attempt.width) if is_over else list(some)
-    evidence = Evidence(job, node_ranks, state.server_name)
+    evidence = evidence_of(state, job, node_ranks)
     outcome = evidence.outcome()
     is_overtaken, failure = bool(attempt.proposal) and outcome.cause == "failure", outcome.reason
     if attempt.proposal and not attempt.orders and (outcome.cause or _is_past_declining(job)):
         job = job.with_attempt(orders=(StopOrder("checkpoint", attempt.proposal.reason),))
-        attempt, evidence = job.latest, Evidence(job, node_ranks, state.server_name)
+        attempt, evidence = job.latest, evidence_of(state, job, node_ranks)
         outcome = evidence.outcome()
     if not (outcome.cause or is_over):
         outcome = attempt.outcome  # an order to stop is never taken back

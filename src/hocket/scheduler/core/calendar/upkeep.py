@@ -12,6 +12,7 @@ from hocket.scheduler.core.calendar import changes, choosing
 from hocket.scheduler.core.state import calendar
 from hocket.scheduler.core.state.commands import Command, MakeWay, MendReservation
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 LOOK_S = 5.0
@@ -38,7 +39,7 @@ def due(state: State, agreed_s: float = math.inf) -> Iterator[Command]:
             yield MendReservation(entry.name)
     for job in state.placed() if ledger.calendar else ():
         may_leave = job.spec.stoppable or job.latest.leaves_by_s
-        if _is_too_late(state, job) or (may_leave and _to_leave_for(state, job, date_s)):
+        if _is_too_late(state, job) or (may_leave and to_leave_for(state, job, date_s)):
             yield MakeWay(job.id, job.attempt)
 
 
@@ -49,12 +50,16 @@ def make_way(state: State, command: MakeWay) -> None:
     if _is_too_late(state, job):
         event = "is called off for the calendar, unless it has begun"
         orders.put_job(state, job.with_attempt(too_late=True), event)
-    elif entry := _to_leave_for(state, job, state.ledger.date_s):
-        reason = f"{calendar.title(entry)} needs its servers"
-        if state.ledger.planner_may_stop(job):
-            stop_proposals.propose(state, job, reason, by_planner=True)
-        else:
-            transitions.stop(state, job, "requeue", reason)
+    elif entry := to_leave_for(state, job, state.ledger.date_s):
+        send_away(state, job, f"{calendar.title(entry)} needs its servers")
+
+
+@replaceable
+def send_away(state: State, job: Job, reason: str) -> None:
+    if calendar.way_out(state, job) == "save":
+        stop_proposals.propose(state, job, reason, by_planner=True)
+    else:
+        transitions.evict(state, job, reason)
 
 
 def mend(state: State, command: MendReservation) -> None:
@@ -79,19 +84,30 @@ def _is_too_late(state: State, job: Job) -> bool:
     return is_delayed and calendar.objection(state, job, job.placement) is not None
 
 
-def _to_leave_for(state: State, job: Job, date_s: float) -> Reservation | None:
-    ledger, spec = state.ledger, job.spec
-    gone_s = date_s + max(spec.grace_s, spec.save_limit_s * spec.stoppable) + LEAVING_SLACK_S
-    soon = (each for each in ledger.calendar if each.start_s < gone_s)
-    servers = job.placement.servers
+@replaceable
+def to_leave_for(state: State, job: Job, date_s: float) -> Reservation | None:
+    gone_s = date_s + job.leaving_s + LEAVING_SLACK_S
+    soon = (each for each in state.ledger.calendar if each.start_s < gone_s)
+    servers = job.latest.live_servers
     if not (job.is_placed and any(calendar.has_any(state, each, servers) for each in soon)):
         return None
-    may_end = calendar.is_on_loan(job) and job.latest.leaves_by_s < gone_s
-    if job.is_ending or not (may_end or ledger.planner_may_stop(job)):
-        return None
-    return calendar.first_hit(
+    hit = calendar.first_hit(
         state, job.request, servers, min(gone_s, calendar.killed_s(state, job))
     )
+    match calendar.way_out(state, job):
+        case "eviction" if job.latest.leaves_by_s < gone_s:
+            return hit
+        case "save" if hit and not job.latest.proposal and _is_time_to_ask(state, job, hit):
+            return hit
+    return None
+
+
+def _is_time_to_ask(state: State, job: Job, entry: Reservation) -> bool:
+    """The planner's long pause after a decline holds only once the entry has begun."""
+    ledger, attempt = state.ledger, job.latest
+    pause_s = LOOK_S * (1 << min(attempt.declines, stop_proposals.MOST_DOUBLINGS))
+    is_urgent = ledger.date_of(attempt.resumed_s) < entry.start_s
+    return not attempt.ask_again_s or (is_urgent and ledger.uptime_s >= attempt.resumed_s + pause_s)
 
 
 def _swaps(state: State, entry: Reservation) -> dict[int, int]:

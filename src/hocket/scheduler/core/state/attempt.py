@@ -27,6 +27,7 @@ StopCause = Literal[
     "failure",
     "checkpoint",  # it is to save and be queued again
     "requeue",  # a batch script is to run again from its beginning, as by `scontrol requeue`
+    "eviction",  # it must begin again through no fault of its own, as when its servers are needed
 ]
 
 Phase = Literal[
@@ -68,6 +69,14 @@ class Row(Struct, frozen=True, omit_defaults=True, gc=False):
         """Whether its task is gone, and its server was lost or is unhealthy."""
         is_lost = self.exit is not None and self.exit.cause == "lost" and not self.forgotten
         return is_lost or self.unhealthy
+
+    @property
+    def died_s(self) -> float | None:
+        """If its task was lost in a silence, when that began. The proof may come days later."""
+        if not (self.silence and self.exit and self.exit.cause == "lost"):
+            return None
+        until_s = self.silence.until_s
+        return self.silence.since_s if until_s is None or until_s >= self.gone_s else None
 
     @property
     def progress(self) -> TaskProgress:
@@ -229,6 +238,7 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     witnesses: tuple[int, ...] = ()  # the node ranks of the few rows that decide `outcome` so far
     outcome: Outcome = NO_OUTCOME  # final once every task is gone
     stopped_uptime_s: float = 0.0  # when its tasks were told to stop
+    dead_s: float = 0.0  # for so long before that, one of its servers had been dead
 
     loss: float = 0.0  # the share of its time that it lost to the network
     partly_released: bool = False  # some tasks linger, and the servers of the rest are free again
@@ -242,6 +252,13 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def accelerators(self) -> int:
         return self.width * len(self.placement.slots)
+
+    @property
+    def live_servers(self) -> Sequence[int]:
+        """Those of its tasks that are not gone yet."""
+        if not self.rows.gone:
+            return self.placement.servers
+        return [row.server for row in self.rows if not row.exit]
 
     @property
     def live_accelerators(self) -> int:
@@ -269,7 +286,7 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def lasted_s(self) -> float:
         """How long it had run when it was told to stop."""
-        return self.stopped_uptime_s - self.placed_uptime_s
+        return self.stopped_uptime_s - self.dead_s - self.placed_uptime_s
 
     def order(self, cause: StopCause) -> StopOrder | None:
         for order in self.orders:

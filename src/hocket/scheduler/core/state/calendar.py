@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator, Sequence
+from typing import Literal
 
 from msgspec.structs import replace
 
@@ -13,7 +14,11 @@ from hocket.model.pool import Pool
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
+
+# How the calendar gets a placed job off servers that an entry needs.
+WayOut = Literal["stopping", "eviction", "save", "none"]
 
 
 def title(reservation: Reservation) -> str:
@@ -44,7 +49,7 @@ def own(state: State, request: Request) -> Reservation | None:
 def objection(state: State, job: Job, placement: Placement) -> str | None:
     """Why a job may not start there now."""
     servers = placement.servers
-    request = _request(state, job).at_size(len(servers) * len(placement.slots))
+    request = request_of(state, job).at_size(len(servers) * len(placement.slots))
     ledger, mine = state.ledger, own(state, request)
     if mine and ledger.date_s < mine.start_s:
         return f"{title(mine)} has not begun"
@@ -79,16 +84,28 @@ def ahead_of(state: State, job: Job) -> Reservation | None:
     return first_hit(state, job.request, job.placement.servers, killed_s(state, job))
 
 
+def way_out(state: State, job: Job) -> WayOut:
+    """A job is evicted only if it is *on loan*: it was let in because it can begin again."""
+    if job.state == "stopping":
+        return "stopping"
+    if job.latest.leaves_by_s and job.request.can_begin_again and not job.restored:
+        return "eviction"
+    can_save = job.latest.proposal or not job.is_ending
+    return "save" if can_save and state.ledger.may_ask_to_save(job) else "none"
+
+
+@replaceable
 def free_s(state: State, job: Job) -> float:
-    """The earliest date for which a placed job's servers can be had."""
-    if job.state == "stopping" or state.ledger.planner_may_stop(job):
-        return -math.inf
-    return job.latest.leaves_by_s if is_on_loan(job) else killed_s(state, job)
-
-
-def is_on_loan(job: Job) -> bool:
-    """Whether it started only because it can begin again, once its servers are needed."""
-    return bool(job.latest.leaves_by_s) and job.request.can_begin_again and not job.restored
+    """The earliest date for which a placed job's servers can be counted on."""
+    attempt = job.latest
+    match way_out(state, job):
+        case "stopping" if state.silent.isdisjoint(attempt.live_servers):
+            return state.ledger.date_of(attempt.stopped_uptime_s) + job.leaving_s
+        case "eviction":
+            return attempt.leaves_by_s
+        case "save" if state.ledger.planner_may_stop(job):
+            return -math.inf
+    return killed_s(state, job)
 
 
 def check_fit(state: State, spec: JobSpec, user: str) -> None:
@@ -159,7 +176,7 @@ def awaited(state: State, job: Job) -> Reservation | None:
 
 def closed_to(state: State, job: Job) -> Iterator[Reservation]:
     """Those of its pool on whose servers a job may not start now."""
-    ledger, request = state.ledger, _request(state, job)
+    ledger, request = state.ledger, request_of(state, job)
     gone_s = ledger.date_s + request.stay_s(ledger.cluster.min_run_s)
     pool = ledger.cluster.pool(job.spec.pool).name
     for each in binding(own(state, request), ledger.calendar):
@@ -167,5 +184,6 @@ def closed_to(state: State, job: Job) -> Iterator[Reservation]:
             yield each
 
 
-def _request(state: State, job: Job) -> Request:
+@replaceable
+def request_of(state: State, job: Job) -> Request:
     return replace(job.request, stoppable=state.ledger.planner_may_stop(job))

@@ -267,6 +267,12 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         return limit_s and max(0.1, limit_s - self.limit_used_s)
 
     @property
+    def leaving_s(self) -> float:
+        """The longest that it may take to go, once it is told to or reaches its time limit."""
+        spec = self.spec
+        return max(spec.grace_s, spec.save_limit_s * spec.stoppable)
+
+    @property
     def keeps_until_s(self) -> float:
         """The uptime until which its last servers are its room. 0 if they are not."""
         return self.backoff.room_until_s if self.room else 0.0
@@ -356,6 +362,6 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             servers=spec.servers,
             may_run_again=self.borrows,
             reservation=spec.reservation,
-            has_restarts=spec.restarts > 0,
+            has_restarts=spec.restarts > 0 and self.may_run_again,
             flow_factor=spec.flow_factor,
         )

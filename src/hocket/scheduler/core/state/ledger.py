@@ -115,7 +115,12 @@ class Ledger(Struct):
         """The job of this one's recipe that failed to save, unless any has saved since."""
         return self.failed_saves.get(job.user, {}).get(job.recipe) if job.spec.stoppable else None
 
-    def planner_may_stop(self, job: Job) -> bool:
+    def may_ask_to_save(self, job: Job) -> bool:
+        """Whether the scheduler may do so with no person's word."""
         can_show_a_save = job.is_stoppable and job.spec.lasting_checkpoint is not None
-        may_decline = job.is_placed and (job.latest.rows.objecting or job.latest.ask_again_s)
-        return self.stops and can_show_a_save and not (may_decline or self.failed_save(job))
+        objects = job.is_placed and job.latest.rows.objecting
+        return self.stops and can_show_a_save and not (objects or self.failed_save(job))
+
+    def planner_may_stop(self, job: Job) -> bool:
+        """Whether it can also be expected to agree."""
+        return self.may_ask_to_save(job) and not (job.is_placed and job.latest.ask_again_s)

@@ -1,0 +1,54 @@
+"""Format 6's rules for the calendar."""
+
+import math
+
+from msgspec.structs import replace
+
+from hocket.model.calendar import Reservation
+from hocket.model.job import LEAVING_SLACK_S, Request
+from hocket.scheduler.core.attempts import stop_proposals, transitions, validator
+from hocket.scheduler.core.calendar import upkeep
+from hocket.scheduler.core.state import calendar
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.replaceable import Rules, unreplaced
+from hocket.scheduler.core.state.state import State
+
+
+def _request_of(state: State, job: Job) -> Request:
+    return replace(unreplaced(calendar.request_of)(state, job), has_restarts=job.spec.restarts > 0)
+
+
+def _is_on_loan(state: State, job: Job) -> bool:
+    can_begin_again = _request_of(state, job).can_begin_again
+    return bool(job.latest.leaves_by_s) and can_begin_again and not job.restored
+
+
+def _free_s(state: State, job: Job) -> float:
+    if job.state == "stopping" or state.ledger.planner_may_stop(job):
+        return -math.inf
+    return job.latest.leaves_by_s if _is_on_loan(state, job) else calendar.killed_s(state, job)
+
+
+def _to_leave_for(state: State, job: Job, date_s: float) -> Reservation | None:
+    gone_s = date_s + job.leaving_s + LEAVING_SLACK_S
+    may_end = _is_on_loan(state, job) and job.latest.leaves_by_s < gone_s
+    if not job.is_placed or job.is_ending or not (may_end or state.ledger.planner_may_stop(job)):
+        return None
+    gone_s = min(gone_s, calendar.killed_s(state, job))
+    return calendar.first_hit(state, job.request, job.placement.servers, gone_s)
+
+
+def _send_away(state: State, job: Job, reason: str) -> None:
+    if state.ledger.planner_may_stop(job):
+        stop_proposals.propose(state, job, reason, by_planner=True)
+    else:
+        transitions.evict(state, job, reason)
+
+
+RULES: Rules = {
+    validator.needs_a_loan: lambda state, job: True,
+    calendar.request_of: _request_of,
+    calendar.free_s: _free_s,
+    upkeep.to_leave_for: _to_leave_for,
+    upkeep.send_away: _send_away,
+}

@@ -1,0 +1,79 @@
+"""A fault dates from when its server went away, and not from when that was proven."""
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.messages import Exit
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.attempts.hardware import MOST_SOON
+from hocket.scheduler.core.state import commands
+from tests.scheduler.core.test_evictions import SAVED, TOLD
+
+HOUR_S = 3600.0
+SAVING = JobSpec(("train",), 8, stoppable=True, checkpoint="/run")
+
+
+def fence(site, server):
+    site.fence(server)
+
+
+def reboot(site, server):
+    known = site.state.servers[server].incarnation
+    site.report(server, boot=f"{known}.again", replaces=known)
+
+
+@pytest.mark.parametrize("prove", [fence, reboot])
+@pytest.mark.parametrize(("died_s", "state"), [(60, "queued"), (HOUR_S + 1, "failed")])
+def test_a_server_that_died_before_the_time_limit_is_the_cause(site, prove, died_s, state):
+    job = site.run(JobSpec(("train",), 16, time_limit_s=HOUR_S, restarts=1), 0, 1)
+    site.wait(died_s)
+    site.do(commands.Detached(0, (1,)))
+    site.wait(HOUR_S + 20 - died_s)
+    site.report(0, job, Exit("time_limit", 143, failed_s=HOUR_S))
+    site.wait(HOUR_S)
+    prove(site, 1)
+    assert (site.state_of(job), site.state.jobs[job].restarts_used) == (state, 0)
+
+
+@pytest.mark.parametrize("prove", [fence, reboot])
+def test_dead_time_is_not_taken_off_the_limit(site, prove):
+    job = site.run(replace(SAVING, time_limit_s=10 * HOUR_S), 0)
+    site.wait(HOUR_S)
+    site.do(commands.Detached(0, (0,)))
+    site.wait(30 * HOUR_S)
+    prove(site, 0)
+    seen = site.state.jobs[job]
+    assert seen.time_left_s == 9 * HOUR_S + SAVING.save_limit_s
+    assert (seen.ran_s, seen.backoff.soon_faults) == (HOUR_S, 1)
+
+
+@pytest.mark.parametrize(
+    ("unreached", "noticed_s", "state"),
+    [((1,), 3, "queued"), ((), 3, "failed"), ((1,), 60, "failed")],
+)
+def test_a_cut_may_be_noticed_after_the_crash_that_it_caused(site, unreached, noticed_s, state):
+    job = site.run(replace(SAVING, accelerators=16), 0, 1)
+    site.report(0, job, Exit("exited", 1, rank=0, unreached=unreached))
+    site.wait(noticed_s)
+    site.do(commands.Detached(0, (1,)))
+    site.wait(20)
+    site.report(1, job, TOLD)
+    assert site.state_of(job) == state
+
+
+def test_faults_are_not_in_a_row_if_the_job_saved_between_them(site):
+    job = site.submit(SAVING)
+
+    def begin():
+        site.wait(600)
+        site.place(job, 0)
+        site.say(0, job)
+
+    for _ in range(MOST_SOON + 2):
+        begin()
+        reboot(site, 0)
+        assert (site.state_of(job), site.state.jobs[job].backoff.wait_s) == ("queued", 1)
+        begin()
+        site.requeue(job)
+        boot, attempt = site.state.servers[0].incarnation, site.state.jobs[job].attempt
+        site.report(0, job, SAVED, boot=boot, attempt=attempt)
