@@ -78,6 +78,9 @@ def finish(model: Model) -> None:
 def _reach(moment: str) -> None:
     is_wanted = RANK == RANKS - 1 and moment in Path("moments").read_text().split()
     if is_wanted and not Path(moment).exists():
+        for each in shim_socket._open:  # the shim's greeting is no ask
+            while not each.save_limit_s:
+                select.select([each._socket], [], []), each.receive()
         Path(moment).touch()
         trainers = [it._socket for it in shim_socket._open]
         while select.select([_signals, *trainers], [], [])[0] == [_signals]:

@@ -9,12 +9,13 @@ from contextlib import suppress
 
 class FakeShim:
     def __init__(self):
+        self.save_limit_s = 300
         self._folder = tempfile.TemporaryDirectory()
         self.path = f"{self._folder.name}/stops"
         self._listener = socket.create_server(self.path, family=socket.AF_UNIX)
         self._listener.setblocking(False)
         self._heard = {}
-        self._asks, self._order = 0, None
+        self._asks, self._order = 0, {"ask": 0, "force": False}
 
     def __enter__(self):
         return self
@@ -27,8 +28,11 @@ class FakeShim:
     def ask(self, force=False):
         """Returns the ask's number."""
         self._asks += 1
-        self._send({"ask": self._asks, "force": force})
+        self._send({"ask": self._asks, "force": force, "left_s": self.save_limit_s})
         return self._asks
+
+    def announce_kill(self):
+        self._send(self._order | {"is_final": True})
 
     def call_off(self):
         self._send({"ask": 0, "force": False})
@@ -58,12 +62,15 @@ class FakeShim:
         with suppress(BlockingIOError):
             while True:
                 self._heard[trainer := self._listener.accept()[0]] = b""
-                if self._order:
-                    trainer.sendall(self._order)
+                self._tell(trainer)
 
     def _send(self, order):
         self._accept()
-        self._order = json.dumps(order).encode() + b"\n"
+        self._order = order
         for trainer in self._heard:
-            with suppress(ConnectionError):
-                trainer.sendall(self._order)
+            self._tell(trainer)
+
+    def _tell(self, trainer):
+        line = json.dumps(self._order | {"save_limit_s": self.save_limit_s}) + "\n"
+        with suppress(ConnectionError):
+            trainer.sendall(line.encode())

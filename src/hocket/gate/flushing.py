@@ -7,11 +7,24 @@ import logging
 import os
 import stat
 import sys
+import traceback
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 _FILES = frozenset((io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom))
+# What these write cannot be read until they are closed. Each may write into those that follow it.
+_ARCHIVES = (
+    ("pyarrow.parquet", "ParquetWriter"),
+    ("h5py", "File"),
+    ("tarfile", "TarFile"),
+    ("gzip", "GzipFile"),
+    ("bz2", "BZ2File"),
+    ("lzma", "LZMAFile"),
+    ("compression.zstd", "ZstdFile"),
+    ("zipfile", "_ZipWriteFile"),
+    ("zipfile", "ZipFile"),
+)
 
 
 def flush_output() -> None:
@@ -23,6 +36,26 @@ def flush_output() -> None:
         with suppress(Exception):  # it is closed, or its disk is full
             each.flush()  # type: ignore[union-attr]
     ctypes.CDLL(None).fflush(None)
+
+
+def find_archives() -> list[Any]:
+    """The files that need closing, in the order in which to do it."""
+    kinds = [getattr(sys.modules.get(module), name, ()) for module, name in _ARCHIVES]
+    everything = _all_objects()
+    wanted = {it for it in set(map(type, everything)) if any(k in kinds for k in it.__mro__)}
+    found = [it for it in everything if type(it) in wanted]
+    return [it for kind in kinds for it in found if isinstance(it, kind)]
+
+
+def close_archives(archives: list[Any]) -> None:
+    """Only once the process is sure to train no more."""
+    for each in archives:
+        try:
+            each.close()
+        except Exception:
+            traceback.print_exc()
+    if archives:
+        flush_output()  # the files beneath them
 
 
 def sync_files(checkpoint: Path) -> None:

@@ -4,6 +4,7 @@ import atexit
 import time
 from collections import deque
 from contextlib import suppress
+from datetime import timedelta
 from pathlib import Path
 
 import torch
@@ -29,7 +30,7 @@ def _any_of() -> AnyOf | None:
     """Over gloo, on the processors, so that asking never makes a step wait for its accelerator."""
     if not distributed.is_initialized():
         return None
-    group = distributed.new_group(backend="gloo")
+    group = distributed.new_group(backend="gloo", timeout=_timeout())
     atexit.register(_wait_for_gloo)
     # Were gloo's thread the last to hold a call's tensor, it would need Python to free it. While
     # Python exits that aborts the process, and a good save would be taken for a failed one.
@@ -43,6 +44,15 @@ def _any_of() -> AnyOf | None:
         return bool(flags)
 
     return any_of
+
+
+def _timeout() -> timedelta:
+    """A process may keep the others waiting here for as long as at the job's own collectives."""
+    world = distributed.group.WORLD
+    options = (getattr(world._get_backend(it), "options", None) for it in world._device_types)
+    own = [it._timeout for it in options if it]
+    longest: timedelta = max([distributed.distributed_c10d.default_pg_timeout, *own])
+    return longest
 
 
 def _wait_for_gloo() -> None:

@@ -171,7 +171,8 @@ class _Reporter:
         if (places := self._worlds.get(world := distributed.group.WORLD)) is None:
             # torchrun keeps its store when it starts the workers again, perhaps in another order.
             restarts = os.environ.get("TORCHELASTIC_RESTART_COUNT", "0")
-            store = distributed.PrefixStore(restarts, distributed_c10d._get_default_store())
+            # A connection serves one call at a time, and a thread may be waiting on the job's.
+            store = distributed.PrefixStore(restarts, distributed_c10d._get_default_store().clone())
             places = RankPlaces(store, world.rank(), world.size(), self._node_rank, self._servers)
             self._worlds[world] = places
             if (record := places.claim_record()) is None:

@@ -8,6 +8,7 @@ import os
 import select
 import socket
 import sys
+import time
 import weakref
 from contextlib import suppress
 
@@ -23,6 +24,9 @@ class ShimSocket:
     def __init__(self, path: str) -> None:
         self.ask = 0  # the number of the shim's request to save; 0: there is none
         self.force = False  # that request cannot be declined
+        self.due_s = 0.0  # by when it must be answered, on the monotonic clock
+        self.is_final = False  # this process is about to be killed
+        self.save_limit_s = 0.0  # 0: the job has none, or a shim of release 0.3 does not say
         self._socket = socket.socket(socket.AF_UNIX)
         self._close = weakref.finalize(self, self._socket.close)
         self._close.atexit = False  # it stays a trainer until it has exited
@@ -40,7 +44,7 @@ class ShimSocket:
             self._socket.sendall(line.encode(), socket.MSG_NOSIGNAL)
 
     def receive(self) -> None:
-        """Brings `ask` and `force` up to date, without waiting."""
+        """Brings the shim's word up to date, without waiting."""
         while self._poll.poll(0):
             data = b""
             with suppress(ConnectionError):
@@ -51,6 +55,9 @@ class ShimSocket:
             if lines:
                 message = json.loads(lines[-1])
                 self.ask, self.force = message["ask"], message["force"]
+                self.due_s = time.monotonic() + message.get("left_s", 0.0)
+                self.is_final = message.get("is_final", False)
+                self.save_limit_s = message.get("save_limit_s", 0.0)
 
     def close(self) -> None:
         self._poll = select.poll()

@@ -16,20 +16,23 @@ exit with 143.
 """
 
 import os
+import sys
 import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from typing import NamedTuple, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
-from hocket.gate.flushing import flush_output
+from hocket.gate.flushing import close_archives, find_archives, flush_output
 from hocket.gate.save_timer import SaveTimer
 from hocket.gate.saving import AnyOf, collective
 from hocket.gate.shim_socket import ShimSocket, connect
 from hocket.gate.warning_signal import WarningSignal, in_main_thread
 
 PARKED_POLL_S = 0.05
+USUAL_SAVE_LIMIT_S = 300.0
+SLOW_SAVE = 3  # times as long as the job's saves have taken
 
 _PEER_FAILED = "another of its processes did not save; the job's log says why"
 _PEER_LOST = "another of its processes was lost while they saved"
@@ -37,6 +40,7 @@ _PEER_LOST = "another of its processes was lost while they saved"
 
 class Ask(NamedTuple):
     force: bool  # the job ends whatever the answer, as at a cancellation or a time limit
+    due_s: float = 0.0  # when this process's time ends, on the monotonic clock; 0: it is unknown
 
 
 class _Said(NamedTuple):
@@ -46,6 +50,8 @@ class _Said(NamedTuple):
     objection: str = ""
     saving: bool = False
     stall_s: float = 0.0
+    saved_from_s: float = 0.0
+    must_close: bool = False
 
 
 class Stops:
@@ -60,6 +66,8 @@ class Stops:
         self._seen_ask = 0  # the shim's number for the last that `asked` has returned
         self._is_forced = False  # likewise
         self._timer, self._is_saving = SaveTimer(), False
+        self._saved_from_s = 0.0  # while it is parked after a save that began unasked
+        self._archives: list[Any] = []  # which it has open while it is parked
         self._signal = WarningSignal()
         self._register()
 
@@ -67,14 +75,35 @@ class Stops:
         """Every process calls this after the same steps. After a stop's save it rarely returns.
 
         It does if the stop is called off, as when `save` has raised an error in any process.
-        `save` needs no barrier at its end, at which the others would wait for one that failed.
+        `save` needs no barrier. If the others wait at one for a process that has failed, that
+        process exits with 1 after the job's save limit, as if its error had not been caught.
         """
         ask, is_due = self.asked_or_due()
         if ask:
             self.park(_failure_of(save))
         elif is_due:
+            began_s = time.monotonic()
             with self.saving():
-                self._any_of(bool(_failure_of(save)))  # so that each measures the slowest
+                has_failed = self._has_any_failed(_failure_of(save))  # so each measures the slowest
+            if not has_failed and self._is_asked_for_no_more():
+                self._saved_from_s = began_s
+                self.park()
+
+    def _is_asked_for_no_more(self) -> bool:
+        """After an advised save. A second one might not fit in the stop's time."""
+        can_count_it = self._shim and self._shim.save_limit_s
+        return not self._any_of(not can_count_it) and bool(self.asked())
+
+    def _has_any_failed(self, failure: str) -> bool:
+        """The others may wait for this process inside their `save`, where nothing can free them."""
+        limit_s = (self._shim.save_limit_s if self._shim else 0) or USUAL_SAVE_LIMIT_S
+        timer = threading.Timer(max(limit_s, SLOW_SAVE * self._timer.stall_s), _crash, [failure])
+        if failure and not self._is_forced:
+            timer.start()
+        try:
+            return bool(self._any_of(bool(failure)))
+        finally:
+            timer.cancel()
 
     def note_saved(self) -> None:
         """Every process calls this after a save of the job's own, which puts the next off."""
@@ -116,7 +145,7 @@ class Stops:
         if not self._any_of(is_asked):
             return None, True
         self._is_forced = bool(self._any_of(force))
-        return Ask(self._is_forced), False
+        return Ask(self._is_forced, shim.due_s if shim and shim.ask else 0.0), False
 
     def park(self, failure: str = "") -> None:
         """Says that this process has saved, and waits. It returns if the stop is called off.
@@ -125,22 +154,25 @@ class Stops:
         they wait all the same, and the save is shown as failed.
         """
         flush_output()
+        self._archives = find_archives()
         if not (shim := self._shim):
+            close_archives(self._archives)
             with suppress(Exception):  # a peer may have left as soon as all had saved
                 failure = _PEER_FAILED if self._any_of(bool(failure)) else ""
             leave(1 if failure else 128 + self._signal.number)
         if failure:
             self._say("failed", self._seen_ask, failure)
         try:
-            has_failed = self._any_of(bool(failure))
+            has_failed = self._has_any_failed(failure)
         except BaseException:
             self._answer_until_killed(shim, failure or _PEER_LOST)
         if not has_failed:
             self._stay_while_any_is_asked(shim)
             self._seen_ask = 0
-            self._say("ready")
         elif self._is_forced:
             self._answer_until_killed(shim, failure or _PEER_FAILED)
+        self._archives, self._saved_from_s = [], 0.0
+        self._say(*self._said[:3]) if has_failed else self._say("ready")
 
     def set_objection(self, objection: str) -> None:
         """Has Hocket decline stops without asking, for this "cause; cure". Empty lifts that."""
@@ -162,7 +194,8 @@ class Stops:
             self._signal.catch()
 
     def _say(self, state: str, ask: int = 0, error: str = "") -> None:
-        news = _Said(state, ask, error, self._objection, self._is_saving, self._timer.stall_s)
+        of_saves = self._is_saving, self._timer.stall_s, self._saved_from_s
+        news = _Said(state, ask, error, self._objection, *of_saves, bool(self._archives))
         if self._shim and news != self._said:
             self._said = news
             self._shim.send(**news._asdict())
@@ -175,7 +208,7 @@ class Stops:
         lock, is_over, flag = threading.Lock(), threading.Event(), False
 
         def answer() -> bool:
-            shim.receive()
+            self._hear_while_parked(shim)
             self._say("parked", shim.ask)
             return shim.ask > 0
 
@@ -200,10 +233,16 @@ class Stops:
         if not is_called_off:
             self._answer_until_killed(shim)
 
+    def _hear_while_parked(self, shim: ShimSocket) -> None:
+        shim.receive()
+        if shim.is_final:
+            close_archives(self._archives)
+            self._archives = []
+
     def _answer_until_killed(self, shim: ShimSocket, failure: str = "") -> NoReturn:
         while True:
             with suppress(BaseException):  # from a signal's handler
-                shim.receive()
+                self._hear_while_parked(shim)
                 self._say("failed" if failure else "parked", shim.ask, failure)
                 time.sleep(PARKED_POLL_S)
 
@@ -215,6 +254,14 @@ def _failure_of(save: Callable[[], object]) -> str:
         traceback.print_exc()
         return f"its save raised {type(error).__name__}: {error}; the job's log has more"
     return ""
+
+
+def _crash(failure: str) -> None:
+    with suppress(Exception):  # the disk that failed the save may hold the log
+        print(f"hocket: the other processes never left their save, and {failure}", file=sys.stderr)
+        flush_output()
+        close_archives(find_archives())
+    leave(1)
 
 
 def leave(code: int) -> NoReturn:

@@ -1,4 +1,4 @@
-"""Whether the checkpoint that a job named has been written.
+"""Whether the checkpoint that a job named has been written, and has reached its disk.
 
 A file counts if it is newer than the newest that was there when the stop began, so no two clocks
 must agree. If finding that one takes too long, the signal is not kept waiting. The file system's
@@ -17,7 +17,7 @@ LOG_NAMES = "log", "log.txt", "*.log", "*.out", "*.err", "*.tfevents.*", "*.wand
 
 _FILES = """PATH=/usr/bin:/bin; export LC_ALL=C; exec 2>/dev/null
 [ -d "$0" ] || set --
-files() {{ find -H "$0" -type f "$@"; }}
+files() {{ find -L "$0" -type f "$@"; }}
 echo "newest: $({})"
 """
 _NEWEST = _FILES.format("""{ echo 0; files "$@" -printf '%C@\\n'; } | sort -n | tail -n 1""")
@@ -27,6 +27,15 @@ _NOW = """PATH=/usr/bin:/bin; export LC_ALL=C; exec 2>/dev/null
 [ -d "$0" ] && folder=$0 || folder=$(dirname -- "$0")
 file=$(mktemp -p "$folder" .hocket-XXXXXXXX.log) || exit
 echo "now: $(find "$file" -printf '%C@' -delete)"
+"""
+# The whole file system too, since the path may be only a file that names the save. Some, such as
+# FUSE's, heed only a file's own sync. It prints the failures that lose data, and not those of a
+# file that has gone, or of a file system that has no sync.
+_SYNC = """PATH=/usr/bin:/bin; export LC_ALL=C
+{ find -L "$0" -newerct @{since} '(' -type f -o -type d ')' -exec sync {} +
+  find -H "$0" -type l -exec sync -f {} +
+  sync -f "$0" || sync -f "$(dirname -- "$0")"
+} 2>&1 | grep -E '^sync: .*: (Input/output error|No space left on device|Disk quota exceeded)$'
 """
 _ANSWER = re.compile(r"^(?:newest|now): ([0-9]{1,12}(\.[0-9]{1,9})?)", re.MULTILINE)
 
@@ -38,19 +47,33 @@ class CheckpointPath:
         self._began_s = time.monotonic()
         self._since = self._look(_NEWEST, min(limit_s, CHECKPOINT_SCAN_S))
 
+    def count_from(self, began_s: float) -> None:
+        """For a save that was under way when the stop came, and after which nothing was trained."""
+        self._began_s, self._since = min(began_s, self._began_s), None
+
     def has_changed(self, limit_s: float) -> bool:
-        since, end_s = self._since, time.monotonic() + limit_s
-        if since is None and (now := self._look(_NOW, limit_s)):
-            since = f"{float(now) - (time.monotonic() - self._began_s):.6f}"
-        script = _NEWER.replace("{when}", f"-newerct @{since}")
-        return bool(since and self._look(script, end_s - time.monotonic()))
+        end_s = time.monotonic() + limit_s
+        if self._since is None and (now := self._look(_NOW, limit_s)):
+            self._since = f"{float(now) - (time.monotonic() - self._began_s):.6f}"
+        script = _NEWER.replace("{when}", f"-newerct @{self._since}")
+        return bool(self._since and self._look(script, end_s - time.monotonic()))
+
+    def sync(self, limit_s: float) -> str:
+        """Writes out what this server still holds of it. Returns why that failed, or nothing."""
+        errors = self._run(_SYNC.replace("{since}", self._since or "0"), limit_s)
+        if errors is None:
+            return "its checkpoint did not reach the disk in time; raise --save-limit"
+        error = re.search(r"^sync: .*: ([A-Za-z/ ]{1,40})$", errors, re.MULTILINE)
+        return f"its checkpoint could not be written out: {error[1]}" if error else ""
 
     def _look(self, script: str, limit_s: float) -> str | None:
+        return found[1] if (found := _ANSWER.search(self._run(script, limit_s) or "")) else None
+
+    def _run(self, script: str, limit_s: float) -> str | None:
         job = self._job
         if not (path := job["checkpoint"]):
-            return None
+            return ""
         outputs = {file["path"] for files in job["output_files"].values() for file in files}
         logs = [word for name in LOG_NAMES for word in ("!", "-name", name)]
         logs += [word for output in sorted(outputs) for word in ("!", "-path", output)]
-        answer = ask(job, [*job["launcher"], "/bin/sh", "-c", script, path, *logs], limit_s)
-        return found[1] if (found := _ANSWER.search(answer or "")) else None
+        return ask(job, [*job["launcher"], "/bin/sh", "-c", script, path, *logs], limit_s)

@@ -10,7 +10,11 @@ JSON. A line is the sender's whole state, and nothing is acknowledged.
               with any of these, "objection": ...           why it must not be stopped for now
               "saving": true                                it saves unasked, and will train on
               "stall_s": ...                                what such a save takes, if it knows
-    shim      {"ask": N, "force": ...}                      save and park; with 0, train on
+              "saved_from_s": ...                           it parked after one that began then
+              "must_close": true                            it has files that a kill would spoil
+    shim      {"ask": N, "force": ..., "left_s": ...}       save and park; with 0, train on
+              "save_limit_s": ...                           what any save may take
+              "is_final": true                              it is about to be killed
 
 With "force" the end cannot be declined, so objections do not count.
 """
@@ -44,6 +48,8 @@ class Registration(NamedTuple):
     error: str = ""
     is_saving: bool = False
     stall_s: float = 0.0
+    saved_from_s: float = 0.0  # by the monotonic clock
+    must_close: bool = False
 
 
 @dataclass
@@ -56,7 +62,8 @@ class _Trainer:
 
 class Trainers:
     def __init__(self) -> None:
-        self.has_news = False
+        self.has_news, self.save_limit_s = False, 0.0
+        self._due_s, self._is_final = 0.0, False
         self._ask = self._last_ask = 0
         self._is_forcing, self._asked_s = False, 0.0
         self._trainers: dict[socket.socket, _Trainer] = {}
@@ -107,9 +114,18 @@ class Trainers:
         is_stuck = self._is_forcing and time.monotonic() > self._asked_s + PEERS_WAIT_S
         return said if said.ask == self._ask or (is_stuck and said.state == "parked") else None
 
-    def ask(self, force: bool) -> None:
+    def ask(self, force: bool, left_s: float) -> None:
         self._last_ask, self._asked_s = self._last_ask + 1, time.monotonic()
+        self._due_s = self._asked_s + left_s
         self._tell_all(self._last_ask, force)
+
+    def announce_kill(self) -> None:
+        """The stop can no longer be called off, so those that are parked close their files."""
+        self._is_final = True
+        self._tell_all(self._ask, self._is_forcing)
+
+    def have_closed_files(self) -> bool:
+        return not any(said.must_close for said in self.registered().values())
 
     def unpark(self) -> None:
         if self._ask:
@@ -122,10 +138,15 @@ class Trainers:
                 self._tell(connection)
 
     def _tell(self, connection: socket.socket) -> None:
+        message = {
+            "ask": self._ask,
+            "force": self._is_forcing,
+            "left_s": max(0.0, self._due_s - time.monotonic()),
+            "save_limit_s": self.save_limit_s,
+            "is_final": self._is_final,
+        }
         with suppress(OSError):  # it has gone, or reads nothing
-            connection.send(
-                json.dumps({"ask": self._ask, "force": self._is_forcing}).encode() + b"\n"
-            )
+            connection.send(json.dumps(message).encode() + b"\n")
 
     def _serve(self) -> None:
         while not self._is_closed:
@@ -153,8 +174,7 @@ class Trainers:
         whose = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
         self._trainers[connection] = _Trainer(_CREDENTIALS.unpack(whose)[0])
         self._selector.register(connection, selectors.EVENT_READ, connection)
-        if self._ask:
-            self._tell(connection)
+        self._tell(connection)
 
     def _read(self, connection: socket.socket) -> bool:
         """False once it has closed, or has sent nonsense."""
@@ -175,6 +195,8 @@ class Trainers:
                     error,
                     is_saving,
                     stall_s if 0 <= stall_s <= LONGEST_STALL_S else 0.0,
+                    float(said.get("saved_from_s", 0)),
+                    bool(said.get("must_close")),
                 )
                 trainer.said_s = time.monotonic()
             return bool(data) and len(trainer.unfinished) < MOST_LINE_BYTES
