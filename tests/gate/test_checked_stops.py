@@ -5,6 +5,7 @@ import pytest
 from tests.gate.attempts import judge, run
 from tests.gate.corpus import read, script
 from tests.installed import needs
+from tests.known_bugs import known_bug, the_bug
 
 pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
 
@@ -167,10 +168,10 @@ def after(model): return scratch.read_text()
 
 @both
 def test_a_file_that_only_the_end_uses_fails_by_name_if_it_was_emptied(tmp_path, framework):
-    verdict, why = judge(tmp_path / "emptied", script("habits", framework, SCRATCH), [[4]])
+    verdict, why = judge(tmp_path / "emptied", script("habits", framework, SCRATCH), [[4]], force=True)
     assert verdict == "fails" and "harmless=['scratch']" in why
     text = script("habits", framework, SCRATCH.replace('write_text("")', "touch()"))
-    assert not run(tmp_path / "kept", text, [4]).error
+    assert not run(tmp_path / "kept", text, [4], force=True).error
 
 
 UNNAMED = """
@@ -223,16 +224,18 @@ def at_epoch_end(model): helper
     assert judge(tmp_path, script("habits", "Lightning", habit), [[4]]) == ("exact", "")
 
 
-OPEN = {
-    "a file that the replayed step adds to twice": SCRATCH.replace('write_text("")', "touch()"),
-    "a library's hidden variable": UNNAMED + "at_epoch_end = after = lambda model: count_up()",
-}
+def test_a_file_that_the_replayed_step_would_add_to_twice_declines_the_stop(tmp_path):
+    text = script("habits", "Lightning", SCRATCH.replace('write_text("")', "touch()"))
+    verdict, why = judge(tmp_path, text, [[4]])
+    assert verdict == "declined" and "scratch is read and changed" in why
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only running to the end shows it")
-@pytest.mark.parametrize("habit", OPEN)
-def test_state_that_no_reference_leads_to_is_not_lost(tmp_path, habit):
-    assert judge(tmp_path, script("habits", "Lightning", OPEN[habit]), [[4]])[0] != "wrong"
+@known_bug("only running to the end shows it")
+def test_state_that_no_reference_leads_to_is_not_lost(tmp_path):
+    habit = UNNAMED + "at_epoch_end = after = lambda model: count_up()"
+    verdict, _ = judge(tmp_path, script("habits", "Lightning", habit), [[4]])
+    with the_bug():
+        assert verdict != "wrong"
 
 
 def test_the_replay_passes_a_step_that_asks_a_service(tmp_path):
@@ -247,7 +250,6 @@ def in_step(model):
     assert not run(tmp_path, script("habits", "Lightning", habit), [4]).error
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="lost state would look the same")
 def test_the_replay_passes_a_step_that_reads_what_another_program_writes(tmp_path):
     habit = "def in_step(model): return int.from_bytes(open('/dev/urandom', 'rb').read(4)) / 1e7"
     assert not run(tmp_path, script("habits", "Lightning", habit), [4]).error

@@ -39,6 +39,7 @@ def fit(path, rows, step=lambda batch: 1, callbacks=()):
     )
     loader = torch.utils.data.DataLoader(range(rows))
     trainer.fit(Model(), loader, ckpt_path=path if path.exists() else None)
+    return trainer
 
 
 def test_taking_turns_only_reads_a_sharded_model_s_output():
@@ -78,11 +79,11 @@ def test_only_the_script_s_hooks_are_state():
     assert settings_of(model.weight)["hooks"] == 1
 
 
-def test_an_epoch_that_is_now_shorter_than_its_place_does_not_end_the_training(tmp_path):
+@pytest.mark.parametrize("rows", [3, 6])
+def test_an_epoch_that_is_now_shorter_than_its_place_does_not_end_the_training(tmp_path, rows):
     with pytest.raises(SystemExit):
         fit(tmp_path / "last", 9, lambda batch: (batch == 5 and os.kill(os.getpid(), 15)) or 1)
-    error = refusal(fit, tmp_path / "last", 3)
-    assert "now has only 3" in error
+    assert fit(tmp_path / "last", rows).global_step == 6 + 1 + rows
 
 
 def test_no_other_callback_may_write_the_checkpoint(tmp_path):

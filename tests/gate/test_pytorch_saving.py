@@ -31,3 +31,16 @@ for _ in range(60):
 @pytest.mark.parametrize("last", ["time_to_save()", "distributed.all_reduce(ones(1))"])
 def test_it_exits_cleanly(last: str) -> None:
     subprocess.run([sys.executable, "-c", EXITS.replace("time_to_save()", last)], check=True)
+
+
+@needs("torch")
+def test_asking_may_wait_as_long_as_the_job_s_own_collectives():
+    script = """from datetime import timedelta
+import torch
+from torch import distributed
+from hocket.gate.pytorch_saving import pytorch_stops
+store, long = distributed.HashStore(), timedelta(hours=3)
+distributed.init_process_group("gloo", store=store, rank=0, world_size=1, timeout=long)
+stops, groups = pytorch_stops(), distributed.distributed_c10d._world.pg_map
+assert [it._get_backend(torch.device("cpu")).options._timeout for it in groups] == [long, long]"""
+    subprocess.run([sys.executable, "-c", script], check=True)

@@ -224,3 +224,23 @@ def test_they_train_on_though_a_save_raises_before_a_barrier_of_its_own(shim):
     with ThreadPoolExecutor(2) as threads:
         list(threads.map(rank, range(2)))
     assert not own_barrier.broken
+
+
+@pytest.mark.parametrize("is_asked", [False, True])
+def test_one_whose_peers_never_leave_a_save_that_it_failed_does_not_hang(shim, is_asked):
+    script = """
+import threading
+from hocket.gate.stops import Stops
+failed = []
+stops = Stops(lambda flag: threading.Event().wait() if failed else flag)
+while not stops._shim.save_limit_s: stops._shim.receive()
+while True: stops.save_if_asked(lambda: failed.append(1) or 1 / 0)
+"""
+    shim.save_limit_s = 0.1
+    variables = os.environ | {"HOCKET_SAVE_EVERY_S": "0" if is_asked else "0.01"}
+    with subprocess.Popen([sys.executable, "-c", script], env=variables) as trainer:
+        try:
+            is_asked and shim.ask()
+            eventually(lambda: (shim.said, trainer.poll())[1] == 1)
+        finally:
+            trainer.kill()

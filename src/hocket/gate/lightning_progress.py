@@ -85,14 +85,19 @@ class Progress:
             self.restore(saved)
 
     def _skip_done(self, fetcher: Any) -> None:
-        for count in range(self._done):
-            try:
-                next(fetcher)
-            except StopIteration:  # which Lightning would take for the end of training
-                raise ValueError(
-                    f"the checkpoint was saved after {self._done} batches of an epoch that now has "
-                    f"only {count}. Finish that epoch with the ranks, batch size and data it had"
-                ) from None
+        """If the epoch has become too short, as with more ranks, it goes on at its last step.
+
+        Lightning validates and steps its schedulers only in an epoch whose last batch it has run.
+        """
+        progress = self._fit_loop.epoch_loop.batch_progress
+        count = sum(1 for _ in islice(iter(partial(next, fetcher), None), self._done))
+        is_past_end = count < self._done or (fetcher.done and not progress.is_last_batch)
+        if self._done and is_past_end:
+            step = self._trainer.accumulate_grad_batches
+            self._done, place = max(0, count - 1) // step * step, progress.current
+            place.ready = place.started = place.processed = place.completed = self._done
+            iter(fetcher)
+            self._skip_done(fetcher)
 
     def can_be_saved(self) -> bool:
         """Before an epoch's first batch, a loader's state may still be that of the last epoch."""

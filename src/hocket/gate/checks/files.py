@@ -8,7 +8,7 @@ import math
 import os
 import sys
 import traceback
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -18,10 +18,16 @@ from hocket.gate.checks.packages import is_known
 
 _OPEN_FOR_OTHERS = {"numpy", "pandas", "torch", *sys.stdlib_module_names} - {"importlib"}
 _FILES = io.TextIOWrapper, io.BufferedWriter, io.FileIO
-_PATH_AT = {"open": 0, "os.remove": 0, "os.truncate": 0, "os.rename": 1}  # in an event's arguments
+# in an event's arguments
+_PATH_AT = {"open": 0, "os.remove": 0, "os.truncate": 0, "os.rename": 1, "sqlite3.connect": 0}
 _written: set[str] = set()
 _removed: set[str] = set()  # which may be caches, unless the script appends to them
 _shortened: set[str] = set()
+listeners: list[Callable[[str, int], None]] = []  # are told each file that the script opens, and how
+
+
+def is_written_by_the_script(name: str) -> bool:
+    return name in _written
 
 
 def sizes(things: Iterable[Any]) -> dict[str, float]:
@@ -57,9 +63,14 @@ def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
     if event not in _PATH_AT or isinstance(path := arguments[_PATH_AT[event]], int):
         return
     flags = arguments[2] if event == "open" else os.O_TRUNC
-    if not (flags & (os.O_ACCMODE | os.O_TRUNC) or _shortened) or not _is_by_the_script():
+    is_wanted = flags & (os.O_ACCMODE | os.O_TRUNC) or _shortened or listeners
+    if not is_wanted or not _is_by_the_script():
         return
     name = str(file := Path(os.fsdecode(path)).absolute())
+    for tell in listeners:
+        tell(name, os.O_RDWR if event == "sqlite3.connect" else flags)
+    if event == "sqlite3.connect":
+        return
     if flags & os.O_ACCMODE:
         _written.add(name)
     elif event == "os.remove":

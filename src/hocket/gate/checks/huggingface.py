@@ -35,10 +35,11 @@ class TrainerWatch(Watch):
         snapshot.excuse(trainer.state, (it.name for it in fields(trainer.state)))
         for part in model.modules():
             snapshot.excuse(part, ["training"])  # which each step sets
-        for each in callbacks.values():
+        for name, each in callbacks.items():
             is_exported = any(it.__name__ == "ExportableState" for it in type(each).__mro__)
             exported = each.state().get("attributes", ()) if is_exported else ()
-            snapshot.excuse(each, [*bookkeeping_of(type(each)), *exported])
+            snapshot.excuse(each, bookkeeping_of(type(each)))
+            self.leave_to_the_script(name, each, exported)
         samplers = samplers_of(loader)
         for each in *samplers, trainer.train_dataset:
             if hasattr(each, "set_epoch") and hasattr(prepared, "set_epoch"):

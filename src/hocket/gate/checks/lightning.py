@@ -36,8 +36,8 @@ class LightningWatch(Watch):
         for part in model.modules():
             if hasattr(part, "add_state"):  # a metric, whose state `Progress` saves
                 snapshot.excuse(part, part._defaults)
-        for each in roots.values():
-            snapshot.excuse(each, _restored(each))
+        for name, each in roots.items():
+            self.leave_to_the_script(name, each, _restored(each))
         for each in *filter(_is_resumable, trainer.callbacks), *plugins:
             snapshot.excuse(each, bookkeeping_of(type(each)))
         roots |= by_class(list(plugins))

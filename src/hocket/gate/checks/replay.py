@@ -2,7 +2,7 @@
 
 The weights, generators, rates and batch that go into the step are always compared. What comes out
 is compared only where it repeats: in full precision, on like processors, and if the step reads
-no clock, no entropy and no answer from the network.
+no entropy, no answer from the network or another program, and no file that has changed since.
 """
 
 import json
@@ -10,8 +10,10 @@ import math
 import random
 import socket
 import ssl
+import subprocess
 import threading
 import zlib
+from collections.abc import Collection
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
@@ -19,13 +21,16 @@ from unittest.mock import patch
 
 import torch
 
+from hocket.gate.checks import files
 from hocket.gate.checks.fingerprints import fingerprint, hardware, is_alike
 from hocket.gate.checks.snapshot import saved_buffers
+from hocket.gate.checks.step_files import StepFiles
 from hocket.gate.draws import get_draws
 
 _TOLERANCE = 1e-4  # threads and ranks may add in another order
 _SOURCES_OF_CHANGE = (
     (random, "_urandom"),  # which a generator with no seed calls
+    (subprocess.Popen, "__init__"),
     *((kind, name) for kind in (socket.socket, ssl.SSLSocket) for name in ("recv", "recv_into")),
 )
 
@@ -36,7 +41,7 @@ class Replay:
         self._file, self._model, self._optimizers = file, model, optimizers
         self._found: dict[str, Any] = {"token": token, "hardware": hardware(), "inputs": {}}
         self.expected: dict[str, Any] | None = None
-        self._watching = ExitStack()
+        self._watching, self._files = ExitStack(), StepFiles()
         with suppress(OSError, ValueError):
             if (record := json.loads(file.read_text()))["token"] == token:
                 self.expected = record
@@ -53,6 +58,8 @@ class Replay:
         self._found["is_repeatable"] = is_repeatable
         for owner, name in _SOURCES_OF_CHANGE:
             self._watch(owner, name)
+        files.listeners.append(self._files.note)
+        self._watching.callback(files.listeners.remove, self._files.note)
 
     def end(self, may_vary: bool) -> bool:
         """Whether the results of this rank's step can be compared."""
@@ -74,13 +81,26 @@ class Replay:
                 "after": _generators(self._model),
                 "python": hash(random.getstate()[1]),
             }
-        old = self.expected or {}
+        old, found["read"] = self.expected or {}, dict(self._files.read)
+        for name, stamp in old.get("read", {}).items():
+            is_own = files.is_written_by_the_script(name) or Path(name).name in old["updated"]
+            if found["read"].get(name, stamp) != stamp and not is_own:
+                return False
         return "sizes" in old and all(old[it] == found.get(it) for it in ("hardware", "python"))
 
-    def write(self) -> None:
+    def write(self, is_for_a_stop: bool, harmless: Collection[str]) -> list[str]:
+        """Returns the names of the files that the step has read and then changed."""
+        updated = self._files.updated(harmless)
+        record = self._found | {"is_advised": not is_for_a_stop, "updated": updated}
         with suppress(OSError):  # the checkpoint is whole without it
             self._file.parent.mkdir(parents=True, exist_ok=True)
-            self._file.write_text(json.dumps(self._found))
+            self._file.write_text(json.dumps(record))
+        return updated
+
+    def may_differ(self, reads_clock: bool) -> bool:
+        """Whether other results may be sound. The record of an advised save may be hours old."""
+        old = self.expected or {}
+        return bool(old.get("is_advised") or (reads_clock and not old.get("updated")))
 
     def differences(self, with_results: bool) -> list[str]:
         if (old := self.expected) is None:

@@ -49,6 +49,9 @@ class Snapshot:
                 (parts := self._records[id(it)][1].parts).clear()
                 parts["<type>"] = id(it)
 
+    def left_out(self) -> list[Any]:
+        return list(self._saved.values())
+
     def leave_out_weights(self, model: Any, is_saved: Callable[[Any], bool]) -> None:
         """The script may assign a buffer anew, so they are listed again for each comparison."""
         self._names = {id(it): name for name, it in model.named_modules(prefix="model")}

@@ -3,6 +3,7 @@
 An advised save is checked and recorded likewise, but training goes on.
 """
 
+import math
 import re
 import sys
 import time
@@ -27,6 +28,7 @@ Save = Callable[[dict[str, Any]], None]
 PATIENCE_S = 10.0
 _SHARE_FOR_CHECKS = 0.01  # of the time, at most, for those between epochs
 _CLOCK = re.compile(r"(time|monotonic|perf_counter)(_ns|_elapsed|_remaining)?|(utc)?now|today")
+_UPDATED = "is read and changed by a step, which a stop would repeat; keep that state in the model"
 
 
 class Stopper:
@@ -41,6 +43,7 @@ class Stopper:
         self._ask: Ask | None = None  # until it is answered
         self._replay: Replay | None = None
         self._has_ended = False
+        self._outlasted_an_epoch = False  # some objection did, so waiting for the next is in vain
         self._is_saved = False  # and is yet to park
         self._is_recording = False  # the step after a save
         self._owes_a_save = False  # an advised one, which a check has put off
@@ -61,14 +64,19 @@ class Stopper:
         self._steps += 1
         ask, is_due = self._stops.asked_or_due()
         self._ask = ask or self._ask
+        if ask and ask.force:  # a save now might be refused, so it waits for half of its time
+            half_s = (ask.due_s - time.monotonic()) / 2 if ask.due_s else math.inf
+            self._patient_until_s = time.monotonic() + (0 if self._outlasted_an_epoch else half_s)
         if self._owes_a_save and is_between_epochs:
             is_due = any_rank(is_due or time.monotonic() > self._next_check_s)
         if self._ask:
-            self._answer(self._ask.force, is_between_epochs, save)
+            self._answer(self._ask, is_between_epochs, save)
         elif is_due and as_advised:
             self._save_as_advised(as_advised)
         elif self._is_check_due(is_between_epochs):
             objections = self._check()
+            if is_between_epochs:
+                self._outlasted_an_epoch = bool(objections)
             if not (objections and self._may_pass(objections, is_between_epochs)):
                 self._announce(objections)
 
@@ -82,13 +90,22 @@ class Stopper:
         if replay is None:
             return
         reads_clock = any(map(_CLOCK.fullmatch, self._watch.snapshot.words))
-        with_results = not any_rank(not replay.end(is_mixed_precision or reads_clock))
+        with_results = not any_rank(not replay.end(is_mixed_precision))
         if self._is_recording:
             must_park, self._is_saved, self._is_recording = self._is_saved, False, False
-            replay.write()
+            updated = replay.write(must_park, self._watch.harmless)
             if must_park:
-                self._park()
-        elif names := replay.differences(with_results):
+                can_decline = not (self._ask and self._ask.force)
+                self._park(explain(dict.fromkeys(updated, _UPDATED)) * can_decline)
+        elif (names := replay.differences(with_results)) == ["results"] and replay.may_differ(
+            reads_clock
+        ):
+            print(
+                "hocket: the step after the checkpoint has other results than the first time. "
+                "Unless it depends on the time or on another program, some state was lost",
+                file=sys.stderr,
+            )
+        elif names:
             raise ValueError(
                 f"the step after the checkpoint has other {' and '.join(names)} than before the "
                 "stop, so some state was lost. Name it in SaveOnSignal's `keep` and start again. "
@@ -119,14 +136,15 @@ class Stopper:
         self._watch.remove_guards()
         self._stops.close()
 
-    def _answer(self, is_forced: bool, is_between_epochs: bool, save: Save) -> None:
+    def _answer(self, ask: Ask, is_between_epochs: bool, save: Save) -> None:
         objections = self._check() or self._watch.sample_data()
-        is_unsafe = any_rank(bool(objections))
-        if is_unsafe and not is_forced:
-            if any_rank(not self._may_pass(objections, is_between_epochs)):
+        if any_rank(bool(objections)):
+            if not any_rank(not self._may_pass(objections, is_between_epochs)):
+                return
+            if not ask.force:
                 self._announce(objections)
                 self._park(explain(objections))
-            return
+                return
         failure = self._save(save, objections)
         self._is_saved = self._is_recording
         if not self._is_saved:

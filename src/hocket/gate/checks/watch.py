@@ -14,11 +14,13 @@ import torch
 from torch.nn.modules.lazy import LazyModuleMixin
 
 from hocket.gate.checks import data, files
+from hocket.gate.checks.by_rank import ByRank
 from hocket.gate.checks.fingerprints import hardware, is_alike
 from hocket.gate.checks.kept import Clocks, Kept, own_tensors, restore_tensors
 from hocket.gate.checks.packages import is_of_library
 from hocket.gate.checks.parts import Parts
 from hocket.gate.checks.snapshot import Place, Snapshot, saved_by
+from hocket.gate.optimizer_precision import has_own_precision
 
 Objections = dict[str, str]  # the cause and the cure, by the name that `harmless` would take
 
@@ -51,9 +53,10 @@ class Watch:
             )
         self.model, self._names, self._checkpoint = model, names, checkpoint
         self.snapshot = Snapshot({*self.harmless, *names.keep}, saved.get("clocks", ()))
+        self.loaded = checkpoint  # or the one within it, if it is a folder of them
         self.optimizers: list[Any] = []
         self.lasting: Objections = {}
-        self._guards = ExitStack()
+        self._guards, self._by_rank = ExitStack(), ByRank()
         self._clocks, self._ages = Clocks(), dict[str, Any]()
         self._adopted: list[tuple[str, str]] = []
         self._rows: dict[str, Any] = {}
@@ -91,12 +94,16 @@ class Watch:
 
     def state(self, objections: Objections) -> dict[str, Any]:
         """Every rank calls it. It holds only plain values, which `weights_only` can load."""
+        model = self.model
+        restored = *self.snapshot.left_out(), *model.modules(), *model.parameters(), *self.optimizers
         return {
             "unsaved": objections,
             "kept": self.kept.state_if_any(),
             "adopted": self._adopted,
             "begun_by_0_2": bool(begun_by_0_2),
             "tensors": own_tensors(self.model, self.is_left_out),
+            "by_rank": self._by_rank.state(restored),
+            "has_own_precision": has_own_precision(self.optimizers),
             "files": files.sizes(self.snapshot.things()),
             "clocks": self._ages,
             "rows": self._rows,
@@ -109,6 +116,7 @@ class Watch:
         first_hooks = [name for name, why in self.lasting.items() if why == FIRST_HOOK]
         hooks = first_hooks if saved and "attributes" not in saved else []
         self.refuse([*saved.get("unsaved", ()), *hooks])
+        self._by_rank.restore(saved.get("by_rank", {}))
         self.kept.restore(saved.get("kept", {}))
         restore_tensors(self.model, saved.get("tensors", {}))
         files.compare(saved.get("files", {}), self.harmless)
@@ -137,8 +145,9 @@ class Watch:
     def refuse(self, names: Iterable[str]) -> None:
         if unsaved := sorted(self._without_harmless(dict.fromkeys(names, CHANGED))):
             raise ValueError(
-                f"{self._checkpoint} cannot be resumed exactly, because of {', '.join(unsaved)}. "
-                f"Delete it to start again, or go on all the same by passing harmless={unsaved}"
+                f"{self.loaded} cannot be resumed exactly, because of {', '.join(unsaved)}. "
+                "Delete it to go back to an earlier checkpoint, or to the start. "
+                f"Or go on all the same by passing harmless={unsaved}"
             )
 
     def adopt(self, key: tuple[str, str], place: Place) -> None:
@@ -160,7 +169,7 @@ class Watch:
             if isinstance(part, LazyModuleMixin) and is_of_library(type(part)):
                 snapshot.leave_out([part])  # which its first step turns into a plain layer
                 snapshot.add(partial(_trained, name, part))
-            snapshot.excuse(part, saved_by(part, "get_extra_state", "set_extra_state"))
+            self.leave_to_the_script(name, part, saved_by(part, "get_extra_state", "set_extra_state"))
             hooks = filter(is_of_library, part._forward_pre_hooks.values())  # such as `weight_norm`
             snapshot.excuse(part, (getattr(it, "name", "") for it in hooks))
         for each in optimizers:
@@ -169,9 +178,15 @@ class Watch:
             snapshot.leave_out([each])
             snapshot.add(partial(_functions_of, each))
         roots = roots | numbered("optimizer", optimizers)
-        for each in self.model, *optimizers:
-            snapshot.excuse(each, saved_by(each, "state_dict", "load_state_dict"))
+        for name, each in ({"model": self.model} | numbered("optimizer", optimizers)).items():
+            self.leave_to_the_script(name, each, saved_by(each, "state_dict", "load_state_dict"))
         snapshot.add(lambda: roots | {"optimizer.params": _members(optimizers)} | _settings())
+
+    def leave_to_the_script(self, name: str, owner: Any, attributes: Collection[str]) -> None:
+        """It saves these itself, but only the first rank's are written."""
+        self.snapshot.excuse(owner, attributes)
+        if attributes:
+            self._by_rank.add(name, owner, attributes)
 
     def guard_first_hook(
         self, name: str, owner: Any, hook: str, saved: Callable[[], Parts]
@@ -208,7 +223,7 @@ class Watch:
 
 def for_more_training(saved: dict[str, Any]) -> dict[str, Any]:
     """A finished training that is given more steps starts otherwise as the script has set it up."""
-    return {key: saved[key] for key in ("kept", "tensors", "adopted") if saved.get(key)}
+    return {key: saved[key] for key in ("kept", "tensors", "by_rank", "adopted") if saved.get(key)}
 
 
 def explain(objections: Objections) -> str:

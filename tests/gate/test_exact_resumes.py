@@ -1,0 +1,204 @@
+"""What the frameworks lose as they load, and what the replay must and must not hold against a job."""
+
+import shutil
+
+import pytest
+
+from tests.gate.attempts import judge, run
+from tests.gate.corpus import script
+from tests.gate.test_checked_stops import UNNAMED, both
+from tests.installed import needs
+
+pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
+
+EXACT = "exact", ""
+LANGUAGE_MODEL = """
+import os, torch, transformers
+from hocket.gate.huggingface_saving import SaveOnSignal, last_checkpoint
+transformers.set_seed(0)
+class Pace(transformers.TrainerCallback):
+    def on_step_begin(self, args, state, control, **more):
+        step()
+        state.global_step == crash_at and os.environ["HOCKET_ATTEMPT"] == "1" and crash()
+kind, dtype, options, crash_at = "llama", torch.float32, {}, None
+rows = [dict(input_ids=it, labels=it) for it in torch.randint(32, [8, 8])]
+HERE
+config = transformers.AutoConfig.for_model(
+    kind, vocab_size=32, hidden_size=16, intermediate_size=16, num_hidden_layers=1,
+    num_attention_heads=2, num_key_value_heads=2, use_cache=False,
+)
+model = transformers.AutoModelForCausalLM.from_config(config, dtype=dtype)
+arguments = transformers.TrainingArguments(
+    "run", per_device_train_batch_size=2, learning_rate=0.01, use_cpu=True, disable_tqdm=True,
+    **options
+)
+callbacks = [SaveOnSignal(harmless=harmless), Pace()]
+trainer = transformers.Trainer(model, arguments, train_dataset=rows, callbacks=callbacks)
+trainer.train(resume_from_checkpoint=last_checkpoint("run"))
+result = [it.double().abs().sum().item() for it in model.parameters()]
+"""
+
+
+def language_model(habit):
+    return LANGUAGE_MODEL.replace("HERE", habit)
+
+
+@pytest.mark.parametrize("kind", ["mixtral", "gpt_neox"])
+def test_weights_that_are_saved_under_other_names_come_back(tmp_path, kind):
+    text = language_model(f"kind, crash_at, options = {kind!r}, 5, dict(save_steps=4)")
+    job, whole = run(tmp_path / "cut", text, [9]), run(tmp_path / "whole", text, crashes=False)
+    assert (job.error, job.attempts, job.results) == ("", 3, whole.results)
+
+
+def test_a_batch_sampler_has_its_epoch_again(tmp_path):
+    habit = "rows *= 2\noptions = dict(train_sampling_strategy='batch_rebalance')"
+    assert judge(tmp_path, language_model(habit), [[6]], ranks=2) == EXACT
+
+
+def test_a_stream_that_ends_before_its_length_finds_its_place(tmp_path):
+    habit = """
+class Packed(torch.utils.data.IterableDataset):
+    def __len__(self): return 5
+    def __iter__(self): return (dict(x=torch.tensor([at]).float(), labels=0.0) for at in range(3))
+data = Packed()
+"""
+    assert judge(tmp_path, script("habits", "Trainer", habit), [[3, 4, 7], [6]]) == EXACT
+
+
+def test_the_trainer_s_optimizer_keeps_its_precision(tmp_path):
+    habit = "dtype, options = torch.bfloat16, dict(optim='adafactor')"
+    assert judge(tmp_path, language_model(habit), [[3]]) == EXACT
+
+
+def test_so_does_lightning_s(tmp_path):
+    habit = """
+from transformers import Adafactor
+options = dict(precision="bf16-true")
+def after(model): return [it["RMS"].dtype for it in trainer.optimizers[0].state.values()], [
+    it["exp_avg_sq"].item() for it in trainer.optimizers[0].state.values() if "exp_avg_sq" in it
+]
+"""
+    edits = [("torch.optim.Adam(part.parameters(), 0.1)", "Adafactor(part.parameters())")]
+    assert judge(tmp_path, script("habits", "Lightning", habit, edits), [[4]]) == EXACT
+
+
+def test_lightning_loads_a_rate_that_came_from_numpy(tmp_path):
+    edits = [("parameters(), 0.1)", "parameters(), numpy.cos(1.5))")]
+    assert judge(tmp_path, script("habits", "Lightning", "", edits), [[4]]) == EXACT
+
+
+OWN_SUM = """
+import os, lightning, transformers
+def in_step(model):
+    holder.total += 1 + int(os.environ["RANK"])
+    return 0
+def after(model): return holder.total
+"""
+SAVED_BY_THE_SCRIPT = {
+    "Lightning hook": """
+Net.on_save_checkpoint = lambda self, saved: saved.update(total=self.total)
+def load(self, saved): self.total = saved["total"]
+Net.on_load_checkpoint = load
+def set_up(model):
+    global holder
+    holder, model.total = model, torch.zeros(2)
+""",
+    "Lightning callback": """
+class Holder(lightning.Callback):
+    def __init__(self): self.total = 0
+    def state_dict(self): return {"total": self.total}
+    def load_state_dict(self, saved): self.total = saved["total"]
+callbacks.append(holder := Holder())
+""",
+    "Trainer callback": """
+class Holder(transformers.TrainerCallback, transformers.trainer_callback.ExportableState):
+    def __init__(self): self.total = 0
+    def state(self): return {"args": {}, "attributes": {"total": self.total}}
+callbacks.append(holder := Holder())
+""",
+}
+
+
+@pytest.mark.parametrize("case", SAVED_BY_THE_SCRIPT)
+def test_each_rank_gets_back_its_own_of_what_the_script_saves(tmp_path, case):
+    text = script("habits", case.split()[0], OWN_SUM + SAVED_BY_THE_SCRIPT[case])
+    assert judge(tmp_path, text, [[3]], ranks=2) == EXACT
+
+
+@both
+def test_a_forced_end_waits_for_the_epoch_s_end_that_clears_a_list(tmp_path, framework):
+    habit = """
+outputs = []
+def in_step(model): return outputs.append(1) or len(outputs)
+def at_epoch_end(model): outputs.clear()
+"""
+    assert judge(tmp_path, script("habits", framework, habit), [[4]], force=True) == EXACT
+
+
+@both
+def test_a_marked_checkpoint_destroys_no_sound_one(tmp_path, framework):
+    habit = """
+import os
+def in_step(model):
+    global count
+    count += os.environ["HOCKET_ATTEMPT"] == "2"
+    return 0
+"""
+    error = run(tmp_path, text := script("habits", framework, habit), [2, 4], force=True).error
+    (marked,) = [it for it in tmp_path.iterdir() if f"{it} cannot be resumed" in error]
+    shutil.rmtree(marked) if marked.is_dir() else marked.unlink()
+    job = run(tmp_path, text)
+    assert (job.steps, job.results) == (7, run(tmp_path / "whole", text).results)
+
+
+def test_the_trainer_syncs_a_checkpoint_before_it_deletes_the_last(tmp_path):
+    habit = """
+import os, shutil
+options, synced, unsynced = dict(save_steps=4, save_total_limit=1), set(), []
+os.fsync = lambda file: synced.add(os.readlink(f"/proc/self/fd/{file}"))
+def remove(path, usual=shutil.rmtree, **more):
+    if str(path).endswith("/checkpoint-4"):
+        unsynced.append({*map(str, folder.glob("checkpoint-8/[!h]*"))} - synced)
+    usual(path, **more)
+shutil.rmtree = remove
+def after(model): return unsynced
+"""
+    assert run(tmp_path, script("habits", "Trainer", habit)).results[0].endswith("[set()])")
+
+
+@both
+def test_a_file_that_another_program_has_changed_fails_no_replay(tmp_path, framework):
+    habit = """
+import os
+os.system("seq $HOCKET_ATTEMPT > mix")
+def in_step(model): return len((folder / "mix").read_text())
+"""
+    job = run(tmp_path, script("habits", framework, habit), [4])
+    assert (job.error, job.attempts) == ("", 2)
+
+
+def test_other_results_after_an_advised_save_only_warn(tmp_path):
+    habit = f"""{UNNAMED}
+import os
+from hocket.gate.save_timer import SaveTimer
+SaveTimer.is_due = property(lambda _: trainer.global_step == 2)
+def in_step(model):
+    trainer.global_step == 4 and os.environ["HOCKET_ATTEMPT"] == "1" and crash()
+    return count_up()
+"""
+    job = run(tmp_path, script("habits", "Lightning", habit))
+    assert (job.error, job.attempts) == ("", 2)
+    assert "other results than the first time" in (tmp_path / "output").read_text()
+
+
+@pytest.mark.parametrize(("force", "verdict"), [(False, "declined"), (True, "fails")])
+def test_a_clock_hides_no_database_that_the_step_counts_in(tmp_path, force, verdict):
+    habit = """
+import sqlite3, time
+def in_step(model):
+    print(time.time())
+    with sqlite3.connect("seen.db") as seen:
+        seen.execute("create table if not exists seen (it)")
+        return seen.execute("insert into seen values (zeroblob(5000))").lastrowid
+"""
+    assert judge(tmp_path, script("habits", "Lightning", habit), [[4]], force=force)[0] == verdict
