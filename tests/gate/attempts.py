@@ -146,6 +146,8 @@ def _run(  # noqa: C901
                             due.remove(job.steps), shim.ask(force)
                     elif kind == "decline":
                         job.declines.append(value)
+                        if not force:  # it trains on, so no step is taken back
+                            job.steps, extra_steps = job.steps + extra_steps, 0
                     elif kind == "objection":
                         job.objections.append([job.steps, value])
                     elif kind == "result":

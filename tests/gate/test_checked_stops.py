@@ -168,7 +168,9 @@ def after(model): return scratch.read_text()
 
 @both
 def test_a_file_that_only_the_end_uses_fails_by_name_if_it_was_emptied(tmp_path, framework):
-    verdict, why = judge(tmp_path / "emptied", script("habits", framework, SCRATCH), [[4]], force=True)
+    verdict, why = judge(
+        tmp_path / "emptied", script("habits", framework, SCRATCH), [[4]], force=True
+    )
     assert verdict == "fails" and "harmless=['scratch']" in why
     text = script("habits", framework, SCRATCH.replace('write_text("")', "touch()"))
     assert not run(tmp_path / "kept", text, [4], force=True).error

@@ -1,4 +1,4 @@
-"""What the frameworks lose as they load, and what the replay must and must not hold against a job."""
+"""What the frameworks lose as they load, and what the replay may hold against a job."""
 
 import shutil
 
@@ -121,7 +121,8 @@ callbacks.append(holder := Holder())
 
 @pytest.mark.parametrize("case", SAVED_BY_THE_SCRIPT)
 def test_each_rank_gets_back_its_own_of_what_the_script_saves(tmp_path, case):
-    text = script("habits", case.split()[0], OWN_SUM + SAVED_BY_THE_SCRIPT[case])
+    ddp = "options = dict(strategy='ddp', devices=2)" * case.startswith("Lightning")
+    text = script("habits", case.split()[0], OWN_SUM + SAVED_BY_THE_SCRIPT[case] + ddp)
     assert judge(tmp_path, text, [[3]], ranks=2) == EXACT
 
 

@@ -1,19 +1,13 @@
 """A stop is `saved` if, and only if, all that it wrote is whole and on its disk."""
 
 import bz2
-import fcntl
 import gzip
-import os
-import struct
-import subprocess
 import tarfile
 import zipfile
 
 import pytest
 
-from hocket.agent.shim import checkpoint_path
 from tests.agent.shim.ends import TRAIN, Script, python, train
-from tests.waiting import eventually
 
 LOOP = """
 import pathlib, time

@@ -23,7 +23,9 @@ _PATH_AT = {"open": 0, "os.remove": 0, "os.truncate": 0, "os.rename": 1, "sqlite
 _written: set[str] = set()
 _removed: set[str] = set()  # which may be caches, unless the script appends to them
 _shortened: set[str] = set()
-listeners: list[Callable[[str, int], None]] = []  # are told each file that the script opens, and how
+listeners: list[
+    Callable[[str, int], None]
+] = []  # are told each file that the script opens, and how
 
 
 def is_written_by_the_script(name: str) -> bool:

@@ -95,7 +95,12 @@ class Watch:
     def state(self, objections: Objections) -> dict[str, Any]:
         """Every rank calls it. It holds only plain values, which `weights_only` can load."""
         model = self.model
-        restored = *self.snapshot.left_out(), *model.modules(), *model.parameters(), *self.optimizers
+        restored = (
+            *self.snapshot.left_out(),
+            *model.modules(),
+            *model.parameters(),
+            *self.optimizers,
+        )
         return {
             "unsaved": objections,
             "kept": self.kept.state_if_any(),
@@ -169,7 +174,9 @@ class Watch:
             if isinstance(part, LazyModuleMixin) and is_of_library(type(part)):
                 snapshot.leave_out([part])  # which its first step turns into a plain layer
                 snapshot.add(partial(_trained, name, part))
-            self.leave_to_the_script(name, part, saved_by(part, "get_extra_state", "set_extra_state"))
+            self.leave_to_the_script(
+                name, part, saved_by(part, "get_extra_state", "set_extra_state")
+            )
             hooks = filter(is_of_library, part._forward_pre_hooks.values())  # such as `weight_norm`
             snapshot.excuse(part, (getattr(it, "name", "") for it in hooks))
         for each in optimizers:
