@@ -87,6 +87,7 @@ def test_a_stopped_job_ends_like_one_that_was_never_stopped(
 
     # A stop at an epoch's end may take a step more.
     steps = random.randint(2, STEPS_AN_EPOCH), random.randint(STEPS_AN_EPOCH + 2, STEPS - 2)
+    steps = sorted({*steps, STEPS_AN_EPOCH}) if recipe in ("torchrun", "Accelerate") else steps
     moments = [*(f"step-{step}" for step in steps), f"validation-{STEPS}"]
     print("The moments are", moments)
     stopped, whole = tmp_path / "stopped", tmp_path / "whole"
@@ -97,6 +98,7 @@ def test_a_stopped_job_ends_like_one_that_was_never_stopped(
     for each in job, submit(client, whole, recipe, command, []):
         assert client.wait(each).state == "succeeded", logs(client, each)
 
+    assert all((stopped / it.name).exists() for it in whole.glob("validated-*"))
     for rank in range(2 if command == ACCELERATE else 4):
         seen, expected = ((run / f"seen-{rank}").read_text() for run in (stopped, whole))
         assert seen == expected and len(seen.splitlines()) == STEPS

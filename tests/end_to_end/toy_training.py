@@ -45,6 +45,8 @@ class Recorder(logging.Handler):
             with SEEN.open("a") as seen:
                 print(labels, file=seen)
         steps = len(SEEN.read_text().splitlines()) if SEEN.exists() else 0
+        if not is_training:
+            Path(f"validated-{steps}").touch()
         _reach(f"{'step' if is_training else 'validation'}-{steps}")
 
 

@@ -31,9 +31,6 @@ class FakeShim:
         self._send({"ask": self._asks, "force": force, "left_s": self.save_limit_s})
         return self._asks
 
-    def announce_kill(self):
-        self._send(self._order | {"is_final": True})
-
     def call_off(self):
         self._send({"ask": 0, "force": False})
 

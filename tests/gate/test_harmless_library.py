@@ -1,6 +1,8 @@
 """The library changes no result, and its saves last and displace nothing."""
 
 import os
+import subprocess
+import sys
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -115,3 +117,22 @@ def test_both_callbacks_sync_a_checkpoint_and_its_name(tmp_path, monkeypatch):
     test_lightning_saving.train(tmp_path / "a/last", None, 2, max_epochs=1)
     test_huggingface_saving.train(tmp_path / "b", range(0), max_steps=2, save_strategy="no")
     assert {tmp_path, *tmp_path.rglob("*")} <= synced
+
+
+def test_reporting_traffic_waits_for_no_thread_of_the_job_s():
+    """The script ends only once the thread has, and that only once the rank has told its place."""
+    script = """import threading, time
+from torch import distributed
+from hocket.gate.pytorch_traffic import _Reporter
+store = distributed.TCPStore("127.0.0.1", 0, 1, True)
+distributed.init_process_group("gloo", store=store, rank=0, world_size=1)
+other = store.clone()
+threading.Thread(target=store.wait, args=[["done"]]).start()
+while True:  # until the thread holds the connection
+    (probe := threading.Thread(target=store.check, args=[["done"]])).start()
+    if probe.join(1) or probe.is_alive(): break
+reporter = object.__new__(_Reporter)
+vars(reporter).update(_worlds={}, _node_rank=0, _servers=1)
+reporter._join_world()
+other.set("done", "")"""
+    subprocess.run([sys.executable, "-c", script], check=True, timeout=120)

@@ -1,0 +1,9 @@
+# A save that failed before its barrier hung the job
+
+**How it showed.** An independent test had one rank's advised save raise. The job stood still with its restarts unused.
+
+**The cause.** The library caught the error, and waited for ranks that waited for it.
+
+**The fix.** The rank that failed waits for the save limit, or three usual saves if that is longer, and then exits with 1, as the script's own save would have. Training on is not possible: only the script knows which collective would release the others, and with what data.
+
+**The test.** `tests/gate/test_stops.py`, `test_one_whose_peers_never_leave_a_save_that_it_failed_does_not_hang`.

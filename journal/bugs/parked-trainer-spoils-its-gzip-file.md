@@ -1,0 +1,9 @@
+# A stop spoilt a compressed file
+
+**How it showed.** An independent test of the known issues appended results to a gzip file. After a stop it could not be read.
+
+**The cause.** A parked trainer only flushed, and such a format needs its end.
+
+**The fix.** The shim tells trainers when the stop can no longer be called off, and waits while those that have archives close them. Declining would not have helped at a time limit. The formats are a list, so another library's writer is still only flushed. Parquet and HDF5 are on it, but have no test.
+
+**The test.** `tests/agent/shim/test_whole_saves.py`, `test_a_parked_trainer_closes_its_archives_before_it_is_killed`.

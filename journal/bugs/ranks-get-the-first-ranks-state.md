@@ -1,0 +1,9 @@
+# Every rank resumed with the first rank's saved state
+
+**How it showed.** An independent test of the frameworks saved each rank's sums in `on_save_checkpoint`.
+
+**The cause.** Both frameworks write only the first rank's, and the check excused it on all.
+
+**The fix.** A rank whose value differs saves its own. Keeping each rank's part of the checkpoint instead would break scripts that gather to the first. A value that cannot be pickled, or that refers to the model, is still left to the script.
+
+**The test.** `tests/gate/test_exact_resumes.py`, `test_each_rank_gets_back_its_own_of_what_the_script_saves`.

@@ -1,0 +1,9 @@
+# The replay failed a job whose step reads a file that had changed
+
+**How it showed.** An independent test cut the power after an advised save, and changed a file that each step reads. Every restart failed.
+
+**The cause.** Any other result was taken for lost state.
+
+**The fix.** The record names the files that the step read, and results are not compared if another program has changed one. Native code reads unseen, so after an advised save other results only warn. Other weights, data, rates or generators are facts, and are still refused.
+
+**The test.** `tests/gate/test_exact_resumes.py`, `test_a_file_that_another_program_has_changed_fails_no_replay` and the next.
