@@ -32,6 +32,7 @@ from hocket.agent.shim.unread_output import log_end
 from hocket.agent.shim.waiting import Waiting
 from hocket.agent.shim.winding_up import WindingUp
 from hocket.agent.timeouts import (
+    CHECKPOINT_SYNC_S,
     FILTERS_S,
     FIRST_SURVEY_S,
     HOLD_AT_LIMIT_S,
@@ -60,7 +61,7 @@ class Ending:
         self.waiting = Waiting(orders, children, self._freezer)
         self.began_at = 0  # the offset in its log
         self.loss = LostOutput()
-        self._save_limit_s = orders["save_limit_s"] or 0.0
+        self._save_limit_s = trainers.save_limit_s = orders["save_limit_s"] or 0.0
         self._is_stoppable = orders["save_limit_s"] is not None
         self._changed_s = time.monotonic()
         self.survey_at_s = self._changed_s + FIRST_SURVEY_S if self._is_stoppable else math.inf
@@ -131,6 +132,7 @@ class Ending:
         self._steps.news.holds_back = False
         if waiting.left_s:
             self._steps.warn_visitors(self._orders["warning_signal"])
+        self._dismiss_parked()
         last_steps = WindingUp(self._orders, survey, children, self._freezer, waiting)
         if survey.asked or (self._is_stoppable and not has_ended_well):
             saved = self._stop_trainers(survey, last_steps, unsafe)
@@ -223,11 +225,20 @@ class Ending:
         def have_answered() -> bool:
             return all(trainers.answer_of(it) for it in trainers.registered().keys() & asked)
 
-        trainers.ask(force)
+        trainers.ask(force, min(limit_s, self.waiting.left_s))
         self.waiting.until(lambda: have_answered() or (errors() and not force) or is_off(), limit_s)
         unparked = [_NOT_PARKED for pid in asked if not self._is_parked(pid)]
         ended = ["its training ended before it saved" for _ in asked - trainers.registered().keys()]
         self._ask_fault = next(iter(errors() + ended + unparked), "")
+
+    def _dismiss_parked(self) -> None:
+        trainers = self._trainers
+        for said in trainers.registered().values():
+            if said.saved_from_s > 0 and self._checkpoint:
+                self._checkpoint.count_from(said.saved_from_s)
+        if not trainers.have_closed_files():
+            trainers.announce_kill()
+            self.waiting.until(trainers.have_closed_files, self.waiting.left_s / 2)
 
     def _is_parked(self, pid: int) -> bool:
         return (answer := self._trainers.answer_of(pid)) is not None and answer.state == "parked"
@@ -331,4 +342,7 @@ class Ending:
         if self._checkpoint and saved["save"] in ("in_time", "no_trainer"):
             limit_s = max(self.waiting.left_s, WATCHDOG_S)
             saved["checkpoint_changed"] = self._checkpoint.has_changed(limit_s)
+            self.waiting.leave_at_least(CHECKPOINT_SYNC_S)
+            if fault := self._checkpoint.sync(max(self.waiting.left_s, CHECKPOINT_SYNC_S)):
+                return Saved(save="failed", fault=fault)
         return saved
