@@ -157,6 +157,12 @@ def _fencing(site: Site) -> Iterator[Finding]:
         cluster = load_cluster(site.cluster_file)
         racks = {cluster.server_name(n): rack for n, rack in enumerate(cluster.rack_of)}
         advice += ", unless that server has been removed since the cluster file was read"
+    strays = power.servers.keys() - racks.keys()
+    if power.feeds:
+        strays |= power.feeds.racks.keys() - {f"rack{rack}" for rack in racks.values()}
+    if strays:
+        unknown = words.listing(sorted(strays))
+        yield Finding("problem", f"power options name {unknown}, which the site lacks; {advice}")
     names = random.sample(list(racks), min(POWER_SAMPLES, len(racks)))
     try:
         for name in names:

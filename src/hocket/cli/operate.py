@@ -10,7 +10,7 @@ from typer import Argument, Option
 
 from hocket.cli.options import SiteFolder, duration_s, host_names, link_name
 from hocket.cli.output import AsJson, tell_of
-from hocket.client import Client
+from hocket.client import Client, Unavailable
 from hocket.client.errors import OutcomeUnknown, Refused
 from hocket.client.several import for_each
 from hocket.model import api, routes, words
@@ -77,7 +77,20 @@ def fence(
         what = words.listing([*racks, *(servers or ())])
         typer.confirm(f"Are you sure that no power is on in {what}?", abort=True)
     with Client.for_site(site) as client:
-        tell_of(client.call(routes.FENCE_ALL, api.Fences(reason, tuple(names), rack)), as_json)
+        tell_of(_fence_patiently(client, api.Fences(reason, tuple(names), rack)), as_json)
+
+
+def _fence_patiently(client: Client, fences: api.Fences) -> api.Done:
+    """Waits for as long as the power command runs, since no replica keeps its answer for long."""
+    from hocket.site.power import UNANSWERED
+
+    while True:
+        try:
+            return client.call(routes.FENCE_ALL, fences)
+        except Unavailable as error:
+            if UNANSWERED not in str(error):
+                raise
+            typer.echo("Waiting for the power command.", err=True)
 
 
 @server.command("add")

@@ -8,12 +8,15 @@ exits with 0 if the server is on, and with 2 if it is off.
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
+from hocket.model import hostlist
 from hocket.site.config import Site
 from hocket.site.files import bad_field, read_toml
 from hocket.site.programs import ProgramResult, run_program
 
 TIMEOUT_S = 60.0
+UNANSWERED = "the power command has yet to say"  # begins the refusal of a fence that must wait
 _OFF = 2
 
 _Command = Annotated[tuple[str, ...], Meta(min_length=1)]
@@ -36,7 +39,7 @@ class Feeds(Struct, frozen=True, forbid_unknown_fields=True):
 class Power(Struct, frozen=True, forbid_unknown_fields=True):
     command: _Command
     options: _Options = {}  # `{name}` in a value stands for the server's name
-    servers: dict[str, _Options] = {}  # by name, options that differ
+    servers: dict[str, _Options] = {}  # by name or host list, options that differ
     silent_s: Annotated[float, Meta(ge=12, le=86_400)] = 30.0
     timeout_s: Annotated[float, Meta(ge=1, le=3600)] = TIMEOUT_S  # for one run of the command
     most_at_once: _Limit = None  # if more fall silent together, none is touched
@@ -91,4 +94,16 @@ def load_power(site: Site) -> Power | None:
     for each in filter(None, (power, power.of_racks)):
         if any("action" in options for options in (each.options, *each.servers.values())):
             raise bad_field(site.fencing_file, ["action"], "Hocket chooses the action")
-    return power
+    try:
+        return replace(power, servers=_by_server(power.servers))
+    except ValueError as error:
+        raise bad_field(site.fencing_file, ["servers"], str(error)) from None
+
+
+def _by_server(tables: dict[str, _Options]) -> dict[str, _Options]:
+    """Where two tables name a server, that for fewer prevails."""
+    by_server: dict[str, _Options] = {}
+    expanded = [(hostlist.expand(hosts), options) for hosts, options in tables.items()]
+    for names, options in sorted(expanded, key=lambda table: -len(table[0])):
+        by_server |= {name: by_server.get(name, {}) | options for name in names}
+    return by_server

@@ -37,7 +37,7 @@ from hocket.scheduler.core.state.commands import (
 from hocket.scheduler.core.state.server import DEAD_REPLICA, FORGOTTEN_REPLICA, PowerOrder, Server
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.peers import Peers
-from hocket.scheduler.timeouts import REQUEST_S, now_s
+from hocket.scheduler.timeouts import REQUEST_S, UNNOTICED_S, now_s, until
 from hocket.site.power import TIMEOUT_S, Power, PowerFailed, limits_of
 
 MOST_ORDERS = 256  # under way at once: two large racks
@@ -55,11 +55,13 @@ class Fencing:
         silences: Silences,
         write: Callable[[Command], Awaitable[Result]],
         tasks: asyncio.TaskGroup,
+        may_be_heard: Callable[[int], Awaitable[bool]] | None = None,
     ) -> None:
         self._power = power
         self._peers = peers
         self._silences = silences
         self._write = write
+        self._may_be_heard = may_be_heard
         self._tasks = tasks
         self._inquiries = PowerInquiries(tasks)
         self._busy: set[_Target] = set()
@@ -201,7 +203,8 @@ class Fencing:
         except Refused as refusal:
             logger.warning("Did not fence %s: %s.", name, refusal)
         except PowerFailed as failure:
-            if (why := as_line(str(failure))) != state.servers[number].power_failure:
+            why, server = as_line(str(failure)), state.servers[number]
+            if why != server.power_failure or not power_orders.has_failed(state, server):
                 logger.error("Did not fence %s, because %s.", name, failure)
                 await self._offer(commands.PowerOffFailed(number, it.since_s, why))
 
@@ -247,14 +250,29 @@ class Fencing:
 
         if not (busy := tuple(it for it in silences if state.servers[it.server].tasks)):
             return
+        numbers = [it.server for it in silences]
+        is_off = order.is_off if isinstance(order, OrderRackOff) else order.ground == "off"
+        questions = map(self._may_be_heard, numbers) if self._may_be_heard and not is_off else ()
+        if any(await asyncio.gather(*questions)):
+            raise Refused("conflict", "an agent may be heard where the log cannot know it yet")
         earlier, ordered_s = own_orders(), now_s()
         await self._write(order)
         if now_s() - ordered_s > REQUEST_S:
             raise Refused("unavailable", "this replica was paused after it gave the order")
         opened = {} if earlier else own_orders()  # or an earlier command may still act
         await power.switch_off(name)
+        try:
+            await self._fence_those_off(state, busy, isinstance(order, OrderRackOff))
+        except (Refused, PowerFailed) as failure:
+            logger.warning("Did not fence %s: %s.", name, failure)
+        # One that came back meanwhile has closed no connection, and would be given jobs.
+        await until(lambda: all(state.servers[n].replica is None for n in opened), UNNOTICED_S)
         await asyncio.gather(*(self._offer(ClosePowerOrder(*each)) for each in opened.items()))
-        if isinstance(order, OrderRackOff) and self._power:
+
+    async def _fence_those_off(
+        self, state: State, busy: tuple[SilentServer, ...], by_feed: bool
+    ) -> None:
+        if by_feed and self._power:
             names = [state.server_name(it.server) for it in busy]
             await self._inquiries.check_none_outlives_its_feed(self._power, names)
         if busy := tuple(it for it in busy if state.servers[it.server].fenced is None):

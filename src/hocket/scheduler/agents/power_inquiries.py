@@ -10,7 +10,7 @@ from hocket.model import words
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.server import Server
 from hocket.scheduler.timeouts import CONTROLLER_S, POWER_ANSWER_KEPT_S, POWER_STATUS_S, now_s
-from hocket.site.power import Power, PowerFailed
+from hocket.site.power import UNANSWERED, Power, PowerFailed
 
 # Each has its own turns, so that nothing waits behind thousands of servers that do not answer.
 Queue = Literal["feeds", "controls", "operators"]
@@ -29,8 +29,8 @@ class PowerInquiries:
     def __init__(self, tasks: asyncio.TaskGroup) -> None:
         self._tasks = tasks
         self._turns = {queue: asyncio.Semaphore(MOST_AT_ONCE) for queue in get_args(Queue)}
+        self._of_operators: dict[_Silences, asyncio.Task[tuple[list[str], float]]] = {}
         # Each with the time at which it was asked.
-        self._of_operators: dict[_Silences, tuple[float, asyncio.Task[list[str]]]] = {}
         self._controls: dict[str, tuple[float, asyncio.Task[bool | None]]] = {}
 
     async def check_sees_power(self, power: Power, heard: str) -> None:
@@ -57,32 +57,34 @@ class PowerInquiries:
     async def check_none_on(self, power: Power, servers: Mapping[str, Server], rack: str) -> None:
         """Refuses an operator's fence if the power command says that one of its servers is on.
 
-        The command may take longer than a request may, so its answer is kept for the next try. If
-        it fails, as when a server's controller has lost power too, the operator's word stands.
+        The command may take longer than a request may, so its answer is kept briefly for the next
+        try. If it fails, as when a controller has lost power too, the operator's word stands.
         """
-        since_s = now_s() - power.timeout_s - POWER_ANSWER_KEPT_S
+        since_s = now_s() - POWER_ANSWER_KEPT_S
         self._of_operators = {
-            key: (asked_s, answer)
-            for key, (asked_s, answer) in self._of_operators.items()
-            if asked_s > since_s or not answer.done()
+            key: answer
+            for key, answer in self._of_operators.items()
+            if not answer.done() or answer.result()[1] > since_s
         }
         key = tuple((name, server.silent_since_s) for name, server in servers.items())
         if key not in self._of_operators:
             inquiry = self._those_on(power, list(servers), rack)
-            self._of_operators[key] = now_s(), self._tasks.create_task(inquiry)
-        await asyncio.wait([answer := self._of_operators[key][1]], timeout=POWER_STATUS_S)
+            self._of_operators[key] = self._tasks.create_task(inquiry)
+        await asyncio.wait([answer := self._of_operators[key]], timeout=POWER_STATUS_S)
         if not answer.done():
             what = rack or words.listing(list(servers))
-            raise Refused("retry_later", f"the power command has yet to say whether {what} is on")
+            raise Refused("retry_later", f"{UNANSWERED} whether {what} is on")
         self._of_operators.pop(key, None)
-        if on := answer.result():
+        if on := answer.result()[0]:
             why = "its power command says that it is on; switch it off first"
             more = f", and so for {words.listing(on[1:])}" if on[1:] else ""
             raise Refused("conflict", f"{on[0]} is not fenced, since {why}{more}")
 
-    async def _those_on(self, power: Power, names: list[str], rack: str) -> list[str]:
+    async def _those_on(self, power: Power, names: list[str], rack: str) -> tuple[list[str], float]:
+        """With the time of the answer."""
         is_dark = rack and power.of_racks and await self._status(power.of_racks, rack)
-        return await self._seen_on(power, names, "operators", CONTROLLER_S if is_dark else None)
+        on = await self._seen_on(power, names, "operators", CONTROLLER_S if is_dark else None)
+        return on, now_s()
 
     async def _seen_on(
         self, power: Power, names: Sequence[str], queue: Queue, within_s: float | None

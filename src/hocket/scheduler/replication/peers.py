@@ -201,6 +201,11 @@ class Peers:
         is_most = 2 * (1 + agreeing) > self.replicas
         return self._hung_up_s.get(replica, math.inf) if is_most else math.inf
 
+    def lost_one_within(self, seconds: float) -> bool:
+        """One that has hung up has done so on its agents too, and does not count."""
+        heard_s = (at_s for peer, at_s in self._heard_s.items() if peer not in self._hung_up_s)
+        return any(PEER_SILENT_S < now_s() - at_s < seconds for at_s in heard_s)
+
     def reaches(self, replica: int) -> bool:
         return replica == self.me or (
             self._hears(replica) and self.me in self.greetings[replica].hears

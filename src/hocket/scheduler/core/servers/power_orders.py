@@ -9,7 +9,7 @@ The limits guard live jobs on a server that is only cut off. So an order has one
 
     silent    little else has fallen silent, so the server itself is probably at fault
     off       its power command shows it as off, so it has no live job, and no limit applies
-    stalled   each of its jobs has stalled on all its servers that are heard, so it is lost anyway.
+    stalled   each of its jobs has stalled or been ended on all its servers that are heard.
               The limits then count racks, since one switch silences a whole rack
 
 A rack's feed is switched off on the last two grounds, if they hold for every server in it.
@@ -27,7 +27,7 @@ from hocket.scheduler.core.servers.survey import AT_ONCE_S, Survey, of_the_last_
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.replaceable import replaceable
-from hocket.scheduler.core.state.server import DEAD_REPLICA, PowerOff, PowerOrder
+from hocket.scheduler.core.state.server import DEAD_REPLICA, PowerOff, PowerOrder, Server
 from hocket.scheduler.core.state.state import State
 
 UNHEARD = "it has not been heard since the restore, and may have been moved or removed"
@@ -100,11 +100,17 @@ def rack_obstacle(state: State, numbers: Sequence[int], is_off: bool, survey: Su
         is_idle = not (server.tasks or server.orphans or server.incomplete)
         if is_off or is_idle:
             continue
-        if not server.power_failure:
+        if not has_failed(state, server):
             return f"the power command of {name} has not failed"
         if why := obstacle_when_stalled(state, number, survey):
             return f"for {name}, {why}"
     return None
+
+
+@replaceable
+def has_failed(state: State, server: Server) -> bool:
+    """Whether its own power command has, in its present silence."""
+    return server.power_failed_in_s == server.silent_since_s
 
 
 def open_order(state: State, command: commands.OrderPowerOff) -> Done:
@@ -188,7 +194,8 @@ def abandon_order(state: State, command: commands.AbandonPowerOrder) -> Done:
 def note_failure(state: State, command: commands.PowerOffFailed) -> None:
     server = state.servers[command.server]
     if server.state == "silent" and server.silent_since_s == command.silent_since_s:
-        state.put_server(command.server, replace(server, power_failure=command.why))
+        server = replace(server, power_failure=command.why, power_failed_in_s=server.silent_since_s)
+        state.put_server(command.server, server)
 
 
 def _is_counted(state: State, number: int) -> bool:

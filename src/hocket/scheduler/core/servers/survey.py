@@ -7,6 +7,8 @@ from itertools import chain
 from operator import itemgetter
 
 from hocket.scheduler.core.attempts import hangs
+from hocket.scheduler.core.attempts.orders import orders_of
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import PowerOff
 from hocket.scheduler.core.state.state import State
@@ -55,9 +57,22 @@ class Survey:
         heard = (row for row in job.latest.rows if state.servers[row.server].replica is not None)
         if job.latest.lost_peers and job.stop_cause == "failure":
             return next(heard, None) is not None
+        if has_ended_elsewhere(state, job):
+            return True
         if not job.latest.rows.stalled or job.is_ending or hangs.may_be_at_work(state, job):
             return False
         return {row.stalled for row in heard} == {True}
+
+
+@replaceable
+def has_ended_elsewhere(state: State, job: Job) -> bool:
+    """Whether it was stopped, and is left only on silent servers, which have had time to save."""
+    spec, attempt = job.spec, job.latest
+    due_s = attempt.stopped_uptime_s + spec.grace_s + orders_of(job).save * spec.save_limit_s
+    if job.state != "stopping" or state.ledger.uptime_s < due_s:
+        return False
+    heard = (row for row in attempt.rows if state.servers[row.server].replica is not None)
+    return {row.phase for row in heard} == {"gone"}
 
 
 @replaceable

@@ -90,6 +90,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     removed: bool = False
     power_orders: tuple[PowerOrder, ...] = ()  # while there is one, nothing is placed here
     power_failure: str = ""  # why it was not switched off, in its latest silence
+    power_failed_in_s: float | None = None  # the silence in which its power command last failed
     failures: tuple[Failures, ...] = ()
     cpu_failures: tuple[Failures, ...] = ()  # of CPU jobs, where they must not bar trainings
     slow_for: tuple[Slowness, ...] = ()

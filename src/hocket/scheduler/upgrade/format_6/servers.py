@@ -1,0 +1,9 @@
+"""Format 6's rules for switching servers off."""
+
+from hocket.scheduler.core.servers import power_orders, survey
+from hocket.scheduler.core.state.replaceable import Rules
+
+RULES: Rules = {
+    power_orders.has_failed: lambda state, server: bool(server.power_failure),
+    survey.has_ended_elsewhere: lambda state, job: False,
+}
