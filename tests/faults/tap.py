@@ -13,6 +13,7 @@ from contextlib import suppress
 from functools import cache
 from typing import Any, NamedTuple
 
+from hocket.model.bulky_specs import BulkySpecReceiver
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import frame
 from hocket.model.messages import FROM_AGENT, TO_AGENT, Desired, FromAgent, Telemetry, ToAgent
@@ -107,11 +108,13 @@ class Tap:
     async def _pump(
         self, way: Passage, decoder: Any, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
+        specs = BulkySpecReceiver()  # so that an order which is replayed is whole
         with suppress(OSError, EOFError):
             while True:
                 header = await reader.readexactly(4)
                 body = await reader.readexactly(int.from_bytes(header))
                 message = decoder.decode(body)
+                message = next(specs.join(iter([message])), message)
                 if isinstance(message, Desired):
                     self.sent[way.server].append(message)
                 await self._wait_for_leave(way._replace(message=message), writer)

@@ -20,6 +20,7 @@ from aiohttp import web
 
 from hocket.client import Client
 from hocket.model import api, steps
+from hocket.model.bulky_specs import BulkySpecReceiver
 from hocket.model.cluster import Cluster
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import FrameReader, frame
@@ -202,6 +203,7 @@ class FakeAgent:
     ) -> None:
         self._connection = connection
         self._reader = FrameReader(TO_AGENT, MAX_TO_AGENT_BYTES)
+        self._specs = BulkySpecReceiver()
         self._unread: deque[ToAgent] = deque()
         self._replaces = self.expect(Desired).incarnation
         self._incarnation = secrets.token_hex(4)
@@ -236,7 +238,7 @@ class FakeAgent:
                 continue
             data = self._connection.recv(1 << 16)
             assert data, "the replica hung up"
-            self._unread.extend(self._reader.feed(data))
+            self._unread.extend(self._specs.join(self._reader.feed(data)))
 
     def _has_data_within(self, wait_s: float) -> bool:
         (poll := select.poll()).register(self._connection, select.POLLIN)

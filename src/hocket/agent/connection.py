@@ -5,6 +5,7 @@ import ssl
 from collections.abc import Callable
 from typing import NamedTuple, cast
 
+from hocket.model.bulky_specs import BulkySpecReceiver
 from hocket.model.formats import AGENT_PROTOCOL, FormatMismatch
 from hocket.model.frames import FrameError, FrameReader, frame
 from hocket.model.messages import MAX_TO_AGENT_BYTES, TO_AGENT, FromAgent, ToAgent
@@ -48,6 +49,7 @@ class Connection(asyncio.Protocol):
         self._relay = relay
         self._reader = FrameReader(TO_AGENT, MAX_TO_AGENT_BYTES)
         self._peer_lists = PeerListReceiver()
+        self._specs = BulkySpecReceiver()
         self._transport: asyncio.Transport | None = None
 
     async def open(self, host: str, port: int, tls: ssl.SSLContext, patience_s: float) -> None:
@@ -94,7 +96,7 @@ class Connection(asyncio.Protocol):
         self.heard = True
         self._greeted.set()
         try:
-            for message in self._peer_lists.join(self._reader.feed(data)):
+            for message in self._specs.join(self._peer_lists.join(self._reader.feed(data))):
                 if self.closed.done():
                     return
                 self._receive(self, message)

@@ -4,7 +4,7 @@ The connection's certificate names the server. The replica sends `Desired` when 
 and whenever it changes. The agent sends `Status` once it has a `Desired`, and whenever the status
 changes. Each is the whole state and not a difference, so nothing is acknowledged or resent on a
 connection. A `Launch` is the order to run one *task*: a job's part on this server.
-A wide job's peers are the exception: they are sent once, as `peer_lists` describes.
+A wide job's peers and a bulky spec are sent only once, as `peer_lists` and `bulky_specs` describe.
 
 An agent's disk may be old or empty, so nothing rests on it. Instead:
 
@@ -173,6 +173,7 @@ class Launch(Struct, frozen=True, gc=False):
     seat: int = 0  # in place of slots, if it has no accelerators; see `resources.SEATS`
     limit_version: int = 1  # of the time limit; a restore may bring back a lower one, which is void
     ungated: bool = False  # only traffic has shown its loops, so they are expected only in that
+    bulky_spec: int = 0  # only on a connection: the number of the `BulkySpec` that is its spec
 
     @property
     def places(self) -> tuple[int, ...]:
@@ -260,6 +261,13 @@ class PeerList(Struct, frozen=True, tag=True, gc=False):
     job: str
     attempt: int
     packed: bytes
+
+
+class BulkySpec(Struct, frozen=True, tag=True, gc=False):
+    """A large spec, for the launches that follow on this connection."""
+
+    number: int
+    spec: JobSpec
 
 
 class Pong(Struct, frozen=True, tag=True):
@@ -473,7 +481,7 @@ class StepReply(Struct, frozen=True, tag=True):
     line: Annotated[bytes, Meta(max_length=MAX_STEP_REPLY_BYTES)]  # for `steps.decode_reply`
 
 
-ToAgent = Desired | PeerList | Pong | NewEpoch | ReadLog | AskStep | CheckRack
+ToAgent = Desired | PeerList | BulkySpec | Pong | NewEpoch | ReadLog | AskStep | CheckRack
 FromAgent = (
     Status | Ping | Telemetry | Flows | Uses | LinksChecked | RackChecked | LogChunk | StepReply
 )

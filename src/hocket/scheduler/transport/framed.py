@@ -5,14 +5,19 @@ import logging
 import math
 from typing import Generic, TypeVar, cast
 
+from hocket.model.api import MAX_BODY_BYTES
 from hocket.model.formats import Format, FormatMismatch, Message
 from hocket.model.frames import FrameError, FrameReader, frame
+from hocket.model.messages import MAX_TASKS
 from hocket.scheduler.timeouts import RELAY_GAP_S, now_s
 from hocket.site.identity import Credential, Identity, credential_of
 
 logger = logging.getLogger(__name__)
 
 MOST_UNSENT_TO_AGENT_BYTES = 4 * 1024 * 1024
+# A reader may be so far beyond its connection's limit, while it keeps taking something this often.
+BURST_BYTES = MAX_TASKS * MAX_BODY_BYTES  # every spec of a server
+PROGRESS_WITHIN_S = 10.0
 ITEMS_A_BATCH = 256
 
 Item = TypeVar("Item")
@@ -25,6 +30,8 @@ class Framed(asyncio.Protocol, Generic[Message]):
         self._format = format_
         self._reader = reader
         self._most_unsent_bytes = most_unsent_bytes
+        # While it is beyond that: the bytes unsent after the last write, and when it last took any.
+        self._behind: tuple[int, float] | None = None
         self._transport: asyncio.Transport
         self._identity: Identity | None = None
         self.closed = False
@@ -62,7 +69,7 @@ class Framed(asyncio.Protocol, Generic[Message]):
     def write(self, data: bytes) -> None:
         if self.closed or self._transport.is_closing():
             return
-        if self._transport.get_write_buffer_size() > self._most_unsent_bytes:
+        if self._has_stopped_reading(len(data)):
             logger.warning(
                 "Closing the connection with %s, which does not read what it is sent.",
                 self._identity,
@@ -70,6 +77,15 @@ class Framed(asyncio.Protocol, Generic[Message]):
             self.close()
         else:
             self._transport.write(data)
+
+    def _has_stopped_reading(self, more_bytes: int) -> bool:
+        unsent_bytes, behind = self._transport.get_write_buffer_size(), self._behind
+        if (excess_bytes := unsent_bytes - self._most_unsent_bytes) <= 0:
+            self._behind = None
+            return False
+        progress_s = behind[1] if behind and unsent_bytes >= behind[0] else now_s()
+        self._behind = unsent_bytes + more_bytes, progress_s
+        return excess_bytes > BURST_BYTES or now_s() - progress_s > PROGRESS_WITHIN_S
 
     def close(self) -> None:
         if not self.closed:
