@@ -104,3 +104,9 @@ def test_nvswitches_need_their_manager_even_if_no_gpu_says_so(check, tmp_path):
     (tmp_path / "proc/7").mkdir()
     (tmp_path / "proc/7/comm").write_text("nv-fabricmanage\n")
     assert check(of_a100s)[0] == 0
+
+
+def test_gpus_that_once_joined_the_fabric_still_need_its_manager(check, tmp_path):
+    assert check(report([0, 1]))[0] == 0  # a tray has no switches of its own
+    (tmp_path / "proc/driver/nvidia-nvswitch/devices/0000:c4:00.0").mkdir(parents=True)
+    assert "nvidia-fabricmanager is not running" in check(report([0, 1]))[1]

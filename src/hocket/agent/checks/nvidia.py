@@ -69,7 +69,7 @@ async def survey(timeout_s: float) -> dict[Gpu, str]:
     if not gpus or (code != 0 and not any(gpus.values())):
         how = f"exited with code {code}" if code else "lists no GPU"
         raise HocketError(f"{PROGRAM} {how}: {re.sub('<.*>', '', output).strip()[:300]}")
-    if "<state>Completed<" not in output and await asyncio.to_thread(_lacks_fabric_manager):
+    if await asyncio.to_thread(_lacks_fabric_manager):
         raise HocketError("it has NVSwitches, and nvidia-fabricmanager is not running")
     return gpus
 
@@ -98,7 +98,7 @@ def wrong_count(found: int, expected: int) -> str:
 
 
 def _lacks_fabric_manager() -> bool:
-    """GPUs before the H100 report no fabric state, but CUDA fails on them all the same."""
+    """No GPU shows that: older ones have no fabric state, and an H100's stays as it was."""
     if not any(PROC.glob("driver/nvidia-nvswitch/devices/*")):
         return False
     for process in PROC.glob("[0-9]*"):
