@@ -206,12 +206,23 @@ class AgentDisk:
                 (self.folder / "released" / log_folder.name).touch(0o600)
 
 
+class _LastingFileHandler(RotatingFileHandler):
+    """Begins its file again if that has been removed."""
+
+    def emit(self, record: logging.LogRecord) -> None:
+        with suppress(OSError):
+            if not (path := Path(self.baseFilename)).exists():
+                self.close()
+                path.parent.mkdir(0o700, exist_ok=True)
+        super().emit(record)
+
+
 class AuditFile:
     """One JSON object a line. When the file is full it takes the suffix `.1`, and a new begins."""
 
     def __init__(self, path: Path, server: int) -> None:
         self._server = server
-        self.handler: logging.Handler = RotatingFileHandler(
+        self.handler: logging.Handler = _LastingFileHandler(
             path, maxBytes=AUDIT_BYTES, backupCount=1, delay=True
         )
 
