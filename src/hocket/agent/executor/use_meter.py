@@ -26,6 +26,7 @@ from hocket.agent.telemetry.loops import Progress, gate_progress
 from hocket.agent.telemetry.reporting import contained
 from hocket.agent.timeouts import ABSENCE_S, USE_SAMPLE_S
 from hocket.model.messages import TaskStatus
+from hocket.model.resources import SEATS
 from hocket.model.use import Consumed, UseReport
 
 
@@ -115,7 +116,7 @@ class UseMeter:
 
     async def _watch(self, name: TaskId, entry: LaunchEntry) -> None:
         """Each task has its own reader, so one that blocks it hides no other."""
-        activity = self._activities.setdefault(entry.tag, Activity([0.0] * len(entry.slots)))
+        activity = self._activities.setdefault(entry.tag, Activity([0.0] * len(_slots(entry))))
         sampled_s = time.monotonic()
         await asyncio.sleep(USE_SAMPLE_S if activity.watched_s else USE_SAMPLE_S / 5)
         while not self._tasks.has_ended(name):
@@ -132,7 +133,7 @@ class UseMeter:
     def _sample(
         self, name: TaskId, entry: LaunchEntry, counts: processes.Counts, since_s: float
     ) -> Sample:
-        gpus = [self._gpus.since(self._devices.uuid(slot), since_s) for slot in entry.slots]
+        gpus = [self._gpus.since(self._devices.uuid(slot), since_s) for slot in _slots(entry)]
         gate, traffic = gate_progress(self._tasks.gate_file(name) or b""), self._traffic_of(name)
         return Sample(
             min(time.monotonic() - since_s, ABSENCE_S),
@@ -146,3 +147,7 @@ class UseMeter:
         with suppress(OSError):
             (draft := Path(f"{self._record}.new")).write_bytes(data)
             draft.replace(self._record)
+
+
+def _slots(entry: LaunchEntry) -> list[int]:
+    return [place for place in entry.slots if place not in SEATS]
