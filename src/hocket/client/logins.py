@@ -11,7 +11,9 @@ from msgspec.structs import replace
 from hocket.model.batch import TORCHRUN_VARIABLE
 from hocket.model.errors import complain
 from hocket.model.flow_settings import (
+    FILED_VARIABLE,
     GIVEN_VARIABLE,
+    INTERFACES,
     SOCKETS,
     THREADS,
     assigned_in,
@@ -68,6 +70,8 @@ def from_here(spec: JobSpec) -> JobSpec:
     paths = {name: _with_home(path) for name in _PATH_FIELDS if (path := getattr(spec, name))}
     spec = replace(spec, **paths, workdir=absolute_workdir(spec.workdir))
     spec = replace(spec, login_env=login, login_digest=_digest(spec, login))
+    if filed := sorted(_in_nccl_conf(spec).keys() - {INTERFACES}):
+        spec = replace(spec, login_env=login | {FILED_VARIABLE: " ".join(filed)})
     return replace(spec, flow_factor=spec.flow_factor or _own_flow_factor(spec))
 
 
@@ -86,10 +90,14 @@ def _own_flow_factor(spec: JobSpec) -> int:
 
     Variables for sockets do not, since many jobs that send by RDMA have them.
     """
+    own = spec.whole_env | assigned_in(spec.code)
+    return factor_of(_in_nccl_conf(spec) | {n: own[n] for n in own.keys() - {THREADS, SOCKETS}})
+
+
+def _in_nccl_conf(spec: JobSpec) -> dict[str, str]:
     variables = spec.whole_env
     file = variables.get("NCCL_CONF_FILE") or f"{variables.get('HOME', '')}/.nccl.conf"
-    own = variables | assigned_in(spec.code)
-    return factor_of(in_file(Path(file)) | {n: own[n] for n in own.keys() - {THREADS, SOCKETS}})
+    return in_file(Path(file))
 
 
 def own_variables() -> dict[str, str]:

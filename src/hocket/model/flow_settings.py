@@ -16,6 +16,7 @@ SETTINGS = QUEUE_PAIRS, THREADS, SOCKETS, INTERFACES
 
 FLOWS_VARIABLE = "HOCKET_FLOWS_PER_PAIR"  # for any other library
 GIVEN_VARIABLE = "HOCKET_FLOW_SETTINGS"  # those that the agent set, as NAME=value words
+FILED_VARIABLE = "HOCKET_NCCL_CONF"  # the names of those in the nccl.conf of the job's user
 
 MOST_FLOWS = 64
 

@@ -31,8 +31,13 @@ SOCKETS_FOR_PEERS = 1024  # so 4,000 for a process, most with a thread of their 
 MOST_GLOO_SOCKETS = 256  # of one process in one group
 
 
-def flow_variables(spread: Spread, ranks: int, own: Container[str] = ()) -> dict[str, str]:
-    """`own` are the variables that the job sets, perhaps for only some of its ranks."""
+def flow_variables(
+    spread: Spread, ranks: int, own: Container[str] = (), filed: Container[str] = ()
+) -> dict[str, str]:
+    """`own` are the variables that the job sets, perhaps for only some of its ranks.
+
+    `filed` are those in its nccl.conf, which any variable would hide.
+    """
     settings = {name: os.environ[name] for name in SETTINGS if name in os.environ}
     if spread.factor > 1:
         usual, peers = in_file(SITE_FILE) | settings, min(ranks, MOST_PEERS)
@@ -42,6 +47,7 @@ def flow_variables(spread: Spread, ranks: int, own: Container[str] = ()) -> dict
         settings |= {name: str(it) for name, it in counts.items() if it > count_in(usual, name)}
         if INTERFACES not in own:
             settings |= _for_gloo(spread, ranks)
+    settings = {name: value for name, value in settings.items() if name not in filed}
     given = " ".join(f"{name}={value}" for name, value in settings.items())
     return settings | {GIVEN_VARIABLE: given} if given else {}
 
