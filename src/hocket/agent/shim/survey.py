@@ -6,7 +6,8 @@ A process is a trainer by the first of these that the task has:
 2. The job names it with `--trainer`, and it is not the batch script.
 3. It has registered a handler through the library.
 4. It is the batch script, and the job names that.
-5. It has a handler, and is a launcher's child or has only known helpers below it.
+5. It has a handler, and is a launcher's child or has only known helpers below it. The commands of a
+   trap are never taken for trainers in this way.
 
 Any other unknown program with a handler is a *service*. Trainers, services and what is below them
 keep running while the task is held, as do launchers, filters, mounts and srun. The rest is frozen.
@@ -20,9 +21,16 @@ import signal
 from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
+from hocket.agent.shim.bash_state import ON_EXIT
 from hocket.agent.shim.family import MOST_PROCESSES, Member, family_of
 from hocket.agent.shim.trainers import Registration
-from hocket.agent.shim.traps import has_trap, why_traps_cannot_run
+from hocket.agent.shim.traps import (
+    BegunTrap,
+    begun_trap,
+    has_trap,
+    may_have_trap,
+    why_traps_cannot_run,
+)
 from hocket.site.prctl import STEP_CLIENT_TITLE
 
 _RETURNS_THE_CODE = re.compile(r"-[afq]*e\w*|--return")  # of the options of `script`
@@ -57,16 +65,19 @@ class Survey:
         self._is_declared = bool(declared)
         self._above_declared = {each for it in declared for each in it.above()}
         self.running = {each for it in declared for each in (it, *it.below())} | {*self.clients}
+        self.begun: dict[Member, BegunTrap] = {}  # the shells whose traps are to run on
+        self._of_traps, self._exiting = set[Member](), set[Member]()
         for member in self.members:
             if member not in self.running:
+                self._note_begun_trap(member)
                 self._place(member)
         self._freeze_readers()
         self._choose_among_services({it.root for it in declared})
         self.frozen = [it for it in self.members if it not in self.running]
-        shells = [
-            it for it in self.frozen if it.role == "shell" and it.process.catches(facts.signal)
-        ]
-        whys = {it: why_traps_cannot_run(it) for it in shells}
+        shells = [it for it in self.frozen if it in self.begun or may_have_trap(it, facts.signal)]
+        shells = [it for it in shells if it not in self._of_traps]
+        whys = {it: "" if it in self.begun else why_traps_cannot_run(it) for it in shells}
+        whys |= dict.fromkeys(self._exiting, "has begun, and runs a trainer or srun; wait")
         self.trapped = [it for it in shells if not whys[it]]
         self.unsafe_traps = {
             it: whys[it] for it in shells if whys[it] and has_trap(it, facts.signal)
@@ -76,6 +87,11 @@ class Survey:
     def trainers(self) -> list[Member]:
         return [*self.asked, *self.told]
 
+    @property
+    def is_named(self) -> bool:
+        """Whether the job has said which its trainer is, and so that its services are none."""
+        return not self._may_guess
+
     def objection(self) -> str:
         """Why a stop must be declined now, and the cure. Empty if it is safe."""
         return next(filter(None, self._objections()), "")
@@ -83,7 +99,7 @@ class Survey:
     def missing_trainer(self) -> str:
         """Each of the job's processes needs one, and so does each process of one of its steps."""
         facts, alive = self._facts, {it.pid for it in self.members}
-        lacking = alive - {it.root.pid for it in (*self.trainers, *self.clients, *self._drivers())}
+        lacking = alive - {it.root.pid for it in (*self.trainers, *self.clients, *self.drivers())}
         lacks_in_steps = facts.steps and all(step & lacking for step in facts.steps)
         has_only_srun = self.clients and not (self.trainers or facts.has_peers)
         if not (facts.own & lacking or lacks_in_steps or has_only_srun):
@@ -99,13 +115,18 @@ class Survey:
     def trap_left_out(self) -> str:
         return next((f"a trap of {it.name} {why}" for it, why in self.unsafe_traps.items()), "")
 
+    def readers(self) -> list[Member]:
+        """The frozen processes that read what may save, or may run a trap."""
+        unread = self._output_of((*self.trainers, *self.services, *self.clients, *self.trapped))
+        return [it for it in self.frozen if it.input in unread]
+
     def _objections(self) -> Iterator[str]:
         yield from (
             self._facts.registered[it.pid].objection for it in self.members if self._state(it)
         )
         if len(self.members) >= MOST_PROCESSES:
             yield f"it has over {MOST_PROCESSES} processes on one server"
-        for member in () if self.asked else self._drivers():
+        for member in () if self.asked else self.drivers():
             yield f"{member.name} would miss the end of its steps; use srun, or save_if_asked"
         for member in self._doubtful:
             yield f"{member.name} may be a trainer or only drive one; give --trainer NAME"
@@ -116,7 +137,7 @@ class Survey:
         for member in self._possible_trainers():
             yield f"{member.name} may be a trainer that cannot save yet; wait, or give --trainer"
 
-    def _drivers(self) -> list[Member]:
+    def drivers(self) -> list[Member]:
         """The programs other than srun that start steps. They might go on after those."""
         return [it for it in self.frozen if it.process.title == STEP_CLIENT_TITLE]
 
@@ -140,11 +161,28 @@ class Survey:
         is_starting = member.process.is_fork and member.pid in self._started
         return member.process.handles(self._facts.signal) and not is_starting
 
+    def _note_begun_trap(self, shell: Member) -> None:
+        """A trap that waits for a trainer must no more go on than a script may."""
+        if shell in self._of_traps or not (trap := begun_trap(shell)):
+            return
+        may_retry = trap.number > signal.SIGRTMAX  # as one on ERR does
+        if not any(
+            it in self.running
+            or it.role == "launcher"
+            or (may_retry and it.role == "unknown" and self._has_handler(it))
+            for it in trap.commands
+        ):
+            self.begun[shell] = trap
+            self._of_traps.update(trap.commands)
+        elif trap.number == ON_EXIT:
+            self._exiting.add(shell)
+
     def _place(self, member: Member) -> None:
         if self._must_keep_running(member):
             self.running.add(member)
         is_driver = member in self._above_declared or member.process.title == STEP_CLIENT_TITLE
-        if member.role != "unknown" or is_driver or not self._has_handler(member):
+        is_unknown = member.role == "unknown" and member not in self._of_traps
+        if not is_unknown or is_driver or not self._has_handler(member):
             return
         is_rank = member.parent and member.parent.role == "launcher"
         known = [it for it in member.children if is_rank or it.role in ("helper", "filter")]

@@ -3,6 +3,10 @@
 Each bash of a job reads `PRELUDE` through BASH_ENV, which gives it a trap on SIGRTMAX. That trap
 runs the script's own trap on the job's signal and then exits, so the trap on EXIT runs too. Both
 see a `$?` of 143. No other shell can be made to do that.
+
+A bash that is already inside a trap gets `FINISH_TRAP` instead, which puts all that off until the
+trap has returned. BASH_COMMAND shows when, since it does not change during a trap. In a subshell it
+does, so that pauses itself until the shim has looked: see `shells`.
 """
 
 import os
@@ -10,12 +14,16 @@ import re
 import signal
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from itertools import takewhile
 from pathlib import Path
+from typing import NamedTuple
 
+from hocket.agent.shim.bash_state import state_of
 from hocket.agent.shim.family import Member
 
 PRELUDE_VARIABLE = "HOCKET_PRELUDE"
 OWN_VARIABLE = "HOCKET_BASH_ENV"  # the job's own BASH_ENV, which the prelude reads next
+FINISH_TRAP = signal.SIGRTMAX - 1
 
 PRELUDE = r"""# Hocket ends this script by SIGRTMAX, so that only its traps run.
 { _hocket_last=$_ _hocket_options=$-; set +a; } 2>/dev/null  # `bash -x` shows none of this file
@@ -29,31 +37,46 @@ _hocket_end() {
     local _hocket_own _hocket_exit _hocket_signal=${HOCKET_SIGNAL:-SIGTERM}
     eval "_hocket_own=(`trap -p "$_hocket_signal" "${_hocket_signal/INT/TERM}"`)"
     eval "_hocket_exit=(`trap -p EXIT`)"
-    if [[ $_hocket_options == *e* ]]; then  # the trap on EXIT may rest on that
-        trap "_hocket_errexit \$? && :; ${_hocket_exit[2]-}" EXIT
+    [[ ${_hocket_own[2]-} != "${_hocket_exit[2]-}" ]] || _hocket_own=()
+    if [[ $_hocket_options${_hocket_earlier-} == *e* ]]; then  # the trap on EXIT may rest on that
+        _hocket_exit[2]="_hocket_errexit \$? && :; ${_hocket_exit[2]-}"
+        trap "${_hocket_exit[2]}" EXIT
     fi
     trap '' "$_hocket_signal" TERM
-    [[ ${_hocket_own[2]-} == "${_hocket_exit[2]-}" ]] || _hocket_run_trap "$@"
+    jobs >/dev/null  # so that `jobs -p` lists only the living
+    _hocket_run_trap "$@"
+    # `exit` would not run that trap if a signal that came with ours has just begun it.
+    eval "_hocket_own=(`trap -p EXIT`)"; trap - EXIT
+    _hocket_run_trap "$@"
     exit 143
+}
+_hocket_finish_trap() {
+    _hocket_command=$BASH_COMMAND _hocket_earlier=$-; set -T +e
+    trap '{ [[ $BASH_COMMAND == "$_hocket_command" ]]; } 2>/dev/null || _hocket_go_on "$@"' DEBUG
+}
+_hocket_go_on() {
+    if ((BASHPID != $$)); then _hocket_go_on() { :; }; builtin kill -STOP $BASHPID; return; fi
+    _hocket_end "$@"
 }
 _hocket_run_trap() { (exit 143); eval "${_hocket_own[2]-}"; }  # a `return` in it leaves only this
 _hocket_errexit() {
     kill() { builtin kill "$@" || [[ $1 != -0 ]]; }  # the shim has killed its background jobs
     set -e; return "$1"
 }
+_hocket_set_traps() { trap $'_hocket_end "$@"\nexit 143' RTMAX; trap _hocket_finish_trap RTMAX-1; }
 _hocket_wait() { ((!$#)) || builtin wait "$@" || :; }  # a bare wait would hang on `> >(tee log)`
 {
     # Any trap keeps `bash -c COMMAND` from becoming its command, so ours may await its first.
     if [[ " ${BASH_EXECUTION_STRING-trap }" != *[^[:alnum:]_-]"trap "* ]]; then
         trap() {
             {
-                unset -f trap; ((BASH_SUBSHELL)) || trap $'_hocket_end "$@"\nexit 143' RTMAX
+                unset -f trap; ((BASH_SUBSHELL)) || _hocket_set_traps
             } 2>/dev/null
             [[ $* == *RETURN* ]] || { trap "$@"; return; }
             trap "trap - RETURN; trap $(printf '%q ' "$@")" RETURN  # or our return would run it
         }
     else
-        trap $'_hocket_end "$@"\nexit 143' RTMAX
+        _hocket_set_traps
     fi
     eval "_hocket_next=\"${HOCKET_BASH_ENV-}\""  # as bash expands BASH_ENV
     export -n _hocket_last _hocket_options
@@ -77,15 +100,37 @@ def prelude_variables(variables: Mapping[str, str], prelude: str) -> dict[str, s
     return {"BASH_ENV": prelude, OWN_VARIABLE: own}
 
 
+def may_have_trap(member: Member, number: int) -> bool:
+    """One on EXIT shows in SIGVTALRM too, which no script ignores."""
+    return member.role == "shell" and any(map(member.process.catches, (number, signal.SIGVTALRM)))
+
+
 def has_trap(member: Member, number: int) -> bool:
     """With a trap on EXIT bash catches every fatal signal, and every shell catches SIGINT.
 
     A fork of bash that still catches SIGRTMAX has yet to drop its parent's traps.
     """
     process, number = member.process, signal.SIGTERM if number == signal.SIGINT else number
-    if member.role != "shell" or not process.catches(number):
+    if not may_have_trap(member, number):
         return False
     return not (process.is_fork and process.catches(signal.SIGRTMAX))
+
+
+class BegunTrap(NamedTuple):
+    number: int  # of its signal, or `ON_EXIT`; that of ERR is above all signals
+    commands: list[Member]  # all that runs in its foreground
+
+
+def begun_trap(shell: Member) -> BegunTrap | None:
+    if shell.program != "bash" or shell.process.is_fork or not shell.process.catches(FINISH_TRAP):
+        return None
+    if (state := state_of(shell.pid)).trap is None:
+        return None
+    in_front = takewhile(
+        lambda it: not (it.process.is_background or it.pid == state.last_background_pid),
+        reversed(shell.children),
+    )
+    return BegunTrap(state.trap, [each for it in in_front for each in (it, *it.below())])
 
 
 def why_traps_cannot_run(shell: Member) -> str:

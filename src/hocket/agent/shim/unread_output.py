@@ -8,7 +8,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from hocket.agent.shim.family import Member
-from hocket.agent.shim.logs import Log
+from hocket.agent.shim.logs import Log, add_to_log
 from hocket.agent.shim.step import in_thread
 from hocket.agent.timeouts import SHIM_POLL_S
 
@@ -23,17 +23,28 @@ _ONLY_LEADS_ON = re.compile("ChildFailedError|DistBackendError")
 _OWN_SIGNAL = re.compile(r"Signal \d+ \(SIG(?!TERM|ABRT)")  # in torchrun's summary
 
 
-def drain_into_log(running: Iterable[Member], frozen: Iterable[Member], log: int | None) -> None:
-    """`log` is a pipe that the shim copies to the log. Without one, the output is dropped."""
+def drain_into_log(
+    running: Iterable[Member], trapped: Iterable[Member], frozen: Iterable[Member], log: int | Path
+) -> None:
+    """`log` is a pipe that the shim copies to the log, or if there is none, the log's folder."""
     ends = [end for member in running for end in member.pipe_ends]
+    ends += [end for shell in trapped for end in shell.outputs]
     unread = {end.pipe for member in frozen for end in member.pipe_ends if end.reads}
     unread -= {end.pipe for end in ends if end.number == 0}
     for end in {it.pipe: it for it in ends if it.number in (1, 2) and it.pipe in unread}.values():
         if (source := end.open(os.O_RDONLY)) is not None:
-            in_thread(_copy, source, os.devnull if log is None else f"/proc/self/fd/{log}")
+            in_thread(_add if isinstance(log, Path) else _copy, source, log)
 
 
-def _copy(source: int, path: str) -> None:
+def _add(source: int, folder: Path) -> None:
+    os.set_blocking(source, True)
+    with os.fdopen(source, "rb", buffering=0) as pipe:
+        while data := pipe.read(_READ_BYTES):
+            add_to_log(folder, data)
+
+
+def _copy(source: int, log: int) -> None:
+    path = f"/proc/self/fd/{log}"
     with suppress(OSError), ExitStack() as stack:
         stack.callback(os.close, source)
         stack.callback(os.close, sink := os.open(path, os.O_WRONLY | os.O_NONBLOCK))

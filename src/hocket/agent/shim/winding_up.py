@@ -4,16 +4,17 @@ import signal
 import time
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
+from pathlib import Path
 
 from hocket.agent.shim.batch_folder import asks_for_requeue
 from hocket.agent.shim.children import Children
-from hocket.agent.shim.errands import ask
 from hocket.agent.shim.family import Member, family_of, processes
 from hocket.agent.shim.freezer import Freezer
 from hocket.agent.shim.orders import Orders
 from hocket.agent.shim.outcome import LostOutput
+from hocket.agent.shim.ranks import Ranks, ranks_among
+from hocket.agent.shim.shells import Shells
 from hocket.agent.shim.survey import Survey
-from hocket.agent.shim.traps import arm_traps, remind
 from hocket.agent.shim.unread_output import drain_into_log, say_in_output
 from hocket.agent.shim.waiting import Waiting
 from hocket.agent.timeouts import BEGINNING_TRAPS_S, FILTERS_S, OUTPUT_FLUSH_S, TRAPS_AT_LEAST_S
@@ -33,8 +34,15 @@ class WindingUp:
         running = [it for it in survey.members if it in survey.running]
         self._filters = {it for it in running if it.role in ("filter", "terminal")}
         self._kept = self._filters | {it for it in running if it.role == "mount"}
-        self.fault = ""  # with its traps
+        self._shells = Shells(orders, survey, freezer, waiting, self._kill)
+        self._fault = ""
+        self.doubt = ""  # why a save that shows no fault may not be whole
         self.loss = LostOutput()
+
+    @property
+    def fault(self) -> str:
+        """With its traps."""
+        return self._shells.fault or self._fault
 
     def tell_trainers(self, trainers: list[Member]) -> tuple[bool, str]:
         """Signals them, and waits. Returns whether they left in time, and any sign of a failure."""
@@ -42,7 +50,7 @@ class WindingUp:
         reporters = list(dict.fromkeys(map(self._reporter_of, trainers)))
         below = (each for it in trainers if it.role == "shell" for each in it.below())
         relayed = [it for it in below if it.role == "unknown" and it.process.handles(self._number)]
-        untold = list(trainers)
+        untold, launched = list(trainers), ranks_among(trainers, self._is_good)
 
         def is_over() -> bool:
             """One that has just dropped its handler is finishing, and would die of the signal."""
@@ -50,19 +58,33 @@ class WindingUp:
             self._send(due, self._number)
             self._send([it for it in due if it.process.is_paused], signal.SIGCONT)
             untold[:] = [it for it in untold if it not in due]
-            return _have_left(reporters + relayed) or self._has_restarted(trainers)
+            return _have_left(trainers + relayed) and all(map(is_done, reporters))
+
+        def is_done(reporter: Member) -> bool:
+            own = [it for it in launched if self._reporter_of(it.launcher) == reporter]
+            has_gone = not reporter.is_alive() or any(map(Ranks.have_restarted, own))
+            return has_gone and all(it.have_left.is_set() for it in own)
 
         if not self._waiting.until(is_over):
             return False, ""
-        if not _have_left(reporters):
-            return True, "its launcher started it again, as after a failure"
         self._children.reap()
-        return True, next(filter(None, map(self._fault_of, reporters)), "")
+        fault = next(filter(None, [self._fault_below(it, launched) for it in reporters]), "")
+        self._kill(family_of(it.pid for it in reporters if it.is_alive()))
+        return True, fault
 
     def tell_services(self, services: list[Member]) -> None:
+        """They come after the trainers, which may need them. Any may be a trainer itself."""
+        survey, services = self._survey, [it for it in services if it.is_alive()]
         self._send(services, self._number)
-        share = 0.5 if self._survey.trainers else 1.0
+        may_have_traps = survey.trapped or not self._orders["processes"]  # on the script's server
+        share = 0.5 if survey.trainers and (survey.is_named or may_have_traps) else 1.0
         self._waiting.until(partial(_have_left, services), share * self._waiting.left_s)
+        for each in services if survey.trainers and not survey.is_named else ():
+            code = self._code_of(each)
+            if each.is_alive() or code not in (None, 0, -self._number, 128 + self._number):
+                how = "did not leave in time" if each.is_alive() else f"exited with code {code}"
+                cure = f"if it is no trainer, give --trainer {survey.trainers[0].name}"
+                self.doubt = f"{each.name} {how}; {cure}"
 
     def end_the_rest(self) -> bool:
         """Kills it, and runs its traps once srun has left. False if their time runs out."""
@@ -73,7 +95,10 @@ class WindingUp:
         """In place of all the above, if the job is not stoppable. It spares only the shells."""
         doomed = self._not_to_be_warned().union(unwarned, *(it.below() for it in unwarned))
         free = [it for it in self._survey.members if it not in doomed and it not in self._kept]
-        relays = {it: self._relay_above(it, doomed) for it in free}
+        launchers = self._launchers_of_savers(doomed)
+        ranks = [it for it in free if it.parent in launchers and it.role == "unknown"]
+        launched, passed_over = ranks_among(ranks, bool), doomed | launchers
+        relays = {it: self._relay_above(it, passed_over) for it in free if it not in launchers}
         self._drain(doomed)
         self._freezer.freeze(processes(it for it in self._survey.members if it in doomed))
 
@@ -82,18 +107,21 @@ class WindingUp:
             self._send(due, self._number)
             for member in due:
                 del relays[member]
+            for again in list(filter(Ranks.have_restarted, launched)):
+                launched.remove(again)
+                self._send([again.launcher], self._number)
 
         if self._waiting.left_s:
             warn()
             self._freezer.thaw(processes(free))
             self._send([it for it in free if it.process.is_paused], signal.SIGCONT)
-        awaited = [it for it in free if not it.process.ignores(self._number)]
+        awaited = [it for it in free if self._is_awaited(it)]
         told = self._survey.told * bool(self._waiting.left_s)
         if not doomed.isdisjoint(self._survey.unsafe_traps):
-            self.fault = self._survey.trap_left_out()
+            self._fault = self._survey.trap_left_out()
         if not self._end(awaited, doomed.__contains__, warn) and self._survey.trapped and told:
             cure = f"give --trainer {self._survey.trapped[0].name} if they tell it to save"
-            self.fault = f"its grace ran out, and traps wait for {told[0].name}; {cure}"
+            self._fault = f"its grace ran out, and traps wait for {told[0].name}; {cure}"
         self._waiting.until(partial(self._has_only_kept, warn))
 
     def await_filters(self) -> None:
@@ -101,9 +129,22 @@ class WindingUp:
             self._waiting.leave_at_least(FILTERS_S)
             self._waiting.until(partial(_have_left, self._filters), OUTPUT_FLUSH_S)
 
+    def _launchers_of_savers(self, doomed: set[Member]) -> set[Member]:
+        """A warning would have them kill their ranks, which mpirun starts by steps."""
+        survey = self._survey
+        savers = {*survey.trainers, *survey.services, *survey.clients, *survey.drivers()} - doomed
+        launchers = {each for it in savers for each in it.above() if each.role == "launcher"}
+        return launchers - doomed - set(survey.told)
+
+    def _is_awaited(self, member: Member) -> bool:
+        """Bash runs no trap while it waits for a command, even one that ignores the warning."""
+        holds_up_traps = member.parent in self._survey.trapped and not member.process.is_background
+        return holds_up_traps or not member.process.ignores(self._number)
+
     def _not_to_be_warned(self) -> set[Member]:
         """Shells, and what would pass the warning on to one, or would die of it above one.
 
+        Likewise what traps need, and readers whose death would kill a trainer that prints.
         Where nothing could save, a shell that has its own way with the signal is left to that.
         """
         survey, found = self._survey, set[Member]()
@@ -111,13 +152,15 @@ class WindingUp:
         for member in reversed(survey.members):
             dies = member.process.dies_of(self._number)
             if member.role == "shell":
-                has_own_way = member in survey.unsafe_traps or member.process.ignores(self._number)
+                ignores = member.process.ignores(self._number) and member not in survey.trapped
+                has_own_way = member in survey.unsafe_traps or ignores
                 found.update([member] if member.root in could_save or not has_own_way else [])
             elif member.role == "wrapper" or (
                 (dies or member.role == "launcher") and not found.isdisjoint(member.children)
             ):
                 found.add(member)
-        return found - set(survey.told) - self._kept
+        found.update(it for it in survey.readers() if it.process.dies_of(self._number))
+        return (found | self._shells.spared) - set(survey.told) - self._kept
 
     def _relay_above(self, member: Member, doomed: set[Member]) -> Member | None:
         """A program with a handler is trusted to warn its workers, and the groups that it made."""
@@ -142,19 +185,20 @@ class WindingUp:
         """Ends the doomed from the innermost out, each once the awaited below it have left."""
         left = [it for it in self._survey.members if is_doomed(it) and it not in self._kept]
         self._freezer.freeze(processes(left))
+        spared = [it for it in left if it in self._shells.spared]
+        left = [it for it in left if it not in self._shells.spared]
         trapped = [it for it in self._survey.trapped if is_doomed(it)]
         killed: list[Member] = []
 
         def advance() -> bool:
             meanwhile()
-            for shell in trapped:
-                remind(shell)
+            self._shells.tend()
             busy = _above_the_living([*awaited, *trapped])
             due = [it for it in reversed(left) if it not in busy]
             killed.extend(self._kill(it for it in due if it not in trapped))
             dying = _above_the_living(killed)
             for shell in (it for it in due if it in trapped and it not in dying):
-                self._run_traps(shell)
+                self._shells.wake(shell)
             left[:] = [it for it in left if it in busy or (it in trapped and it in dying)]
             return not left and _have_left([*awaited, *trapped])
 
@@ -163,7 +207,7 @@ class WindingUp:
             self._kill(reversed(awaited))
             self._leave_time_for_traps(lambda: advance() or not left)
         has_ended = self._waiting.until(advance)
-        self._kill(reversed([*left, *awaited]))
+        self._kill(reversed([*left, *spared, *awaited]))
         return was_in_time and has_ended
 
     def _leave_time_for_traps(self, have_begun: Callable[[], bool]) -> None:
@@ -173,15 +217,6 @@ class WindingUp:
             waiting.leave_at_least(BEGINNING_TRAPS_S + least_s)
             waiting.until(have_begun, BEGINNING_TRAPS_S)
             waiting.end_within(max(least_s, deadline_s - time.monotonic()))
-
-    def _run_traps(self, shell: Member) -> None:
-        limit_s = max(self._waiting.left_s, BEGINNING_TRAPS_S * bool(self._orders["grace_s"]))
-        if arm_traps(shell, lambda it: ask(self._orders, it, limit_s)):
-            self._freezer.thaw([shell.process])
-            self._send([shell] if shell.process.is_paused else [], signal.SIGCONT)
-        elif shell.is_alive():
-            self._kill([shell])
-            self.fault = f"prlimit failed, so {shell.name} ran no trap" * bool(limit_s)
 
     def _kill(self, members: Iterable[Member]) -> list[Member]:
         killed = list(members)
@@ -199,8 +234,9 @@ class WindingUp:
             member.process.send(number)
 
     def _drain(self, frozen: Collection[Member]) -> None:
-        log = next(iter(self._children.log_pipes.values()), None)
-        drain_into_log(set(self._survey.members).difference(frozen), frozen, log)
+        log = next(iter(self._children.log_pipes.values()), Path(self._orders["log_folder"]))
+        frozen = set(frozen) - self._shells.at_work
+        drain_into_log(set(self._survey.members) - frozen, self._survey.trapped, frozen, log)
 
     def _reporter_of(self, trainer: Member) -> Member:
         """Whose exit code stands for it. That one's parent is frozen, so it stays a zombie."""
@@ -208,26 +244,34 @@ class WindingUp:
             trainer = trainer.parent
         return trainer
 
-    def _has_restarted(self, trainers: list[Member]) -> bool:
-        """Whether a launcher has new ranks in their place."""
-        ranks = {it.parent: it for it in trainers if it.parent and it.parent.role == "launcher"}
-        known = {it.pid for it in self._survey.members}
-        return _have_left(trainers) and any(
-            child.pid not in known and child.arguments() == rank.words
-            for launcher, rank in ranks.items()
-            for child in launcher.process.children()
-        )
+    def _fault_below(self, reporter: Member, launched: list[Ranks]) -> str:
+        """The ranks' own codes overrule their launcher's, if they explain it."""
+        fault = self._fault_of(reporter)
+        own = [it for it in launched if self._reporter_of(it.launcher) == reporter]
+        seen = [code for it in own for code in it.codes if code is not None]
+        if not (fault and any(seen) and all(map(self._is_good, seen))):
+            return fault
+        if len(seen) < sum(len(it.members) for it in own):
+            self.doubt = f"{reporter.name} hid the exit code of a rank; exit with 0 after a save"
+        return ""
+
+    def _code_of(self, member: Member) -> int | None:
+        zombie = member.process.now()
+        return zombie.exit_code() if zombie else self._children.codes.get(member.pid)
+
+    def _is_good(self, code: int) -> bool:
+        requeued = _SUBMITIT_CODE * asks_for_requeue(self._orders["batch"])
+        with_evidence = -self._number, 128 + self._number, requeued
+        return not code or bool(self._orders["checkpoint"] and code in with_evidence)
 
     def _fault_of(self, reporter: Member) -> str:
-        zombie, number = reporter.process.now(), self._number
-        code = zombie.exit_code() if zombie else self._children.codes.get(reporter.pid)
-        requeued = _SUBMITIT_CODE * asks_for_requeue(self._orders["batch"])
-        good = {0, -number, 128 + number, requeued} if self._orders["checkpoint"] else {0}
-        if code is None:
+        if reporter.is_alive():
+            return "its launcher started it again, as after a failure"
+        if (code := self._code_of(reporter)) is None:
             return "its exit code could not be seen"
-        if code < 0 and code not in good:
+        if code < 0 and not self._is_good(code):
             return f"it was ended by signal {-code} ({signal.strsignal(-code)})"
-        return "" if code in good else f"it exited with code {code}"
+        return "" if self._is_good(code) else f"it exited with code {code}"
 
 
 def _have_left(members: Iterable[Member]) -> bool:

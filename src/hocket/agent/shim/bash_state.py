@@ -1,0 +1,58 @@
+"""Whether a bash is inside a trap, and which of its children it started with `&`.
+
+No system call shows either, and a prelude could learn it only by changing what `trap` does. But
+bash exports its variables, for loadable builtins, so two of them are read from its memory. The job
+chooses both the program and that memory, and can mislead only its own end.
+"""
+
+import os
+import struct
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+ON_EXIT = 0
+
+_NAMES = b"running_trap", b"last_asynchronous_pid"
+_MOST_TABLE_BYTES = 1 << 20
+_HEADER = struct.Struct("=24xQ8xQ12xH2x")  # of 64-bit ELF: its entry, and where its sections are
+_SECTION = struct.Struct("=4xI16xQQI20x")  # its type, offset, size and table of names
+_SYMBOL = struct.Struct("=I4xQ8x")  # its name and address
+_DYNAMIC_SYMBOLS, _AT_ENTRY = 11, 9
+
+_distances: dict[tuple[int, int], list[int]] = {}  # from the entry, in the last program looked at
+
+
+class BashState(NamedTuple):
+    trap: int | None = None  # the number of the signal whose trap it is running
+    last_background_pid: int = 0
+
+
+def state_of(pid: int) -> BashState:
+    """The default if it cannot be seen, as in a bash that was linked statically."""
+    folder = Path(f"/proc/{pid}")
+    with suppress(OSError, LookupError, OverflowError, ValueError, struct.error):
+        entry = dict(struct.iter_unpack("QQ", (folder / "auxv").read_bytes()))[_AT_ENTRY]
+        with (folder / "exe").open("rb") as program, (folder / "mem").open("rb") as memory:
+            places = (entry + it for it in _distances_in(program.fileno()))
+            values = b"".join(os.pread(memory.fileno(), 4, place) for place in places)
+        running, last_background_pid = struct.unpack("ii", values)
+        return BashState(running - 1 if running > 0 else None, last_background_pid)
+    return BashState()
+
+
+def _distances_in(program: int) -> list[int]:
+    def read(offset: int, size_bytes: int) -> bytes:
+        return os.pread(program, min(size_bytes, _MOST_TABLE_BYTES), offset)
+
+    status = os.fstat(program)
+    if (file := (status.st_dev, status.st_ino)) not in _distances:
+        entry, offset, count = _HEADER.unpack(read(0, _HEADER.size))
+        sections = list(_SECTION.iter_unpack(read(offset, count * _SECTION.size)))
+        _, offset, size_bytes, names_at = {it[0]: it for it in sections}[_DYNAMIC_SYMBOLS]
+        names = read(*sections[names_at][1:3])
+        symbols = _SYMBOL.iter_unpack(read(offset, size_bytes))
+        found = {names[at : at + 32].partition(b"\0")[0]: address for at, address in symbols}
+        _distances.clear()
+        _distances[file] = [found[name] - entry for name in _NAMES]
+    return _distances[file]

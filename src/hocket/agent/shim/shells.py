@@ -1,0 +1,149 @@
+"""Wakes the frozen shells that have traps, and keeps alive for them what those need.
+
+A trap that has begun goes on with its commands. A shell's other background jobs are *bystanders*.
+They may watch the trainer, so they stay frozen. But a trap often begins by killing them, and must
+not fail at that, so each lives until the trap signals it or waits for it.
+"""
+
+import os
+import signal
+import time
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+
+from hocket.agent.shim.bash_state import ON_EXIT, state_of
+from hocket.agent.shim.errands import ask
+from hocket.agent.shim.family import Member, family_of, processes
+from hocket.agent.shim.freezer import Freezer
+from hocket.agent.shim.orders import Orders
+from hocket.agent.shim.process_tree import status_of
+from hocket.agent.shim.survey import Survey
+from hocket.agent.shim.traps import FINISH_TRAP, arm_traps, remind
+from hocket.agent.shim.waiting import Waiting
+from hocket.agent.timeouts import BEGINNING_TRAPS_S
+
+_OF_FREEZING = sum(1 << it - 1 for it in (signal.SIGCHLD, signal.SIGSTOP, signal.SIGCONT))
+_UNITS_S = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
+
+
+class Shells:
+    def __init__(
+        self,
+        orders: Orders,
+        survey: Survey,
+        freezer: Freezer,
+        waiting: Waiting,
+        kill: Callable[[Iterable[Member]], object],
+    ) -> None:
+        self.fault = ""
+        self._orders, self._survey, self._kill = orders, survey, kill
+        self._freezer, self._waiting = freezer, waiting
+        self._savers = {*survey.trainers, *survey.services, *survey.clients}
+        self._commands = {shell: list(trap.commands) for shell, trap in survey.begun.items()}
+        self._bystanders: dict[Member, list[Member]] = {}
+        for shell in survey.trapped:
+            jobs = [it for it in shell.children if it.process.is_background and self._is_idle(it)]
+            if shell in survey.begun and self._savers.isdisjoint(shell.below()):
+                self._commands[shell] += _trees(jobs)
+            else:
+                self._bystanders[shell] = jobs
+        self.at_work = {it for some in self._commands.values() for it in some}
+        self.spared = self.at_work.union(*map(_trees, self._bystanders.values()))
+        self._woken_with_s: dict[Member, float] = {}  # left until the deadline
+        self._finishing: set[Member] = set()
+        self._slept_at: dict[Member, str | None] = {}
+
+    def wake(self, shell: Member) -> None:
+        self._woken_with_s[shell] = self._waiting.left_s
+        if not (trap := self._survey.begun.get(shell)):
+            self._run_traps(shell)
+            return
+        if trap.number != ON_EXIT:
+            self._finishing.add(shell)
+            shell.process.send(FINISH_TRAP)
+        self._freezer.thaw(processes([shell, *self._commands[shell]]))
+
+    def tend(self) -> None:
+        """Call it often."""
+        for shell, had_s in self._woken_with_s.items():
+            remind(shell)
+            if shell in self._finishing:
+                self._see_to_its_end(shell)
+            if jobs := self._bystanders.get(shell):
+                is_done = not shell.is_alive() or self._only_waits(shell)
+                is_late = self._waiting.left_s < had_s / 2  # it may await them in another way
+                due = [it for it in jobs if is_done or is_late or _is_signalled(it)]
+                self._kill(it for it in _trees(due) if it not in self._survey.running)
+                self._bystanders[shell] = [it for it in jobs if it not in due]
+
+    def _is_idle(self, job: Member) -> bool:
+        """Whether nothing in it has a way of its own with the warning."""
+        survey, number = self._survey, self._orders["warning_signal"]
+        return not any(
+            (it in survey.running and it.role != "filter")
+            or it in survey.trapped
+            or it in survey.unsafe_traps
+            or it.process.ignores(number)
+            or (it.role == "unknown" and it.process.handles(number))
+            for it in _trees([job])
+        )
+
+    def _run_traps(self, shell: Member) -> None:
+        limit_s = max(self._waiting.left_s, BEGINNING_TRAPS_S * bool(self._orders["grace_s"]))
+        if arm_traps(shell, lambda it: ask(self._orders, it, limit_s)):
+            self._freezer.thaw([shell.process])
+            if shell.process.is_paused:
+                shell.process.send(signal.SIGCONT)
+        elif shell.is_alive():
+            self._kill([shell])
+            self.fault = f"prlimit failed, so {shell.name} ran no trap" * bool(limit_s)
+
+    def _see_to_its_end(self, shell: Member) -> None:
+        """A subshell that has paused itself goes on if it is the trap's, and not the script's.
+
+        A trap that would sleep beyond the deadline only waits to be ended, so that is done now.
+        """
+        below = self._started_by(shell)
+        paused = [it for it in below if it.role == "shell" and it.process.is_paused]
+        running = state_of(shell.pid).trap
+        if running in (self._survey.begun[shell].number, ON_EXIT):
+            for subshell in paused:
+                subshell.process.send(signal.SIGCONT)
+        in_front = (it for it in below if it.parent == it.root and not it.process.is_background)
+        oversleeps = any(_sleeps_for_s(it) > self._waiting.left_s for it in in_front)
+        if (paused and running is None) or (oversleeps and shell.process.catches(signal.SIGRTMAX)):
+            self._finishing.remove(shell)
+            self._freezer.freeze([shell.process])
+            self._kill(self._started_by(shell))
+            self._run_traps(shell)
+
+    def _started_by(self, shell: Member) -> list[Member]:
+        """What its trap runs now."""
+        others = {it.pid for it in self._survey.members if it not in self.at_work}
+        return [it for it in family_of([shell.pid]) if it.pid not in others]
+
+    def _only_waits(self, shell: Member) -> bool:
+        """Whether it has slept since the last look, though no command of its trap runs."""
+        status, before = status_of(shell.pid), self._slept_at.get(shell)
+        is_idle = status.get("State") == "S" and not self._started_by(shell)
+        self._slept_at[shell] = status.get("voluntary_ctxt_switches") if is_idle else None
+        return before is not None and before == self._slept_at[shell]
+
+
+def _trees(roots: Iterable[Member]) -> list[Member]:
+    return [each for it in roots for each in (it, *it.below())]
+
+
+def _is_signalled(member: Member) -> bool:
+    pending = int(status_of(member.pid).get("ShdPnd", "0"), 16)
+    return bool(pending & ~_OF_FREEZING) or not member.is_alive()
+
+
+def _sleeps_for_s(member: Member) -> float:
+    with suppress(ValueError):
+        if member.name == "sleep":
+            words = member.words[1:]
+            asked_s = sum(float(it.rstrip("smhd")) * _UNITS_S.get(it[-1:], 1) for it in words)
+            began_s = member.process.started / os.sysconf("SC_CLK_TCK")
+            return began_s + asked_s - time.clock_gettime(time.CLOCK_BOOTTIME)
+    return 0.0
