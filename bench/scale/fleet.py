@@ -46,6 +46,7 @@ class RecordedAgent(Agent):
 
 async def serve(orders: Orders) -> None:
     site, recorder = load_site(Path(orders.site)), Recorder(Path(orders.records))
+    authorities = site.ca_file.read_bytes()
 
     def make(server: int) -> Agent:
         runner = FakeRunner(server, recorder)
@@ -61,7 +62,10 @@ async def serve(orders: Orders) -> None:
             lambda audit: recorder.write(Audited(time.time(), server, audit)),
             network=runner,
             use=FakeMeter(runner),
-            relays=[Door(it.host, it.port, tls, Identity.relay(n)) for n, it in relays.items()],
+            relays=[
+                Door(it.host, it.port, tls, Identity.relay(n), authorities)
+                for n, it in relays.items()
+            ],
         )
         agent.left = lambda: recorder.write(Left(time.time(), server))
         return agent

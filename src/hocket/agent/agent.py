@@ -213,7 +213,7 @@ class Agent:
 
     async def _visit(self, door: Door) -> bool:
         """Returns whether it was let in."""
-        self._connection = connection = Connection(self._receive, door.relay)
+        self._connection = connection = Connection(self._receive, door.relay, door.authorities)
         patience_s = self._patience_s.get(door.relay, REPLICA_SILENT_S)
         heard_s = self._contact_s[1] if self._contact_s else time.monotonic()
         try:

@@ -1,18 +1,21 @@
 """One TLS connection from an agent to a replica or a relay."""
 
 import asyncio
+import math
 import ssl
+import time
 from collections.abc import Callable
 from typing import NamedTuple, cast
 
 from hocket.model.bulky_specs import BulkySpecReceiver
 from hocket.model.formats import AGENT_PROTOCOL, FormatMismatch
 from hocket.model.frames import FrameError, FrameReader, frame
-from hocket.model.messages import MAX_TO_AGENT_BYTES, TO_AGENT, FromAgent, ToAgent
+from hocket.model.messages import MAX_TO_AGENT_BYTES, TO_AGENT, FromAgent, RelayPass, ToAgent
 from hocket.model.peer_lists import PeerListReceiver
 from hocket.model.relays import relays_of
+from hocket.site import relay_passes
 from hocket.site.config import Site
-from hocket.site.identity import Identity, identity_of
+from hocket.site.identity import Identity, credential_of, identity_of
 from hocket.site.tls import to_relay_context
 
 MOST_UNSENT_BYTES = 16 << 20
@@ -25,6 +28,7 @@ class Door(NamedTuple):
     port: int
     tls: ssl.SSLContext
     relay: Identity | None = None  # that must answer; none for a replica
+    authorities: bytes = b""  # of the replicas, who sign a relay's passes
 
     def __str__(self) -> str:
         return f"the {'relay' if self.relay else 'replica'} at {self.host}:{self.port}"
@@ -34,19 +38,27 @@ def relay_doors(site: Site, server: int) -> list[Door]:
     if not (numbers := relays_of(server, site.relays)):
         return []
     tls = to_relay_context(site, Identity.server(server))
-    return [Door(site.relays[n].host, site.relays[n].port, tls, Identity.relay(n)) for n in numbers]
+    authorities = site.ca_file.read_bytes()
+    return [
+        Door(site.relays[n].host, site.relays[n].port, tls, Identity.relay(n), authorities)
+        for n in numbers
+    ]
 
 
 class Connection(asyncio.Protocol):
     def __init__(
-        self, receive: Callable[["Connection", ToAgent], None], relay: Identity | None = None
+        self,
+        receive: Callable[["Connection", ToAgent], None],
+        relay: Identity | None = None,
+        authorities: bytes = b"",
     ) -> None:
         loop = asyncio.get_running_loop()
         self.closed: asyncio.Future[str] = loop.create_future()  # with the reason
         self.heard = False  # set by every byte that comes, and cleared by whoever watches
         self._greeted = asyncio.Event()
         self._receive = receive
-        self._relay = relay
+        self._relay, self._authorities = relay, authorities
+        self._passed_s = -math.inf  # the date of the relay's latest pass
         self._reader = FrameReader(TO_AGENT, MAX_TO_AGENT_BYTES)
         self._peer_lists = PeerListReceiver()
         self._specs = BulkySpecReceiver()
@@ -99,8 +111,20 @@ class Connection(asyncio.Protocol):
             for message in self._specs.join(self._peer_lists.join(self._reader.feed(data))):
                 if self.closed.done():
                     return
-                self._receive(self, message)
+                if isinstance(message, RelayPass):
+                    self._check(message)
+                elif self._relay and abs(time.time() - self._passed_s) > relay_passes.VALID_S:
+                    self.close("it has no fresh pass, so it is revoked or a clock is wrong")
+                else:
+                    self._receive(self, message)
         except FrameError as error:
             self.close(f"it sent nonsense: {error}")
         except FormatMismatch as error:
             self.close(str(error))
+
+    def _check(self, shown: RelayPass) -> None:
+        relay = credential_of(
+            self._transport.get_extra_info("peercert") if self._transport else None
+        )
+        if self._relay and relay and relay_passes.is_genuine(shown, relay, self._authorities):
+            self._passed_s = shown.at_s

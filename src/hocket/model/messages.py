@@ -276,6 +276,14 @@ class Pong(Struct, frozen=True, tag=True):
     epoch: int
 
 
+class RelayPass(Struct, frozen=True, tag=True):
+    """A replica's word that it admitted this relay at that time. See `site.relay_passes`."""
+
+    at_s: int
+    certificate: bytes  # the replica's
+    signature: bytes
+
+
 class NewEpoch(Struct, frozen=True, tag=True):
     """Announces a new leader, far more cheaply than a `Desired`.
 
@@ -481,7 +489,9 @@ class StepReply(Struct, frozen=True, tag=True):
     line: Annotated[bytes, Meta(max_length=MAX_STEP_REPLY_BYTES)]  # for `steps.decode_reply`
 
 
-ToAgent = Desired | PeerList | BulkySpec | Pong | NewEpoch | ReadLog | AskStep | CheckRack
+ToAgent = (
+    Desired | PeerList | BulkySpec | Pong | NewEpoch | RelayPass | ReadLog | AskStep | CheckRack
+)
 FromAgent = (
     Status | Ping | Telemetry | Flows | Uses | LinksChecked | RackChecked | LogChunk | StepReply
 )

@@ -10,7 +10,7 @@ from hocket.agent.clock import ClockError
 from hocket.model import messages
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import frame
-from hocket.model.messages import Flows, FromAgent, Ping, Status, Uses
+from hocket.model.messages import Flows, FromAgent, Ping, RelayPass, Status, Uses
 from hocket.model.use import USE_REPEATED_S
 from hocket.scheduler.agents import relay_messages as items
 from hocket.scheduler.agents.relay_messages import Answers, Share, Up
@@ -42,6 +42,7 @@ class Held:
     credential: Credential
     heard_s: float
     pings_to_pass: int = 1  # it passes on the one that brings this to 0
+    relay_pass: RelayPass | None = None  # the last that it was shown
     shares: dict[str, Share] = field(default_factory=dict)
     # What an agent says once on each connection, and so a new home must be told again.
     status: Status | None = None
@@ -52,6 +53,7 @@ class Held:
 class Agents:
     def __init__(self) -> None:
         self.floor = 0, 0  # the newest epoch and position that an agent may have been told
+        self.relay_pass: RelayPass | None = None
         self._held: dict[int, Held] = {}
         self._streams = itertools.count()
         self._home: Home | None = None
@@ -108,7 +110,7 @@ class Agents:
         agent.heard_s = now_s()
         if isinstance(message, Ping):
             pong = messages.Pong(message.sent_s, time.time() - self._ahead_s, self.floor[0])
-            agent.line.send(pong)
+            self._line_to(agent).send(pong)
             agent.pings_to_pass -= 1
         elif isinstance(message, Status):
             agent.status = message
@@ -132,7 +134,7 @@ class Agents:
         for item in answers.items:
             match item:
                 case items.Told() if agent := self._held.get(item.stream):
-                    agent.line.write(item.frame)
+                    self._line_to(agent).write(item.frame)
                 case items.Shares() if agent := self._held.get(item.stream):
                     agent.shares = item.by_job
                     for job in agent.flows.keys() - item.by_job.keys():
@@ -142,7 +144,7 @@ class Agents:
                 case items.ToldPeers(stream, peers):
                     peers = self._lists.restored(peers)
                     if agent := self._held.get(stream):
-                        agent.line.send(peers)
+                        self._line_to(agent).send(peers)
                 case items.Closed(stream) if agent := self._held.pop(stream, None):
                     agent.line.close()
                 case items.Hailed(sent_s, home_s):
@@ -150,13 +152,20 @@ class Agents:
                     self._ahead_s = (self._clock_error.estimate_ms or 0.0) / 1000
         self._raise_floor((answers.epoch, answers.position))
 
+    def _line_to(self, agent: Held) -> Line:
+        """With the latest pass already on it."""
+        if agent.relay_pass is not self.relay_pass:
+            agent.relay_pass = self.relay_pass
+            agent.line.send(self.relay_pass)
+        return agent.line
+
     def _raise_floor(self, stamp: tuple[int, int]) -> None:
         is_new_epoch, self.floor = stamp[0] > self.floor[0], max(self.floor, stamp)
         if is_new_epoch:
             news = frame(messages.NewEpoch(stamp[0]), AGENT_PROTOCOL)
             for agent in list(self._held.values()):
                 if agent.status:  # or it has yet to be admitted, and would take this for that
-                    agent.line.write(news)
+                    self._line_to(agent).write(news)
 
     def _join(self, agent: Held) -> None:
         if home := self._home:

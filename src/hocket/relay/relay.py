@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import time
 from collections.abc import Iterable
 from typing import NoReturn
 
@@ -99,8 +100,16 @@ class Relay:
                 self.merge(item)
             elif isinstance(item, Hailed):
                 link.admitted = item.relays
+                if item.relay_pass:
+                    link.relay_pass = item.relay_pass
+                    self._choose_pass()
         if link is self._home and self.in_touch:
             self.agents.from_home(answers)
+
+    def _choose_pass(self) -> None:
+        """The nearest by this clock, so that one replica's wrong clock sends no agent away."""
+        passes = filter(None, (link.relay_pass for link in self._links.values()))
+        self.agents.relay_pass = min(passes, key=lambda one: abs(one.at_s - time.time()))
 
     def _choose_home(self) -> None:
         """Agents would leave a home that is behind the last, so it waits for one to catch up."""

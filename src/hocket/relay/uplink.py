@@ -9,6 +9,7 @@ from typing import NoReturn
 
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import FrameReader
+from hocket.model.messages import RelayPass
 from hocket.model.relays import holder_name
 from hocket.scheduler.agents.relay_messages import MAX_BATCH_BYTES, TO_RELAY, Answers, Hail, Up
 from hocket.scheduler.timeouts import HEARTBEAT_S, RELAY_SILENT_S, now_s, until
@@ -28,6 +29,7 @@ class Uplink(Batching[Answers, Up]):
         self.holder = holder
         self.stamp = 0, 0  # the epoch and position of a replica's state
         self.admitted: frozenset[Credential] = frozenset()  # relays, by a replica
+        self.relay_pass: RelayPass | None = None  # the latest, from a replica
         self.has_answered = False
         self.opened_s = self.heard_s = now_s()
         self._live = live

@@ -9,7 +9,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from hocket.model.formats import AGENT_PROTOCOL, Decoder
-from hocket.model.messages import FromAgent, PeerList
+from hocket.model.messages import FromAgent, PeerList, RelayPass
 from hocket.scheduler.telemetry.merging import Merged, Part
 from hocket.site.identity import Credential
 
@@ -52,6 +52,7 @@ class Hailed(_Item, frozen=True):
     sent_s: float  # the hail's, unchanged
     now_s: float  # Unix time
     relays: frozenset[Credential]  # that the replica has admitted, since no relay knows revocations
+    relay_pass: RelayPass | None = None  # if a new one is due
 
 
 class Share(Struct, frozen=True, array_like=True, gc=False):

@@ -19,6 +19,7 @@ from hocket.scheduler.timeouts import (
     now_s,
 )
 from hocket.site.identity import Credential
+from hocket.site.relay_passes import Signer
 
 
 class Link(Protocol):
@@ -37,6 +38,7 @@ class Relays:
     def __init__(self, addresses: Sequence[RelayAddress], peers: Peers, sessions: Sessions) -> None:
         self.addresses = addresses
         self.links: dict[int, Link] = {}  # by relay
+        self.signer: Signer | None = None  # of their passes
         self._peers = peers
         self._sessions = sessions
         self._choices_of = cache(partial(relays_of, relays=addresses))

@@ -4,7 +4,7 @@ import logging
 
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import FrameReader, frame
-from hocket.model.messages import AGENT_SILENT_S, Desired, PeerList, ToAgent
+from hocket.model.messages import AGENT_SILENT_S, Desired, PeerList, RelayPass, ToAgent
 from hocket.model.relays import FIRST_RELAY
 from hocket.scheduler.agents import relay_messages as items
 from hocket.scheduler.agents.relay_messages import FROM_RELAY, MAX_BATCH_BYTES, Down, Share, Up
@@ -15,6 +15,7 @@ from hocket.scheduler.transport.connections import ServedAgent
 from hocket.scheduler.transport.framed import Batching
 from hocket.site.authenticator import REREAD_S, Authenticator
 from hocket.site.identity import Credential
+from hocket.site.relay_passes import RENEWED_S
 
 logger = logging.getLogger(__name__)
 
@@ -51,7 +52,7 @@ class RelayLink(Batching[list[Up], Down]):
         self.credential: Credential
         self._agents: dict[int, _RelayedAgent] = {}
         self._lists = items.RecentLists()
-        self._heard_s = self._checked_s = now_s()
+        self._heard_s = self._checked_s = self._pass_due_s = now_s()
         self._revocations = authenticator.revocations_learned  # when its agents were checked
 
     def opened(self, credential: Credential) -> bool:
@@ -87,7 +88,7 @@ class RelayLink(Batching[list[Up], Down]):
                 case items.Hail(sent_s, unreached):
                     self.unreached = unreached
                     admitted = frozenset(it.credential for it in self.replica.relays.links.values())
-                    self.put(items.Hailed(sent_s, self.replica.clock(), admitted))
+                    self.put(items.Hailed(sent_s, self.replica.clock(), admitted, self._new_pass()))
                 case items.Lodge():
                     logger.info("Relay %d brings its agents here.", self._relay)
                     self.is_home = True
@@ -141,6 +142,12 @@ class RelayLink(Batching[list[Up], Down]):
             agent.close()
         elif not agent.begin_session(credential, FIRST_RELAY + self._relay):
             agent.close()
+
+    def _new_pass(self) -> RelayPass | None:
+        if not (signer := self.replica.relays.signer) or now_s() < self._pass_due_s:
+            return None
+        self._pass_due_s = now_s() + RENEWED_S
+        return signer.sign(self.credential, self.replica.clock())
 
     def _is_admitted(self) -> bool:
         replica = self.replica
