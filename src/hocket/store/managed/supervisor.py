@@ -81,7 +81,7 @@ class Supervisor:
         self._known_then: dict[int, int] = {}  # the members' generations, when it was ordered
         self._stamp: object = None  # of the disk, when its position was read
         self._verdict: _Verdict | None = None
-        self._stalled = self._is_newly_seeded = False
+        self._stalled = self._has_yet_to_vote = False
         self._changed_s = self._looked_s = self._unstranded_s = time.monotonic()
         self._leaderless_s = 0.0
         self._idle_s = 0.0  # with the same status, and no seed being made for it
@@ -186,7 +186,7 @@ class Supervisor:
         current = self._disk.current()
         if self._etcd and not self._etcd.lives_in(current):
             words = last_words(current) if current else "nothing"
-            if self._is_newly_seeded and self._etcd.has_failed():
+            if self._has_yet_to_vote and self._etcd.has_failed():
                 await self._stay_away(f"its etcd could not start, and said {words}")
             await self._halt(f"it ended or lost its folder; it last said {words}")
         if self._order:
@@ -295,7 +295,7 @@ class Supervisor:
         if damage := await self._pulse.damage():
             await self._halt(damage)
             return
-        self._patience, self._is_newly_seeded = Patience(), False
+        self._patience, self._has_yet_to_vote = Patience(), False
         self._watch.note_success()
         metrics.FULLNESS.labels(self._me).set(health.db_size_in_use / quota_bytes)
         with contextlib.suppress(OutcomeUnknown):
@@ -489,7 +489,7 @@ class Supervisor:
         if self._site.new_store_file.exists():  # otherwise the folder may be read-only
             self._site.new_store_file.unlink(missing_ok=True)
         self._enter(Etcd.start(folder, settings), life, "voter" if life.proposal else "behind")
-        self._is_newly_seeded = life.proposal is not None
+        self._has_yet_to_vote = True
 
     def _membership(self, life: Life, members: str) -> dict[str, object]:
         return {
