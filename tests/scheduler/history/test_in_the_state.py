@@ -161,3 +161,16 @@ def test_usage_is_of_the_period_in_which_it_ran(stored):
 
     periods = (None, None), (-50, 50), (2, 5), (None, 1.5), (5.5, None), (7, 9), (-9, -5), (20, 30)
     assert [hours(*period) for period in periods] == [48, 48, 24, 12, 4, 0, 0, 0]
+
+
+def test_usage_from_before_the_oldest_reading_is_given_no_date():
+    site = Driver()
+    site.run(SPEC, 0)
+    for _ in range(3):
+        site.wait(HOUR_S)
+    marks = site.state.ledger.history
+    kept = dict(list(marks.readings.items())[1:])  # as after an upgrade, or a year
+    site.state.ledger.history = replace(marks, readings=kept)
+    so_far = {("default", "alice"): site.state.ledger.accounts["alice"].spent["default"]}
+    with pytest.raises(Refused, match="known by date only from"):
+        asyncio.run(usage.in_period(SimpleNamespace(state=site.state), so_far, None, 0.0))

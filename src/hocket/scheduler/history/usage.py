@@ -4,10 +4,12 @@ Between one hourly reading and the next, usage is taken to have grown evenly.
 """
 
 from collections.abc import Iterable
+from datetime import UTC, datetime
 from typing import Any
 
 from msgspec.structs import asdict
 
+from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.history_marks import Reading
 from hocket.scheduler.core.state.spent import Spent
 from hocket.scheduler.history.keeper import Keeper
@@ -20,7 +22,7 @@ _NOTHING = Spent()
 async def in_period(
     history: Keeper, so_far: Totals, since_s: float | None, until_s: float | None
 ) -> Totals:
-    """For those that `so_far` has. A date before the oldest reading stands for that one's."""
+    """For those that `so_far` has."""
     first = {} if since_s is None else await _as_of(history, so_far, since_s)
     last = so_far if until_s is None else await _as_of(history, so_far, until_s)
     return {key: _sum([(1, last[key]), (-1, first.get(key, _NOTHING))]) for key in so_far}
@@ -37,6 +39,11 @@ async def _as_of(history: Keeper, so_far: Totals, at_s: float) -> Totals:
     earlier = [one for one in readings if one.at_s <= at_s]
     later = [one for one in readings if at_s < one.at_s <= now_s]
     end_s, end = (later[0].at_s, _totals(later[0], so_far)) if later else (now_s, so_far)
+    if not earlier and any(spent != _NOTHING for spent in end.values()):
+        first = datetime.fromtimestamp(end_s + 60, UTC).strftime("%Y-%m-%d %H:%M UTC")
+        raise Refused(
+            "conflict", f"usage is known by date only from {first}; give a later date, or none"
+        )
     if not earlier:
         return end
     start = _totals(earlier[-1], so_far)
