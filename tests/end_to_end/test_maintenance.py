@@ -10,6 +10,7 @@ from urllib.request import urlopen
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from hocket.client import JobSpec
 from hocket.lab.lab import Lab, lab_cluster
@@ -51,7 +52,8 @@ def test_a_rolling_restart_disturbs_no_job(lab: Lab, hocket: Terminal, tmp_path:
             eventually(lambda: not node.alive)  # noqa: B023
             queued.append(client.submit(JobSpec(("true",))).job)
             lab.start()
-        assert client.status(job) == before
+        after = client.status(job)  # whose use is sampled anew every few seconds
+        assert replace(after, use=None) == replace(before, use=None)
         assert runs.read_text() == started
         assert all(psutil.pid_exists(int(pid)) for pid in started.split()[1::2])
         client.cancel(job)
