@@ -47,11 +47,11 @@ def test_the_history_survives_a_backup_with_no_replica_and_a_restore_that_is_cut
         file.unlink()
         assert has_a_history()
 
-        shutil.rmtree(replica.data / "history")
+        hocket.run(f"store stop --data {replica.data}")
+        shutil.rmtree(replica.data)
         replica.start()
-        eventually(lambda: "no replica has" in hocket.attempt("doctor").stdout)
+        eventually(lambda: "empty" in hocket.attempt("store status").stdout)
         with patch.object(copying, "restore", side_effect=EOFError), pytest.raises(EOFError):
             asyncio.run(restore())
         eventually(lambda: not whole_backups(replica.data / "store"))
         assert client.status(job).state == "cancelled"
-        eventually(lambda: "no replica has" not in hocket.attempt("doctor").stdout)

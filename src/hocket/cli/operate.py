@@ -228,7 +228,7 @@ def trust_keys(site: SiteFolder = None, as_json: AsJson = False) -> None:
 
 
 def give_up_history(site: SiteFolder = None, as_json: AsJson = False) -> None:
-    """Go on without records of the history that no replica has. They are then lost for good.
+    """Go on without records of the history that no replica has. A backup can bring them back.
 
     First try `hocket store restore-history` with your latest backup.
     """

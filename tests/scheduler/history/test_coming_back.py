@@ -24,10 +24,12 @@ from tests.waiting import eventually
 __all__ = ["site"]
 
 
-def test_records_that_were_given_up_come_back_from_a_backup(site, monkeypatch, tmp_path):
+@pytest.mark.parametrize("later", [0, 2], ids=["all", "some"])
+def test_records_that_were_given_up_come_back_from_a_backup(site, monkeypatch, tmp_path, later):
     made = finish(site, monkeypatch, 3)
     (backup := tmp_path / "backup").write_bytes(bytes(4096 + 32))
     asyncio.run(copying.save(site.site, 0, Span.of(site.store.truth.ledger.history), backup))
+    finish(site, monkeypatch, later)
     site.__exit__()
     for file in files(site):
         shutil.rmtree(file.parent)
@@ -36,8 +38,9 @@ def test_records_that_were_given_up_come_back_from_a_backup(site, monkeypatch, t
     site.client().call(routes.GIVE_UP_HISTORY, api.Input())
     made |= finish(site, monkeypatch, 1)
 
-    assert not asyncio.run(copying.restore(site.site, 0, backup, backup_file.extent(backup)))
-    assert not site.store.truth.ledger.history.holes
+    lacking = asyncio.run(copying.restore(site.site, 0, backup, backup_file.extent(backup)))
+    holes = site.store.truth.ledger.history.holes
+    assert bool(lacking) == bool(later) and sum(n - it.serial for n, it in holes.items()) == later
     for replica in range(3):
         alice = site.client("alice", replica)
         assert all(alice.call(routes.SUBMIT, one).job == job for job, one in made.items())

@@ -20,7 +20,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from hocket.scheduler.core.jobs.admission import has_room
-from hocket.scheduler.core.jobs.history import unstored
+from hocket.scheduler.core.jobs.history import holes_after, unstored
 from hocket.scheduler.core.state.commands import GiveUpHistory, Refused, RegainHistory, Stored
 from hocket.scheduler.core.state.history_marks import Link, Reading
 from hocket.scheduler.core.state.job import Job
@@ -230,12 +230,18 @@ class Keeper:
         return GiveUpHistory(lacking.serial, rest)
 
     async def _close_holes(self) -> None:
-        """Those whose records have come back. The chain proves that they are the right ones."""
+        """As far as their records have come back, and would not be given up today."""
         for last in (span := self.span).holes:
-            others = {n: rest for n, rest in span.holes.items() if n != last}
-            is_lacking = partial(Database.lacking, span=span._replace(holes=others))
-            if not await self._disk.write(is_lacking):
-                await self._proposals.propose(RegainHistory(last), REQUEST_S)
+            for rest in None, await self._rest_before(last):
+                holes = holes_after(span.holes, command := RegainHistory(last, rest))
+                lacking = partial(Database.lacking, span=span._replace(holes=holes))
+                if holes != span.holes and not await self._disk.write(lacking):
+                    await self._proposals.propose(command, REQUEST_S)
+                    break
+
+    async def _rest_before(self, serial: int) -> Link:
+        known = [mark.link for mark in self.state.ledger.history.days]
+        return await self._disk.write(lambda database: database.rest_before(serial, known))
 
     async def _read(self, lane: Lane, work: Callable[[Database], T]) -> T:
         try:
@@ -297,8 +303,7 @@ class Keeper:
     async def _fetch(self, lacking: Link, span: Span) -> bool:
         if not self._all_lack(lacking):
             self._written = []
-        known = [mark.link for mark in self.state.ledger.history.days]
-        rest = await self._disk.write(lambda database: database.rest_before(lacking.serial, known))
+        rest = await self._rest_before(lacking.serial)
         self._hold(HistoryHeld(self._last_written, lacking, rest))
         reached = filter(self._peers.reaches, self._peers.others)
         for peer in sorted(reached, key=lambda peer: bool(self.trouble(peer))):

@@ -40,7 +40,8 @@ class Backups:
 
     async def keep_whole(self, chunks: AsyncIterable[bytes]) -> None:
         """A backup with all that follows the store's part. It may take a third of what is free."""
-        free_bytes = (await asyncio.to_thread(shutil.disk_usage, self._folder.parent)).free
+        self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        free_bytes = (await asyncio.to_thread(shutil.disk_usage, self._folder)).free
         async with self._copy(chunks, free_bytes // 3, "its disk has too little free") as copy:
             await asyncio.to_thread(sync, copy)
             copy.rename(self._folder / f"{_WHOLE}{copy.parent.name.removeprefix(_PREFIX)}")

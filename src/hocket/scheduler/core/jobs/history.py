@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from itertools import count, islice
 
 from msgspec.structs import replace
@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from hocket.model.api import Done
 from hocket.scheduler.core.jobs.admission import credible_date_s
 from hocket.scheduler.core.state.commands import Announced, GiveUpHistory, RegainHistory, Stored
-from hocket.scheduler.core.state.history_marks import KeyDates, Mark, Reading
+from hocket.scheduler.core.state.history_marks import KeyDates, Link, Mark, Reading
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
@@ -96,9 +96,16 @@ def give_up(state: State, command: GiveUpHistory) -> Done:
 
 def regain(state: State, command: RegainHistory) -> None:
     marks = state.ledger.history
-    holes = {last: rest for last, rest in marks.holes.items() if last != command.last}
+    holes = holes_after(marks.holes, command)
     lost_keys = marks.lost_keys if holes else KeyDates()
     state.ledger.history = replace(marks, holes=holes, lost_keys=lost_keys)
+
+
+def holes_after(holes: Mapping[int, Link], command: RegainHistory) -> dict[int, Link]:
+    left = dict(holes)
+    if (old := left.pop(command.last, None)) and command.rest:
+        left[command.last] = max(old, command.rest, key=lambda link: link.serial)
+    return left
 
 
 @replaceable

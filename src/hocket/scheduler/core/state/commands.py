@@ -131,9 +131,10 @@ class GiveUpHistory(_Command, frozen=True):
 
 
 class RegainHistory(_Command, frozen=True):
-    """A replica has the records of a hole again, so the others are to fetch them."""
+    """A replica has records of a hole again, so the others are to fetch them."""
 
     last: int
+    rest: Link | None = None  # the record before those that stay given up, if any do
 
 
 class Submit(_Command, frozen=True):
