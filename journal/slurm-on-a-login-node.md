@@ -5,6 +5,7 @@ People and programs expect `squeue`, `sinfo`, `scontrol show`, `salloc` and `sru
 **Outside a job, `srun` only forwards.** It makes an interactive job, or a step of the one that `--jobid` names, and runs an `srun` on that job's first server,
 joined to its own input, output and signals. Starting the tasks from the login node would have needed a second copy of the layout, the binding and the streams,
 and a way from the login node to every server. The price is one more hop for the output. With `--pty` only the first task runs, so nothing is forwarded.
+[A deputy](srun-has-a-deputy.md) has since replaced that second `srun`.
 `salloc` holds a job with a shell that waits for an exit code, and runs its command locally. One that was killed freed its server after 121 s, as any interactive job does.
 
 ## Beside a real Slurm

@@ -13,6 +13,7 @@ from typing import cast
 
 from hocket.client.client import Client
 from hocket.client.errors import StillRunning
+from hocket.client.own_input import read_input
 from hocket.client.steps import Output, Step, StepLost, Window
 from hocket.client.timeouts import QUIET_WAIT_S, TWICE_WITHIN_S
 from hocket.model.errors import HocketError
@@ -65,12 +66,15 @@ def why_it_ended(client: Client, job: str, code: int, wait_s: float = QUIET_WAIT
     return ""
 
 
-def attach(step: Step, has_terminal: bool) -> int:
-    """Returns the step's exit code. If this process has to leave first, the step is hung up."""
+def attach(step: Step, has_terminal: bool, preface: bytes = b"", has_input: bool = True) -> int:
+    """Returns the step's exit code. If this process has to leave first, the step is hung up.
+
+    The step reads the `preface` before any input.
+    """
     is_raw = has_terminal and os.isatty(_STDIN)
     try:
         with _signals_to(step, has_terminal), step, _raw_input() if is_raw else nullcontext():
-            _in_background(_send_input, step, has_terminal, is_raw)
+            _in_background(_send_input, step, has_terminal, is_raw, preface, has_input)
             if has_terminal:  # it may have changed while the job was queued
                 _in_background(_send_window, step)
             return _show_output(step)
@@ -99,11 +103,14 @@ def _write(descriptor: int, data: bytes) -> None:
 
 def _read_input() -> Iterator[bytes]:
     with suppress(OSError):
-        while select.select([_STDIN], [], []) and (data := os.read(_STDIN, MAX_WRITE_BYTES)):
-            yield data
+        yield from iter(read_input, b"")
 
 
-def _send_input(step: Step, has_terminal: bool, is_typed: bool) -> None:
+def _send_input(
+    step: Step, has_terminal: bool, is_typed: bool, preface: bytes, has_input: bool
+) -> None:
+    if (preface or not has_input) and not step.write(preface, close=not has_input):
+        return
     data = b"\n"
     for data in _watching_for_escape() if is_typed else _read_input():
         if not step.write(data):

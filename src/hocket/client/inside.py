@@ -29,6 +29,7 @@ from hocket.model.errors import HocketError
 from hocket.model.messages import MAX_STEP_REPLY_BYTES, StepVerb
 from hocket.model.routes import Gives, Route, Takes
 from hocket.model.steps import StepSignal
+from hocket.site.linux import SI_QUEUE
 from hocket.site.prctl import STEP_CLIENT_TITLE, name_thread
 from hocket.site.signal_wait import take_signal
 
@@ -120,7 +121,7 @@ def _forward(started: _Steps, is_over: threading.Event) -> None:
             return
         if caught:
             name = cast(StepSignal, signal.Signals(caught.number).name)
-            is_from_shim = caught.code <= 0 and caught.pid in shims
+            is_from_shim = SI_QUEUE != caught.code <= 0 and caught.pid in shims  # not its client
             if not (is_from_shim and name == os.environ.get("HOCKET_SIGNAL")):
                 received.append(name)
             else:

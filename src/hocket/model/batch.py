@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 
 MOST_SCRIPT_LETTERS = 65_536
 CLUSTER_NAME = "hocket"
+KILL_WAIT_S = 30.0  # from SIGTERM to SIGKILL, for a job or a step, as in Slurm
 # Shown in place of a finished job's script, if no replica has a sound copy. If it is run, it fails.
 LOST_SCRIPT = "#!/bin/sh\necho 'The history has lost this script.' >&2\nexit 1\n"
 

@@ -6,6 +6,7 @@ conda-forge's is such a build. So they are made through the C library under ever
 import ctypes
 import os
 
+SI_QUEUE = -1  # the code of a signal that is queued, by which it is told from one of `kill`
 P_PIDFD = 3  # for `os.waitid`
 
 _PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434  # on every processor
@@ -22,8 +23,9 @@ def pidfd_open(pid: int) -> int:
     return _call(_PIDFD_OPEN, pid, 0)
 
 
-def pidfd_send_signal(process: int, number: int) -> None:
-    _call(_PIDFD_SEND_SIGNAL, process, number, 0, 0)
+def pidfd_send_signal(process: int, number: int, is_queued: bool = False) -> None:
+    siginfo = (ctypes.c_int * 32)(number, 0, SI_QUEUE)
+    _call(_PIDFD_SEND_SIGNAL, process, number, ctypes.addressof(siginfo) if is_queued else 0, 0)
 
 
 def _call(*numbers: int) -> int:

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from hocket.client.logins import login_variables
+from hocket.model.batch import KILL_WAIT_S
 from hocket.model.errors import HocketError
 from hocket.model.pool import Pool, PoolView
 from hocket.model.spec import MOST_PRIORITY, JobSpec, to_spec
@@ -25,7 +26,6 @@ from hocket.slurm.options import Options, number, time_limit_s
 from hocket.slurm.script import check_text, options_of, read_script
 from hocket.slurm.shape import GPU_OPTIONS, gpu_counts, gpu_type, wants_no_gpus
 
-KILL_WAIT_S = 30.0  # from SIGTERM to SIGKILL, as in Slurm
 RESTARTS = 3  # what --requeue allows, after servers are lost
 
 _AS_THEY_ARE = {

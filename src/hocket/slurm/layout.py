@@ -7,7 +7,7 @@ from typing import BinaryIO, NamedTuple
 
 from hocket.agent.shim.batch_folder import TASK_GPUS_VARIABLE
 from hocket.agent.shim.steps import MOST_PROCESSES, MOST_STEPS
-from hocket.client.logins import given_by_hocket
+from hocket.client.logins import given_by_hocket, own_variables
 from hocket.gate import job_servers
 from hocket.model import file_patterns, hostlist
 from hocket.model.batch import GPUS_VARIABLE, TORCHRUN_VARIABLE
@@ -15,6 +15,7 @@ from hocket.model.errors import HocketError
 from hocket.model.rendezvous import Rendezvous
 from hocket.slurm.binding import gpus_of_task, listed_hosts, nodes_by_rank, nodes_in
 from hocket.slurm.commands import SRUN, overridden
+from hocket.slurm.environment import exported
 from hocket.slurm.options import Options, number
 from hocket.slurm.shape import (
     GPU_OPTIONS,
@@ -119,11 +120,14 @@ def lay_out(options: Options, shared: BinaryIO, has_input: bool) -> list[Task]:
             }
             of_node.pop("PET_RDZV_CONF", None)  # only one process can be the host
             tasks.append(Task(rank, node, hosts[node], variables, claims))
-    if "RANK" in given_by_hocket():
+    if {"RANK", "LOCAL_RANK"} & {*given_by_hocket()}:
+        inherited, _, assigned = exported(options.get("export", "ALL"), own_variables())
+        chosen = inherited.keys() | assigned.keys()
         first = min(tasks, key=lambda task: task.rank)
         port = _port(first.node_rank, min(taken[first.node_rank], default=0))
         for task in tasks:
-            task.variables.update(_as_a_job(task, first, shape, port))
+            defaults = _as_a_job(task, first, shape, port)
+            task.variables.update({name: defaults[name] for name in defaults.keys() - chosen})
     return tasks
 
 

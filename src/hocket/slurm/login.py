@@ -1,46 +1,52 @@
 """`salloc`, and `srun` outside a job. Each is an interactive job, or a step of a running one.
 
-The tasks are always started by an `srun` on the job's first server, whose input, output and
-signals are joined to this process.
+The tasks are laid out by a `deputy` on the job's first server, whose input, output and signals are
+joined to this process.
 """
 
 import os
+import re
 import signal
 import subprocess
 import sys
+import threading
+import time
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
-from hocket.agent.shim.batch_folder import COMMANDS_FOLDER
+from hocket.agent.shim.batch_folder import COMMANDS_FOLDER, DEPUTY_OPTION
+from hocket.agent.shim.steps import NO_ROOM
 from hocket.client import Client
 from hocket.client.attach import attach, await_start, own_window, why_it_ended
-from hocket.client.errors import naming_the_key, submitted
-from hocket.client.logins import login_variables
+from hocket.client.errors import Refused, naming_the_key, submitted
 from hocket.client.steps import Output, Step, StepLost, StepSpec, Window
-from hocket.model.batch import REFUSALS_VARIABLE, STEPS_VARIABLE
+from hocket.model.batch import KILL_WAIT_S, STEPS_VARIABLE, through_env
 from hocket.model.errors import HocketError
 from hocket.model.spec import in_words, to_spec
 from hocket.slurm import pyxis
 from hocket.slurm.batch import allocation_fields
 from hocket.slurm.commands import SBATCH, SRUN, check_one_component, overridden
+from hocket.slurm.deputy import OF_A_NODE, Caller, this_caller
 from hocket.slurm.environment import exported
-from hocket.slurm.options import Options, cannot_honour
+from hocket.slurm.options import Options, cannot_honour, time_limit_s
+from hocket.slurm.shape import GPU_OPTIONS
+
+ASK_AGAIN_S = 2.0
 
 _OF_THE_STEP = {"output", "error", "input", "open-mode", "wait", "propagate", "parsable"}
 _NEEDS_A_SCRIPT = {"array", "wrap", "requeue", "signal", "container-image", *_OF_THE_STEP}
-# The job may be any that has srun, and a step that is refused must not fail it.
-_SRUN_THERE = f"""
+_DEPUTY = f"""
 [ "${STEPS_VARIABLE}" ] || {{ echo "srun: error: use hocket exec for that job" >&2; exit 1; }}
-unset {REFUSALS_VARIABLE}
-commands="${{{STEPS_VARIABLE}%/*}}/{COMMANDS_FOLDER}"
-PATH="$commands:$PATH" exec "$commands/srun" "$@"
+exec "${{{STEPS_VARIABLE}%/*}}/{COMMANDS_FOLDER}/srun" "$@"
 """
+_NEED_A_LAYOUT = {"nodelist", "nodefile", "exclude", "relative", "gpu-bind", *GPU_OPTIONS}
+_OF_TORCHRUN = re.compile(r"((LOCAL|GROUP|NODE)_)?(RANK|WORLD_SIZE)|MASTER_(ADDR|PORT)|PET_.*")
 # It prints the job's variables and an empty one, and exits as it is then told.
 _HOLDER = r'env -0; printf "\0"; read -r code; exit "${code:-1}"'
-_OF_A_NODE = "SLURM_PROCID", "SLURM_LOCALID", "SLURM_GTIDS", "SLURM_NODEID", "SLURM_JOB_GPUS"
 
 
 def srun(arguments: Sequence[str]) -> int:
@@ -50,24 +56,111 @@ def srun(arguments: Sequence[str]) -> int:
     check_one_component(command)
     if not (command and command[0]):
         raise HocketError("say what to run")
+    for name in sorted(given.keys() & {"input", "output", "error"}) if window else ():
+        raise cannot_honour(f"--{name} with --pty", "its task has the terminal")
     options = overridden(SRUN.from_variables(os.environ, given), given)
-    given.pop("jobid", None)
-    name, tell = Path(command[0]).name, _teller("srun", options)
-    if not window:  # with a terminal, only the first task runs
-        command = ["/bin/sh", "-c", _SRUN_THERE, "srun", *SRUN.syntax.words(given), "--", *command]
+    if given.pop("jobid", None) == "":
+        raise HocketError("--jobid is empty")
+    if "chdir" in options:
+        given["chdir"] = str(Path(options["chdir"]).absolute())
+    if window and not given.keys() & GPU_OPTIONS:  # a shell must not keep them from other steps
+        given["overlap"] = ""
+    words = [DEPUTY_OPTION, *SRUN.syntax.words(given), "--", *command]
+    deputy = StepSpec(("/bin/sh", "-c", _DEPUTY, "srun", *words), workdir="/", input=True)
+    caller, tell = this_caller(options, bool(window)), _teller("srun", options)
     with Client.for_site() as client:
         if job := options.get("jobid"):
-            code = attach(client.start_step(job, _step(command, options, window)), bool(window))
+            if window:
+                code = _on_terminal(client, job, command, options, deputy, caller, window)
+            else:
+                step = _start(client, job, deputy, tell)
+                code = attach(step, False, caller.encoded(), caller.has_input)
+        elif window:  # that is a shell, as of `hocket shell`, and has the whole job
+            own = _with_own_ranks(command, options, caller)
+            job, step = _allocate(client, own, _of_new_job(options, command), window, tell)
+            code = attach(step, True)
         else:
-            known = options.keys() & SBATCH.treatments.keys() - _OF_THE_STEP
-            of_job = {"job-name": name} | {key: options[key] for key in known}
-            of_job = of_job if window else pyxis.without(of_job)
-            SBATCH.parse(SBATCH.syntax.words(of_job))
-            job, step = _allocate(client, command, of_job, window, tell)
-            code = attach(step, bool(window))
+            of_job = _of_new_job(pyxis.without(options), command)
+            job, step = _allocate(client, list(deputy.command), of_job, None, tell)
+            code = attach(step, False, caller.encoded(), caller.has_input)
         if reason := why_it_ended(client, job, code):
             print(f"srun: job {job} has ended, because {reason}", file=sys.stderr)
     return code
+
+
+def _of_new_job(options: Options, command: list[str]) -> Options:
+    known = options.keys() & SBATCH.treatments.keys() - _OF_THE_STEP
+    of_job = {"job-name": Path(command[0]).name} | {key: options[key] for key in known}
+    return SBATCH.parse(SBATCH.syntax.words(of_job))[0]
+
+
+def _with_own_ranks(command: list[str], options: Options, caller: Caller) -> list[str]:
+    """A job's command is given torchrun's variables over its submitter's."""
+    inherited, _, assigned = exported(options.get("export", "ALL"), caller.variables)
+    own = [f"{k}={it}" for k, it in (inherited | assigned).items() if _OF_TORCHRUN.fullmatch(k)]
+    return through_env(own, command) if own else command
+
+
+def _start(
+    client: Client, job: str, spec: StepSpec, tell: Callable[[str], None], node_rank: int = 0
+) -> Step:
+    """Waits for room on that server."""
+    has_told = False
+    while True:
+        try:
+            return client.start_step(job, spec, node_rank)
+        except Refused as refusal:
+            if NO_ROOM not in str(refusal):
+                raise
+        if not has_told:
+            tell("waiting for other steps to end")
+        has_told = True
+        time.sleep(ASK_AGAIN_S)
+
+
+def _on_terminal(
+    client: Client,
+    job: str,
+    command: list[str],
+    options: Options,
+    deputy: StepSpec,
+    caller: Caller,
+    window: Window,
+) -> int:
+    """Runs the first task as a step of this process's own."""
+    of_job, tell = client.status(job).spec, _teller("srun", options)
+    limit_s = time_limit_s(options.get("time", "0"))
+    with ExitStack() as stack:
+        if (of_job.batch or of_job.interactive) and not of_job.image:
+            keeper = stack.enter_context(_start(client, job, deputy, tell))
+            keeper.write(caller.encoded())
+            node_rank, spec = _first_task(keeper)
+        else:
+            for name in sorted(options.keys() & _NEED_A_LAYOUT):
+                raise cannot_honour(f"--{name}", "that job has no srun, so use `hocket exec`")
+            node_rank, spec = 0, _plain_step(command, options, caller)
+        step = _start(client, job, replace(spec, terminal=window), tell, node_rank)
+        if limit_s:
+            threading.Thread(target=_end_after, args=(step, limit_s), daemon=True).start()
+        return attach(step, True)
+
+
+def _first_task(deputy: Step) -> tuple[int, StepSpec]:
+    printed = b""
+    for event in deputy.events():
+        if isinstance(event, Output) and event.stream == "stderr":
+            os.write(2, event.data)
+        elif isinstance(event, Output) and (printed := printed + event.data).endswith(b"}]\n"):
+            return msgspec.json.decode(printed.splitlines()[-1], type=tuple[int, StepSpec])
+    raise HocketError("no task was started")
+
+
+def _end_after(step: Step, limit_s: float) -> None:
+    with suppress(StepLost):
+        time.sleep(limit_s)
+        step.signal("SIGTERM")
+        time.sleep(KILL_WAIT_S)
+        step.signal("SIGKILL")
 
 
 def salloc(arguments: Sequence[str]) -> int:
@@ -86,7 +179,8 @@ def salloc(arguments: Sequence[str]) -> int:
         with step:
             variables = _variables_of(job, step)
             tell(f"Granted job allocation {job}")
-            code = _run_here(command or [os.environ.get("SHELL") or "/bin/sh"], variables)
+            command = command or [os.environ.get("SHELL") or "/bin/sh"]
+            code = _run_here(command, variables, options.get("chdir") or None)
             tell(f"Relinquishing job allocation {job}")
             with suppress(StepLost):  # it has ended already
                 step.write(b"%d\n" % code, close=True)
@@ -122,15 +216,14 @@ def _allocate(
         return job, await_start(client, job, lambda: tell(f"job {job} is waiting for resources"))
 
 
-def _step(command: list[str], options: Options, window: Window | None) -> StepSpec:
-    inherited, _, assigned = exported(options.get("export", "ALL"), login_variables())
+def _plain_step(command: list[str], options: Options, caller: Caller) -> StepSpec:
+    inherited, _, assigned = exported(options.get("export", "ALL"), caller.variables)
     fields = {
         "command": command,
         "env": inherited | assigned,
-        "workdir": str(Path(options.get("chdir", "") if window else "").absolute()),
+        "workdir": str(Path(options.get("chdir", "")).absolute()),
         "input": True,
-        "container": pyxis.step_container(options, inherited) if window else None,
-        "terminal": msgspec.to_builtins(window),
+        "container": pyxis.step_container(options, inherited),
     }
     try:
         return msgspec.convert(fields, StepSpec)
@@ -146,13 +239,13 @@ def _variables_of(job: str, holder: Step) -> dict[str, str]:
         if printed.endswith(b"\0\0"):
             pairs = (each.partition("=") for each in os.fsdecode(printed).split("\0"))
             kept = {name: it for name, _, it in pairs if name.startswith("SLURM_")}
-            return {name: kept[name] for name in kept.keys() - set(_OF_A_NODE)}
+            return {name: kept[name] for name in kept.keys() - OF_A_NODE}
     raise HocketError(f"job {job} ended before it could be used")
 
 
-def _run_here(command: list[str], variables: dict[str, str]) -> int:
+def _run_here(command: list[str], variables: dict[str, str], folder: str | None) -> int:
     """The terminal's signals reach the command by themselves, and others are passed on."""
-    with subprocess.Popen(command, env=os.environ | variables) as process:
+    with subprocess.Popen(command, env=os.environ | variables, cwd=folder) as process:
         for number in signal.SIGINT, signal.SIGQUIT:
             signal.signal(number, signal.SIG_IGN)
         for number in signal.SIGHUP, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2:

@@ -4,6 +4,7 @@ import itertools
 import math
 import os
 import shutil
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -16,6 +17,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hocket.agent.shim import node_lists
+from hocket.agent.shim.batch_folder import DEPUTY_OPTION
 from hocket.agent.shim.ulimits import limit_variables
 from hocket.client.errors import Refused
 from hocket.client.inside import forward_signals, merged, start_step
@@ -25,6 +27,7 @@ from hocket.gate import job_servers
 from hocket.model.batch import (
     EXPORTED_VARIABLE,
     GPUS_VARIABLE,
+    KILL_WAIT_S,
     REFUSALS_VARIABLE,
     STEPS_VARIABLE,
     through_env,
@@ -34,15 +37,15 @@ from hocket.model.spec import in_words
 from hocket.model.steps import NO_CONTAINER, StepContainer, StepSignal
 from hocket.slurm import pyxis
 from hocket.slurm.commands import SRUN, check_one_component
+from hocket.slurm.deputy import become_caller
 from hocket.slurm.environment import exported, umask_variable
 from hocket.slurm.layout import Task, lay_out, with_variables
 from hocket.slurm.options import Options, cannot_honour, number, time_limit_s
 from hocket.slurm.shares import LOOK_AGAIN_S
 from hocket.slurm.streams import Streams, say
-from hocket.slurm.task_input import pass_input
+from hocket.slurm.task_input import pass_input, passes_input
 
 STARTS_AT_ONCE = 32
-KILL_WAIT_S = 30.0  # from SIGTERM to SIGKILL at a step's time limit, as in Slurm
 WITHOUT_PEERS_S = 10.0  # for tasks to end by themselves, once another has failed to start
 
 
@@ -53,16 +56,20 @@ def srun(arguments: Sequence[str]) -> int:
         from hocket.slurm import login  # a job's own srun starts sooner without it
 
         return login.srun(arguments)
+    caller = None
+    if DEPUTY_OPTION in arguments[:1]:
+        caller = become_caller(SRUN.parse(arguments := arguments[1:])[0])
     with Path(os.environ[STEPS_VARIABLE]).open("ab", buffering=0) as shared:
         with failing_the_job():
             options, command = _read(arguments)
             variables = _step_variables(options)  # before `Streams` raises its limits
             wanted = StepSpec(tuple(command), variables, container=_container(options))
-            has_input = options.get("input", "all").lower() == "all"
-            has_input &= not os.path.samestat(os.fstat(0), Path(os.devnull).stat())
+            has_input = caller.has_input if caller else passes_input(options)
             tasks, streams = lay_out(options, shared, has_input), Streams(options)
             for task in tasks:
                 streams.open(task.rank, task.pattern_values())
+        if caller and caller.has_terminal:
+            return _leave_to_caller(options, wanted, min(tasks, key=lambda task: task.rank))
         try:
             exit_code = _run(options, replace(wanted, input=has_input), tasks, streams)
         finally:
@@ -72,12 +79,22 @@ def srun(arguments: Sequence[str]) -> int:
     return exit_code or int(streams.has_lost_stdout)
 
 
+def _leave_to_caller(options: Options, wanted: StepSpec, task: Task) -> int:
+    """Prints where and how the task is to start, and keeps its GPUs until the caller hangs up."""
+    variables = wanted.env | {REFUSALS_VARIABLE: ""}
+    spec = _step_spec(options, list(wanted.command), [task], True, variables, wanted.container)
+    sys.stdout.buffer.write(msgspec.json.encode((task.node_rank, spec)) + b"\n")
+    sys.stdout.flush()
+    sys.stdin.buffer.read()
+    return 0
+
+
 @contextmanager
 def failing_the_job() -> Iterator[None]:
     """Notes a refusal for the shim, since the script may go on and exit with 0."""
     try:
         yield
-    except HocketError as error:
+    except Exception as error:
         if path := os.environ.get(REFUSALS_VARIABLE):
             with Path(path).open("ab") as file:
                 file.write(os.fsencode(f"{error}\n"))

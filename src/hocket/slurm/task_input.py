@@ -1,18 +1,24 @@
 """srun's input, all of which goes to every task, at that task's own pace."""
 
 import os
-import select
 import threading
 from collections.abc import Iterable
 from contextlib import suppress
+from pathlib import Path
 from queue import SimpleQueue
 
+from hocket.client.own_input import read_input
 from hocket.client.steps import Step, StepLost
-from hocket.model.steps import MAX_WRITE_BYTES
+from hocket.slurm.options import Options
 from hocket.slurm.streams import say
 
 MOST_AHEAD_BYTES = 64 << 20  # of the slowest task
 QUIET_WAIT_S = 10.0
+
+
+def passes_input(options: Options) -> bool:
+    is_wanted = options.get("input", "all").lower() == "all"
+    return is_wanted and not os.path.samestat(os.fstat(0), Path(os.devnull).stat())
 
 
 def pass_input(steps: Iterable[Step]) -> None:
@@ -56,11 +62,8 @@ def pass_input(steps: Iterable[Step]) -> None:
 
 
 def _read() -> bytes:
-    while True:
-        try:
-            return os.read(0, MAX_WRITE_BYTES)
-        except BlockingIOError:  # another program has made it non-blocking
-            select.select([0], [], [])
-        except OSError as error:
-            say(f"srun: error: the input cannot be read: {error.strerror}")
-            return b""
+    try:
+        return read_input()
+    except OSError as error:
+        say(f"srun: error: the input cannot be read: {error.strerror}")
+        return b""

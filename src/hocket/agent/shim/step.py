@@ -18,6 +18,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 
+from hocket.agent.shim.batch_folder import DEPUTY_OPTION
 from hocket.agent.shim.launcher import past_launcher
 from hocket.agent.shim.orders import Json
 from hocket.agent.shim.pauses import PAUSES
@@ -48,6 +49,7 @@ class Step:
         self.dropped_bytes = self._gap_bytes = 0  # in all, and since its client was last told
         self.has_terminal = self.was_cut_short = self._ended_in_shutdown = False
         self.command: list[str] = []
+        self.leads = False  # it is a shell or a login node's srun, which start other steps
         self.servers = 0  # on which its srun has tasks
         self.keeper = 0  # of its own container, if it has one
         self.processes: list[StepProcess] = []
@@ -167,6 +169,9 @@ class Step:
     def signal(self, number: int, only: int | None = None, key: str | None = None) -> None:
         """Signals the groups of those not yet reaped, whose ids cannot have been used again."""
         inside = self._inside_launchers() if number in _KILL_LAUNCHERS else {}
+        is_for_deputy = bool(key) and DEPUTY_OPTION in self.command
+        if is_for_deputy:  # which must not take its client's signal for the job's warning
+            inside = {leader.pid: past_launcher(leader) for leader in self._leaders()}
         with self._changed:
             if key and key in self._signal_keys:
                 return
@@ -175,7 +180,7 @@ class Step:
                 if only not in (None, process.number):
                     continue
                 for each in inside.get(process.pid, ()):
-                    each.send(number)
+                    each.send(number, is_queued=is_for_deputy)
                 if process.pid not in inside:
                     leads_group = os.getpgid(process.pid) == process.pid
                     send(-process.pid if leads_group else process.pid, number)

@@ -20,7 +20,7 @@ from itertools import takewhile
 from queue import SimpleQueue
 from typing import NamedTuple
 
-from hocket.agent.shim.batch_folder import asks_for_requeue
+from hocket.agent.shim.batch_folder import DEPUTY_OPTION, asks_for_requeue
 from hocket.agent.shim.container import StepContainers
 from hocket.agent.shim.first_server import FirstServer
 from hocket.agent.shim.job_clock import JobClock
@@ -46,6 +46,7 @@ from hocket.agent.timeouts import (
 
 SHELL = "shell"
 ENDING, SHUT_DOWN = "the job is ending", "its server is being shut down"
+NO_ROOM = "on one server a job can have at most"
 MOST_STEPS = 64  # at once
 MOST_PROCESSES = 256  # of those
 MOST_STEPS_EVER = 40_000  # since each name is remembered
@@ -307,12 +308,14 @@ class Steps:
         if spec.get("terminal") and len(processes) > 1:
             raise ValueError("a step with a terminal has one process")
         servers = _servers_of(spec)
-        self._check_room(len(processes), may_wait=is_own or bool(servers))
+        command = list(map(str, spec.get("command", ())))
+        leads = bool(name == SHELL or spec.get("terminal") or DEPUTY_OPTION in command)
+        self._check_room(len(processes), leads, may_wait=is_own or bool(servers))
         if self._on_its_gpus(spec):  # that has started while this request waited
             raise _gpus_are_taken()
         step = Step(self.lock, is_own, patience_s)
         step.holder, step.claims = _claims(spec)
-        step.command = list(map(str, spec.get("command", ())))
+        step.command, step.leads = command, leads
         step.servers = servers
         if not is_own and self._orders.get("interactive") is None:  # whose work comes from outside
             processes = [variables | {VISITOR_VARIABLE: "1"} for variables in processes]
@@ -334,14 +337,16 @@ class Steps:
                 self._end(name, why)
                 raise Refusal("unknown" if step.processes else "conflict", why)
 
-    def _check_room(self, processes: int, may_wait: bool) -> None:
+    def _check_room(self, processes: int, leads: bool, may_wait: bool) -> None:
+        """Steps that start others are counted apart, or they would take those others' room."""
         if len(self._over) >= MOST_STEPS_EVER:
             raise Refusal("conflict", f"it has already run {MOST_STEPS_EVER} steps on that server")
-        processes += sum(len(step.processes) for step in self._steps.values())
-        if len(self._steps) >= MOST_STEPS or processes > MOST_PROCESSES:
+        alike = [step for step in self._steps.values() if step.leads == leads]
+        processes += sum(len(step.processes) for step in alike)
+        if len(alike) >= MOST_STEPS or processes > MOST_PROCESSES:
             most = f"{MOST_STEPS} steps, with {MOST_PROCESSES} processes in all"
             code = "retry_later" if may_wait else "conflict"  # on which srun waits
-            raise Refusal(code, f"on one server a job can have at most {most}")
+            raise Refusal(code, f"{NO_ROOM} {most}")
 
     def _tend(self, name: str, step: Step, now_s: float) -> None:
         if step.hung_up_s is None:
