@@ -30,8 +30,10 @@ class Reservation(Struct, frozen=True, omit_defaults=True, gc=False):
     users: tuple[str, ...] = ()
     by_count: bool = False  # the scheduler chose its servers, and replaces those that break
     among: str | None = None  # the numbers that it chooses from; none: those of the pool
-    sizes: dict[str, int] = {}  # by pool, how many `servers` has
+    sizes: dict[str, int] = {}  # by pool, how many of `servers` are not removed
     reason: str = ""
+    pod: int | None = None  # it takes in any server that joins this pod,
+    pod_pool: str | None = None  # if that is of this pool; none: of any
 
     def admits(self, tenant: str, user: str) -> bool:
         return tenant in self.tenants or user in self.users

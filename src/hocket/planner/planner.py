@@ -139,6 +139,9 @@ class Planner(ABC):
                     self.held[job.request.tenant] -= job.request.accelerators
             case Standing():
                 self._promises.recall(fact)
+            case TaskLingers(server, _, killed_s) if server in self._lingering:  # a new time limit
+                self._promises.take(self.slots.whole(server), killed_s)
+                self._promises.reopen()
             case TaskLingers(server, tenant, killed_s):
                 self._lingering[server] = tenant
                 self.slots.take(self.slots.whole(server))

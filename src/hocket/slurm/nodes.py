@@ -34,9 +34,11 @@ class Node(NamedTuple):
 
     @property
     def state(self) -> str:
-        busy = self.server.busy_slots or self.server.jobs
+        busy = self.server.busy_slots or self.server.jobs or self.server.orphans
         has_room = self.gpus - self.server.busy_slots if self.gpus else self.cores - self.busy_cores
         match self.server.state:
+            case "up" if self.server.orphans:
+                return "allocated"
             case "up" if self.set_aside_as and not self.server.jobs:
                 return self.set_aside_as
             case "up":

@@ -1,14 +1,24 @@
 """Which jobs the calendar asks to save, which it ends, and which it only names."""
 
+import pytest
 from msgspec.structs import replace
 
 from hocket.model.batch import Batch
+from hocket.model.calendar_api import ReservationChange
 from hocket.model.job import LOAN_S
 from hocket.scheduler.api.calendar import explain
 from hocket.scheduler.core.calendar.changes import in_the_way
 from hocket.scheduler.core.state import commands
-from tests.scheduler.core.driver import OK
-from tests.scheduler.core.test_calendar import ENDLESS, HOUR_S, SAVING, keep_up, maintenance, starts
+from tests.scheduler.core.driver import OK, START_S
+from tests.scheduler.core.test_calendar import (
+    ENDLESS,
+    HOUR_S,
+    SAVING,
+    keep_up,
+    maintenance,
+    paper,
+    starts,
+)
 from tests.scheduler.core.test_forgotten_sizes import release, restore
 
 BORROWER = replace(ENDLESS, restarts=1)
@@ -79,3 +89,37 @@ def test_nor_to_a_job_that_was_released_for_one_run(site):
     site.do(maintenance(2 * LOAN_S), release(job))
     site.place(job, 0)
     assert site.state_of(job) == "queued"
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        commands.Unreserve("tuesday"),
+        commands.ChangeReservation("tuesday", ReservationChange(servers="server3")),
+        commands.ChangeReservation("tuesday", ReservationChange(START_S + 30 * LOAN_S)),
+    ],
+)
+def test_a_loan_goes_with_its_entry(site, change):
+    site.do(maintenance(2 * LOAN_S))
+    job = site.run(BORROWER, 0)
+    site.do(change)
+    keep_up(site, 20 * LOAN_S)
+    assert f"not be stopped: {job}." in site.do(paper()).message
+    keep_up(site, 10)
+    assert site.state_of(job) == "running"
+
+
+def test_a_job_that_can_save_may_decline_though_an_earlier_release_gave_it_a_loan(site):
+    site.do(maintenance())
+    job = site.run(replace(SAVING, restarts=1), 0)
+    site.state.put_job(site.state.jobs[job].with_attempt(leaves_by_s=START_S + HOUR_S))
+    keep_up(site, HOUR_S - 300)
+    decline(site, job)
+    keep_up(site, 300)
+    assert (site.state_of(job), named(site)) == ("running", [job])
+
+
+def test_a_job_is_not_named_for_a_server_that_it_has_left(site):
+    site.report(0, site.run(replace(SAVING, accelerators=16), 0, 1), OK)
+    site.do(maintenance(servers="server0"))
+    assert not named(site)

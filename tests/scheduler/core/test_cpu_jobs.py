@@ -203,3 +203,10 @@ def test_a_job_that_trainings_keep_ending_waits_no_longer_each_time(site):
         waits_s.append(site.state.jobs[job].backoff.wait_s)
         site.wait(10)
     assert waits_s[-1] == waits_s[0]
+
+
+def test_each_hours_reading_has_the_cores_of_running_jobs(site):
+    start(site, cpu(4), 0)
+    site.wait(3600)
+    *_, reading = site.state.ledger.history.readings.values()
+    assert reading.spent["alice"]["default"].core_s == 4 * 3600

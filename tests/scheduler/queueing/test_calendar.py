@@ -391,3 +391,14 @@ def test_a_planner_that_neglects_the_calendar_is_caught(
     with pytest.raises(AssertionError, match=promise):
         for seed in range(0, 40, 2):
             WithCalendar(seed).play()
+
+
+def test_a_latest_start_follows_the_extension_of_a_job_with_a_finished_task(site: Site) -> None:
+    job = site.submit(JobSpec(("train",), 32, time_limit_s=HOUR_S), Conduct(1e9, uneven=True))
+    site.run(60)
+    first = submit(site, 4, 1)
+    site.run(60)
+    assert site.state.jobs[job].latest.partly_released
+    site.do(commands.Update(job, "root", JobUpdate(time_limit_s=DAY_S)))
+    site.run(60)
+    assert site.state.jobs[first].standing.latest_start_s >= START_S + DAY_S

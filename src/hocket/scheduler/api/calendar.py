@@ -43,6 +43,7 @@ async def unreserve(call: Call[api.Input]) -> api.Done:
 
 def _view(state: State, entry: Reservation) -> ReservationView:
     jobs, pools = in_the_way(state, entry), state.ledger.cluster.pools
+    numbers = sorted(n for n in numbers_in(entry.servers or "") if not state.servers[n].removed)
     return ReservationView(
         name=entry.name,
         start_s=entry.start_s,
@@ -51,7 +52,7 @@ def _view(state: State, entry: Reservation) -> ReservationView:
         maintenance=entry.maintenance,
         tenants=entry.tenants,
         users=entry.users,
-        servers=hostlist.compress(map(state.server_name, sorted(numbers_in(entry.servers or "")))),
+        servers=hostlist.compress(map(state.server_name, numbers)),
         sizes={it.name: size for it in pools if (size := calendar.size_in(state, entry, it.name))},
         reason=entry.reason,
         in_the_way=tuple(jobs[:JOBS_NAMED]),

@@ -14,6 +14,7 @@ from hocket.scheduler.agents.sessions import CLOCKS_NAMED
 from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.core.attempts import cpu_jobs
 from hocket.scheduler.core.jobs.history import last_serial, unstored_at
+from hocket.scheduler.core.state.costs import cost_of
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.spent import Spent
 from hocket.scheduler.core.state.state import State
@@ -156,8 +157,8 @@ async def usage(
         for job in jobs:
             if (key := (job.spec.tenant, job.user)) in totals:
                 loss = replica.telemetry.loss(job.id) or 0.0
-                core_s = job.cores * (uptime_s - job.latest.placed_uptime_s)
-                totals[key] = totals[key].charged(job.latest.accelerator_s(uptime_s), loss, core_s)
+                accelerator_s, core_s = cost_of(job, uptime_s)
+                totals[key] = totals[key].charged(accelerator_s, loss, core_s)
                 held[key] += job.held_accelerators
     for number in replica.state.orphans:
         for each in replica.state.servers[number].holdings:

@@ -8,12 +8,13 @@ from msgspec.structs import replace
 from hocket.model import dates, hostlist, words
 from hocket.model.api import Done
 from hocket.model.arrays import id_order
-from hocket.model.calendar import MOST_RESERVATIONS, Reservation, binding
+from hocket.model.calendar import MOST_RESERVATIONS, Reservation, binding, numbers_in
 from hocket.model.calendar_api import MOST_NAMES, NewReservation, ReservationChange
 from hocket.model.spec import DEFAULT_TENANT
 from hocket.scheduler.core.calendar import choosing
 from hocket.scheduler.core.state import calendar, pools
 from hocket.scheduler.core.state.commands import ChangeReservation, Refused, Reserve, Unreserve
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 
@@ -45,9 +46,16 @@ def change(state: State, command: ChangeReservation) -> Done:
 
 def unreserve(state: State, command: Unreserve) -> Done:
     old = calendar.named(state, command.name)
-    put(state, (each for each in state.ledger.calendar if each is not old))
+    amend(state, (each for each in state.ledger.calendar if each is not old))
     rest = " Any jobs that wait for it join the common queue." * bool(old.tenants or old.users)
     return Done(f"The calendar no longer has {calendar.title(old)}.{rest}")
+
+
+def amend(state: State, entries: Iterable[Reservation]) -> None:
+    """An entry's end reviews no loan, since the clock may be wrong. So a review comes first."""
+    calendar.review_loans(state)
+    put(state, entries)
+    calendar.review_loans(state)
 
 
 def put(state: State, entries: Iterable[Reservation]) -> None:
@@ -61,22 +69,69 @@ def put(state: State, entries: Iterable[Reservation]) -> None:
 
 def on_servers(state: State, entry: Reservation, numbers: Collection[int]) -> Reservation:
     cluster = state.ledger.cluster
-    counts = Counter(cluster.pool_numbers[n] if cluster.pool_numbers else 0 for n in numbers)
+    counts = Counter[int]()
+    for n in numbers:
+        counts[cluster.pool_numbers[n] if cluster.pool_numbers else 0] += is_counted(state, n)
     sizes = {cluster.pools[pool].name: counts[pool] for pool in sorted(counts)}
     return replace(entry, servers=words.ranges(numbers), pool=None, sizes=sizes)
+
+
+@replaceable
+def is_counted(state: State, number: int) -> bool:
+    return not state.servers[number].removed
+
+
+@replaceable
+def follow_servers(state: State) -> None:
+    """Mends the entries, after a server has been added or removed, or the pods have changed.
+
+    An entry keeps a removed server's number, so that one which is added under its name succeeds it.
+    """
+    for old in state.ledger.calendar:
+        if old.servers is not None and (entry := _followed(state, old)) != old:
+            put(state, (*state.ledger.calendar, entry))
+
+
+def _followed(state: State, entry: Reservation) -> Reservation:
+    def successors(numbers: Iterable[int]) -> set[int]:
+        return {state.server_numbers[state.server_name(number)] for number in numbers}
+
+    numbers = successors(had := choosing.servers_of(state, entry))
+    if entry.among is not None:
+        entry = replace(entry, among=words.ranges(successors(numbers_in(entry.among))))
+    if entry.by_count and not entry.maintenance:  # `upkeep` replaces its servers
+        return on_servers(state, entry, had)
+    if entry.pod is not None:
+        numbers.update(_in_pod(state, choosing.of_pool(state, entry.pod_pool), entry.pod))
+    for rival in choosing.rivals(state, entry) if numbers != had else ():
+        numbers -= choosing.servers_of(state, rival)
+    return on_servers(state, entry, numbers)
+
+
+def _in_pod(state: State, numbers: Iterable[int], pod: int) -> list[int]:
+    cluster = state.ledger.cluster
+    return [number for number in numbers if cluster.pod_of and cluster.place_of(number)[1] == pod]
 
 
 def in_the_way(state: State, entry: Reservation) -> list[str]:
     """The jobs that may still be on its servers once it has begun, and that nothing will stop."""
     start_s = max(entry.start_s, state.ledger.date_s)
-    there = (job for job in state.placed() if calendar.has_any(state, entry, job.placement.servers))
+    there = (
+        job for job in state.placed() if calendar.has_any(state, entry, job.latest.live_servers)
+    )
     staying = (job for job in there if calendar.free_s(state, job) > start_s)
     strangers = (
         job
         for job in staying
         if not job.spec.reservation or any(binding(calendar.own(state, job.request), [entry]))
     )
-    return sorted((job.id for job in strangers), key=id_order)
+    forgotten = (
+        orphans
+        for number, orphans in state.orphans.items()
+        if state.servers[number].restored and calendar.has_any(state, entry, [number])
+    )
+    known = sorted((job.id for job in strangers), key=id_order)
+    return known + sorted(set[str]().union(*forgotten).difference(known))
 
 
 def _with_terms(
@@ -124,7 +179,7 @@ def _edited(
 def _with_servers(
     state: State, entry: Reservation, new: NewReservation, had: frozenset[int] = frozenset()
 ) -> Reservation:
-    cluster, entry = state.ledger.cluster, replace(entry, by_count=bool(new.count))
+    cluster, entry = state.ledger.cluster, replace(entry, by_count=bool(new.count), pod=None)
     pool = pools.named(cluster, new.pool).name if new.pool or new.count else None
     if not (new.servers or new.count or new.pod is not None):
         return replace(entry, servers=None, pool=pool, sizes={})
@@ -132,7 +187,9 @@ def _with_servers(
     if new.servers:
         numbers = sorted(_listed(state, new.servers).intersection(numbers))
     if new.pod is not None:
-        numbers = [n for n in numbers if cluster.pod_of and cluster.place_of(n)[1] == new.pod]
+        numbers = _in_pod(state, numbers, new.pod)
+    if not (new.servers or new.count):
+        entry = of_whole_pod(state, entry, new.pod, pool)
     if new.count and (new.servers or new.pod is not None):
         entry = replace(entry, among=words.ranges(numbers))
     if new.count:
@@ -142,6 +199,20 @@ def _with_servers(
         found = f"only {words.count(len(numbers), 'server')}" if numbers else "no server"
         raise Refused("impossible", f"{found} of those that it asks for can be had then")
     return on_servers(state, entry, numbers)
+
+
+@replaceable
+def of_whole_pod(
+    state: State, entry: Reservation, pod: int | None, pool: str | None
+) -> Reservation:
+    return replace(entry, pod=pod, pod_pool=pool)
+
+
+@replaceable
+def share_a_pool(state: State, entry: Reservation, rival: Reservation) -> bool:
+    """Whether both would take in the same new servers."""
+    is_alike = entry.pool == rival.pool or None in (entry.pool, rival.pool)
+    return entry.servers is None and rival.servers is None and is_alike
 
 
 def _listed(state: State, servers: str) -> set[int]:
@@ -162,13 +233,19 @@ def _enter(state: State, entry: Reservation) -> Done:
         if shared := servers & choosing.servers_of(state, rival):
             has = f"has {state.server_name(min(shared))} {calendar.period(rival)}"
             raise Refused("conflict", f"{calendar.title(rival)} {has}")
-    put(state, (*state.ledger.calendar, entry))
+        if share_a_pool(state, entry, rival):
+            has = f"has any new server of that pool {calendar.period(rival)}"
+            raise Refused("conflict", f"{calendar.title(rival)} {has}")
+    amend(state, (*state.ledger.calendar, entry))
     size = sum(calendar.size_in(state, entry, pool.name) for pool in state.ledger.cluster.pools)
     told = f"The calendar has {calendar.title(entry)}: {words.count(size, 'server')}"
     told += f", {calendar.period(entry)}."
     if jobs := in_the_way(state, entry):
         told += f" {words.count(len(jobs), 'job')} may run into it, and will not be stopped: "
         told += f"{words.listing(jobs)}."
+    if unheard := sorted(n for n in state.unheard if calendar.has_any(state, entry, [n])):
+        names = words.listing(list(map(state.server_name, unheard)))
+        told += f" Any job may still run on {names}, unheard since the restore."
     if entry.start_s > state.ledger.date_s and any(
         calendar.size_in(state, entry, pool.name) and not pool.limit_if_none_s
         for pool in state.ledger.cluster.pools

@@ -66,7 +66,9 @@ def mend(state: State, command: MendReservation) -> None:
     for entry in state.ledger.calendar:
         if entry.name == command.name and (swaps := _swaps(state, entry)):
             numbers = numbers_in(entry.servers or "").difference(swaps).union(swaps.values())
-            changes.put(state, (*state.ledger.calendar, changes.on_servers(state, entry, numbers)))
+            changes.amend(
+                state, (*state.ledger.calendar, changes.on_servers(state, entry, numbers))
+            )
             name = state.server_name
             told = words.listing([f"{name(new)} for {name(old)}" for old, new in swaps.items()])
             state.changes.notes.append(f"The reservation {entry.name} gets {told}.")

@@ -17,6 +17,7 @@ from hocket.scheduler.core.jobs import arrays, pacing
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import Recalled, Refused
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 DEPENDENCIES_A_STEP = 16  # looking through so many costs as much as a step of the `agenda`
@@ -28,15 +29,42 @@ def of(spec: JobSpec) -> tuple[Dependency, ...]:
 
 def namesakes(state: State, user: str, spec: JobSpec) -> tuple[Dependency, ...]:
     """What `singleton` stands for: the end of each of the user's jobs that has this one's name."""
-    if SINGLETON not in (spec.dependency or "").split(","):
+    if not _is_singleton(spec):
         return ()
-    pacing.charge(state, user, len(own := state.by_key[user].values()) // DEPENDENCIES_A_STEP)
-    jobs = map(state.jobs.__getitem__, own)
-    found = [job.id for job in jobs if not job.is_finished and job.spec.name == spec.name]
+    found = [job.id for job in _unfinished(state, user, spec.name)]
+    pacing.charge(state, user, len(state.by_key[user]) // DEPENDENCIES_A_STEP)
     if len(found) > MOST_DEPENDENCIES:
         many = f"{MOST_DEPENDENCIES} jobs of this name are unfinished"
         raise Refused("conflict", f"over {many}; use an array with %1 in place of singleton")
     return tuple(Dependency("afterany", job) for job in sorted(found, key=int))
+
+
+@replaceable
+def check_renaming(state: State, job: Job, name: str, by: str) -> None:
+    """A singleton's namesakes are found as it is submitted, and must stay the same."""
+    if job.is_element or name == job.spec.name:
+        return
+    pacing.check(state, job.user, by)
+    pacing.charge(state, job.user, len(state.by_key[job.user]) // DEPENDENCIES_A_STEP)
+    for other in sorted(_unfinished(state, job.user, name, job.spec.name), key=_number):
+        earlier, later = sorted((job, other), key=_number)
+        if other.id != job.id and _is_singleton(later.spec):
+            what = f"whether job {later.id}, a singleton, waits for job {earlier.id}"
+            advice = f"cancel job {job.id}, and submit it under that name"
+            raise Refused("conflict", f"the new name would change {what}; {advice}")
+
+
+def _number(job: Job) -> int:
+    return int(job.id)
+
+
+def _is_singleton(spec: JobSpec) -> bool:
+    return SINGLETON in (spec.dependency or "").split(",")
+
+
+def _unfinished(state: State, user: str, *names: str) -> list[Job]:
+    jobs = map(state.jobs.__getitem__, state.by_key[user].values())
+    return [job for job in jobs if not job.is_finished and job.spec.name in names]
 
 
 def check(state: State, spec: JobSpec, user: str | None, recalled: Recalled) -> None:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from hocket.model.api import Done
 from hocket.scheduler.core.jobs.admission import credible_date_s
 from hocket.scheduler.core.state.commands import Announced, GiveUpHistory, RegainHistory, Stored
+from hocket.scheduler.core.state.costs import Cost, cost_of
 from hocket.scheduler.core.state.history_marks import KeyDates, Link, Mark, Reading
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import replaceable
@@ -127,12 +128,18 @@ def read_usage(state: State) -> None:
         ledger.history = replace(marks, hour=hour, readings=readings)
 
 
+@replaceable
+def cost_so_far(state: State, job: Job) -> Cost:
+    return cost_of(job, state.ledger.uptime_s)
+
+
 def _reading(state: State) -> Reading:
     """A running attempt's loss to the network is not in the log, and counts once it has ended."""
-    ledger, running = state.ledger, defaultdict[tuple[str, str], list[float]](list)
+    ledger, running = state.ledger, defaultdict[tuple[str, str], list[Cost]](list)
     for job in state.placed():
-        running[job.user, job.spec.tenant].append(job.latest.accelerator_s(ledger.uptime_s))
+        running[job.user, job.spec.tenant].append(cost_so_far(state, job))
     spent = {user: dict(account.spent) for user, account in ledger.accounts.items()}
-    for (user, tenant), parts_s in running.items():  # in an order that differs between replicas
-        spent[user][tenant] = spent[user][tenant].charged(math.fsum(parts_s), 0.0)
+    for (user, tenant), costs in running.items():  # in an order that differs between replicas
+        accelerator_s, core_s = map(math.fsum, zip(*costs, strict=True))
+        spent[user][tenant] = spent[user][tenant].charged(accelerator_s, 0.0, core_s)
     return Reading(ledger.at_s, ledger.uptime_s, spent)

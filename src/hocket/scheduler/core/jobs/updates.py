@@ -21,8 +21,8 @@ from hocket.model.job_control import JobUpdate
 from hocket.model.messages import AGENT_SILENT_S
 from hocket.model.planning import LimitChanged
 from hocket.model.spec import LONGEST_LIMIT_S, JobSpec
-from hocket.scheduler.core.attempts import stop_proposals
-from hocket.scheduler.core.jobs import admission, job_control, pacing
+from hocket.scheduler.core.attempts import lifecycle, stop_proposals
+from hocket.scheduler.core.jobs import admission, dependencies, job_control, pacing
 from hocket.scheduler.core.state import calendar, elements
 from hocket.scheduler.core.state.commands import Refused, Update
 from hocket.scheduler.core.state.job import Job
@@ -49,6 +49,7 @@ def update(state: State, command: Update) -> Done:
             used = words.duration(each.limit_used_s)
             raise Refused("conflict", f"job {each.id} has already used {used} of its time limit")
     if change.name is not None:
+        dependencies.check_renaming(state, job, change.name, command.by)
         more_bytes = sum(growth_bytes(state, each, change.name) for each in (job, *others))
         if job.array:
             more_bytes += job.progress.unmade.count * growth_bytes(state, job, change.name)
@@ -160,6 +161,8 @@ def _change_running(state: State, job: Job, old: JobSpec, event: str | None) -> 
         job = job.with_attempt(limit_version=version)
         limit_s = job.request.at_size(job.accelerators).time_limit_s
         state.changes.facts.append(LimitChanged(job.id, limit_s))
+        if job.latest.partly_released:
+            state.changes.facts += lifecycle.lingering(state, job)
     job = state.put_job(job, event)
     if job.spec.trainer != old.trainer:  # which may be the cure for a declined stop
         stop_proposals.end_pause(state, job.with_attempt(declines=0))

@@ -9,6 +9,7 @@ from hocket.model import words
 from hocket.model.api import Done, NewServer
 from hocket.model.cluster import Cluster
 from hocket.model.topology import Topology, pods_problem
+from hocket.scheduler.core.calendar.changes import follow_servers
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
@@ -62,6 +63,7 @@ def set_pods(state: State, command: commands.SetPods) -> Done:
         new = cluster.with_pods(given.pod_of, cores, given.core_link_gbps)
         told = f"The site has {after.pods:,} pods, joined by {words.count(cores, 'core')}."
     renumber(state, new)
+    follow_servers(state)
     if new.topology != cluster.topology:
         found = state.ledger.findings  # a core link's name may now mean another cable
         state.ledger.findings = tuple(each for each in found if not each.cable.is_core)

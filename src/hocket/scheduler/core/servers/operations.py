@@ -10,6 +10,7 @@ from hocket.model import words
 from hocket.model.api import Done
 from hocket.model.planning import ClusterGrew, LinkChanged, TimingSwitched
 from hocket.scheduler.core.attempts import bad_links, bad_servers, gang_ports, stop_proposals
+from hocket.scheduler.core.calendar.changes import follow_servers
 from hocket.scheduler.core.servers import layout, power_orders
 from hocket.scheduler.core.servers.presence import account_for, disowned
 from hocket.scheduler.core.state import commands, elements, pools
@@ -89,6 +90,7 @@ def add_server(state: State, command: commands.AddServer) -> Done:
     added = Server(restored=bool(state.ledger.restored_s), power_orders=inherited)
     tell_of_growth(state)
     state.put_server(cluster.servers, added)
+    follow_servers(state)
     state.ledger.unlisted = tuple(n for n in state.ledger.unlisted if n != cluster.servers)
     in_pool = f" and the pool {pool.name}" if len(cluster.pools) > 1 else ""
     return Done(f"{new.name} is server {cluster.servers}, in rack {new.rack}{in_pool}.")
@@ -120,6 +122,7 @@ def remove_server(state: State, command: commands.RemoveServer) -> Done:
         advice = "wait, or if a replica died at that, see `hocket server reclaim`"
         raise Refused("conflict", f"a power command may still switch {name} off; {advice}")
     account_for(state, command.server, replace(disowned(state, server), removed=True))
+    follow_servers(state)
     return Done(f"{name} is removed, and its agent is no longer let in.")
 
 

@@ -84,11 +84,25 @@ def ahead_of(state: State, job: Job) -> Reservation | None:
     return first_hit(state, job.request, job.placement.servers, killed_s(state, job))
 
 
+@replaceable
+def review_loans(state: State) -> None:
+    """A loan lasts until the first entry that is now in its job's way, and is never shortened."""
+    for job in [job for job in state.placed() if job.latest.leaves_by_s]:
+        hit = ahead_of(state, job)
+        leaves_by_s = max(job.latest.leaves_by_s, hit.start_s) if hit else 0.0
+        if leaves_by_s != job.latest.leaves_by_s:
+            state.put_job(job.with_attempt(leaves_by_s=leaves_by_s))
+
+
 def way_out(state: State, job: Job) -> WayOut:
-    """A job is evicted only if it is *on loan*: it was let in because it can begin again."""
+    """A job is evicted only if it is *on loan*: it was let in because it can begin again.
+
+    One whose saves are trusted always keeps its right to decline.
+    """
     if job.state == "stopping":
         return "stopping"
-    if job.latest.leaves_by_s and job.request.can_begin_again and not job.restored:
+    is_on_loan = job.latest.leaves_by_s and job.request.can_begin_again and not job.restored
+    if is_on_loan and not state.ledger.trusts_saves(job):
         return "eviction"
     can_save = job.latest.proposal or not job.is_ending
     return "save" if can_save and state.ledger.may_ask_to_save(job) else "none"

@@ -115,11 +115,13 @@ class Ledger(Struct):
         """The job of this one's recipe that failed to save, unless any has saved since."""
         return self.failed_saves.get(job.user, {}).get(job.recipe) if job.spec.stoppable else None
 
+    def trusts_saves(self, job: Job) -> bool:
+        can_show_a_save = job.is_stoppable and job.spec.lasting_checkpoint is not None
+        return self.stops and can_show_a_save and not self.failed_save(job)
+
     def may_ask_to_save(self, job: Job) -> bool:
         """Whether the scheduler may do so with no person's word."""
-        can_show_a_save = job.is_stoppable and job.spec.lasting_checkpoint is not None
-        objects = job.is_placed and job.latest.rows.objecting
-        return self.stops and can_show_a_save and not (objects or self.failed_save(job))
+        return self.trusts_saves(job) and not (job.is_placed and job.latest.rows.objecting)
 
     def planner_may_stop(self, job: Job) -> bool:
         """Whether it can also be expected to agree."""

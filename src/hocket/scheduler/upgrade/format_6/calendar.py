@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from hocket.model.calendar import Reservation
 from hocket.model.job import LEAVING_SLACK_S, Request
 from hocket.scheduler.core.attempts import stop_proposals, transitions, validator
-from hocket.scheduler.core.calendar import upkeep
+from hocket.scheduler.core.calendar import changes, upkeep
 from hocket.scheduler.core.state import calendar
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import Rules, unreplaced
@@ -49,6 +49,11 @@ RULES: Rules = {
     validator.needs_a_loan: lambda state, job: True,
     calendar.request_of: _request_of,
     calendar.free_s: _free_s,
+    calendar.review_loans: lambda state: None,
+    changes.is_counted: lambda state, number: True,
+    changes.follow_servers: lambda state: None,
+    changes.of_whole_pod: lambda state, entry, pod, pool: entry,
+    changes.share_a_pool: lambda state, entry, rival: False,
     upkeep.to_leave_for: _to_leave_for,
     upkeep.send_away: _send_away,
 }

@@ -4,6 +4,8 @@ from collections.abc import Iterable
 
 from hocket.scheduler.core.attempts import hardware, outcome, transitions
 from hocket.scheduler.core.attempts.verdicts import EndedTask
+from hocket.scheduler.core.jobs import dependencies, history
+from hocket.scheduler.core.state.costs import Cost
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import Rules
 from hocket.scheduler.core.state.state import State
@@ -25,11 +27,17 @@ def _evidence_of(state: State, job: Job, node_ranks: Iterable[int]) -> outcome.E
     return _Evidence(job, node_ranks, state.server_name)
 
 
+def _cost_without_cores(state: State, job: Job) -> Cost:
+    return Cost(job.latest.accelerator_s(state.ledger.uptime_s), 0.0)
+
+
 RULES: Rules = {
     **calendar.RULES,
     outcome.evidence_of: _evidence_of,
     transitions.evict: lambda state, job, reason: transitions.stop(state, job, "requeue", reason),
     transitions.was_asked_to_go_on: lambda state, job: False,
+    dependencies.check_renaming: lambda state, job, name, by: None,
+    history.cost_so_far: _cost_without_cores,
     hardware.with_dead_time: lambda state, job: job,
     hardware.has_ended_soundly: lambda state, job: False,
 }
