@@ -48,6 +48,7 @@ from hocket.agent.timeouts import (
 )
 from hocket.model.api import Problem
 from hocket.model.messages import (
+    AGENT_SILENT_S,
     PING_EVERY_S,
     REPLICA_SILENT_S,
     AskStep,
@@ -142,6 +143,7 @@ class Agent:
         machine: Machine = UNMEASURED,
         relays: Sequence[Door] = (),
         use: UseMeter | None = None,
+        age_s: Callable[[TaskId], int] = lambda name: 0,
     ) -> None:
         self._replicas = [Door(*each, tls) for each in random.sample(replicas, len(replicas))]
         self._relays = relays
@@ -164,6 +166,8 @@ class Agent:
         self._ending = False
         self._stalls = stalls
         self._use = use
+        self._age_s = age_s
+        self._stale_s = math.inf  # by then the replica has hung up, unless it is pinged again
         self._ramp_up_s = ramp_up_s
         self._clock_error = ClockError()
         self._connection: Connection | None = None
@@ -215,6 +219,7 @@ class Agent:
         """Returns whether it was let in."""
         self._connection = connection = Connection(self._receive, door.relay, door.authorities)
         patience_s = self._patience_s.get(door.relay, REPLICA_SILENT_S)
+        self._stale_s, is_cut = time.monotonic() + max(patience_s, AGENT_SILENT_S), False
         heard_s = self._contact_s[1] if self._contact_s else time.monotonic()
         try:
             await connection.open(door.host, door.port, door.tls, patience_s)
@@ -228,13 +233,14 @@ class Agent:
                 self._patience_s[door.relay] = min(2 * patience_s, LONGEST_CONNECT_S)
             if isinstance(error, TimeoutError) or connection.heard:
                 self._wasted_s[door] = time.monotonic()
-            if self._stalls and not isinstance(error, ConnectionError):  # which is an answer
+            is_cut = not isinstance(error, ConnectionError)  # which is an answer
+            if self._stalls and is_cut:
                 self._stalls.note_cut(heard_s)
             log.warning("Cannot use %s: %s.", door, str(error) or "it does not answer")
             return False
         finally:
             connection.close("the agent is done with it")
-            self._handle(Disconnected())
+            self._handle(Disconnected(is_cut))
 
     async def _converse(self, connection: Connection) -> str:
         """Pings and reports until the connection ends, and says why it did."""
@@ -243,7 +249,7 @@ class Agent:
             self._use.connected()
         self._contact_s = None
         asked_s = math.inf  # when the oldest ping was sent that nothing has followed
-        while not connection.closed.done():
+        while not self._has_lapsed(connection):
             if connection.heard:
                 connection.heard, asked_s = False, time.monotonic()
             self._look_for_stalls()
@@ -254,11 +260,18 @@ class Agent:
             uses = self._uses()
             ping = Ping(time.monotonic(), self._clock_error.estimate_ms)
             connection.send(ping, *([Telemetry(loops)] if loops else []), *flows, *checks, *uses)
+            self._stale_s = ping.sent_s + AGENT_SILENT_S
             if (due_s := asked_s + self._answer_s) < ping.sent_s + PING_EVERY_S:
                 await self._leave_if_silent(connection, due_s)
             next_s = ping.sent_s + PING_EVERY_S - time.monotonic()
             await asyncio.wait([connection.closed], timeout=max(0.0, next_s))
         return connection.closed.result()
+
+    def _has_lapsed(self, connection: Connection) -> bool:
+        """Orders that waited while this process stood still may have been taken back since."""
+        if time.monotonic() > self._stale_s:
+            connection.close("this agent has stood still")
+        return connection.closed.done()
 
     async def _leave_if_silent(self, connection: Connection, due_s: float) -> None:
         """The next replica gets more time, since all may be slow, and leaving loads them more."""
@@ -284,6 +297,8 @@ class Agent:
         return []
 
     def _with_totals(self, status: Status) -> Status:
+        tasks = (replace(it, age_s=self._age_s(TaskId(it.job, it.attempt))) for it in status.tasks)
+        status = replace(status, tasks=tuple(tasks))
         with contained("report what jobs have used"):
             if self._use and (consumed := self._use.consumed(status.tasks)):
                 return replace(status, consumed=consumed)
@@ -299,7 +314,7 @@ class Agent:
 
     def _receive(self, connection: Connection, message: ToAgent) -> None:
         match message:
-            case Desired() | NewEpoch():
+            case Desired() | NewEpoch() if not self._has_lapsed(connection):
                 self._handle(message)
             case Pong():
                 self._retry_s = FIRST_RETRY_S

@@ -121,6 +121,7 @@ async def serve(settings: AgentSettings) -> None:
                 _machine(host), ipv4=ipv4, interfaces=interfaces, board=_board()
             ),
             relays=relays,
+            age_s=processes.age_s,
         )
         noting = group.create_task(_recall_earlier_tasks(host, agent))
         await (host.disk_calls.answers(noting) if host.table.is_complete else noting)

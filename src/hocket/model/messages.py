@@ -362,6 +362,10 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     left_steps: bool = False  # the job had started steps, and had not seen them all end
     lost_output: Line = ""  # why some of what it printed is not in its log or its output file
     short_log: bool = False  # the end of its log may be missing
+    unhealthy: bool = False  # it did not end well, and a GPU was gone or the health check failed
+    cut_off: bool = False  # it failed while its agent ran, and could not reach the scheduler
+    # If it has a time limit: how long it had run when it reached that, or was told to save.
+    ran_s: Annotated[float, Meta(ge=0, le=1e10)] | None = None
     # The rest is set only if it was told to save before it had ended.
     save: (
         Literal[
@@ -373,7 +377,6 @@ class Exit(Struct, frozen=True, omit_defaults=True):
         | None
     ) = None
     checkpoint_changed: bool = False  # the spec's `checkpoint` was written meanwhile
-    ran_s: Annotated[float, Meta(ge=0, le=1e10)] | None = None  # until then, if it has a time limit
     fault: Line = ""  # what went wrong with the save
     output: Annotated[str, Meta(max_length=1024)] = ""  # its last lines, if something did
 
@@ -394,6 +397,8 @@ class TaskStatus(Struct, frozen=True, omit_defaults=True, gc=False):
     declined: Objection = ""  # why it declined that stop; empty: it has prepared
     objection: Objection | None = None  # why it would decline a stop now; none: it has not said
     save_stall_s: Annotated[float, Meta(ge=0, le=1e6)] = 0.0  # for each save; 0: not measured
+    limit_version: Natural = 0  # of the time limit that its shim has taken, unless it is the first
+    age_s: Natural = 0  # from its start until now, or its end; 0: not known
     ungated: bool = False  # only its traffic shows that it has looped
 
 

@@ -48,6 +48,10 @@ class FairShare(Struct):
         use.held += more
         use.correction_s -= more * (now_s - self.counted_s)
 
+    def add(self, holder: Holder, more_s: float) -> None:
+        """Usage for which no uptime passed."""
+        self.uses.setdefault(holder, Use()).correction_s += more_s
+
     def count(self, now_s: float) -> list[UsageCounted]:
         """Brings usage up to date if that is due, and returns the news for the planner."""
         if (passed_s := now_s - self.counted_s) < COUNT_S:

@@ -56,5 +56,5 @@ def test_an_exit_is_reported_with_the_result_of_a_check_that_began_after_it(
     crash = replace(DONE, code=1)
     assert feed(state, TaskGone(ONE, crash)) == []
     assert feed(state, PASSED) == [CheckHealth(0)]
-    gone = status(TaskStatus("1", 1, crash))
+    gone = status(TaskStatus("1", 1, replace(crash, unhealthy=True)))
     assert feed(state, HealthChecked("ECC")) == [replace(gone, problem="health check: ECC")]

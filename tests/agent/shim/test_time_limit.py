@@ -17,3 +17,4 @@ def test_the_newest_limit_holds_and_a_restore_cannot_bring_back_an_older(monkeyp
     assert limit.left_s == pytest.approx(500)
     orders.exchange({"serial": 3, "limit": [4, 100]})
     assert limit.is_reached()
+    assert orders.exchange({"serial": 4, "limit": [5, 600]})["limit_version"] == 4  # too late

@@ -3,9 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
+from hocket.agent.core import events
+from hocket.agent.core.state import AgentState
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts.hardware import MOST_SOON
+from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.test_evictions import SAVED, TOLD
 
@@ -77,3 +80,45 @@ def test_faults_are_not_in_a_row_if_the_job_saved_between_them(site):
         site.requeue(job)
         boot, attempt = site.state.servers[0].incarnation, site.state.jobs[job].attempt
         site.report(0, job, SAVED, boot=boot, attempt=attempt)
+
+
+CRASH = events.TaskGone(events.TaskId("1", 1), Exit("exited", 1, rank=0))
+
+
+def as_its_agent_tells(site, *news, checks_health=False):
+    """What becomes of job 1, after these events on its server."""
+    agent = AgentState("boot", "host0", 9000, checks_health=checks_health)
+    orders = replace(desired(site.state, 0), incarnation=agent.incarnation)
+    for event in orders, events.HealthChecked(""), events.TaskStarted(CRASH.task), *news:
+        agent.handle(event)
+    agent.handle(events.Disconnected())
+    site.do(commands.Reported(0, 0, replace(agent.handle(orders)[-1], incarnation="boot")))
+    return site.state_of("1")
+
+
+@pytest.mark.parametrize(
+    ("unready", "failure", "state"),
+    [
+        (events.Unready("the disk is full"), "Xid 79", "queued"),
+        (events.Unready("a GPU is gone", lacks_a_gpu=True), "", "queued"),
+        (events.Unready("the disk is full"), "", "failed"),
+    ],
+)
+def test_a_failed_check_counts_whatever_else_is_wrong(site, unready, failure, state):
+    site.run(SAVING, 0)
+    news = unready, CRASH, events.HealthChecked(failure)
+    assert as_its_agent_tells(site, *news, checks_health=True) == state
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize(
+    ("is_cut", "silent_s", "state"),
+    [(True, 30, "queued"), (False, 30, "failed"), (True, 2, "failed")],
+)
+def test_a_crash_behind_a_cut_is_free_but_not_one_beside_an_absent_agent(
+    site, order, is_cut, silent_s, state
+):
+    site.run(SAVING, 0)
+    site.do(commands.Detached(0, (0,)))
+    site.wait(silent_s)
+    assert as_its_agent_tells(site, *[events.Disconnected(is_cut), CRASH][::order]) == state

@@ -31,7 +31,7 @@ class Survivor(Struct, frozen=True):
 
 
 class Disconnected(Struct, frozen=True):
-    pass
+    is_cut: bool = False  # the other machine did not answer at all
 
 
 class TaskStarted(Struct, frozen=True):
@@ -90,6 +90,13 @@ class TaskSaves(Struct, frozen=True):
     stall_s: float
 
 
+class TaskTookLimit(Struct, frozen=True):
+    """Its shim has this version of the time limit. It takes no other once it has reached one."""
+
+    task: TaskId
+    version: int
+
+
 class TaskGone(Struct, frozen=True):
     """Every process of the task is proven gone. It may never have started."""
 
@@ -101,6 +108,7 @@ class Unready(Struct, frozen=True):
     """Why the server should get no new jobs. Empty once it is ready again."""
 
     why: str
+    lacks_a_gpu: bool = False
 
 
 class Unaccounted(Struct, frozen=True):
@@ -118,7 +126,7 @@ class HealthChecked(Struct, frozen=True):
 
 
 HealthEvent = HealthCheckDue | HealthChecked
-StopEvent = TaskAnswered | TaskObjects | TaskSaves | TaskHeld
+StopEvent = TaskAnswered | TaskObjects | TaskSaves | TaskHeld | TaskTookLimit
 TaskEvent = TaskStarted | TaskLasted | TaskPutOff | TaskLooped | TaskStalled | StopEvent | TaskGone
 Event = Desired | Pong | NewEpoch | Disconnected | TaskEvent | Unready | Unaccounted | HealthEvent
 

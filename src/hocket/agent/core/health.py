@@ -16,7 +16,7 @@ class Health:
     def __init__(self, enabled: bool) -> None:
         self.problem = NOT_CHECKED_YET if enabled else ""
         self.is_sick = False  # one failure may be only a slow answer, so this takes two in a row
-        self._has_failed = False
+        self.has_failed = False
         self._enabled = self._due = enabled
         self._for_next: set[TaskId] = set()
         self._for_current: set[TaskId] | None = None  # none: no run is under way
@@ -30,7 +30,7 @@ class Health:
                 self._due = True
             case HealthChecked(failure):
                 self.problem = failure and FAILED_CHECK + failure
-                self.is_sick, self._has_failed = self._has_failed and bool(failure), bool(failure)
+                self.is_sick, self.has_failed = self.has_failed and bool(failure), bool(failure)
                 self._for_current = None
 
     def begin_check(self) -> bool:

@@ -20,6 +20,8 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from operator import attrgetter
 
+from msgspec.structs import replace
+
 from hocket.agent.core.events import (
     ApplyPlan,
     Audit,
@@ -52,6 +54,7 @@ from hocket.agent.core.events import (
     TaskSaves,
     TaskStalled,
     TaskStarted,
+    TaskTookLimit,
     Unaccounted,
     Unready,
 )
@@ -102,6 +105,7 @@ class _Task:
     limit_version: int = 1  # likewise
     proposed_stop: int = 0  # likewise
     answer: TaskAnswered | None = None  # to that stop
+    taken_limit: int = 0  # the version that its shim is known to have
     save_stall_s: float = 0.0
     objection: str | None = None
 
@@ -118,6 +122,7 @@ class _Task:
             looped=self.looped,
             ungated=self.ungated,
             held=self.held,
+            limit_version=self.taken_limit if self.taken_limit > 1 else 0,
             save_stall_s=self.save_stall_s,
             answered_stop=self.answer.stop if self.answer else 0,
             declined=as_line(self.answer.declined, MAX_OBJECTION_LETTERS) if self.answer else "",
@@ -146,6 +151,7 @@ class AgentState:
         self._launch_table = launch_table
         self._machine = machine
         self._unready = self._unaccounted = ""
+        self._lacks_a_gpu = self._is_cut = False
         self._health = Health(checks_health)
         self._ramp_ups = RampUp(ramps_up), RampUp(ramps_up)  # for trainings, and for CPU jobs
         self._desired: Desired | None = None  # the last accepted by this incarnation
@@ -212,15 +218,19 @@ class AgentState:
             case Pong() | NewEpoch():
                 return self._hear_epoch(event.epoch)
             case Desired():
+                self._is_cut = False
                 instructions += self._hear_desired(event)
-            case Disconnected():
+            case Disconnected(is_cut):
                 self._replaces = self._sent = None
+                self._is_cut = is_cut
             case _ if isinstance(event, TaskEvent):
                 self._hear_of_task(event)
-            case Unready(why):
-                self._unready = why
+            case Unready(why, lacks_a_gpu):
+                self._unready, self._lacks_a_gpu = why, lacks_a_gpu
             case Unaccounted(what):
                 self._unaccounted = what
+        if self._is_cut:
+            self._note_cut()
         if self._desired is not None:
             instructions += self._reconcile(self._desired)
             if self._health.begin_check():
@@ -231,6 +241,12 @@ class AgentState:
         held = [slot for task in self._tasks.values() if not task.exit for slot in task.slots]
         assert len(held) == len(set(held)), "a slot holds two tasks"
         assert all(task.listed or self.registered for task in self._tasks.values())
+
+    def _note_cut(self) -> None:
+        """Also on a failure that came just before the cut was noticed, and is still unheard."""
+        for task in self._tasks.values():
+            if task.exit and task.exit.code and not task.adopted:
+                task.exit = replace(task.exit, cut_off=True)
 
     def _is_beside_trainings(self, name: TaskId) -> bool:
         """If so no health check follows it, since one may slow them."""
@@ -252,6 +268,8 @@ class AgentState:
                 self._tasks[name].answer = event
             case TaskSaves(name, stall_s):
                 self._tasks[name].save_stall_s = stall_s
+            case TaskTookLimit(name, version):
+                self._tasks[name].taken_limit = version
             case TaskObjects(name, why):
                 self._tasks[name].objection = why
             case TaskGone(name, exit):
@@ -349,6 +367,7 @@ class AgentState:
                     listed=False,
                     trainer=launch.spec.trainer,
                     limit_version=launch.limit_version,
+                    taken_limit=launch.limit_version,
                 )
                 self.note_begun([name])
                 self._forget_finished(name)
@@ -409,8 +428,12 @@ class AgentState:
         )
 
     def _exit_to_tell(self, name: TaskId, exit: Exit) -> Exit | None:
-        has_finished = exit.is_success and not exit.cut_short
-        return exit if has_finished or not self._health.holds_back(name) else None
+        if exit.is_success and not exit.cut_short:
+            return exit
+        if self._health.holds_back(name):
+            return None
+        is_broken = self._health.has_failed or self._lacks_a_gpu
+        return replace(exit, unhealthy=is_broken and exit.cause != "unstarted")
 
     def _report(self) -> list[Status]:
         if self._replaces is None:

@@ -41,7 +41,7 @@ class Readiness:
         if time.monotonic() - self._failed_s > FAILURE_COUNTS_S:
             self._failure = ""
         problem = self._shared_memory_problem() or self._disk_problem or self._failure
-        problem = self._host.devices.missing() or problem
+        problem = (missing := self._host.devices.missing()) or problem
         if self._host.disk_calls.is_hung:
             problem = f"the disk of {self._host.disk.folder} does not answer"
         if self._doubts:
@@ -50,7 +50,7 @@ class Readiness:
         if problem != self._told:
             self._told = problem
             log.warning("This server %s.", f"takes no jobs: {problem}" if problem else "is ready")
-            self._tell(Unready(problem))
+            self._tell(Unready(problem, bool(missing)))
 
     async def run(self) -> NoReturn:
         test = None

@@ -11,6 +11,7 @@ import secrets
 import select
 import signal
 import socket
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
@@ -92,6 +93,8 @@ class _Task:
     kept: socket.socket | None = None  # for its shim, until it has one
     limits: TaskLimits | None = None
     ended: bool = False
+    spawned_s: float | None = None  # this and the next: by the monotonic clock, if known
+    ended_s: float | None = None
     success: Exit | None = None  # as a shim that died before this agent had recorded it
     success_to_keep: Exit | None = None  # once it is forgotten
     forgotten: asyncio.Event = field(default_factory=asyncio.Event)
@@ -129,12 +132,14 @@ class ProcessRunner:
             self._group.create_task(self._account_until_done(adopted))
         for name, found in inventory.items():
             channel = Channel(found.shim.channel, found.shim.plans) if found.shim else None
+            orders = found.shim.read_record()[0] if found.shim else None
             self._tasks[name] = _Task(
                 name,
                 found.entry,
                 found.shim,
                 channel,
-                limits=found.shim.read_record()[0].get("limits") if found.shim else None,
+                limits=orders.get("limits") if orders else None,
+                spawned_s=orders.get("spawned_s") if orders and not found.exit else None,
                 ended=bool(found.exit),
                 success=found.success,
             )
@@ -214,6 +219,12 @@ class ProcessRunner:
 
     def has_ended(self, name: TaskId) -> bool:
         return name not in self._tasks or self._tasks[name].ended
+
+    def age_s(self, name: TaskId) -> int:
+        """How long the task has run, or ran. 0 if that is not known."""
+        if not (task := self._tasks.get(name)) or task.spawned_s is None:
+            return 0
+        return max(0, int((task.ended_s or time.monotonic()) - task.spawned_s))
 
     def ended_cpu_s(self, name: TaskId) -> float:
         shim = self._tasks[name].shim
@@ -389,6 +400,7 @@ class ProcessRunner:
             self._arrange_cores()
         if "closed_ports" in orders["limits"] and not launch.node_rank:
             clear_port(with_guarded_port(launch).master_port)
+        task.spawned_s = orders["spawned_s"] = time.monotonic()
         return spawn_shim(
             tag, orders, timing_of(launch), errors_file, table.descriptor, listener, task.kept
         )
@@ -431,7 +443,7 @@ class ProcessRunner:
 
     async def _end(self, task: _Task, exit: Exit) -> None:
         log.info("Every process of %s is gone: %s.", task.name, exit.detail or "it ended well")
-        task.ended = True
+        task.ended, task.ended_s = True, time.monotonic()
         self._routes.drop(task.name)
         await asyncio.to_thread(remove_channel, task.entry.tag)
         if task.limits:

@@ -6,7 +6,15 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
-from hocket.agent.core.events import Event, TaskAnswered, TaskHeld, TaskId, TaskObjects, TaskSaves
+from hocket.agent.core.events import (
+    Event,
+    TaskAnswered,
+    TaskHeld,
+    TaskId,
+    TaskObjects,
+    TaskSaves,
+    TaskTookLimit,
+)
 from hocket.agent.executor.shims import ShimHandle
 from hocket.agent.executor.steps import exchange_stop_orders
 from hocket.agent.shim.orders import Json
@@ -39,11 +47,13 @@ class StopLink:
         while True:
             await self._is_due.wait()
             self._is_due.clear()
-            wanted = self._wanted | {"serial": time.monotonic_ns()}
+            wanted: Json = self._wanted | {"serial": time.monotonic_ns()}
             await audited()
             answer = await exchange_stop_orders(shim, name.job, wanted)
             if not isinstance(answer, Problem):
                 report = Report(**answer)
+                if "limit" in wanted:
+                    tell(TaskTookLimit(name, report.limit_version or wanted["limit"][0]))
             elif answer.code in ("unavailable", "unknown"):
                 await asyncio.sleep(STEP_TEND_S)
                 self._is_due.set()

@@ -1,6 +1,6 @@
 """What an agent gives a shim: its orders, and the open files that `shim` describes."""
 
-from typing import Any, TypedDict
+from typing import Any, NotRequired, TypedDict
 
 from hocket.agent.shim.batch_folder import BatchOrders
 from hocket.agent.shim.launch_table import LaunchEntry
@@ -75,6 +75,7 @@ class Orders(TypedDict):
     record_file: str  # the record's copy on disk, for after a reboot
     time_limit_s: float | None
     limit_version: int
+    spawned_s: NotRequired[float]  # by the monotonic clock, for a later agent
     warning_signal: int
     grace_s: float
     output_wait_s: float  # for its output files, once it has ended well

@@ -31,6 +31,7 @@ class Report(NamedTuple):
     objection: str | None = None  # why it would decline a stop now; none until it has looked
     is_saving: bool = False  # unasked, and within its save limit
     save_stall_s: float = 0.0  # what such a save takes; 0 until that is known
+    limit_version: int | None = None  # of its time limit; none: a shim of release 0.3 does not say
 
 
 class StopOrders:
@@ -50,7 +51,7 @@ class StopOrders:
             if body["serial"] > self.wanted.serial:
                 self.wanted = self.wanted._replace(**body)
                 wake_main_thread()
-        return self.report._asdict()
+        return self.report._replace(limit_version=self.limit.version)._asdict()
 
     def tell(self, **news: Any) -> None:
         news = {name: readable(it) if isinstance(it, str) else it for name, it in news.items()}

@@ -13,7 +13,7 @@ _YEAR_S = 365 * 86_400  # which Slurm gives for no limit
 
 class TimeLimit:
     def __init__(self, orders: Orders) -> None:
-        self._version, self.limit_s = orders["limit_version"], orders["time_limit_s"]
+        self.version, self.limit_s = orders["limit_version"], orders["time_limit_s"]
         self._variables = orders["environment"] if orders["batch"] else {}
         self._began_s = time.monotonic()
         self._has_given_notice = False
@@ -23,8 +23,8 @@ class TimeLimit:
         self._export()
 
     def change(self, version: int, limit_s: float | None) -> None:
-        if version > self._version:
-            self._version, self.limit_s = version, limit_s
+        if version > self.version and not self.is_reached():
+            self.version, self.limit_s = version, limit_s
             self._export()
 
     def _export(self) -> None:

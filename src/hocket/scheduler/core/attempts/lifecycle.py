@@ -40,6 +40,7 @@ from hocket.scheduler.core.state.commands import (
     Refused,
     Requeue,
 )
+from hocket.scheduler.core.state.costs import cost_of
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.plans import put_plan
 from hocket.scheduler.core.state.replaceable import replaceable
@@ -108,7 +109,7 @@ def requeue(state: State, command: Requeue) -> Done:
         doing = "ending" if job.state == "running" else job.state
         raise Refused("conflict", f"job {job.id} is {doing}, and only a running job can save")
     stop_proposals.propose(state, job, f"{command.by} requeued it")
-    saved_s = state.ledger.uptime_s - job.latest.placed_uptime_s + job.leaving_s + LEAVING_SLACK_S
+    saved_s = job.latest.held_s(state.ledger.uptime_s) + job.leaving_s + LEAVING_SLACK_S
     is_near_its_end = (job.time_left_s or math.inf) < saved_s and not job.is_renewable
     unless = "Unless it declines" + ", or reaches its time limit first" * is_near_its_end
     return Done(f"Job {job.id} is asked to save. {unless}, it will be queued again.")
@@ -246,12 +247,11 @@ def finish(state: State, job: Job, event: Event) -> None:
 
 def stop_billing(state: State, job: Job, tasks: int) -> Job:
     attempt = job.latest
-    taken = tasks * len(job.placement.slots) * (state.ledger.uptime_s - attempt.placed_uptime_s)
+    taken = tasks * len(job.placement.slots) * attempt.held_s(state.ledger.uptime_s)
     return job.with_attempt(freed_accelerator_s=attempt.freed_accelerator_s + taken)
 
 
 def _charge(state: State, job: Job) -> None:
     spent = state.ledger.accounts[job.user].spent
-    accelerator_s = job.latest.accelerator_s(state.ledger.uptime_s)
-    core_s = job.cores * (state.ledger.uptime_s - job.latest.placed_uptime_s)
+    accelerator_s, core_s = cost_of(job, state.ledger.uptime_s)
     spent[job.spec.tenant] = spent[job.spec.tenant].charged(accelerator_s, job.latest.loss, core_s)

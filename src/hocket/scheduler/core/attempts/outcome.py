@@ -100,6 +100,23 @@ class Evidence:
         left_s = self.job.time_left_s
         return left_s is not None and self.ended_s(task) >= self.attempt.placed_uptime_s + left_s
 
+    def missed_an_extension(self, task: EndedTask) -> bool:
+        """Whether it was ended at a time limit that was no longer the job's."""
+        ran_s, left_s = task.exit.ran_s, self.job.time_left_s
+        was_changed = self.attempt.limit_version > 1 and task.exit.cause == "time_limit"
+        return bool(was_changed and ran_s and left_s and ran_s < left_s)
+
+    def behind_a_cut(self) -> Row | None:
+        """The server of the first crash, if the whole job was cut off and so missed no peer."""
+        if not ((crash := self.first("crash")) and crash.exit.cut_off):
+            return None
+        for task in self.tasks:
+            if not (silence := task.row.silence):
+                return None
+            if (silence.until_s or task.row.gone_s) - silence.since_s <= BRIEF_SILENCE_S:
+                return None
+        return crash.row
+
     def silent_at_the_crash(self) -> Row | None:
         """A server that was away as another's task crashed, and may be the cause.
 
@@ -233,7 +250,17 @@ def _out_of_time(evidence: Evidence) -> Outcome | None:
     if (had_failed or waited_in_vain) and not evidence.attempt.order("checkpoint"):
         return None
     detail = task.exit.detail if task.exit.cause == "time_limit" else ""
-    return Outcome("time_limit", detail or AT_TIME_LIMIT, task.code)
+    outcome = Outcome("time_limit", detail or AT_TIME_LIMIT, task.code)
+    return (
+        _at_an_old_limit(evidence, task, outcome) if evidence.missed_an_extension(task) else outcome
+    )
+
+
+def _at_an_old_limit(evidence: Evidence, task: EndedTask, outcome: Outcome) -> Outcome:
+    job, why = evidence.job, f"its extension reached {evidence.name_of(task.row.server)} too late"
+    if job.spec.stoppable or job.may_run_again:
+        return Outcome("checkpoint" if job.spec.stoppable else "eviction", why)
+    return replace(outcome, reason=f"{outcome.reason}, since {why}")
 
 
 def _out_of_memory(evidence: Evidence) -> Outcome | None:
@@ -266,7 +293,9 @@ def _lost(evidence: Evidence) -> Outcome | None:
 
 
 def _cut_off(evidence: Evidence) -> Outcome | None:
-    if not ((crash := evidence.first("crash")) and (row := evidence.silent_at_the_crash())):
+    if not (crash := evidence.first("crash")):
+        return None
+    if not (row := evidence.silent_at_the_crash() or evidence.behind_a_cut()):
         return None
     reason = f"{evidence.name_of(row.server)} went silent, and then {evidence.in_words(crash)}"
     return Outcome("failure", reason, crash.code, avoid=row.server, lost=row.server)

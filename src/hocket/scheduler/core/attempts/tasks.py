@@ -21,6 +21,7 @@ from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
 
 SHORT_LOGS_KEPT = 64
+LEAST_UNSEEN_S = 2.0  # less is not worth an entry
 
 _NOT_FOUND = Exit("lost", detail="its agent came back without it")
 
@@ -61,6 +62,24 @@ def looped(state: State, task: Task) -> None:
     state.put_job(outages.end(state, job.with_attempt(looped=True, startup_s=startup_s)))
 
 
+def newly_unseen_s(state: State, task: Task, age_s: float) -> float:
+    """How much longer it has run than the log knows, since the uptime leaves out some outages.
+
+    An agent is believed only as far as the dates agree, so neither alone can invent usage.
+    """
+    ledger, attempt = state.ledger, state.jobs[task.job].latest
+    more_s = min(age_s, ledger.at_s - attempt.placed_s) - attempt.held_s(ledger.uptime_s)
+    return more_s if more_s >= LEAST_UNSEEN_S else 0.0
+
+
+def aged(state: State, task: Task, age_s: float) -> None:
+    if more_s := newly_unseen_s(state, task, age_s):
+        job = state.jobs[task.job]
+        held = job.held_accelerators or job.held_cores
+        state.ledger.fair_share.add(state.holder_of(job), held * more_s)
+        state.put_job(job.with_attempt(unseen_s=job.latest.unseen_s + more_s))
+
+
 def held(state: State, task: Task) -> None:
     job = state.jobs[task.job].with_row(task.node_rank, phase="held")
     orders.put_job(state, judge(state, job) if job.latest.proposal else job)
@@ -78,7 +97,7 @@ def gone(
         job = lifecycle.stop_billing(state, job, tasks=1)
     now_s, silence = state.ledger.uptime_s, _silence(state, job, number)
     job = job.with_row(task.node_rank, phase="gone", exit=end, gone_s=now_s, silence=silence)
-    if server.problem.startswith(FAILED_CHECK):
+    if end.unhealthy or server.problem.startswith(FAILED_CHECK):
         job = job.with_row(task.node_rank, unhealthy=True)
     job = job.with_attempt(loss=loss) if loss else job
     if consumed:

@@ -86,13 +86,26 @@ def _at_its_size(job: Job, change: JobUpdate) -> str:
     return f" At its present size, that is {words.duration(change.time_limit_s / job.scale)}."
 
 
+@replaceable
+def limit_spent_s(state: State, job: Job) -> float:
+    """As far as the log knows. Only its shims can say whether a new limit has come in time."""
+    attempt = job.latest
+    return (attempt.held_s(state.ledger.uptime_s) - attempt.late_launch_s) * attempt.all_started
+
+
+@replaceable
+def may_have_another_limit(state: State, job: Job) -> bool:
+    """Its shims keep a change that a restore has forgotten."""
+    return job.is_placed and job.restored
+
+
 def _check_running(state: State, job: Job, limit_s: float, by_user: bool) -> None:
     if job.state == "stopping":
         raise Refused("conflict", f"job {job.id} is stopping, so its time limit cannot change")
     if not job.latest.limit_version:
         raise Refused("conflict", f"job {job.id} began before the upgrade, so its limit is fixed")
     changed = replace(job, stored_spec=replace(job.spec, time_limit_s=limit_s))
-    ran_s = state.ledger.uptime_s - job.latest.placed_uptime_s
+    ran_s = limit_spent_s(state, job)
     if (changed.time_left_s or math.inf) <= ran_s:
         used = words.duration(job.limit_used_s + ran_s * job.scale)
         used += " at its full size" * (job.scale < 1)
@@ -130,13 +143,15 @@ def _reached(state: State, command: Update) -> tuple[Job, list[Job]]:
 def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> bool:
     old, ledger = job.spec, state.ledger
     new = replace(old, **{name: it for name, it in asdict(change).items() if it is not None})
-    if new == old:
+    is_limit_new = new.time_limit_s != old.time_limit_s
+    is_limit_new |= change.time_limit_s is not None and may_have_another_limit(state, job)
+    if new == old and not is_limit_new:
         return False
     first = job.as_submitted or JobUpdate(old.priority, old.time_limit_s, old.name, old.trainer)
     size_bytes = job.size_bytes + growth_bytes(state, job, new.name)
     job = replace(job, stored_spec=new, as_submitted=first, size_bytes=size_bytes)
     if job.is_placed:
-        _change_running(state, job, old, event)
+        _change_running(state, job, old, is_limit_new, event)
         return False
     is_longer = (new.time_limit_s or math.inf) > (old.time_limit_s or math.inf)
     if asks_more := is_longer or new.priority > old.priority:
@@ -150,13 +165,15 @@ def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> boo
     if job.state == "queued" and not job.array:
         if is_revised:
             state.changes.facts += reintroduce(job, ledger)
-        elif new.time_limit_s != old.time_limit_s:
+        elif is_limit_new:
             state.changes.new_requests.append(job.id)
     return asks_more
 
 
-def _change_running(state: State, job: Job, old: JobSpec, event: str | None) -> None:
-    if job.spec.time_limit_s != old.time_limit_s:
+def _change_running(
+    state: State, job: Job, old: JobSpec, is_limit_new: bool, event: str | None
+) -> None:
+    if is_limit_new:
         version = max(job.latest.limit_version + 1, state.ledger.first_version)
         job = job.with_attempt(limit_version=version)
         limit_s = job.request.at_size(job.accelerators).time_limit_s

@@ -162,6 +162,8 @@ def _differs(state: State, task: Task, seen: TaskStatus) -> bool:
     if stop_proposals.has_news(*report) or save_advice.has_news(*report):
         return True
     row = state.row_of(task)
+    if seen.limit_version > row.limit_version or tasks.newly_unseen_s(state, task, seen.age_s):
+        return True
     has_changed = row.stalled != bool(seen.stalled_s) or (seen.held and row.phase != "held")
     is_first_to_loop = seen.looped and not state.jobs[task.job].latest.looped
     return bool(seen.exit) or not row.started or has_changed or is_first_to_loop
@@ -243,6 +245,10 @@ def _note_progress(state: State, task: Task, seen: TaskStatus, command: Reported
     row, end = state.row_of(task), seen.exit
     if not row.started and (end is None or shows_a_start(state, end)):
         tasks.started(state, task)
+    tasks.aged(state, task, seen.age_s)
+    if seen.limit_version > row.limit_version:
+        job = state.jobs[task.job]
+        state.put_job(job.with_row(task.node_rank, limit_version=seen.limit_version))
     if end:
         totals = (
             each[2] for each in command.status.consumed if each[:2] == (task.job, task.attempt)

@@ -63,6 +63,7 @@ class Row(Struct, frozen=True, omit_defaults=True, gc=False):
     silence: Silence | None = None  # its server's latest during the attempt, noted with the exit
     forgotten: bool = False  # a restore lost its real exit, so it counts as lost
     unhealthy: bool = False  # its server's health check was failing when it was gone
+    limit_version: int = 0  # as in `TaskStatus`
 
     @property
     def is_broken(self) -> bool:
@@ -215,6 +216,7 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     placed_s: float = 0.0
     placed_uptime_s: float = 0.0
     late_launch_s: float = 0.0  # by so much at most, a lost connection put off a task's start
+    unseen_s: float = 0.0  # it ran so long, by its agents' count, while the uptime stood still
     leaves_by_s: float = 0.0  # the start of the first entry in its way, if placed on loan
     too_late: bool = False  # for the calendar, so a task that has not begun must not
     limit_version: int = 0  # rises with each new time limit; 0 if its shims cannot take one
@@ -272,7 +274,11 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
 
     def accelerator_s(self, uptime_s: float) -> float:
         """The accelerator-seconds that it has used by this uptime."""
-        return self.freed_accelerator_s + self.held_accelerators * (uptime_s - self.placed_uptime_s)
+        return self.freed_accelerator_s + self.held_accelerators * self.held_s(uptime_s)
+
+    def held_s(self, uptime_s: float) -> float:
+        """For how long it has had its place."""
+        return uptime_s - self.placed_uptime_s + self.unseen_s
 
     @property
     def all_started(self) -> bool:

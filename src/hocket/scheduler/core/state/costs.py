@@ -12,4 +12,4 @@ class Cost(NamedTuple):
 
 def cost_of(job: Job, uptime_s: float) -> Cost:
     attempt = job.latest
-    return Cost(attempt.accelerator_s(uptime_s), job.cores * (uptime_s - attempt.placed_uptime_s))
+    return Cost(attempt.accelerator_s(uptime_s), job.cores * attempt.held_s(uptime_s))

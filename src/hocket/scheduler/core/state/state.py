@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import JobEvent, JobState
 from hocket.model.arrays import split_id
-from hocket.model.planning import Fact, QuotaSet, RecipeLearned, ServerChanged, ServersSized
+from hocket.model.planning import Fact, Holder, QuotaSet, RecipeLearned, ServerChanged, ServersSized
 from hocket.model.usage import cores_of
 from hocket.scheduler.core.state.array_index import ArrayIndex
 from hocket.scheduler.core.state.attempt import Row
@@ -294,12 +294,14 @@ class State:
         size_bytes = job.size_bytes - job.event_bytes + event_bytes
         return replace(job, history=history, size_bytes=size_bytes, event_bytes=event_bytes)
 
-    def _count_share(self, job: Job, more: int) -> None:
+    def holder_of(self, job: Job) -> Holder:
         """Of accelerators, or else of cores."""
+        pool = self.ledger.cluster.pool((spec := job.spec).pool).name
+        return pool if spec.accelerators else cores_of(pool), spec.tenant, job.user
+
+    def _count_share(self, job: Job, more: int) -> None:
         if more:
-            pool = self.ledger.cluster.pool((spec := job.spec).pool).name
-            holder = pool if spec.accelerators else cores_of(pool), spec.tenant, job.user
-            self.ledger.fair_share.hold(holder, more, self.ledger.uptime_s)
+            self.ledger.fair_share.hold(self.holder_of(job), more, self.ledger.uptime_s)
 
     def _admit(self, job: Job) -> Job:
         self._count_active(job, +1)

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from hocket.scheduler.core.attempts import hardware, outcome, transitions
 from hocket.scheduler.core.attempts.verdicts import EndedTask
-from hocket.scheduler.core.jobs import dependencies, history
+from hocket.scheduler.core.jobs import dependencies, history, updates
 from hocket.scheduler.core.state.costs import Cost
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import Rules
@@ -22,6 +22,9 @@ class _Evidence(outcome.Evidence):
     def ended_s(self, task: EndedTask) -> float:
         return task.row.gone_s
 
+    def missed_an_extension(self, task: EndedTask) -> bool:
+        return False
+
 
 def _evidence_of(state: State, job: Job, node_ranks: Iterable[int]) -> outcome.Evidence:
     return _Evidence(job, node_ranks, state.server_name)
@@ -37,6 +40,8 @@ RULES: Rules = {
     transitions.evict: lambda state, job, reason: transitions.stop(state, job, "requeue", reason),
     transitions.was_asked_to_go_on: lambda state, job: False,
     dependencies.check_renaming: lambda state, job, name, by: None,
+    updates.limit_spent_s: lambda state, job: state.ledger.uptime_s - job.latest.placed_uptime_s,
+    updates.may_have_another_limit: lambda state, job: False,
     history.cost_so_far: _cost_without_cores,
     hardware.with_dead_time: lambda state, job: job,
     hardware.has_ended_soundly: lambda state, job: False,

@@ -1,0 +1,11 @@
+# A job that was wholly cut off was blamed for its crash
+
+**How it showed.** A training of one server lost its storage, and failed for good. An independent test of the running system found
+it.
+
+**The cause.** Only a shim's missing peer showed a cut. Silence alone does not, since the agent may merely be down.
+
+**The fix.** An agent that finds no machine answering marks its unheard failures. That counts if all of the job's servers were
+silent for over 15 s.
+
+**The test.** `test_a_crash_behind_a_cut_is_free_but_not_one_beside_an_absent_agent` in `tests/scheduler/core/test_dead_time.py`.

@@ -1,0 +1,33 @@
+"""A running job's new time limit is confirmed only once its shims have taken it."""
+
+import asyncio
+
+from hocket.model import words
+from hocket.model.api import Done
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.replica import Replica
+from hocket.scheduler.timeouts import now_s
+
+WAIT_S = 3.0  # from the request's start
+LOOK_S = 0.05
+
+
+async def once_taken(replica: Replica, job_id: str, done: Done, began_s: float) -> Done:
+    """The log's answer, which has already named the silent servers, with any others."""
+    silent, lacking = set(replica.state.silent), set[int]()
+    while (job := replica.state.jobs.get(job_id)) and job.is_placed:
+        if not (lacking := _without_the_limit(job) - silent) or now_s() >= began_s + WAIT_S:
+            break
+        await asyncio.sleep(LOOK_S)
+    if not lacking:
+        return done
+    names = words.listing(list(map(replica.state.server_name, sorted(lacking))))
+    return Done(
+        f"{done.message} But {names} did not confirm that, so the old limit may still hold."
+    )
+
+
+def _without_the_limit(job: Job) -> set[int]:
+    rows = (row for row in job.latest.rows if not row.exit or row.exit.cause == "time_limit")
+    version = job.latest.limit_version
+    return {row.server for row in rows if max(1, row.limit_version) < version}

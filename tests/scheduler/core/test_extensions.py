@@ -1,0 +1,73 @@
+"""A new time limit holds, or the answer says that it may not."""
+
+import asyncio
+import math
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.messages import Exit
+from hocket.scheduler.api.time_limits import once_taken
+from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.core.state import commands
+from tests.scheduler.core.driver import OK
+from tests.scheduler.core.test_calendar import HOUR_S, SAVING, SHORT, limit
+from tests.scheduler.core.test_evictions import SAVED
+
+KILLED = Exit("time_limit", 143)
+
+
+@pytest.mark.parametrize(
+    ("spec", "end", "ran_s", "state"),
+    [
+        (replace(SHORT, restarts=1), KILLED, 600, "queued"),
+        (replace(SAVING, time_limit_s=600), replace(SAVED, cause="time_limit"), 600, "queued"),
+        (replace(SHORT, restarts=1), KILLED, HOUR_S, "failed"),
+        (SHORT, KILLED, 600, "failed"),
+    ],
+)
+def test_a_job_that_missed_its_extension_runs_again_if_it_may(site, spec, end, ran_s, state):
+    site.do(limit(job := site.run(spec, 0), HOUR_S))
+    site.wait(2 * HOUR_S)
+    site.report(0, job, replace(end, ran_s=ran_s))
+    seen = site.state.jobs[job]
+    assert (seen.state, seen.restarts_used) == (state, 0)
+    assert seen.time_left_s >= HOUR_S - 600
+
+
+def test_the_answer_names_a_server_that_has_not_taken_the_limit(site):
+    done = site.do(limit(job := site.run(replace(SHORT, accelerators=16), 0, 1), HOUR_S))
+    for server, caveat in enumerate(["But server1 did not confirm that", ""]):
+        site.say(server, job, limit_version=desired(site.state, server).launches[0].limit_version)
+        answer = asyncio.run(once_taken(SimpleNamespace(state=site.state), job, done, -math.inf))
+        assert answer.message.removeprefix(done.message).partition(",")[0].strip() == caveat
+
+
+def test_a_late_launch_can_be_extended(site):
+    site.place(job := site.submit(SHORT), 0)
+    site.do(commands.Detached(0, (0,)))
+    site.wait(600)
+    site.report(0, job)
+    assert site.refusal(limit(job, HOUR_S)) is None
+
+
+@pytest.mark.parametrize(("age_s", "by_dates_s"), [(600, 600), (600, 9000), (9000, 600)])
+def test_an_outage_counts_towards_the_limit_and_the_usage(site, age_s, by_dates_s):
+    job = site.run(replace(SHORT, accelerators=16), 0, 1)
+    site.clock_error_s = by_dates_s
+    for server in 0, 1:
+        site.say(server, job, age_s=age_s)
+    assert site.refusal(limit(job, HOUR_S)) == "conflict"
+    for server in 0, 1:
+        site.report(server, job, OK)
+    site.wait(5)
+    ledger = site.state.ledger
+    assert ledger.accounts["alice"].spent["default"].accelerator_s == 16 * 600
+    assert [use.decayed_s for use in ledger.fair_share.uses.values()] == [16 * 600]
+
+
+def test_a_restored_job_is_sent_even_the_limit_that_the_backup_has(site):
+    job = site.run(SHORT, 0)
+    site.do(commands.Restored(int(site.now_s)), limit(job, SHORT.time_limit_s))
+    assert desired(site.state, 0).launches[0].limit_version >= site.state.ledger.first_version
