@@ -1,12 +1,14 @@
 """A command changes all that it names, and nothing else."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
 from threading import Barrier
+from unittest.mock import patch
 
 import pytest
 
 from hocket.client import Client
-from hocket.slurm.control import scontrol
+from hocket.slurm.control import scancel, scontrol
 from tests.slurm.test_calendar import SCONTROL
 from tests.slurm.test_scripts import printed, shell
 from tests.waiting import DEADLINE_S, eventually
@@ -28,9 +30,9 @@ def at_once(monkeypatch, *lines):
             have_read.wait(DEADLINE_S)
         return call(self, route, *given, **parts)
 
-    with monkeypatch.context() as patch, ThreadPoolExecutor(len(lines)) as pool:
-        patch.setenv("HOCKET_USER", "admin")
-        patch.setattr(Client, "call", late)
+    with monkeypatch.context() as changed, ThreadPoolExecutor(len(lines)) as pool:
+        changed.setenv("HOCKET_USER", "admin")
+        changed.setattr(Client, "call", late)
         assert not any(pool.map(scontrol, map(str.split, lines)))
 
 
@@ -89,3 +91,38 @@ def test_a_setting_means_what_it_does_to_slurm_or_is_refused(client, reservation
         assert "cannot honour" in shell(f"{reservation} {setting}").stderr
     printed(f"{reservation} Users=+carol,-bob")
     assert client.calendar()[0].users == ("alice", "carol")
+
+
+def test_scancel_honours_its_variables_or_refuses_them(client, commands):
+    running = printed("sbatch --parsable --wrap 'exec sleep 600'")
+    eventually(lambda: client.status(running).state == "running")
+    one, other = (printed(f"sbatch --parsable --hold -J {name} --wrap true") for name in "ab")
+    assert "SCANCEL_INTERACTIVE" in shell("SCANCEL_INTERACTIVE=true scancel --me").stderr
+    assert "name a job" in shell("SCANCEL_USER=alice scancel $UNSET").stderr
+    printed("SCANCEL_NAME=a scancel --me")
+    assert [client.status(job).cancelled for job in (running, one, other)] == [False, True, False]
+    printed("SCANCEL_STATE=PENDING scancel --me")
+    assert [client.status(job).cancelled for job in (running, other)] == [False, True]
+
+
+def test_an_operator_s_login_name_does_not_select_two_users(lab, client, commands):
+    line = "sbatch --parsable --hold --wrap true"
+    hers, own = printed(line), printed(f"HOCKET_USER=admin {line}")
+    assert "--me" in shell("HOCKET_USER=admin LOGNAME=idle scancel -u idle").stderr
+    printed("HOCKET_USER=admin LOGNAME=alice scancel -u alice")
+    assert client.status(hers).cancelled
+    assert printed("HOCKET_USER=admin LOGNAME=idle squeue -h -u idle -o %i") == own
+    printed("HOCKET_USER=admin scancel --me")
+
+
+def test_named_jobs_are_cancelled_followers_first_and_the_caller_last(client, commands):
+    first = printed("sbatch --parsable --hold --wrap true")
+    follower = printed(f"sbatch --parsable -d afterany:{first} --wrap true")
+    running, own = (printed("sbatch --parsable --wrap 'exec sleep 600'") for _ in "ab")
+    eventually(lambda: {client.status(job).state for job in (running, own)} == {"running"})
+    with (
+        patch.dict(os.environ, HOCKET_JOB=own),
+        patch.object(Client, "cancel", autospec=True, side_effect=Client.cancel) as cancel,
+    ):
+        assert scancel([own, running, first, follower]) == 0
+    assert [call.args[1] for call in cancel.call_args_list] == [follower, first, running, own]

@@ -6,6 +6,7 @@ import pytest
 
 from hocket.slurm.batch import batch_job, job_fields, with_sizes
 from hocket.slurm.commands import SBATCH
+from tests.known_bugs import known_bug, the_bug
 from tests.slurm.comparison import POOL
 from tests.slurm.test_scripts import output, printed, submit
 
@@ -44,3 +45,31 @@ def test_a_value_from_python_keeps_its_last_equals_sign(tmp_path: Path):
     (script := tmp_path / "job.sh").write_text("true")
     spec = batch_job(script, [POOL], export="ALL,CONFIG=YQ==", hold="")
     assert spec.env["CONFIG"] == "YQ==" and spec.hold
+
+
+def test_a_login_script_is_run_and_not_sourced(client):
+    Path(".profile").write_text("PATH=/usr/bin:/bin; module() { echo loaded; }")
+    script = " -l\n#SBATCH -n1\nmodule; (return 0 2>/dev/null) || exec srun echo trained"
+    job = submit(script, f"-e HOME={Path.cwd()} job.sh")
+    assert output(client, job)[-2:] == ["loaded", "trained"]
+
+
+def test_a_script_that_sets_its_path_anew_still_has_srun(client):
+    Path("profile").write_text("PATH=/usr/bin:/bin; return 3")
+    job = submit("""
+        #SBATCH -n1
+        set -eu
+        source ./profile || echo $?
+        nice srun echo one
+        PATH=/usr/bin:/bin
+        srun echo two
+        missing 2>&1 | cut -d: -f2-; echo $PIPESTATUS
+        """)
+    assert output(client, job) == ["3", "one", "two", " line 8: missing: command not found", "127"]
+
+
+@known_bug("only bash reads a file of Hocket's before its script")
+def test_a_script_of_sh_that_sets_its_path_anew_still_has_srun(client, commands):
+    printed("sbatch --wait --wrap 'PATH=/nowhere; srun /bin/touch trained; true'")
+    with the_bug():
+        assert Path("trained").exists()

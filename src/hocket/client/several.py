@@ -1,6 +1,7 @@
 """One change to each of several jobs or servers, as a command that names them makes it."""
 
 import itertools
+import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import TypeVar
 
@@ -19,7 +20,12 @@ Answer = TypeVar("Answer")
 def cancel_each(
     client: Client, jobs: Sequence[str], state: StateFilter | None = None
 ) -> Iterator[JobSummary]:
-    """As `for_each`, but many go in one request. One that is refused there is then sent alone."""
+    """As `for_each`, but many go in one request. One that is refused there is then sent alone.
+
+    The caller's own job or array goes last, since that ends the caller.
+    """
+    own = os.environ.get("HOCKET_JOB", "")
+    jobs = sorted(jobs, key=lambda job: (job == own, job == own.partition("_")[0]))
     sent: dict[str, JobSummary | None] = {}
     places = itertools.count()
 

@@ -1,5 +1,6 @@
 """`scontrol` and `scancel`."""
 
+import getpass
 import os
 import signal
 from collections.abc import Sequence
@@ -10,18 +11,19 @@ from hocket.client import Client
 from hocket.client.several import cancel_each, for_each
 from hocket.gate.job_servers import listed
 from hocket.model import hostlist
-from hocket.model.api import PENDING, JobQuery, StateFilter
+from hocket.model.api import PENDING, JobQuery, JobSummary, StateFilter
 from hocket.model.arrays import split_id
 from hocket.model.batch import REQUEUE_VARIABLE
 from hocket.model.errors import HocketError
 from hocket.slurm.binding import hosts_in
 from hocket.slurm.changes import change
 from hocket.slurm.job_words import array_id
-from hocket.slurm.options import Options, Syntax
+from hocket.slurm.options import Options, Syntax, cannot_honour
 from hocket.slurm.selection import (
     FILTERS,
     JOBS_A_PAGE,
     check_cluster,
+    has_jobs,
     job_ids,
     selected,
     states_named,
@@ -33,30 +35,72 @@ _SCANCEL = Syntax(
     "Q,quiet v,verbose f,full me u,user= n,name= p,partition= A,account= t,states= M,clusters=",
     synonyms={"jobname": "name", "state": "states"},
 )
+_SCANCEL_VARIABLES = {  # SCANCEL_VERBOSE, _FULL, _CTLD and _HURRY are harmless
+    "SCANCEL_ACCOUNT": "account",
+    "SCANCEL_NAME": "name",
+    "SCANCEL_PARTITION": "partition",
+    "SCANCEL_STATE": "states",
+    "SCANCEL_USER": "user",
+    "SLURM_CLUSTERS": "clusters",
+}
+_REFUSED_FILTERS = "SCANCEL_QOS", "SCANCEL_WCKEY"
+_REFUSED_SWITCHES = "SCANCEL_BATCH", "SCANCEL_CRON", "SCANCEL_INTERACTIVE"
 _SCONTROL = Syntax("o,oneliner d,details a,all Q,quiet v,verbose")
 
 
 def scancel(arguments: Sequence[str]) -> int:
     options, words = _SCANCEL.parse(arguments, mixed=True)
+    if not words and options.keys().isdisjoint([*FILTERS, "me"]):  # as in `scancel $UNSET`
+        raise HocketError("name a job")
+    options = _from_variables(options) | options
     check_cluster(options)
     with Client.for_site() as client:
+        _check_user(client, options.get("user"))
         only: StateFilter = (
             "pending" if states_named(options.get("states", "all")) == {"PENDING"} else "active"
         )
         is_filtered = not options.keys().isdisjoint([*FILTERS, "me"])
-        jobs = _chosen(client, options, words, only) if is_filtered else job_ids(words)
+        jobs = _chosen(client, options, words, only) if is_filtered else _named(client, words)
         list(cancel_each(client, jobs, None if only == "active" else only))
     return 0
 
 
-def _chosen(client: Client, options: Options, words: Sequence[str], only: StateFilter) -> list[str]:
-    """The newest that wait come first, so that none starts because another was cancelled.
+def _from_variables(given: Options) -> Options:
+    for variable in *_REFUSED_FILTERS, *_REFUSED_SWITCHES:
+        off = ("", "f", "false") if variable in _REFUSED_SWITCHES else ("",)
+        if os.environ.get(variable, "").lower() not in off:
+            raise cannot_honour(variable, "unset it")
+    found = {name: os.environ[it] for it, name in _SCANCEL_VARIABLES.items() if it in os.environ}
+    return {name: it for name, it in found.items() if not (name == "user" and "me" in given)}
 
-    Even an operator's filters choose only their own jobs, unless they name a user or a job.
-    """
+
+def _check_user(client: Client, user: str | None) -> None:
+    """An operator's login name may stand for the operator, or be that of a user with no jobs."""
+    if user is None or user != getpass.getuser():
+        return
+    if (caller := client.whoami()).operator and caller.name != user and not has_jobs(client, user):
+        raise HocketError(f"{user} has no jobs, and you are {caller.name} here; for yours say --me")
+
+
+def _named(client: Client, words: Sequence[str]) -> list[str]:
+    if len(ids := job_ids(words)) == 1:
+        return ids
+    return _in_order(ids, selected(client, {"jobs": ",".join(ids)}, JobQuery("active")))
+
+
+def _in_order(ids: Sequence[str], jobs: Sequence[JobSummary]) -> list[str]:
+    """The newest that wait come first, so that none starts because another was cancelled."""
+    waiting = {it for job in jobs if job.state in PENDING for it in (job.job, array_id(job))}
+    placed = {it for job in jobs if job.state not in PENDING for it in (job.job, array_id(job))}
+    age = {it: -place for place, job in enumerate(jobs) for it in (job.job, array_id(job))}
+    return sorted(ids, key=lambda it: (it not in waiting, it in placed, age.get(it, 1)))
+
+
+def _chosen(client: Client, options: Options, words: Sequence[str], only: StateFilter) -> list[str]:
+    """Even an operator's filters choose only their own jobs, unless they name a user or a job."""
     scope = {"jobs": ",".join(words)} if words else {} if "user" in options else {"me": ""}
     jobs = selected(client, options | scope, JobQuery("active"), ["user", "name"])
-    ids = [job.job for job in sorted(jobs, key=lambda job: job.state in PENDING)][::-1]
+    ids = [job.job for job in jobs]
     chosen, arrays = set(ids), {array_id(job) for job in jobs if array_id(job) != job.job}
     whole = {
         array  # which then takes one request
@@ -66,7 +110,8 @@ def _chosen(client: Client, options: Options, words: Sequence[str], only: StateF
             for job in client.all_jobs(JobQuery(only, array=array, limit=JOBS_A_PAGE))
         )
     }
-    return list(dict.fromkeys(it if (it := split_id(job)[0]) in whole else job for job in ids))
+    ids = list(dict.fromkeys(it if (it := split_id(job)[0]) in whole else job for job in ids))
+    return _in_order(ids, jobs)
 
 
 def scontrol(arguments: Sequence[str]) -> int:

@@ -105,10 +105,18 @@ def with_waiting_elements_joined(jobs: list[JobSummary]) -> Iterator[JobSummary]
 
 
 def _users(client: Client, names: list[str], is_me: bool) -> list[str]:
-    """`-u $USER` means the caller, even if Hocket knows them by another name."""
+    """`-u $USER` means the caller, even if Hocket knows them by another name.
+
+    To an operator it means another user, if the site has jobs under that name.
+    """
     caller, login = client.whoami(), getpass.getuser()
-    kept = [name for name in names if caller.operator or name != login]
-    return list(dict.fromkeys(kept + [caller.name] * (is_me or login in names)))
+    if login in names and not (caller.operator and has_jobs(client, login)):
+        names = [caller.name if name == login else name for name in names]
+    return list(dict.fromkeys(names + [caller.name] * is_me))
+
+
+def has_jobs(client: Client, user: str) -> bool:
+    return bool(client.jobs(JobQuery(user=user, limit=1)).jobs)
 
 
 def _attributes(job: JobSummary) -> dict[str, str]:

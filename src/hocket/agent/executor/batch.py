@@ -40,7 +40,7 @@ USUAL_INTERPRETER = "/bin/bash"
 SHELL_BATCH = Batch(script="", requeue=False)  # stands in for a script, in an interactive job
 
 _FIRST_LINE_LETTERS = 255  # the kernel reads no more
-_LOGIN_SHELL = re.compile(r"\S*/(ba|da|z|k)?sh (-[a-z]*l[a-z]*|--login)")
+_LOGIN_SHELL = re.compile(r"\S*/(da|z|k)?sh (-[a-z]*l[a-z]*|--login)")  # bash has the prelude
 
 # Scripts do sums with SLURM_JOB_ID, and Lightning takes its port from the last four digits. So an
 # array's element gets a number, whose end depends on both its array and its index.

@@ -17,6 +17,24 @@ TASK_GPUS_VARIABLE = "HOCKET_TASK_GPUS"  # from srun: which of the job's GPUs, c
 DEPUTY_OPTION = "--for-login-node"  # the first word of an srun that acts for one there
 _MOST_REFUSAL_BYTES = 200
 
+# A part of what each bash of a job reads first. Slurm's own commands outlast a new PATH, since they
+# are in /usr/bin. So ours return to it after a profile or any sourced file, and are found without.
+KEEPING_COMMANDS = r"""
+    _hocket_commands=${HOCKET_SRUN_FILE:+${HOCKET_SRUN_FILE%/*}/bin}
+    if [[ $_hocket_commands && -x $_hocket_commands/srun ]]; then
+        command_not_found_handle() {
+            { set +x; } 2>/dev/null
+            [[ ! -f $_hocket_commands/$1 ]] || exec "$_hocket_commands/$1" "${@:2}"
+            echo "${BASH_SOURCE[1]:-$0}: line ${BASH_LINENO[0]}: $1: command not found" >&2
+            return 127
+        }
+        _hocket_mend_path() { export PATH="$_hocket_commands${PATH:+:$PATH}" || :; }
+        ! shopt -q login_shell || _hocket_mend_path
+        [[ ${BASH_EXECUTION_STRING+given} ]] || trap '{
+            [[ :${PATH-}: == *":$_hocket_commands:"* ]] || _hocket_mend_path; } 2>/dev/null' RETURN
+    fi
+"""
+
 
 class NoticeOrders(TypedDict):
     signal: int

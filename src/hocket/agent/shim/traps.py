@@ -19,13 +19,14 @@ from pathlib import Path
 from typing import NamedTuple
 
 from hocket.agent.shim.bash_state import state_of
+from hocket.agent.shim.batch_folder import KEEPING_COMMANDS
 from hocket.agent.shim.family import Member
 
 PRELUDE_VARIABLE = "HOCKET_PRELUDE"
 OWN_VARIABLE = "HOCKET_BASH_ENV"  # the job's own BASH_ENV, which the prelude reads next
 FINISH_TRAP = signal.SIGRTMAX - 1
 
-PRELUDE = r"""# Hocket ends this script by SIGRTMAX, so that only its traps run.
+_BEGINNING = r"""# Hocket ends this script by SIGRTMAX, so that only its traps run.
 { _hocket_last=$_ _hocket_options=$-; set +a; } 2>/dev/null  # `bash -x` shows none of this file
 # The trap has a second line, with which bash goes on if an error cuts this function short.
 _hocket_end() {
@@ -65,7 +66,8 @@ _hocket_errexit() {
 }
 _hocket_set_traps() { trap $'_hocket_end "$@"\nexit 143' RTMAX; trap _hocket_finish_trap RTMAX-1; }
 _hocket_wait() { ((!$#)) || builtin wait "$@" || :; }  # a bare wait would hang on `> >(tee log)`
-{
+{"""
+_END = r"""
     # Any trap keeps `bash -c COMMAND` from becoming its command, so ours may await its first.
     if [[ " ${BASH_EXECUTION_STRING-trap }" != *[^[:alnum:]_-]"trap "* ]]; then
         trap() {
@@ -85,6 +87,7 @@ _hocket_wait() { ((!$#)) || builtin wait "$@" || :; }  # a bare wait would hang 
 } 2>/dev/null && . "$_hocket_next"
 { : "$_hocket_last"; } 2>/dev/null  # $? is 0, and $_ tells a script whether it was sourced
 """
+PRELUDE = _BEGINNING + KEEPING_COMMANDS + _END
 
 
 def write_prelude(path: Path) -> None:
