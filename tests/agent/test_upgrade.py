@@ -1,6 +1,7 @@
 """What an agent finds after an upgrade: the shims, logs and folders of the release before."""
 
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
@@ -58,3 +59,14 @@ def test_an_earlier_release_s_folders_are_taken_over(
     assert AGENT_DISK.version > 1
     for folder in unstarted.data, unstarted.runtime:
         assert (folder / f"format-{AGENT_DISK.version}").exists()
+
+
+def test_a_folder_that_release_0_3_wrote_opens_whole(unstarted, scheduler):
+    """In it a gang's task has succeeded, and another job has failed. Never make it anew."""
+    unstarted.data.mkdir(0o700)
+    archive = Path(__file__).with_name("format-3.tar.xz")
+    subprocess.run(["tar", "--no-same-owner", "-xf", archive], cwd=unstarted.data, check=True)
+    unstarted.start(scheduler)
+    assert [(one.job, one.exit.is_success) for one in scheduler.finished] == [("1", True)]
+    logs = [scheduler.log(job, user="alice", key=f"key{job}") for job in "12"]
+    assert logs == ["trained\n", "crashed\n"]

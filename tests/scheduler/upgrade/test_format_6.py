@@ -4,15 +4,19 @@ That release's `tests.scheduler.generated.site` wrote the logs. Never make them 
 """
 
 import lzma
+from contextlib import closing
 from functools import cache
 
 import pytest
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
+from hocket.model.api import JobQuery
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state.state import State
-from hocket.scheduler.history.records import envelope_of
+from hocket.scheduler.history.database import Database
+from hocket.scheduler.history.queries import Queries
+from hocket.scheduler.history.records import Span, envelope_of
 from hocket.scheduler.upgrade.entries import decode_entry
 from tests.scheduler.generated.site import gist
 from tests.scheduler.stored_backup import FOLDER
@@ -82,3 +86,17 @@ def test_every_record_of_its_history_opens_whole():
     for each in envelopes:
         old, new = msgpack.decode(each.body[1:]), msgpack.decode(msgpack.encode(each.content()))
         assert holds(new, old["jobs"][0] if each.is_job else old)
+
+
+def test_the_file_of_its_history_is_sound_and_finds_every_job(tmp_path):
+    file = tmp_path / "history.db"
+    file.write_bytes(lzma.decompress((FOLDER / "format-6.history.db.xz").read_bytes()))
+    envelopes = list(map(envelope_of, max((log[-1] for log in stored()[1]), key=len)))
+    jobs, span = [it.content() for it in envelopes if it.is_job], Span(envelopes[-1].link, 0, {})
+    with closing(Database.open(file, "rwc").made()) as database:
+        queries = Queries(database, span)
+        assert not database.lacking(span)
+        assert [queries.job(job.id) for job in jobs] == jobs
+        listed = queries.jobs(JobQuery(user="alice", since_s=0.0, limit=1000), [], [])
+        assert len(listed) == sum(job.user == "alice" and not job.is_element for job in jobs) > 0
+        assert database.check(0)
