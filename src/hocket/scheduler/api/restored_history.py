@@ -13,11 +13,9 @@ from hocket.scheduler.api import history_pages
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.history import backup_file
 from hocket.scheduler.replica import Replica
-from hocket.scheduler.timeouts import HISTORY_ROUND_S
+from hocket.scheduler.timeouts import BACKUP_KEPT_S, HISTORY_ROUND_S
 from hocket.store.managed.backups import whole_backups
 from hocket.store.timeouts import MOST_CLOCK_ERROR_S
-
-KEPT_S = 86_400.0  # if the restore never happens
 
 logger = logging.getLogger(__name__)
 
@@ -29,7 +27,7 @@ async def take_restored_history(replica: Replica, store_folder: Path) -> NoRetur
             for backup, given_s in (await asyncio.to_thread(whole_backups, store_folder)).items():
                 if (replica.state.ledger.restored_s or 0) >= int(given_s - MOST_CLOCK_ERROR_S):
                     await _take(replica, backup)
-                elif time.time() < given_s + KEPT_S:
+                elif time.time() < given_s + BACKUP_KEPT_S:
                     continue
                 await asyncio.to_thread(backup.unlink)
         except (Refused, OSError) as error:  # the keeper reports what is lacking, and why
