@@ -121,6 +121,10 @@ def plan(
     special.append(Campaign([*REVOKING_RESTORED] * 2, seed + clusters + 23, **SMALL_SITE))
     relayed = [*RELAYED, "dead-agent", "cold-start"]
     special.append(Campaign(relayed, seed + clusters + 30, relays=3, fence_after_s=SHORT_SILENCE_S))
+    unfed = [name for name in FENCING if name != "late-rack-off"]
+    special.append(
+        Campaign(unfed, seed + clusters + 31, fence_after_s=SHORT_SILENCE_S, feeds=False)
+    )
     return [[*of_three, of_five, *special], [large]]
 
 

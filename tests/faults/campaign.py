@@ -55,6 +55,7 @@ class Campaign(Struct, frozen=True):
     cgroups: bool = False  # for its jobs, which needs root
     two_proxies: bool = False  # in each replica, however few the servers
     fence_after_s: float | None = None  # of silence; none: there is no power command
+    feeds: bool = True  # the power command can also switch off whole racks
     trust_disks: bool = False
     loses_writes: bool = False  # that were not synced, in a power cut; it needs root
     sharing: bool = (
@@ -87,6 +88,7 @@ def _run(campaign: Campaign, folder: Path) -> None:
         campaign.fence_after_s,
         LossyDisk if campaign.loses_writes else Disk,
         campaign.relays,
+        campaign.feeds,
     )
     if campaign.trust_disks:
         site_file = rig.lab.site.site_file

@@ -1,6 +1,7 @@
 """A run's records, read back and indexed for the checkers."""
 
 import math
+import re
 from collections import defaultdict
 from collections.abc import Callable, Collection, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
@@ -289,4 +290,5 @@ def _read(path: Path, kinds: Any) -> list[Any]:
 
 
 def _whole_lines(path: Path) -> bytes:
-    return path.read_bytes().rpartition(b"\n")[0] if path.exists() else b""
+    lines = path.read_bytes().rpartition(b"\n")[0] if path.exists() else b""
+    return re.sub(rb"(?m)^.*\t", b"", lines)

@@ -148,7 +148,7 @@ class Probe:
 
     def _write(self, kind: str, **fields: object) -> None:
         record = {"type": kind, "process": self._name, "at_s": time.monotonic(), **fields}
-        os.write(self._file, json.dumps(record).encode() + b"\n")
+        os.write(self._file, b"\t%b\n" % json.dumps(record).encode())  # as `RecordFile` does
 
 
 def _number(variable: str) -> int:

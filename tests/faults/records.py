@@ -372,6 +372,7 @@ class Fault(Record, frozen=True):
     servers: tuple[int, ...] = ()
     replicas: tuple[int, ...] = ()
     detail: str = ""
+    key: str = ""  # of the job that was killed or paused
 
 
 WindowKind = Literal[
@@ -426,5 +427,6 @@ class RecordFile:
         self._path = path
 
     def append(self, record: Record) -> None:
+        """A kill can cut a write short, so a tab marks where each record begins."""
         with self._path.open("ab", buffering=0) as file:
-            file.write(msgspec.json.encode(record) + b"\n")
+            file.write(b"\t%b\n" % msgspec.json.encode(record))

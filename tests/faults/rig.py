@@ -62,6 +62,7 @@ class Rig:
         fence_after_s: float | None,
         disk: type[Disk] = Disk,
         relays: int = 0,
+        feeds: bool = True,
     ):
         """Only the first servers get real agents, if `agents` is less than the cluster has."""
         self.records = folder / "records"
@@ -87,7 +88,7 @@ class Rig:
         self._hear_of_finished_jobs()
         self.power = PowerStrip(lab, self.records)
         if fence_after_s:
-            self.power.configure(fence_after_s)
+            self.power.configure(fence_after_s, feeds)
         self.tap = tap.Tap(lab.site)
         self.wires = Tripwires(self.records)
         self.clients = Clients(lab.site, self.records)

@@ -239,7 +239,7 @@ class Saboteur:
         except psutil.NoSuchProcess:
             raise Missed("a job that still runs") from None
         kind: FaultKind = "kill job" if action == signal.SIGKILL else "pause job"
-        self.note(kind, servers=[started.server], detail="shim" if shim else "")
+        self.note(kind, servers=[started.server], detail="shim" if shim else "", key=started.key)
         processes.send_signal([target], action)
         self._undos.append(partial(processes.send_signal, [target], signal.SIGCONT))
 
@@ -389,8 +389,10 @@ class Saboteur:
         servers: Iterable[int] = (),
         replicas: Iterable[int] = (),
         detail: str = "",
+        key: str = "",
     ) -> None:
-        self._faults.append(Fault(kind, time.monotonic(), 0, (*servers,), (*replicas,), detail))
+        began_s = time.monotonic()
+        self._faults.append(Fault(kind, began_s, 0, (*servers,), (*replicas,), detail, key))
 
     def _fault_of(self, nodes: Collection[Node], kind: FaultKind, detail: str = "") -> Fault:
         servers = tuple(n for n, agent in enumerate(self._lab.agents) if agent in nodes)

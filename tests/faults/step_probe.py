@@ -30,7 +30,7 @@ def code_of(name: str) -> int:
 def main(records: str, name: str) -> NoReturn:
     def write(what: str, echoed_bytes: int = 0) -> None:
         sign = {"at_s": time.monotonic(), "what": what, "echoed_bytes": echoed_bytes}
-        os.write(file, json.dumps(who | sign).encode() + b"\n")
+        os.write(file, b"\t%b\n" % json.dumps(who | sign).encode())
 
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     file = os.open(f"{records}/stepped.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND)

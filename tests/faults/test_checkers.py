@@ -111,7 +111,7 @@ FENCING = Setup((0, 0, 1, 1, 2, 2, 3, 3), fencing=True)
 OFF = SwitchedOff(0, 19.0, silent_s=12.0)
 CUT_OFF = Fault("partition", 2.5, 20.0, servers=(0,))
 OTHER_CUT_OFF = replace(CUT_OFF, servers=(1,))
-SHIM_PAUSED = Fault("pause job", 2.0, 4.8, servers=(0,), detail="shim")
+SHIM_PAUSED = Fault("pause job", 2.0, 4.8, servers=(0,), detail="shim", key="k")
 JOB_PAUSED = replace(CUT_OFF, kind="pause job")
 POWER_CUT = Fault("power cut", 0.2, 4.0, servers=(2,))
 LAST_CUT = Fault("power cut", 4.7, 5.5, servers=(0,))
@@ -229,6 +229,13 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P7", "while it was cut off", [EXIT], [CUT_OFF, Exited("a", 20.0, 0)]),
     ("P7", "an older plan", [], [accept(2.1, version=2)]),
     ("P7", "an older plan", [], [accept(2.1, version=2), replace(SHIM_PAUSED, detail="")]),
+    ("P7", "an older plan", [], [accept(2.1, version=2), replace(SHIM_PAUSED, key="another")]),
+    (
+        "P2",
+        "its user allowed",
+        [SUBMIT],
+        [RESUMES, AGAIN, replace(CUT_OFF, began_s=0.1, ended_s=1.15)],
+    ),
     ("P7", "an older plan", [], [accept(2.1, version=2), replace(SHIM_PAUSED, servers=(1,))]),
     ("P7", "an older plan", [], [*PLACED_ANEW, accept(6.5, version=2)]),
     ("P7", "nobody had told", [EXIT], [CUT_OFF, Exited("a", 5.0, 143)]),

@@ -136,7 +136,7 @@ def note(what: str, records: str, _: dict[str, Any]) -> None:
         "slots": [int(slot) for slot in os.environ["HOCKET_SLOTS"].split(",")],
     }
     with Path(records, "asides.jsonl").open("ab", buffering=0) as file:
-        file.write(json.dumps(record).encode() + b"\n")
+        file.write(b"\t%b\n" % json.dumps(record).encode())
 
 
 def monitor(records: str, order: dict[str, Any]) -> NoReturn:

@@ -118,8 +118,9 @@ def _may_have_lost_a_server(history: History, key: str, job: str, attempt: int) 
     """A server of its own died, was cut off or lost its task, and the job may outlive that."""
     if not any(call.order and _outlives_faults(call.order) for call in history.calls_of[key]):
         return False
-    servers, span_s = history.ordered_to[job, attempt], _span_s(history, key, attempt)
-    faults = history.struck(servers, *span_s, DESTROYING | CUTTING)
+    from_s = history.first_ordered_s.get((job, attempt), math.inf) - history.setup.slack_s
+    servers, (_, to_s) = history.ordered_to[job, attempt], _span_s(history, key, attempt)
+    faults = history.struck(servers, from_s, to_s, DESTROYING | CUTTING)
     return any(fault.kind != "kill job" or fault.detail for fault in faults)  # not a mere crash
 
 

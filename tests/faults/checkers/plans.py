@@ -175,8 +175,10 @@ def cut_off_jobs_loop_on(history: History) -> Iterator[str]:
             faults = history.struck(
                 server, at_s, at_s + TAKING_UP_S, {"kill", "pause", "pause job"}
             )
-            # A plan reaches the gate by way of the shim.
-            interrupted = any(it.kind != "pause job" or it.detail == "shim" for it in faults)
+            own_shim = "shim", process.started.key  # by way of which a plan reaches the gate
+            interrupted = any(
+                it.kind != "pause job" or (it.detail, it.key) == own_shim for it in faults
+            )
             if any(loop.version < version for loop in late) and not interrupted:
                 yield f"{process} looped on an older plan after version {version} was accepted"
         if history.windows("ending") and _was_cut_short(history, accepted, process):
