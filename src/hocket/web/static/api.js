@@ -4,6 +4,7 @@
 const TOKEN = "hocket-token";
 const ANSWER_WITHIN_MS = 8000;
 const recent = new Map();
+let answeredS;
 
 export class Problem extends Error {
   constructor({ code, message }) {
@@ -12,12 +13,19 @@ export class Problem extends Error {
   }
 }
 
-export function takeTokenFromLink() {
-  const token = location.hash.match(/^#token=(.+)/)?.[1];
-  if (!token) return;
-  localStorage.setItem(TOKEN, token);
+// Returns whether the link was refused. Whoever was signed in then stays so.
+export async function takeTokenFromLink() {
+  const token = location.hash.match(/^#token=(.*)/)?.[1];
+  if (token === undefined) return false;
   history.replaceState(null, "", "#/");
+  const isRefused = await call("GET", "whoami", {}, token)
+    .then(() => false, ({ code }) => code === "unauthenticated");
+  if (!isRefused) localStorage.setItem(TOKEN, token);
+  return isRefused;
 }
+
+// The site's time at its latest answer, since the browser's own clock may be wrong.
+export const nowS = () => answeredS;
 
 export function forgetToken() {
   localStorage.removeItem(TOKEN);
@@ -36,8 +44,7 @@ export async function getRecent(path, freshMs, query = {}) {
   return recent.get(path).body;
 }
 
-async function call(method, path, query = {}) {
-  const token = localStorage.getItem(TOKEN);
+async function call(method, path, query = {}, token = localStorage.getItem(TOKEN)) {
   if (!token) throw new Problem({ code: "unauthenticated", message: "" });
   const given = Object.entries(query).filter(([, value]) => value !== undefined);
   const unanswered = () => {
@@ -50,5 +57,6 @@ async function call(method, path, query = {}) {
   }).catch(unanswered);
   const body = await response.json().catch(unanswered);
   if (!response.ok) throw new Problem(body);
+  answeredS = Date.parse(response.headers.get("Date")) / 1000;
   return body;
 }

@@ -1,7 +1,8 @@
 // Chooses the page from the address, and draws it again every two seconds while it can be seen.
 
-import { forgetToken, get, Problem, takeTokenFromLink } from "./api.js";
+import { forgetToken, get, nowS, Problem, takeTokenFromLink } from "./api.js";
 import { h, render } from "./dom.js";
+import * as format from "./format.js";
 import { jobPage } from "./job.js";
 import { jobsPage } from "./jobs.js";
 import { linkPage } from "./link.js";
@@ -10,7 +11,9 @@ import { overviewPage } from "./overview.js";
 import { card, choices } from "./parts.js";
 
 const REFRESH_MS = 2000;
-const RESTS = 10; // times as long as a page took to load, so that a costly search is seldom repeated
+const RESTS = 10; // times as long as a page takes to load, so that a costly search is seldom repeated
+const OLD_S = 10;
+const BAD_LINK = "That link does not sign you in: it is cut off, has expired or was revoked.";
 const TABS = { "": "Overview", jobs: "Jobs", servers: "Servers", usage: "Usage" };
 const PAGES = new Map([
   ["", overviewPage],
@@ -24,61 +27,86 @@ const PAGES = new Map([
 let latestRefresh = 0;
 let timer;
 let shown = {};
+let isLinkRefused = false;
 
-async function refresh() {
+async function navigate() {
+  isLinkRefused = await takeTokenFromLink();
+  refresh();
+}
+
+async function refresh(viewOf = load) {
   clearTimeout(timer);
-  takeTokenFromLink();
   const thisRefresh = ++latestRefresh;
-  const beganMs = performance.now();
-  const view = await load(location.hash);
-  const restMs = view.problem ? 0 : RESTS * (performance.now() - beganMs);
+  const address = location.hash;
+  const view = await viewOf(address).catch((problem) => failed(address, problem));
   if (thisRefresh !== latestRefresh) return;
   const moved = view.address !== shown.address;
   shown = view;
   render(document.getElementById("app"), [topBar(view), warning(view), h("main", view.page)]);
   if (moved) scrollTo(0, 0);
-  if (!document.hidden) timer = setTimeout(refresh, Math.max(REFRESH_MS, restMs));
+  if (!document.hidden) timer = setTimeout(() => refresh(loadIfRested), REFRESH_MS);
+}
+
+// A page that rests still asks whether its replica answers.
+async function loadIfRested(address) {
+  const rests = address === shown.address && performance.now() < shown.restsUntilMs;
+  return rests ? { ...shown, caller: await get("whoami") } : load(address);
+}
+
+function parse(address) {
+  const [path, query] = address.replace(/^#\/?/, "").split("?");
+  const [tab, id] = path.split("/");
+  return { tab, id, query };
 }
 
 async function load(address) {
-  const [path, query] = address.replace(/^#\/?/, "").split("?");
-  const [tab, id] = path.split("/");
+  const { tab, id, query } = parse(address);
   const pageOf = PAGES.get(id ? `${tab}/` : tab) ?? overviewPage;
   const given = { ...Object.fromEntries(new URLSearchParams(query)), id: encodeURIComponent(id) };
-  try {
-    const whoami = get("whoami");
-    const [caller, page] = await Promise.all([whoami, pageOf(given, whoami)]);
-    return { address, tab, caller, page };
-  } catch (problem) {
-    if (!(problem instanceof Problem)) reportError(problem);
-    if (problem.code === "unauthenticated") return { address, page: signIn() };
-    const page = address === shown.address ? shown.page : null;
-    return { address, tab, caller: shown.caller, page, problem };
-  }
+  const beganMs = performance.now();
+  const whoami = get("whoami");
+  const [caller, page] = await Promise.all([whoami, pageOf(given, whoami)]);
+  const tookMs = performance.now() - beganMs;
+  // One slow load may be a pause of the replica. A page is costly if it is slow twice running.
+  const costMs = Math.min(tookMs, (address === shown.address && shown.tookMs) || 0);
+  return { address, caller, page, tookMs, loadedS: nowS(), restsUntilMs: performance.now() + RESTS * costMs };
 }
 
-function topBar({ tab, caller }) {
-  const signOut = () => (forgetToken(), refresh());
+function failed(address, problem) {
+  if (!(problem instanceof Problem)) reportError(problem);
+  if (problem.code === "unauthenticated") return { address, page: signIn(problem) };
+  return { address, caller: shown.caller, page: address === shown.address ? shown.page : null, problem };
+}
+
+function topBar({ address, caller }) {
+  const signOut = () => (forgetToken(), navigate());
   return h("header.top",
     h("a.brand", { href: "#/" }, h("img", { src: "/static/icon.svg", alt: "" }), "Hocket"),
-    caller && choices(TABS, tab, (name) => `#/${name}`),
+    caller && choices(TABS, parse(address).tab, (name) => `#/${name}`),
     caller && h("div.caller",
       caller.operator ? `${caller.name} (operator)` : caller.name,
       h("button", { onclick: signOut }, "Sign out")));
 }
 
-function warning({ problem, page }) {
-  const text = page ? `What is shown is out of date: ${problem?.message}.` : problem?.message;
-  return h("div.warning", { role: "alert", hidden: !problem }, problem && text);
+function warning(view) {
+  const text = [isLinkRefused && BAD_LINK, shortcoming(view)].filter(Boolean).join(" ");
+  return h("div.warning", { role: "alert", hidden: !text }, text);
 }
 
-function signIn() {
+function shortcoming({ problem, page, loadedS }) {
+  if (problem) return page ? `What is shown is out of date: ${problem.message}.` : problem.message;
+  return nowS() - loadedS > OLD_S
+    && `This page is slow to load, so it is seldom refreshed. It is as of ${format.clock(loadedS)}.`;
+}
+
+function signIn({ message: refusal }) {
   return card("Sign in", null,
+    Boolean(refusal) && h("p", "Your last link has expired or was revoked."),
     h("p", "Run this where you use Hocket, and open the link that it prints:"),
     h("pre", "hocket dashboard"));
 }
 
-addEventListener("hashchange", refresh);
-addEventListener("changed", refresh);
+addEventListener("hashchange", navigate);
+addEventListener("changed", () => refresh());
 document.addEventListener("visibilitychange", () => document.hidden || refresh());
-refresh();
+navigate();

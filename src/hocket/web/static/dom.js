@@ -50,6 +50,8 @@ function update(node, child) {
   for (const name in { ...before, ...child.attributes }) {
     if (child.attributes[name] !== before[name]) set(node, name, child.attributes[name]);
   }
+  // Once the reader has chosen, the attribute no longer selects.
+  if (child.attributes.selected && !node.selected) node.selected = true;
   drawn.set(node, child.attributes);
   render(node, child.children);
 }

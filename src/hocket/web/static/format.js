@@ -25,6 +25,10 @@ export const date = (momentS) => new Date(momentS * 1000).toLocaleString("sv");
 
 export const linkName = (name) => name.replace(">", " → ");
 
+export const command = (words) => words
+  .map((word) => (/^[\w@%+=:,./-]+$/.test(word) ? word : `'${word.replaceAll("'", `'"'"'`)}'`))
+  .join(" ");
+
 export function roughly(seconds) {
   const minutes = Math.max(1, Math.round(seconds / 60));
   if (minutes < 90) return `${minutes}m`;

@@ -6,16 +6,16 @@ import { h } from "./dom.js";
 import * as format from "./format.js";
 import { cancelButton, elements } from "./jobs.js";
 import { gallery, onePerGroup, RING_LEGEND } from "./link.js";
-import { card, empty, facts, heading, jobBadge, jobLink, jobTime, legend, table } from "./parts.js";
+import { logCard } from "./log.js";
+import { card, empty, facts, heading, jobBadge, jobLink, jobTime, legend, table, withCode } from "./parts.js";
 
 const CIRCLES = 3;
-const LOG_BYTES = 32 * 1024;
 const HOLDERS = {
   user: "its user", operator: "an operator", restore: "a restore", revocation: "a revocation",
 };
 const LOOP_PARTS = { compute: "compute", hold: "held for its turn", burst: "burst" };
 
-export async function jobPage({ id, node_rank: nodeRank = "0" }) {
+export async function jobPage({ id, node_rank: nodeRank }) {
   const [why, { samples }] = await Promise.all([get(`jobs/${id}/why`), get(`jobs/${id}/loops`)]);
   const { job } = why;
   const links = onePerGroup(why.shared_links).slice(0, CIRCLES).map(({ link }) => link);
@@ -36,14 +36,10 @@ export async function jobPage({ id, node_rank: nodeRank = "0" }) {
   ];
 }
 
-function withCode(text) {
-  return text.split(/`(hocket [^`]*)`/).map((part, index) => (index % 2 ? h("code", part) : part));
-}
-
 function jobFacts(job, explanation) {
   const { spec, plan } = job;
   return facts({
-    Command: h("code", spec.command.join(" ")),
+    Command: h("code", format.command(spec.command)),
     User: `${job.user}, in tenant ${job.tenant}, at priority ${job.priority}`,
     Array: job.array && [h("code", spec.array), ": ", elements(job)],
     "Element of": job.job.includes("_") && jobLink(job.job.split("_")[0]),
@@ -130,27 +126,4 @@ function loopCard({ profile }, samples) {
 function driftCard({ plan }, samples) {
   return card("Drift", "how long after its turn a burst began",
     plan.turns ? overTime("Drift", samples, ["drift"]) : empty("This job runs free."));
-}
-
-async function logCard(job, nodeRank) {
-  const choose = (event) => (location.hash = `#/jobs/${job.job}?node_rank=${event.target.value}`);
-  const servers = h("select", { onchange: choose, "aria-label": "Server" },
-    job.tasks.map((each, index) =>
-      h("option", { value: index, selected: index === Number(nodeRank) }, each.server_name)));
-  try {
-    const page = await get(`jobs/${job.job}/log`, { node_rank: nodeRank, offset: -LOG_BYTES });
-    const text = logText(page);
-    return card("Log", servers, text ? h("div.log", h("pre", text))
-      : empty(page.missing ? "The server has no log of it." : "Nothing is logged."),
-    ...(page.may_be_short || (text && page.missing) ? [empty("Its end may be missing.")] : []));
-  } catch (problem) {
-    return card("Log", servers, empty(`The log cannot be read: ${problem.message}.`));
-  }
-}
-
-function logText({ data, offset }) {
-  const text = new TextDecoder().decode(Uint8Array.from(atob(data), (byte) => byte.charCodeAt(0)));
-  // A long first line, as of a progress bar, is kept though its beginning is cut off.
-  const wholeLines = offset > 0 ? text.replace(/^[^\n]{0,1024}\n/, "") : text;
-  return wholeLines.replace(/\x1b\[[0-9;]*[A-Za-z]/g, "");
 }

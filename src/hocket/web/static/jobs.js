@@ -1,6 +1,6 @@
 // The list of jobs, with its search and filters, and the button that cancels one.
 
-import { get, getRecent, post } from "./api.js";
+import { get, getRecent, nowS, post } from "./api.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
 import { card, choices, empty, jobBadge, jobLink, jobTime, poolColumn, table } from "./parts.js";
@@ -80,7 +80,7 @@ const isQueued = (job) => job.state === "queued" || job.array?.queued > 0;
 
 function timeLeft({ state, array, started_s: startedS, time_limit_s: limitS }) {
   const runs = ["starting", "running"].includes(state) && !array;
-  return runs && limitS ? format.duration(startedS + limitS - Date.now() / 1000) : null;
+  return runs && limitS ? format.duration(startedS + limitS - nowS()) : null;
 }
 
 async function whyTheyWait(jobs) {
@@ -91,10 +91,9 @@ async function whyTheyWait(jobs) {
 async function estimateColumn(jobs) {
   if (!jobs.some(isQueued)) return {};
   const { estimated_s: startsS } = await getRecent("starts", ESTIMATES_FRESH_MS);
-  const nowS = Date.now() / 1000;
   return {
     "Estimated start#": (job) =>
-      (isQueued(job) && job.job in startsS ? `in ${format.roughly(startsS[job.job] - nowS)}` : null),
+      (isQueued(job) && job.job in startsS ? `in ${format.roughly(startsS[job.job] - nowS())}` : null),
   };
 }
 
@@ -105,7 +104,7 @@ function note(job, waits) {
 }
 
 function unused({ unused_accelerators: count, use }) {
-  const lasted = use?.idle_since_s ? ` for ${format.duration(Date.now() / 1000 - use.idle_since_s)}` : "";
+  const lasted = use?.idle_since_s ? ` for ${format.duration(nowS() - use.idle_since_s)}` : "";
   return count > 0 ? `${format.count(count, "accelerator")} unused${lasted}` : "";
 }
 

@@ -1,5 +1,6 @@
 // The pieces that several pages are built from.
 
+import { nowS } from "./api.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
 
@@ -9,6 +10,9 @@ export const card = (title, aside, ...body) =>
 export const heading = (title, ...aside) => h("div.heading", h("h1", title), aside);
 
 export const empty = (text) => h("p.empty", text);
+
+export const withCode = (text) =>
+  text.split(/`(hocket [^`]*)`/).map((part, index) => (index % 2 ? h("code", part) : part));
 
 export const badge = (state) => h("span.badge", { class: state }, state);
 
@@ -50,5 +54,5 @@ export const poolColumn = (rows) =>
 // How long a job has waited, or else how long its latest attempt has run.
 export function jobTime(job) {
   const beganS = job.state === "queued" ? job.submitted_s : (job.started_s ?? job.submitted_s);
-  return format.duration((job.finished_s ?? Date.now() / 1000) - beganS);
+  return format.duration((job.finished_s ?? nowS()) - beganS);
 }
