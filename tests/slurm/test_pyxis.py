@@ -6,6 +6,7 @@ import pytest
 
 from hocket.model.containers import ContainerOptions
 from hocket.model.errors import HocketError
+from hocket.slurm.pyxis import step_container
 from tests.slurm import test_options
 
 
@@ -58,3 +59,14 @@ def test_lines_and_variables_describe_a_jobs_container(monkeypatch):
 def test_what_cannot_be_done_is_refused(options, why):
     with pytest.raises(HocketError, match=why):
         job(options)
+
+
+@pytest.mark.parametrize("flag", ["", ":auto", ":create", ":exec", ":no_exec"])
+def test_a_containers_name_ends_at_the_colon(flag):
+    assert step_container({"container-name": f"toy{flag}"}, ())["name"] == "toy"
+
+
+@pytest.mark.parametrize("name", ["toy:noexec", "toy:exec:auto", ":exec"])
+def test_a_name_with_an_unknown_flag_is_refused(name):
+    with pytest.raises(HocketError, match="cannot honour --container-name"):
+        step_container({"container-name": name}, ())

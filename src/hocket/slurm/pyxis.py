@@ -47,7 +47,7 @@ def step_container(options: Options, inherited: Iterable[str]) -> dict[str, Any]
         options = {"container-workdir": os.path.abspath(options["chdir"])} | options  # noqa: PTH100
     return {
         "image": _image(image) if image else None,
-        "name": re.sub(r":(auto|exec)$", "", name) if name else None,
+        "name": _name(name) if name else None,
         "options": _container_options(options),
         "yielding": sorted({*inherited} - {*kept_variables(options)}),
     }
@@ -60,6 +60,14 @@ def kept_variables(options: Options) -> list[str]:
 def _refuse_any(options: Options, needed: str) -> None:
     for name in sorted(options.keys() - without(options)):
         raise HocketError(f"--{name} needs {needed}")
+
+
+def _name(text: str) -> str:
+    """From NAME[:FLAG]. With any flag, a step gets the container of that name if there is one."""
+    if not (found := re.fullmatch(r"([^:]+)(:(auto|create|exec|no_exec))?", text)):
+        advice = "give a name, and as its flag auto, create, exec or no_exec"
+        raise cannot_honour(f"--container-name={text}", advice)
+    return found[1]
 
 
 def _image(text: str) -> str:

@@ -118,9 +118,9 @@ def test_enroots_file_gives_its_variables_and_its_folder(server, scheduler):
         (root / name).mkdir()
     (root / "etc/environment").write_text("PATH=/bin\nNEEDS=cuda>=12 brand=$x\n")
     (root / "etc/rc").write_text('cd "/workspace" && unset OLDPWD || exit 1\nexec false "$@"\n')
-    pack = [APPTAINER.with_name("mksquashfs"), root, server.home / "toy.sqsh", "-quiet"]
+    pack = [APPTAINER.with_name("mksquashfs"), root, server.home / "toy.any", "-quiet"]
     subprocess.run(pack, check=True)
-    script = """srun --container-image ./toy.sqsh sh -c 'pwd; echo "$NEEDS"; ls /in-the-image'"""
+    script = """srun --container-image ./toy.any sh -c 'pwd; echo "$NEEDS"; ls /in-the-image'"""
     assert lines_of(server, scheduler, script) == [
         "/workspace",
         "cuda>=12 brand=$x",
@@ -206,3 +206,24 @@ def test_a_job_that_fails_once_its_steps_files_are_removed_is_lost(server, sched
     shutil.rmtree(server.containers / "1.1")
     (server.home / "go").touch()
     assert scheduler.exit_of("1").cause == "lost"
+
+
+def test_a_name_means_the_same_container_whatever_its_flag_and_image(server, scheduler):
+    script = """NONE=--container-image=docker-archive:/no/such.tar
+        srun $NONE --container-name=one true 2>errors; echo $?
+        srun $IN --container-name=one:create sh -c 'echo patched >/tmp/kept'
+        srun $IN --container-name=one:no_exec cat /tmp/kept
+        srun $NONE --container-name=one cat /tmp/kept"""
+    assert lines_of(server, scheduler, script) == ["125", "patched", "patched"]
+
+
+@pytest.mark.parametrize("runtime", ["apptainer"])
+def test_a_runtimes_error_is_shown_though_it_goes_on_to_tidy_up(server, scheduler):
+    (root := server.home.with_name("root")).mkdir()
+    image = server.home / "empty.sqsh"
+    subprocess.run([APPTAINER.with_name("mksquashfs"), root, image, "-quiet"], check=True)
+    script = f"srun --container-image={image} true 2>errors; echo $?"
+    assert lines_of(server, scheduler, script) == ["125"]
+    assert "FATAL" in (server.home / "errors").read_text()
+    scheduler.desire(server.job("2", "true", image=str(image)))
+    assert "FATAL" in scheduler.exit_of("2").detail

@@ -9,10 +9,11 @@ What is wished comes in the variables of `shim.container.wish_variables`. There 
 
 import shlex
 
-# Enroot keeps an image's variables and folder in two files of its .sqsh. $1 is set for those.
+# Enroot keeps an image's variables and folder in two files of its .sqsh. $1 is `all` to read
+# both, or `folder`.
 _PAUSE = r"""
 trap '' HUP INT TERM
-[ "$1" -a -r /etc/environment ] && while IFS= read -r line; do
+[ "$1" = all -a -r /etc/environment ] && while IFS= read -r line; do
     case $line in [A-Za-z_]*=\"*\") value=${line#*=\"} line=${line%%=*}=${value%\"}; esac
     case $line in [A-Za-z_]*=*) command export "$line"; esac
 done </etc/environment
@@ -31,7 +32,7 @@ own=$folder${{number:+/$number}} home=$HOME is_sqsh=
 files=$own shared=$own/shared
 [ -z "$name" ] || files=$folder/$(echo "$name $image" | sha256sum | cut -c -32)
 [ "$HOCKET_CONTAINER_HOME" != False ] || home=
-case $image in /*.sqsh | /*.squashfs) is_sqsh=1; esac
+case $image in /*) [ -f "$image" ] && head -c 4 "$image" | grep -q hsqs && is_sqsh=all; esac
 shift 3 && mkdir "$shared" && mkdir -p "$files" || exit
 export XDG_RUNTIME_DIR="$folder" TMPDIR="$own"
 options=" $* "
@@ -99,7 +100,7 @@ START = {
     """,
     # Apptainer brings in the server's /dev unless the site says otherwise, and would mount
     # a second one with nodev. It would also share the server's /tmp and /var/tmp. It looks
-    # for its helpers, such as mksquashfs, on the PATH.
+    # for its helpers, such as mksquashfs, on the PATH. Unless silent, it buries its error in news.
     "apptainer": r"""
         export APPTAINER_CACHEDIR="$folder/cache" PATH="$PATH:$(dirname "$(realpath "$program")")"
         [ -d "$HOME/.apptainer" ] || export APPTAINER_CONFIGDIR="$own/settings"
@@ -117,9 +118,10 @@ START = {
         [ -z "$as_root" ] || set -- --fakeroot "$@"
         [ "$writable" != True ] || { mkdir -p "$files/top"; set -- --overlay="$files/top" "$@"; }
         case $image in /* | *:/*) ;; *) image=docker://$image; esac
-        exec "$program" exec --userns --cleanenv --no-mount=tmp,home "$@" \
+        exec "$program" --silent exec --userns --cleanenv --no-mount=tmp,home "$@" \
             "$image" /bin/sh -c "$pause" "$shared" $is_sqsh
     """,
+    # Enroot hands its command to the image's /etc/rc, which would put the entry point before it.
     "enroot": r"""
         export ENROOT_RUNTIME_PATH="$own/enroot" ENROOT_DATA_PATH="$files/data"
         if [ "$name" ]; then
@@ -129,7 +131,8 @@ START = {
         [ -z "$as_root" ] || set -- --root "$@"
         [ "$writable" = False ] || set -- --rw "$@"
         set -- $(mounts '--mount\n%s' /dev | sed 's/:ro$/:none:x-create=auto,rbind,ro/') "$@"
-        exec "$program" start "$@" -- "$image" /bin/sh -c "$pause" "$shared"
+        echo 'exec "$@"' >"$own/rc" || exit
+        exec "$program" start --rc "$own/rc" "$@" -- "$image" /bin/sh -c "$pause" "$shared" folder
     """,
 }
 

@@ -59,7 +59,7 @@ keeper=$1 folder=$0/$2; shift 2
 is_gone() {{ case $(LC_ALL=C; kill -0 "$keeper" 2>&1) in *"No such"*) ;; *) false; esac; }}
 while [ ! -s "$folder/shared/pid" -o -e "$folder.over" ]; do
     if [ -e "$folder.over" ] || is_gone; then
-        echo "hocket: the container failed ($(command -p tail -n 1 "$folder.output"))" >&2
+        echo "hocket: the container failed ($(command -p tail -n 10 "$folder.output"))" >&2
         exit 125
     fi
     command -p sleep 0.05

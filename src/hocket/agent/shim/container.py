@@ -18,6 +18,7 @@ from hocket.site import linux
 from hocket.site.prctl import adopt_orphans
 
 _TAIL_BYTES = 4096
+_MOST_LETTERS = 230  # of an error, so that it fits in a job's reason
 _MOST_CONTAINERS = 128
 _OF_THE_USER = {"HOME", "USER", "LOGNAME", "TERM"}  # which runtimes make up
 
@@ -67,10 +68,13 @@ class Container:
         self.pid = _keep({**orders, "command": command}, None, self._output)
 
     def last_words(self) -> str:
-        """The runtime's last line, which says why it has ended."""
+        """The runtime's last line, and as many before it as fit. They say why it has ended."""
         offset = max(0, os.fstat(self._output).st_size - _TAIL_BYTES)
         tail = os.pread(self._output, _TAIL_BYTES, offset).decode(errors="replace")
-        return tail.strip().rpartition("\n")[2] or "the runtime gave no reason"
+        lines = [" ".join(line.split()) for line in tail.splitlines() if line.strip()]
+        while len(lines) > 1 and len("; ".join(lines)) > _MOST_LETTERS:
+            del lines[0]
+        return "; ".join(lines) or "the runtime gave no reason"
 
 
 class StepContainers:
@@ -82,6 +86,7 @@ class StepContainers:
         self._orders, self._numbers = orders, itertools.count(1)
         self._latest: dict[str, tuple[int, Json]] = {}  # by name, the keeper and what was wished
         self._inputs: dict[int, int] = {}  # by keeper
+        self._images: dict[str, str] = {}  # by name, that from which its files were made
 
     def provide(self, asked: Json, own_name: str) -> tuple[int, list[str]]:
         """For a `model.steps.StepContainer`, its keeper and the command that enters it."""
@@ -91,6 +96,10 @@ class StepContainers:
         keeper, before = self._latest.get(name, (0, {}))
         wish = before | {it: asked[it] for it in asked.keys() & {"image", "name"}}
         wish |= {it: value for it, value in asked.get("options", {}).items() if it != "workdir"}
+        if "name" in before and self._was_made(before["number"]):
+            self._images[name] = before["image"]
+        if name in self._images:  # as under Pyxis, an image counts only for a new name
+            wish["image"] = self._images[name]
         if "image" not in wish:
             raise _refusal(f"none is named {name} on this server; give its image")
         if wish != before or _is_unread(self._inputs[keeper]):
@@ -107,6 +116,9 @@ class StepContainers:
         self._latest = {k: it for k, it in self._latest.items() if "name" in it[1] or it[0] in used}
         for keeper in self._inputs.keys() - used - {it for it, _ in self._latest.values()}:
             os.close(self._inputs.pop(keeper))
+
+    def _was_made(self, number: int) -> bool:
+        return os.path.lexists(f"{self._orders['container_folder']}/{number}/shared/pid")
 
     def _start(self, commands: ContainerOrders, wish: Json) -> int:
         self.files = self.files or Files(self._orders)
