@@ -1,6 +1,7 @@
 """Tables as `squeue` and `sinfo` print them, by `--format` or `--Format`."""
 
 import re
+import time
 from collections.abc import Callable, Iterable, Sequence
 from typing import Generic, NamedTuple, TypeVar
 
@@ -37,6 +38,7 @@ class Column(NamedTuple, Generic[Row]):
 class Layout(Generic[Row]):
     def __init__(self, fields: Sequence[Field[Row]], options: Options, usual: str) -> None:
         self._fields, self._prefix = fields, ""
+        self._has_header, self._is_dated = "noheader" not in options, "long" in options
         if "Format" in options:
             self.columns = list(map(self._long, options["Format"].split(",")))
             return
@@ -58,8 +60,10 @@ class Layout(Generic[Row]):
     def has(self, *names: str) -> bool:
         return any(column.field.name in names for column in self.columns)
 
-    def print(self, rows: Iterable[Row], has_header: bool) -> None:
-        if has_header:
+    def print(self, rows: Iterable[Row]) -> None:
+        if self._has_header:
+            if self._is_dated:
+                print(time.strftime("%a %b %d %H:%M:%S %Y"))
             print(self._prefix + "".join(each.cell(each.field.title) for each in self.columns))
         for row in rows:
             print(self._prefix + "".join(each.cell(each.field.read(row)) for each in self.columns))

@@ -6,7 +6,7 @@ from typing import Literal
 
 from hocket.model.errors import HocketError
 from hocket.slurm import pyxis
-from hocket.slurm.options import Options, Syntax, cannot_honour, option_of
+from hocket.slurm.options import Options, Syntax, cannot_honour, opposite, option_of
 from hocket.slurm.table import READ_BY_BOTH, SYNONYMS, TABLE, Treatment
 
 UNKNOWN = "\0"  # in a word, stands for text that the shell will put there
@@ -55,6 +55,7 @@ class Command:
                 continue
             self._check(option.name, value, variable)
             options[option.name] = value
+            options.pop(opposite(option.name), None)
         has_container = {"container-image", "container-name"} & {*options, *given, *weaker}
         return options if has_container else pyxis.without(options)  # as defaults that are unused
 

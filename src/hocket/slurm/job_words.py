@@ -1,8 +1,12 @@
 """A job in Slurm's words, for `squeue`, `sacct` and `scontrol show job`."""
 
+import os
+import re
 import time
+from datetime import datetime
 
 from hocket.model.api import PENDING, JobState, JobSummary
+from hocket.slurm.options import cannot_honour
 
 SHORT_STATES = {
     "PENDING": "PD",
@@ -12,14 +16,14 @@ SHORT_STATES = {
     "CANCELLED": "CA",
     "FAILED": "F",
     "TIMEOUT": "TO",
+    "NODE_FAIL": "NF",
+    "OUT_OF_MEMORY": "OOM",
     # Hocket has no job in these, but programs ask for them.
     "SUSPENDED": "S",
     "CONFIGURING": "CF",
     "PREEMPTED": "PR",
-    "NODE_FAIL": "NF",
     "BOOT_FAIL": "BF",
     "DEADLINE": "DL",
-    "OUT_OF_MEMORY": "OOM",
     "REQUEUED": "RQ",
     "STOPPED": "ST",
 }
@@ -32,22 +36,50 @@ _STATES: dict[JobState, str] = {
     "succeeded": "COMPLETED",
     "cancelled": "CANCELLED",
 }
+_REASONS = {
+    "FAILED": "NonZeroExitCode",
+    "TIMEOUT": "TimeLimit",
+    "NODE_FAIL": "NodeDown",
+    "OUT_OF_MEMORY": "OutOfMemory",
+}
+# The history has these facts only in the words of a job's reason.
+_OUT_OF_MEMORY = re.compile(r"(it|\S+ as a whole) ran out of memory")
+_SIGNALLED = re.compile(r" ended by signal [0-9]")
+
+
+def name(job: JobSummary) -> str:
+    """An empty cell would shift the columns that follow."""
+    return job.name or "(null)"
 
 
 def state(job: JobSummary) -> str:
     if job.state != "failed":
         return _STATES[job.state]
+    if job.lost_server:
+        return "NODE_FAIL"
+    if _OUT_OF_MEMORY.match(job.reason):
+        return "OUT_OF_MEMORY"
     return "TIMEOUT" if job.reason.startswith("it reached its time limit") else "FAILED"
+
+
+def exit_code(job: JobSummary) -> str:
+    """The code with which it exited, and the signal that killed it."""
+    if state(job) == "OUT_OF_MEMORY":
+        return "0:125"
+    code = job.exit_code or 0
+    return f"0:{code - 128}" if code > 128 and _SIGNALLED.search(job.reason) else f"{code}:0"
 
 
 def reason(job: JobSummary) -> str:
     """As in Slurm, the first job waits for Resources and those behind it for Priority."""
     if job.awaits_reservation:
         return "Reservation" if job.awaits_reservation == job.reservation else "ReqNodeNotAvail"
+    if job.at_array_limit:
+        return "JobArrayTaskLimit"
     if job.state == "queued":
         return "Priority" if job.first_s is None else "Resources"
     if job.state != "held":
-        return {"FAILED": "NonZeroExitCode", "TIMEOUT": "TimeLimit"}.get(state(job), "None")
+        return _REASONS.get(state(job), "None")
     if job.holds:
         return "JobHeldUser" if job.holds == ("user",) else "JobHeldAdmin"
     return "Dependency" if job.awaited else "JobArrayTaskLimit"
@@ -94,4 +126,23 @@ def clock(seconds: float | None, is_padded: bool = True) -> str:
 
 
 def date(at_s: float | None, unknown: str = "Unknown") -> str:
-    return time.strftime("%Y-%m-%dT%H:%M:%S", time.localtime(at_s)) if at_s else unknown
+    if not at_s:
+        return unknown
+    form = os.environ.get("SLURM_TIME_FORMAT") or "standard"
+    if form == "standard":
+        form = "%Y-%m-%dT%H:%M:%S"
+    elif form == "relative":
+        form = _relative_form(at_s)
+    elif "%" not in form:
+        raise cannot_honour(f"SLURM_TIME_FORMAT={form}", "give standard, relative, or one like %s")
+    return time.strftime(form, time.localtime(at_s))
+
+
+def _relative_form(at_s: float) -> str:
+    day, today = (datetime.fromtimestamp(it).astimezone().date() for it in (at_s, time.time()))
+    ahead = (day - today).days
+    if abs(ahead) <= 1:
+        return ("Ystday %H:%M", "%H:%M:%S", "Tomorr %H:%M")[ahead + 1]
+    if day.year != today.year:
+        return "%-d %b %Y"
+    return "%a %H:%M" if 0 < ahead < 7 else "%-d %b %H:%M"

@@ -24,6 +24,11 @@ def option_of(form: str) -> Option:
     return Option(letter, name, "optional" if form.endswith("]") else "none")
 
 
+def opposite(name: str) -> str:
+    """Of two options such as --requeue and --no-requeue, only the later counts."""
+    return name.removeprefix("no-") if name.startswith("no-") else f"no-{name}"
+
+
 def cannot_honour(what: str, why: str = "") -> HocketError:
     return HocketError(f"Hocket cannot honour {what}; {why or 'see docs/batch-scripts.md'}")
 
@@ -57,6 +62,7 @@ class Syntax:
                 if option.name in self._repeatable and option.name in options:
                     value = f"{options[option.name]},{value}"
                 options[option.name] = value or ""
+                options.pop(opposite(option.name), None)
             else:
                 others.append(word)
                 if not mixed:

@@ -1,6 +1,10 @@
 """`sacct`: some jobs, or those of a period, in Slurm's words."""
 
+import re
 from collections.abc import Callable, Sequence
+from math import inf
+
+from msgspec.structs import replace
 
 from hocket.client import Client
 from hocket.model.api import JobQuery, JobSummary
@@ -8,28 +12,34 @@ from hocket.model.dates import parse_period
 from hocket.model.errors import HocketError
 from hocket.model.words import printable
 from hocket.slurm import job_words as words
-from hocket.slurm.options import Options, Syntax
-from hocket.slurm.selection import FILTERS, check_cluster, selected
+from hocket.slurm.listing_options import SACCT
+from hocket.slurm.options import Options, cannot_honour
+from hocket.slurm.selection import selected, states_named
 
-USUAL_FIELDS = "JobID,JobName,State,ExitCode"
+USUAL_FIELDS = "JobID,JobName,Partition,Account,AllocCPUS,State,ExitCode"
+BRIEF_FIELDS = "JobID,State,ExitCode"
+USUAL_WIDTH = 10
 
-_SACCT = Syntax(
-    "j,jobs= u,user= name= r,partition= A,account= s,states= S,starttime= E,endtime= a,allusers "
-    "o,format= b,brief P,parsable2 p,parsable delimiter= n,noheader X,allocations M,clusters= "
-    "L,allclusters noconvert",
-    [*FILTERS, "format"],
-    {"accounts": "account", "fields": "format", "state": "states"},
-)
+_WIDTHS = {  # a negative one is of a column that is set to the left
+    **dict.fromkeys(["JobID", "JobIDRaw"], -12),
+    **dict.fromkeys(["ExitCode", "NNodes"], 8),
+    **dict.fromkeys(["TRESUsageInAve", "TRESUsageInMax"], 14),
+    **dict.fromkeys(["Submit", "Start", "End"], 19),
+    "User": 9,
+    "NodeList": 15,
+    "Reason": 22,
+}
 _FIELDS: dict[str, Callable[[JobSummary], object]] = {
     "JobID": lambda job: job.job,
     "JobIDRaw": lambda job: job.job,
-    "JobName": lambda job: job.name,
+    "JobName": words.name,
     "User": lambda job: job.user,
     "Account": lambda job: job.tenant,
     "Partition": lambda job: job.pool,
     "State": words.state,
     "Reason": words.reason,
-    "ExitCode": lambda job: f"{job.exit_code or 0}:0",
+    "ExitCode": words.exit_code,
+    "AllocCPUS": lambda job: job.allocated_cores if words.started_s(job) else 0,
     "NodeList": lambda job: job.nodes or "None assigned",
     "NNodes": lambda job: job.fewest_servers or job.servers,
     "ReqTRES": words.resources,
@@ -48,24 +58,43 @@ _FIELDS: dict[str, Callable[[JobSummary], object]] = {
 
 
 def sacct(arguments: Sequence[str]) -> int:
-    options, others = _SACCT.parse(arguments, mixed=True)
+    options, others = SACCT.parse(arguments)
     if others:
         raise HocketError(f"{others[0]} is not an option; name jobs with -j")
-    check_cluster(options)
-    usual = "JobID,State,ExitCode" if "brief" in options else USUAL_FIELDS
-    header = list(map(_field, filter(None, options.get("format", usual).split(","))))
+    if "." in options.get("jobs", ""):
+        raise cannot_honour(f"--jobs={options['jobs']}", "it keeps no records of steps")
+    asked = f"{options.get('format', '')},{BRIEF_FIELDS * ('brief' in options)}".strip(",")
+    columns = [_column(word) for word in (asked or USUAL_FIELDS).split(",") if word]
+    names = [name for name, _ in columns]
     with Client.for_site() as client:
-        jobs = selected(client, options, _query(options, "NodeList" in header))
-    rows = [] if "noheader" in options else [header]
-    rows += ([printable(str(_FIELDS[name](job))) for name in header] for job in jobs)
-    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-    bar = options.get("delimiter") or "|"
-    for row in rows:
-        if options.keys() & {"parsable", "parsable2"}:
+        jobs = _jobs(client, options, JobQuery(nodes="NodeList" in names))
+    rows = [] if "noheader" in options else [names]
+    rows += ([printable(str(_FIELDS[name](job))) for name in names] for job in jobs)
+    if options.keys() & {"parsable", "parsable2"}:
+        bar = options.get("delimiter") or "|"
+        for row in rows:
             print(bar.join(cell.replace(bar, " ") for cell in row) + bar * ("parsable" in options))
-        else:
-            print(*map(str.rjust, row, widths))
+    else:
+        _print_table(columns, rows, "noheader" not in options)
     return 0
+
+
+def _print_table(columns: list[tuple[str, int]], rows: list[list[str]], has_header: bool) -> None:
+    """A column with no width of its own grows, since a job's number may be longer than Slurm's."""
+    widths = []
+    for place, (name, width) in enumerate(columns):
+        usual = _WIDTHS.get(name, USUAL_WIDTH)
+        needed = max([abs(usual), *(len(row[place]) for row in rows)])
+        widths.append(width or (needed if usual > 0 else -needed))
+    dashes = [["-" * abs(width) for width in widths]] * has_header
+    for row in rows[:1] + dashes + rows[1:]:
+        print(*map(_cell, row, widths), "")
+
+
+def _cell(text: str, width: int) -> str:
+    if len(text) > abs(width):
+        return text[: abs(width) - 1] + "+"
+    return text.rjust(width).ljust(-width)
 
 
 def _processor_time(seconds: float) -> str:
@@ -84,15 +113,46 @@ def _of_gpus(job: JobSummary, form: str) -> str:
     return form.format(percent=100 * job.used.gpu_busy, mib=1024 * job.used.peak_gpu_memory_gib)
 
 
-def _query(options: Options, with_nodes: bool) -> JobQuery:
-    """As in Slurm, the period begins at midnight unless jobs are named."""
-    since = options.get("starttime", None if "jobs" in options else "today")
-    since_s, until_s = parse_period(since, options.get("endtime"))
-    return JobQuery(since_s=since_s, until_s=until_s, nodes=with_nodes)
+def _jobs(client: Client, options: Options, query: JobQuery) -> list[JobSummary]:
+    """As in Slurm, the period begins at midnight unless jobs are named.
+
+    With --state, it is one moment unless it has an end: its beginning, or else now.
+    """
+    since, until = options.get("starttime"), options.get("endtime")
+    if since is None and "jobs" not in options:
+        if "states" in options and until is None:  # by the site's clock, and not by the caller's
+            return selected(client, options, replace(query, state="active"))
+        since = "now" if "states" in options else "today"
+    since_s, until_s = parse_period(since, until)
+    if "states" not in options:
+        return selected(client, options, replace(query, since_s=since_s, until_s=until_s))
+    last_s = until_s or since_s
+    until_s = last_s and last_s + 1  # dates are shown in whole seconds
+    wanted = states_named(options["states"])
+    filters = {name: value for name, value in options.items() if name != "states"}
+    jobs = selected(client, filters, replace(query, since_s=since_s, until_s=until_s))
+    return [job for job in jobs if wanted & _states_during(job, since_s or 0, until_s or inf)]
 
 
-def _field(word: str) -> str:
+def _states_during(job: JobSummary, since_s: float, until_s: float) -> set[str]:
+    """A state that ends a job counts only at that moment."""
+    started_s, finished_s = words.started_s(job), job.finished_s or inf
+    spans_s = {"PENDING": (job.submitted_s, started_s or finished_s)}
+    if started_s:
+        spans_s["RUNNING"] = started_s, finished_s
+    spans_s.setdefault(words.state(job), (job.finished_s or started_s or 0, finished_s))
+    return {
+        state
+        for state, (first_s, last_s) in spans_s.items()
+        if first_s < until_s and since_s <= last_s
+    }
+
+
+def _column(word: str) -> tuple[str, int]:
+    """Reads a field and its width, as in JobName%30. 0 stands for none."""
+    if not (found := re.fullmatch(r"([^%]*)(?:%([-+]?[0-9]{1,4})?)?", word)):
+        raise HocketError(f"{word} is not a field such as JobName%30")
     for name in _FIELDS:
-        if name.lower() == word.partition("%")[0].lower():
-            return name
+        if name.lower() == found[1].lower():
+            return name, int(found[2] or 0)
     raise HocketError(f"Hocket has no field {word}; it has {', '.join(_FIELDS)}")

@@ -1,5 +1,6 @@
 """`sbatch`: submits a batch script, and answers in Slurm's words."""
 
+import math
 import sys
 from collections.abc import Sequence
 from pathlib import Path
@@ -7,11 +8,13 @@ from pathlib import Path
 from hocket.client import Client
 from hocket.client.caller import one_deadline
 from hocket.client.errors import naming_the_key, submitted
+from hocket.model.api import JobQuery, JobSummary
 from hocket.model.errors import HocketError
 from hocket.model.spec import to_spec
 from hocket.slurm.batch import job_fields, tell_if_no_gpu
 from hocket.slurm.commands import SBATCH, check_one_component
 from hocket.slurm.script import options_of, read_script
+from hocket.slurm.selection import JOBS_A_PAGE
 
 
 def sbatch(arguments: Sequence[str]) -> int:
@@ -44,5 +47,11 @@ def sbatch(arguments: Sequence[str]) -> int:
                 tell(answer.notice)
             print(job if "parsable" in options else f"Submitted batch job {job}", flush=True)
             if "wait" in options and (ended := client.wait(job)).state != "succeeded":
-                return ended.exit_code or 1
+                return _highest_code(client, ended) or 1
     return 0
+
+
+def _highest_code(client: Client, job: JobSummary) -> int:
+    failed = JobQuery("failed", array=job.job, limit=JOBS_A_PAGE)
+    elements = client.all_jobs(failed, deadline_s=math.inf) if job.array else ()
+    return max(each.exit_code or 0 for each in (job, *elements))

@@ -10,7 +10,7 @@ from hocket.model.batch import MOST_SCRIPT_LETTERS
 from hocket.model.errors import HocketError
 from hocket.slurm import pyxis
 from hocket.slurm.commands import SBATCH, overridden
-from hocket.slurm.options import Options, cannot_honour
+from hocket.slurm.options import Options, cannot_honour, opposite
 
 SUFFIXES = ".sbatch", ".slurm"
 
@@ -58,8 +58,8 @@ def options_of(script: str, given: Options) -> Options:
                 raise cannot_honour(repr(others[0]), "it is not an option")
         except HocketError as error:
             raise HocketError(f"line {line_number} of the script: {error}") from None
-        if "requeue" in found:
-            options.pop("no-requeue", None)
+        for name in found:
+            options.pop(opposite(name), None)
         again = found.keys() & options.keys() & {*pyxis.REPEATABLE}
         options |= found | {name: f"{options[name]},{found[name]}" for name in again}
     outside = overridden(SBATCH.from_variables(os.environ, given, weaker=options), given)

@@ -10,6 +10,7 @@ from hocket.model.api import JobDetail, JobQuery, JobSummary
 from hocket.model.arrays import MOST_ELEMENTS, split_id
 from hocket.model.batch import CLUSTER_NAME
 from hocket.model.errors import HocketError
+from hocket.model.spec import JobSpec
 from hocket.model.words import printable
 from hocket.slurm import job_words as words
 from hocket.slurm.binding import hosts_in
@@ -72,8 +73,8 @@ def _job(job: JobDetail, row: str) -> Record:
         {"JobState": words.state(job), "Reason": words.reason(job)}
         | {"Dependency": spec.dependency if job.awaits else "(null)"},
         {"Requeue": int(bool(spec.batch and spec.batch.requeue))}
-        | {"Restarts": job.restarts_used, "BatchFlag": int(bool(spec.batch))}
-        | {"ExitCode": f"{job.exit_code or 0}:0"},
+        | {"Restarts": job.earlier_runs, "BatchFlag": int(bool(spec.batch))}
+        | {"ExitCode": words.exit_code(job)},
         {"RunTime": words.clock(words.ran_s(job)), "TimeLimit": words.clock(job.time_limit_s)},
         {"SubmitTime": words.date(job.submitted_s)},
         {"StartTime": words.date(words.started_s(job)), "EndTime": words.date(words.end_s(job))},
@@ -84,11 +85,21 @@ def _job(job: JobDetail, row: str) -> Record:
         {"NumNodes": nodes, "NumCPUs": job.cores * job.servers},
         {"SegmentSize": spec.segment} if spec.segment > 1 else {},
         {"ReqTRES": words.resources(job), "AllocTRES": words.resources(job) if host else "(null)"},
-        {"Command": " ".join(spec.command)},
+        {"Command": _command(spec)},
         {"WorkDir": spec.workdir or ""},
         {"StdErr": file(spec.error or spec.output)},
         {"StdOut": file(spec.output)},
     ]
+
+
+def _command(spec: JobSpec) -> str:
+    """A script has its absolute path. One from --wrap or from standard input has none."""
+    program, *arguments = spec.command
+    if spec.batch and program in ("wrap", "sbatch"):
+        return "(null)"
+    if spec.batch and not spec.interactive:
+        program = str(PurePosixPath(spec.env.get("SLURM_SUBMIT_DIR", ""), program))
+    return " ".join([program, *arguments])
 
 
 def _nodes(client: Client, names: str | None) -> Iterator[Record]:

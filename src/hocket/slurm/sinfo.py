@@ -9,22 +9,18 @@ from hocket.model.errors import HocketError
 from hocket.slurm.binding import hosts_in
 from hocket.slurm.columns import Field, Layout
 from hocket.slurm.job_words import clock
+from hocket.slurm.listing_options import SINFO
 from hocket.slurm.nodes import SHORT_STATES, Node, nodes_of
-from hocket.slurm.options import Options, Syntax
+from hocket.slurm.options import Options
 
 Nodes = Sequence[Node]
 
-_SINFO = Syntax(
-    "p,partition= n,nodes= t,states= o,format= O,Format= h,noheader N,Node s,summarize l,long "
-    "R,list-reasons r,responding d,dead e,exact a,all local noconvert",
-    ["partition", "nodes", "states"],
-)
-_FORMATS = {
+_FORMATS = {  # {pool} and {node} are the widths that their names need
     "list-reasons": "%40E %N",
-    "summarize": "%9P %.5a %.10l %.16F  %N",
-    "Node": "%15N %.6D %9P %6t",
-    "long": "%9P %.5a %.10l %.5c %.8m %.14G %.6D %.11T %N",
-    "": "%9P %.5a %.10l %.6D %.6t %N",
+    "summarize": "%{pool}P %.5a %.10l %.16F  %N",
+    "Node": "%{node}N %.6D %{pool}P %6t",
+    "long": "%{pool}P %.5a %.10l %.5c %.8m %.14G %.6D %.11T %N",
+    "": "%{pool}P %.5a %.10l %.6D %.6t %N",
 }
 _IN_USE, _OUT_OF_USE = {"mixed", "allocated"}, {"draining", "drained", "down", "unknown"}
 _NAMED = {
@@ -95,18 +91,21 @@ _FIELDS = [
 
 
 def sinfo(arguments: Sequence[str]) -> int:
-    options, others = _SINFO.parse(arguments, mixed=True)
+    options, others = SINFO.parse(arguments)
     if others:
         raise HocketError(f"{others[0]} is not an option; name nodes with -n")
     usual = next(text for name, text in _FORMATS.items() if name in options or not name)
-    layout = Layout(_FIELDS, options, usual)
+    with Client.for_site() as client:
+        nodes = list(_selected(nodes_of(client), options))
+    pool_width = max(map(len, ["PARTITION", *(f"{node.pool.name}*" for node in nodes)]))
+    node_width = max(map(len, ["NODELIST", *(node.name for node in nodes)]))
+    layout = Layout(_FIELDS, options, usual.format(pool=pool_width, node=node_width))
     apart = [column.field.read for column in layout.columns if column.field not in _TOTALS]
     apart += [_names] * ("Node" in options)
     rows = defaultdict[tuple[object, ...], list[Node]](list)
-    with Client.for_site() as client:
-        for node in _selected(nodes_of(client), options):
-            rows[tuple(read([node]) for read in apart)].append(node)
-    layout.print(rows.values(), "noheader" not in options)
+    for node in nodes:
+        rows[tuple(read([node]) for read in apart)].append(node)
+    layout.print(rows.values())
     return 0
 
 

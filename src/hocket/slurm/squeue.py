@@ -13,9 +13,9 @@ from hocket.model.errors import HocketError
 from hocket.slurm import job_words as words
 from hocket.slurm.binding import hosts_in
 from hocket.slurm.columns import Field, Layout
-from hocket.slurm.options import Options, Syntax
+from hocket.slurm.listing_options import SQUEUE
+from hocket.slurm.options import Options
 from hocket.slurm.selection import (
-    FILTERS,
     RECENT_S,
     job_ids,
     selected,
@@ -24,12 +24,6 @@ from hocket.slurm.selection import (
 
 ACTIVE = "PENDING,RUNNING,COMPLETING"
 
-_SQUEUE = Syntax(
-    "j,jobs[=] u,user= me n,name= p,partition= A,account= t,states= w,nodelist= o,format= "
-    "O,Format= S,sort= h,noheader l,long r,array R,reservation= start a,all local noconvert",
-    FILTERS,
-    {"users": "user", "partitions": "partition", "accounts": "account", "nodes": "nodelist"},
-)
 _FORMATS = {
     "start": "%.18i %.9P %.8j %.8u %.2t %.19S %.6D %20Y %R",
     "long": "%.18i %.9P %.8j %.8u %.8T %.10M %.9l %.6D %R",
@@ -38,6 +32,8 @@ _FORMATS = {
 _ORDERS: dict[str, Callable[[JobSummary], object]] = {  # of fields whose text does not sort
     **dict.fromkeys("iAFK", lambda job: [int(n) for n in re.findall("[0-9]+", job.job)]),
     **dict.fromkeys("tT", lambda job: list(words.SHORT_STATES).index(words.state(job))),
+    "V": lambda job: int(job.submitted_s),
+    "e": lambda job: words.end_s(job) or float("inf"),
     "M": words.ran_s,
     "l": lambda job: job.time_limit_s or float("inf"),
     "L": lambda job: float("inf") if (left_s := words.left_s(job)) is None else left_s,
@@ -45,7 +41,7 @@ _ORDERS: dict[str, Callable[[JobSummary], object]] = {  # of fields whose text d
 
 
 def squeue(arguments: Sequence[str]) -> int:
-    options, others = _SQUEUE.parse(arguments, mixed=True)
+    options, others = SQUEUE.parse(arguments)
     if others and "jobs" not in options:
         raise HocketError(f"{others[0]} is not an option; name jobs with -j")
     if ids := ",".join(filter(None, [options.pop("jobs", ""), *others])):
@@ -62,10 +58,11 @@ def squeue(arguments: Sequence[str]) -> int:
             estimates |= client.estimated_starts()
     if "array" not in options:
         jobs = list(with_waiting_elements_joined(jobs))
+    orders = _ORDERS | {"S": lambda job: _start_s(job, estimates) or float("inf")}
     for key in reversed(options.get("sort", "S" if "start" in options else "P,t,-p").split(",")):
         field = layout.by_letter(key.lstrip("+-"))
-        jobs.sort(key=_ORDERS.get(field.letter, field.read), reverse=key[0] == "-")  # type: ignore[arg-type]
-    layout.print(jobs, "noheader" not in options)
+        jobs.sort(key=orders.get(field.letter, field.read), reverse=key[0] == "-")  # type: ignore[arg-type]
+    layout.print(jobs)
     return 0
 
 
@@ -83,10 +80,13 @@ def _jobs(client: Client, options: Options, with_nodes: bool) -> list[JobSummary
     return [job for job in jobs if job.nodes and not hosts.isdisjoint(hostlist.expand(job.nodes))]
 
 
+def _start_s(job: JobSummary, estimates: Mapping[str, float]) -> float | None:
+    return estimates.get(job.job) if job.state in PENDING else job.started_s
+
+
 def _fields(estimates: Mapping[str, float]) -> list[Field[JobSummary]]:
     def start(job: JobSummary) -> str:
-        estimated_s = estimates.get(job.job) if job.state in PENDING else None
-        return words.date(words.started_s(job) or estimated_s, "N/A")
+        return words.date(_start_s(job, estimates), "N/A")
 
     def where(job: JobSummary) -> str:
         return f"({words.reason(job)})" if job.state in PENDING else job.nodes
@@ -96,7 +96,7 @@ def _fields(estimates: Mapping[str, float]) -> list[Field[JobSummary]]:
         Field("A", "JobID", "JOBID", lambda job: job.job.partition("_[")[0]),
         Field("F", "ArrayJobID", "ARRAY_JOB_ID", words.array_id),
         Field("K", "ArrayTaskID", "ARRAY_TASK_ID", _index),
-        Field("j", "Name", "NAME", lambda job: job.name),
+        Field("j", "Name", "NAME", words.name),
         Field("u", "UserName", "USER", lambda job: job.user),
         Field("a", "Account", "ACCOUNT", lambda job: job.tenant),
         Field("P", "Partition", "PARTITION", lambda job: job.pool),

@@ -249,6 +249,7 @@ def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
         first_s=first_s and state.ledger.date_of(first_s),
         holds=job.holds or whole.holds,
         awaited=len(whole.awaits),
+        at_array_limit=elements.awaits_the_limit(state, job),
         awaits_reservation=entry.name if (entry := calendar.awaited(state, job)) else None,
         nodes=hostlist.compress(names) if names else "",
     )

@@ -17,7 +17,7 @@ from hocket.model.job_control import (
     JobRelease,
     JobUpdate,
 )
-from hocket.model.messages import LogChunk, ReadLog
+from hocket.model.messages import LogChunk, ReadLog, runs_before
 from hocket.model.planning import Running, Waiting
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api import bad_hardware, calendar
@@ -44,7 +44,7 @@ handlers = Handlers()
 async def submit(call: Call[api.Submission]) -> api.Acknowledgement:
     key, spec = call.input.key, call.input.spec
     if spec.exclude:  # read here first, where the time counts against its user's share
-        pools.excluded_names(spec.exclude)
+        spec = replace(spec, exclude=pools.by_server_names(call.replica.state, spec.exclude))
     _check_checkpoint(spec)
     limited, issued_ms = not call.is_operator, call.credential.issued_ms
     command = commands.Submit(call.caller.name, key, spec, limited, recipe_of(spec), issued_ms)
@@ -329,6 +329,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         measured=track.latest.report if track else None,
         history=[api.JobEvent(job.submitted_s, f"was submitted by {job.user}"), *job.history],
         restarts_used=job.restarts_used,
+        earlier_runs=_earlier_runs(job),
         recipe=job.recipe,
         first_failed=job.array.first_failed if job.array else "",
         awaits=tuple(dict.fromkeys(one.job for one in job.awaits)),
@@ -352,6 +353,12 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         lost_script=bool(job.spec.batch and job.spec.batch.script == LOST_SCRIPT),
         failed_rank=job.latest.outcome.failed_rank,
     )
+
+
+def _earlier_runs(job: Job) -> int:
+    if job.state in api.PENDING:
+        return runs_before(job.attempt + 1, job.latest.withdrawn + (job.stop_cause == "withdrawal"))
+    return runs_before(job.attempt or 1, job.latest.withdrawn)
 
 
 def _straggler(replica: Replica, job: Job) -> api.Straggler | None:

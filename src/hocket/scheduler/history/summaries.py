@@ -53,6 +53,8 @@ def bare(job: Job) -> JobSummary:
         reservation=spec.reservation,
         used=JobTotals.of(latest.consumed) if latest.consumed else None,
         accelerator_s=latest.charged_s,
+        lost_server=latest.outcome.lost is not None,
+        allocated_cores=latest.width * (spec.cores or 0),
     )
 
 

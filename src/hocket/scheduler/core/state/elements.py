@@ -82,6 +82,18 @@ def limit_of(array: Job) -> int | None:
     return int(limit) if limit else None
 
 
+def awaits_the_limit(state: State, shown: Job) -> bool:
+    """Whether it is an element that its array's limit keeps out of the queue."""
+    if not shown.is_element or shown.state != "queued" or shown.id in state.by_state["queued"]:
+        return False
+    has_array = split_id(shown.id)[0] in state.arrays  # a list may be older than the state
+    return has_array and _is_at_its_limit(state, array_of(state, shown))
+
+
+def _is_at_its_limit(state: State, array: Job) -> bool:
+    return 0 < (limit_of(array) or 0) <= state.admitted(array.id)
+
+
 def tell_array(state: State, element: Job) -> None:
     """Keeps an array's record up with an element whose state has changed."""
     array = array_of(state, element)
@@ -117,6 +129,6 @@ def unmade_of(array: Job, job_id: str) -> Job | None:
 
 
 def _why_not_queued(state: State, array: Job) -> str:
-    if (limit := limit_of(array)) and state.admitted(array.id) >= limit:
-        return f"its array runs only {limit:,} at once"
+    if _is_at_its_limit(state, array):
+        return f"its array runs only {limit_of(array):,} at once"
     return "earlier elements of its array go first"

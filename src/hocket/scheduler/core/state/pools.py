@@ -2,14 +2,14 @@
 
 from collections import Counter
 
-from msgspec import to_builtins
+from msgspec import ValidationError, convert, to_builtins
 from msgspec.structs import replace
 
 from hocket.model import hostlist, size_range, words
 from hocket.model.api import Done
 from hocket.model.cluster import Cluster
 from hocket.model.pool import MOST_POOLS, Pool
-from hocket.model.spec import JobSpec
+from hocket.model.spec import Hostlist, JobSpec
 from hocket.scheduler.core.state.commands import Refused, SetPool
 from hocket.scheduler.core.state.state import State
 
@@ -68,6 +68,21 @@ def excluded_names(exclude: str) -> frozenset[str]:
         return hostlist.excluded(exclude)
     except ValueError as error:
         raise Refused("malformed", f"exclude: {error}") from None
+
+
+def by_server_names(state: State, exclude: str) -> str:
+    """Jobs and Slurm's commands know a server by its address, so a list may have those too."""
+    names = excluded_names(exclude)
+    if not (unknown := names.difference(state.server_numbers)):
+        return exclude
+    found = {n: it.address for n, it in enumerate(state.servers) if it.address in unknown}
+    if not found:
+        return exclude
+    names = names.difference(found.values()).union(map(state.server_name, found))
+    try:
+        return str(convert(hostlist.compress(hostlist.in_order(names)), Hostlist))
+    except ValidationError:
+        raise Refused("malformed", "exclude: those servers' own names make too long a list") from None
 
 
 def _excluded_from(state: State, pool: Pool, exclude: str) -> list[int]:

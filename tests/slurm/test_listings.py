@@ -1,0 +1,126 @@
+"""What `sacct`, `squeue` and `sinfo` print of given jobs and servers."""
+
+import time
+from contextlib import nullcontext
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.client import Client
+from hocket.model.api import JobSummary
+from hocket.slurm.main import run
+
+HOUR_S = 3600
+DAY_S = time.mktime((2020, 3, 2, 0, 0, 0, 0, 0, -1))
+# It waited from one o'clock, ran from three, and failed at five.
+JOB = JobSummary(
+    *("1", "key", "train", "ada", "vision", "gpu", 8, 0, "failed", "", False, 1, 3, False),
+    *(DAY_S + HOUR_S, DAY_S + 3 * HOUR_S, DAY_S + 5 * HOUR_S, None, None),
+)
+RUNNING = replace(JOB, job="2", state="running", exit_code=None, finished_s=None, nodes="n1")
+
+
+@pytest.fixture
+def site(monkeypatch):
+    site = Mock()
+    site.all_jobs.return_value = [JOB, RUNNING]
+    monkeypatch.setattr(Client, "for_site", lambda: nullcontext(site))
+    return site
+
+
+@pytest.fixture
+def lines(site, capsys):
+    def lines(command, code=0, **variables):
+        name, *arguments = command.split()
+        with pytest.MonkeyPatch.context() as patch:
+            for variable, value in variables.items():
+                patch.setenv(variable, value)
+            assert run(name, arguments) == code
+        return capsys.readouterr()[code].splitlines()
+
+    return lines
+
+
+def test_the_table_of_sacct_has_slurms_header_and_columns(lines):
+    assert lines("sacct -S 2020-03-02")[:3] == [
+        "JobID           JobName  Partition    Account  AllocCPUS      State ExitCode ",
+        "------------ ---------- ---------- ---------- ---------- ---------- -------- ",
+        "1                 train        gpu     vision          0     FAILED      3:0 ",
+    ]
+
+
+def test_only_a_width_that_was_asked_for_cuts_a_cell(lines, site):
+    site.all_jobs.return_value = [replace(JOB, job="1767225600001")]
+    shown = lines("sacct -n -S 2020-03-02 -o JobID,JobName%4,State%-8")
+    assert shown == ["1767225600001 tra+ FAILED   "]
+
+
+@pytest.mark.parametrize(
+    ("period", "states"),
+    [
+        ("-S 2020-03-02T02:00", ["PD"]),
+        ("-S 2020-03-02T04:00 -E 2020-03-02T04:00", ["R"]),
+        ("-S 2020-03-02T04:00 -E now", ["R", "F"]),
+        ("-S 2020-03-02T05:30 -E now", []),
+        ("", []),
+    ],
+)
+def test_sacct_selects_by_the_states_that_a_job_had_in_the_period(lines, period, states):
+    asked = f"sacct -nP -o JobID {period} -s"
+    assert [state for state in ("PD", "R", "F", "CD") if "1" in lines(f"{asked} {state}")] == states
+    assert ("2" in lines(f"{asked} R")) == (states != ["PD"])
+
+
+@pytest.mark.parametrize(
+    ("fields", "shown"),
+    [
+        ({"reason": "it ran out of memory on n1, where it may use 1 GiB"}, "OUT_OF_MEMORY|0:125"),
+        ({"reason": "n1 as a whole ran out of memory, and killed one"}, "OUT_OF_MEMORY|0:125"),
+        ({"exit_code": None, "lost_server": True}, "NODE_FAIL|0:0"),
+    ],
+)
+def test_an_end_has_slurms_own_state(lines, site, fields, shown):
+    site.all_jobs.return_value = [replace(JOB, **fields)]
+    state = shown.partition("|")[0]
+    assert lines(f"sacct -nP -S 2020-03-02 -E now -s {state} -o State,ExitCode") == [shown]
+
+
+def test_dates_follow_the_time_format_and_still_sort_by_time(lines, site):
+    assert lines("squeue -h -o %S", SLURM_TIME_FORMAT="%s") == [f"{JOB.started_s:.0f}"]
+    assert lines("sacct -nP -o Start", SLURM_TIME_FORMAT="relative") == ["2 Mar 2020"]
+    site.all_jobs.return_value = [RUNNING, replace(RUNNING, job="3", started_s=DAY_S - HOUR_S)]
+    assert lines("squeue -h -S S -o %S", SLURM_TIME_FORMAT="%H") == ["23", "03"]
+
+
+def test_variables_stand_for_options_that_are_not_given(lines):
+    assert lines("squeue -h", SQUEUE_FORMAT="%i:%j") == ["2:train"]
+    assert lines("squeue -h -o %i", SQUEUE_FORMAT2="Name") == ["2"]
+    assert lines("squeue -h", SQUEUE_STATES="PD") == lines("squeue -h", SQUEUE_NAMES="x") == []
+    assert lines("squeue -h -o %i -p gpu", SQUEUE_PARTITION="cpu") == ["2"]
+    assert lines("sacct -nP", SACCT_FORMAT="User,JobID") == ["ada|2"]
+    assert lines("sacct -nPb", SACCT_FORMAT="User") == ["2|RUNNING|0:0"]
+
+
+def test_what_cannot_be_honoured_is_refused_by_name(lines):
+    assert "SQUEUE_QOS" in lines("squeue", 1, SQUEUE_QOS="high")[0]
+    assert "SLURM_CLUSTERS" in lines("sinfo", 1, SLURM_CLUSTERS="other")[0]
+    assert "SLURM_TIME_FORMAT" in lines("sacct -o Start", 1, SLURM_TIME_FORMAT="unix")[0]
+    assert "--truncate" in lines("sacct -T", 1)[0]
+    assert "1.batch" in lines("sacct -j 1.batch", 1)[0]
+
+
+def test_the_columns_and_lines_of_squeue_are_where_slurm_has_them(lines, site):
+    site.all_jobs.return_value = [replace(RUNNING, name="")]
+    assert lines("squeue -l")[2].split()[4] == "RUNNING"
+
+
+def test_sinfo_cuts_no_name_unasked(lines, site):
+    pool = Mock(accelerators_per_server=8)
+    pool.name = "eight-h100-with-nvlink"
+    server = Mock(address="gpu001.rack1.example.org", pool=pool.name, state="up")
+    server.busy_slots, server.jobs = 0, []
+    site.pools.return_value, site.servers.return_value = [pool], [server]
+    site.calendar.return_value = []
+    assert lines("sinfo -hN")[0].split() == [server.address, "1", f"{pool.name}*", "idle"]
+    assert lines("sinfo -h", SINFO_PARTITION="cpu") == []
