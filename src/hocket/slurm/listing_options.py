@@ -15,7 +15,8 @@ from typing import NamedTuple
 from hocket.slurm.options import Options, Syntax, cannot_honour, option_of
 from hocket.slurm.selection import FILTERS, check_cluster
 
-_RIVALS = {"format", "Format", "brief", "long", "start"}, {"user", "me"}
+_LAYOUTS = {"format", "Format", "brief", "long", "start", "summarize", "Node", "list-reasons"}
+_RIVALS = _LAYOUTS, {"user", "me"}
 
 
 class Listing(NamedTuple):
@@ -31,9 +32,9 @@ class Listing(NamedTuple):
         forms = f"{self.honoured} {self.harmless} {self.refused}"
         given, others = Syntax(forms, self.repeatable, self.synonyms).parse(words, mixed=True)
         options, sources = dict(given), {name: f"--{name}" for name in given}
-        overridden = set(given).union(*(names for names in _RIVALS if names & given.keys()))
         for variable, name in self.variables.items():
-            if name not in overridden and (value := os.environ.get(variable)):
+            rivals = next((names for names in _RIVALS if name in names), {name})
+            if rivals.isdisjoint(options) and (value := os.environ.get(variable)):
                 options[name], sources[name] = value, variable
         for form in self.refused.split():
             if source := sources.get(option_of(form).name):

@@ -82,7 +82,9 @@ def by_server_names(state: State, exclude: str) -> str:
     try:
         return str(convert(hostlist.compress(hostlist.in_order(names)), Hostlist))
     except ValidationError:
-        raise Refused("malformed", "exclude: those servers' own names make too long a list") from None
+        raise Refused(
+            "malformed", "exclude: those servers' own names make too long a list"
+        ) from None
 
 
 def _excluded_from(state: State, pool: Pool, exclude: str) -> list[int]:
