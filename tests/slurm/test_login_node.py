@@ -31,7 +31,7 @@ FIELDS = [Field("i", "JobID", "JOBID", str), Field("j", "Name", "NAME", lambda n
     ],
 )
 def test_columns_are_cut_and_padded_as_in_slurm(options, lines, capsys):
-    Layout(FIELDS, options, "").print([5], has_header=True)
+    Layout(FIELDS, options, "").print([5])
     assert capsys.readouterr().out.splitlines() == lines
 
 

@@ -17,7 +17,7 @@ Nodes = Sequence[Node]
 
 _FORMATS = {  # {pool} and {node} are the widths that their names need
     "list-reasons": "%40E %N",
-    "summarize": "%{pool}P %.5a %.10l %.16F  %N",
+    "summarize": "%{pool}P %.5a %.10l %.16F %N",
     "Node": "%{node}N  %.6D %.{pool}P %6t",
     "long": "%{pool}P %.5a %.10l %.5c %.8m %.14G %.6D %.11T %N",
     "": "%{pool}P %.5a %.10l %.6D %.6t %N",
