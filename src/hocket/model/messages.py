@@ -132,11 +132,6 @@ class Spread(Struct, frozen=True, array_like=True, gc=False):
     interfaces: str = ""  # if all servers have the same: Gloo hangs unless the counts agree
 
 
-def runs_before(attempt: int, withdrawn: int) -> int:
-    """After a restore nobody knows how many."""
-    return attempt - 1 - withdrawn if attempt < RELEASED_ATTEMPTS else 1
-
-
 class Launch(Struct, frozen=True, gc=False):
     """One task of one attempt. The agent itself enforces the spec's time limit."""
 
@@ -215,7 +210,8 @@ class Launch(Struct, frozen=True, gc=False):
 
     @property
     def earlier_runs(self) -> int:
-        return runs_before(self.attempt, self.withdrawn)
+        """After a restore nobody knows how many."""
+        return self.attempt - 1 - self.withdrawn if self.attempt < RELEASED_ATTEMPTS else 1
 
     @property
     def must_end(self) -> bool:

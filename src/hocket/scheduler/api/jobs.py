@@ -17,7 +17,7 @@ from hocket.model.job_control import (
     JobRelease,
     JobUpdate,
 )
-from hocket.model.messages import LogChunk, ReadLog, runs_before
+from hocket.model.messages import RELEASED_ATTEMPTS, LogChunk, ReadLog
 from hocket.model.planning import Running, Waiting
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api import bad_hardware, calendar
@@ -356,9 +356,11 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
 
 
 def _earlier_runs(job: Job) -> int:
-    if job.state in api.PENDING:
-        return runs_before(job.attempt + 1, job.latest.withdrawn + (job.stop_cause == "withdrawal"))
-    return runs_before(job.attempt or 1, job.latest.withdrawn)
+    """As in its latest `Launch`, or in its next. After a restore nobody knows how many."""
+    if job.attempt >= RELEASED_ATTEMPTS:
+        return 1
+    latest_counts = job.state in api.PENDING and job.stop_cause != "withdrawal"
+    return max(0, job.attempt - 1 - job.latest.withdrawn + latest_counts)
 
 
 def _straggler(replica: Replica, job: Job) -> api.Straggler | None:
