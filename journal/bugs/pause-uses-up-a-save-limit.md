@@ -4,6 +4,6 @@
 
 **The cause.** The shim counted the pause against its deadline.
 
-**The fix.** A gap of over 3 s between the shim's looks at its clock puts the deadline off.
+**The fix.** A gap of over 3 s between the shim's looks at its clock puts the deadline off. If another server ran out of time meanwhile, the scheduler counts the stop as `lost`.
 
-**The test.** `test_a_pause_of_its_server_takes_nothing_from_a_save` in `tests/agent/shim/test_saving.py`.
+**The test.** `test_a_pause_of_its_server_takes_nothing_from_a_save` in `tests/agent/shim/test_saving.py`, and `tests/scheduler/core/test_spoilt_saves.py`.

@@ -52,6 +52,7 @@ class _Said(NamedTuple):
     stall_s: float = 0.0
     saved_from_s: float = 0.0
     must_close: bool = False
+    stranded: bool = False
 
 
 class Stops:
@@ -193,9 +194,9 @@ class Stops:
         if not self._shim and in_main_thread():
             self._signal.catch()
 
-    def _say(self, state: str, ask: int = 0, error: str = "") -> None:
+    def _say(self, state: str, ask: int = 0, error: str = "", stranded: bool = False) -> None:
         of_saves = self._is_saving, self._timer.stall_s, self._saved_from_s
-        news = _Said(state, ask, error, self._objection, *of_saves, bool(self._archives))
+        news = _Said(state, ask, error, self._objection, *of_saves, bool(self._archives), stranded)
         if self._shim and news != self._said:
             self._said = news
             self._shim.send(**news._asdict())
@@ -243,7 +244,8 @@ class Stops:
         while True:
             with suppress(BaseException):  # from a signal's handler
                 self._hear_while_parked(shim)
-                self._say("failed" if failure else "parked", shim.ask, failure)
+                stranded = not (shim.ask or self._is_forced)
+                self._say("failed" if failure else "parked", shim.ask, failure, stranded)
                 time.sleep(PARKED_POLL_S)
 
 

@@ -377,6 +377,7 @@ class Exit(Struct, frozen=True, omit_defaults=True):
         | None
     ) = None
     checkpoint_changed: bool = False  # the spec's `checkpoint` was written meanwhile
+    may_be_partial: bool = False  # though `in_time`, for the reason in `fault`
     fault: Line = ""  # what went wrong with the save
     output: Annotated[str, Meta(max_length=1024)] = ""  # its last lines, if something did
 

@@ -1,6 +1,8 @@
 """Where srun puts its tasks' output: its own streams, or the files of --output and --error."""
 
+import fcntl
 import os
+import re
 import resource
 import select
 import stat
@@ -15,12 +17,26 @@ from hocket.slurm.options import Options
 LONGEST_LINE_BYTES = 1 << 20
 
 _STDOUT, _STDERR = 1, 2
+_PIECE = re.compile(rb"(?s).{0,%d}\n|[^\n]+\n?" % (select.PIPE_BUF - 1))
 
 
 def say(line: str) -> None:
     """A line that cannot be written must not end the step."""
     with suppress(OSError):
         _write_all(_STDERR, os.fsencode(line) + b"\n")
+
+
+def _write_lines(descriptor: int, data: bytes) -> None:
+    """A pipe keeps only short writes whole. For a longer line, the job's sruns take turns."""
+    if not (data and stat.S_ISFIFO(os.fstat(descriptor).st_mode)):
+        _write_all(descriptor, data)
+        return
+    fcntl.lockf(descriptor, fcntl.LOCK_EX)
+    try:
+        for piece in _PIECE.findall(data):
+            _write_all(descriptor, piece)
+    finally:
+        fcntl.lockf(descriptor, fcntl.LOCK_UN)
 
 
 def _write_all(descriptor: int, data: bytes) -> None:
@@ -71,7 +87,7 @@ class Streams:
             lines = data.removesuffix(b"\n").split(b"\n")
             data = b"".join(b"%d: %s\n" % (task, line) for line in lines)
         try:
-            _write_all(self._targets[task, stream], data)
+            _write_lines(self._targets[task, stream], data)
         except BrokenPipeError:  # as in `srun ... | head`
             raise
         except OSError as error:  # a full disk costs output, and the tasks go on

@@ -183,3 +183,15 @@ def test_a_trainer_that_ends_when_it_is_asked_is_not_said_to_be_slow(start):
 
 def test_a_cancellation_that_loses_the_save_gives_the_same_cause(start):
     assert "give --trainer NAME" in start(relay("pass"), grace_s=1).cancel().fault
+
+
+def test_a_trainer_that_loses_a_peer_in_the_save_does_not_stay_parked(start):
+    program = """import time
+from hocket.gate.stops import Stops
+saves = []
+stops = Stops(lambda flag: 1 / 0 if saves else flag); open("ready", "w")
+while True: stops.save_if_asked(lambda: saves.append(1)); time.sleep(0.01)"""
+    job = start(f"{python(program)}; publish")
+    assert "was lost" in job.propose()
+    job.order()
+    assert "lost one of its peers" in job.end().detail

@@ -180,3 +180,11 @@ signal.signal(15, lambda *_: sys.exit("service ends")); open("up", "w"); time.sl
 
 def test_a_service_that_stays_does_not_spoil_the_save(start):
     assert start(f"{STAYS} & {UNTIL_UP}; {TRAIN}; publish", save_limit_s=6).saves()
+
+
+@pytest.mark.parametrize("trainer", [None, "train.py"])
+@pytest.mark.parametrize("handler", ["print", "lambda *_: exit(1)"])
+def test_but_unless_the_trainer_is_named_it_may_have_been_another(start, handler, trainer):
+    script = f"{STAYS.replace('print', handler)} & {UNTIL_UP}; {TRAIN}; publish"
+    end = start(script, save_limit_s=6, trainer=trainer).stop()
+    assert (end.save, end.may_be_partial) == ("in_time", not trainer)

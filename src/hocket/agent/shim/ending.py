@@ -47,6 +47,7 @@ _MOST_HOLD_ROUNDS = 20
 _NOT_PARKED = (
     "its trainer did not come to a step at which it can save; try again, or raise --save-limit"
 )
+_STRANDED = "a trainer lost one of its peers during a stop's save"
 _NOT_TOLD = "another server was silent, so its trainer got no signal; use save_if_asked"
 
 
@@ -89,6 +90,11 @@ class Ending:
                 self._stop_orders.tell(objection=objection)
             wait_s = min(max(FIRST_SURVEY_S, (now_s - self._changed_s) / 4), SURVEY_EVERY_S)
             self.survey_at_s = time.monotonic() + wait_s
+
+    def stranded_fault(self) -> str:
+        """Why the job cannot go on after a stop that was called off, if it cannot."""
+        is_stranded = any(it.is_stranded for it in self._trainers.registered().values())
+        return _STRANDED * (is_stranded and not self._stop_orders.wanted.stop)
 
     def prepare(self, stop: int, must_end: Callable[[], bool]) -> None:
         """Answers a proposed stop. Returns once that is off, or the task `must_end`."""
@@ -198,6 +204,7 @@ class Ending:
             self._orders["script_name"],
             has_cgroup=bool(children.cgroup),
             has_peers=bool(self._peers),
+            copiers=frozenset(children.tees.running()),
         )
         notice = batch["notice"] if batch and self._is_stoppable and not facts.named else None
         if (survey := Survey(facts)).trainers or not (notice and notice["to_script"]):
@@ -250,6 +257,8 @@ class Ending:
             refused = self._freezer.freeze(processes(survey.frozen))
             self._freezer.thaw(processes(it for it in survey.members if it in survey.running))
             before, survey = survey, self._survey()
+            for copier in (it for it in before.frozen if it.pid in self._children.tees.running()):
+                self._freezer.thaw(processes([copier, *copier.below()]))  # it had only just started
             if {it.pid for it in before.frozen} == {it.pid for it in survey.frozen}:
                 faults = [f"{it.title} cannot be frozen; run it without sudo" for it in refused]
                 faults += [_NOT_PARKED for it in survey.asked if not self._is_parked(it.pid)]
@@ -331,6 +340,8 @@ class Ending:
             return Saved(save="failed", fault=fault)
         if not have_traps_ended:
             return Saved(save="too_late", fault="its srun or its script's trap did not end")
+        if last_steps.doubt:
+            return Saved(save="in_time", fault=last_steps.doubt, may_be_partial=True)
         return Saved(
             save="in_time" if survey.trainers else "no_trainer", fault=survey.trap_left_out()
         )

@@ -5,7 +5,7 @@ it with nothing.
 """
 
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from functools import cached_property
 from typing import Literal
 
@@ -113,12 +113,12 @@ class Member:
         return found
 
 
-def family_of(roots: Iterable[int]) -> list[Member]:
+def family_of(roots: Iterable[int], left_out: Container[int] = ()) -> list[Member]:
     """These processes and their descendants, parents first, without any that have ended."""
     found = [Member(it, None) for it in map(read_process, sorted(roots)) if it and not it.is_ending]
     for member in found:  # which grows
         for child in member.process.children() if len(found) < MOST_PROCESSES else ():
-            if not child.is_ending:
+            if not (child.is_ending or child.pid in left_out):
                 found.append(Member(child, member))
     return found
 

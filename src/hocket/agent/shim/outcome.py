@@ -17,6 +17,7 @@ class Saved(TypedDict, total=False):
 
     save: str
     checkpoint_changed: bool
+    may_be_partial: bool
     fault: str
     output: str
     ran_s: float

@@ -7,7 +7,9 @@ ends when the job's output does, and its shell then syncs the file. That may tak
 shim kills them last, and reports it if they did not end well.
 """
 
+import fcntl
 import os
+import select
 import signal
 import subprocess
 from collections.abc import Mapping, Sequence
@@ -56,7 +58,11 @@ class Tees:
 
 
 def copy_output_to(
-    file: OutputFile, launcher: Sequence[str], variables: Mapping[str, str], announce: int
+    file: OutputFile,
+    launcher: Sequence[str],
+    variables: Mapping[str, str],
+    announce: int,
+    is_shared: bool,
 ) -> None:
     """For the job's process, before its exec. Raises OSError if the file cannot be opened."""
     umask = umask_command(variables, PREFIX)
@@ -69,6 +75,8 @@ def copy_output_to(
     if opened.returncode:
         raise OSError(0, opened.stderr.decode(errors="replace").strip().rpartition(": ")[2])
     source, sink = os.pipe()
+    if is_shared:  # each of tee's reads then empties the pipe, and so ends where a write did
+        fcntl.fcntl(sink, fcntl.F_SETPIPE_SZ, select.PIPE_BUF)
     if (middle := os.fork()) == 0:  # it leaves at once, so that tee is not the job's child
         try:
             for number in _WARNINGS:

@@ -66,7 +66,11 @@ def become_job(
         for file in orders["output_files"].get(variables.get("RANK", ""), ()):
             attempting = f"write to {file['path']!r}"
             copy_output_to(
-                file, orders["launcher"], orders["environment"] | variables, announce_tee
+                file,
+                orders["launcher"],
+                orders["environment"] | variables,
+                announce_tee,
+                _may_share_files(orders),
             )
         attempting = f"run {command[0]!r}"
         apply_limits(environment := orders["environment"] | variables)
@@ -78,6 +82,11 @@ def become_job(
         os.write(2, b"hocket: " + complaint)
     finally:
         os._exit(CANNOT_RUN)
+
+
+def _may_share_files(orders: Orders) -> bool:
+    is_in_an_array, is_wide = "_" in orders["job"], orders["peers"] and not orders["batch"]
+    return bool(is_in_an_array or is_wide or len(orders["processes"]) > 1)
 
 
 def _enter_limits(orders: Orders) -> None:

@@ -46,12 +46,13 @@ class TaskFacts(NamedTuple):
     script: str = ""  # the name under which its batch script was submitted
     has_cgroup: bool = False
     has_peers: bool = False
+    copiers: frozenset[int] = frozenset()  # of its output, which at first are below its processes
 
 
 class Survey:
     def __init__(self, facts: TaskFacts) -> None:
         self._facts, self._started = facts, facts.own.union(*facts.steps)
-        self.roots, self.members = facts.roots, family_of(facts.roots)
+        self.roots, self.members = facts.roots, family_of(facts.roots, facts.copiers)
         for member in self.members:
             if facts.script and member.pid in facts.own and member.role == "shell":
                 member.name = facts.script

@@ -12,6 +12,7 @@ JSON. A line is the sender's whole state, and nothing is acknowledged.
               "stall_s": ...                                what such a save takes, if it knows
               "saved_from_s": ...                           it parked after one that began then
               "must_close": true                            it has files that a kill would spoil
+              "stranded": true                              it lost a peer, and cannot train on
     shim      {"ask": N, "force": ..., "left_s": ...}       save and park; with 0, train on
               "save_limit_s": ...                           what any save may take
               "is_final": true                              it is about to be killed
@@ -50,6 +51,7 @@ class Registration(NamedTuple):
     stall_s: float = 0.0
     saved_from_s: float = 0.0  # by the monotonic clock
     must_close: bool = False
+    is_stranded: bool = False
 
 
 @dataclass
@@ -197,6 +199,7 @@ class Trainers:
                     stall_s if 0 <= stall_s <= LONGEST_STALL_S else 0.0,
                     float(said.get("saved_from_s", 0)),
                     bool(said.get("must_close")),
+                    bool(said.get("stranded")),
                 )
                 trainer.said_s = time.monotonic()
             return bool(data) and len(trainer.unfinished) < MOST_LINE_BYTES

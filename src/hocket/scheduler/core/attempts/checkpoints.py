@@ -11,13 +11,14 @@ trainers left, and the first row that holds for any task applies:
 
     facts                                                         outcome      at its time limit
     it was never started, or was refused a step                   unstarted    it is renewed
-    its server was lost, or the `hardware` spoilt the save        lost         it is renewed
+    its server was lost, or a fault or a silence spoilt the save  lost         it is renewed
     a trainer left with an error                                  failed       it fails
     a trainer, or a script's trap, was there at the save limit    killed       it fails
     its trainers left well, and then `_WITHOUT_EVIDENCE` applies
         no server had any, but only a script that ran steps       unstarted    it is renewed
         the job has no checkpoint that outlasts the attempt       unconfirmed  it is renewed
         no task saw that checkpoint change                        failed       it fails
+        what may have been another trainer did not leave well     unconfirmed  it is renewed
         otherwise                                                 saved        it is renewed
     it ended by itself before the signal                          finished     it has succeeded
 
@@ -27,6 +28,7 @@ planner stops no job of that recipe until one of them has saved.
 
 from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
+from math import inf
 from typing import get_args
 
 from msgspec.structs import replace
@@ -40,6 +42,7 @@ from hocket.scheduler.core.attempts.outcome import AT_TIME_LIMIT
 from hocket.scheduler.core.attempts.verdicts import EndedTask, Verdict, ended_tasks
 from hocket.scheduler.core.state import recipes
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 STOPS_KEPT = 10
@@ -132,9 +135,29 @@ def _judged(state: State, job: Job, tasks: list[EndedTask]) -> Job:
     for holds, instead, why in _WITHOUT_EVIDENCE:
         if outcome == "saved" and holds(job, ends):
             outcome, fault = instead, why
+    if outcome == "saved" and (partial := [task for task in tasks if task.exit.may_be_partial]):
+        server, why = state.server_name(partial[0].row.server), partial[0].exit.fault
+        outcome, fault = "unconfirmed", f"on {server}, {why}"
     if outcome in ("failed", "killed") and (broken := hardware.fault(state, job)) is not None:
         outcome, fault = "lost", f"{state.server_name(broken)} had a fault of its hardware"
+    if outcome in ("failed", "killed") and (silent := held_up_by(state, job, tasks)) is not None:
+        outcome, fault = "lost", f"{state.server_name(silent)} was silent while the job saved"
     return _amend(job, outcome=outcome, fault=fault, output=end.output)
+
+
+@replaceable
+def held_up_by(state: State, job: Job, tasks: list[EndedTask]) -> int | None:
+    """A server that was silent during a save for which a task on another ran out of time."""
+    late = [task for task in tasks if task.exit.save == "too_late"][:2]
+    for task in tasks:
+        if not (silence := task.row.silence):
+            continue
+        for other in late:
+            began_s = other.row.gone_s - job.spec.save_limit_s
+            is_meanwhile = silence.since_s < other.row.gone_s and began_s < (silence.until_s or inf)
+            if is_meanwhile and other is not task:
+                return task.row.server
+    return None
 
 
 def _ran_s(job: Job, task: EndedTask) -> float | None:
