@@ -7,6 +7,7 @@ from collections.abc import Iterator
 import pytest
 from playwright.sync_api import Browser, Page, Route, expect
 
+from hocket.cli.main import run
 from hocket.client import JobSpec
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.model import api, routes
@@ -95,3 +96,38 @@ def test_whoever_is_signed_out_by_the_site_is_told_why(page: Page, lab: Lab) -> 
     visit(page, lab, "admin")
     page.evaluate("localStorage['hocket-token'] = 'operator-admin~1~old'")
     expect(page.locator("main")).to_contain_text("Your last link has expired")
+
+
+def test_an_array_has_no_exit_code_until_it_ends(page: Page, lab: Lab, capsys) -> None:
+    script = "[ $HOCKET_ARRAY_INDEX != 1 ] && exec sleep 900"
+    with lab.client() as client:
+        job = client.submit(JobSpec(("sh", "-c", script), array="1-2", restarts=0)).job
+        eventually(lambda: client.status(job).array == {"failed": 1, "running": 1})
+        visit(page, lab, "admin", f"jobs/{job}")
+        details = page.locator(".card", has_text="Details")
+        expect(details).to_contain_text("1 failed")
+        expect(details).not_to_contain_text("Exit code")
+        assert run(["status", job, "--site", str(lab.folder)]) == 0
+        assert "Exit code" not in capsys.readouterr().out
+        client.cancel(f"{job}_2")
+    expect(details).to_contain_text("Exit code1")
+
+
+def test_servers_under_maintenance_are_marked(page: Page, lab: Lab, capsys) -> None:
+    site = ["--site", str(lab.folder)]
+    add = ["reservation", "add", "--maintenance", "--duration=1h", *site]
+    assert run([*add, "fans", "--servers=server[1-2]", "--start=now"]) == 0
+    assert run([*add, "later", "--start=now+2h"]) == 0
+    visit(page, lab, "admin", "servers?show=out")
+    expect(page.locator("tbody td:first-child")).to_have_text(["server1", "server2"])
+    expect(page.locator("tbody tr").first.locator(".badge")).to_have_text(["up", "maintenance"])
+    capsys.readouterr()
+    assert run(["servers", *site]) == 0
+    rows = capsys.readouterr().out.splitlines()[1:]
+    assert ["in the maintenance fans" in row for row in rows] == [False, True, True]
+
+    assert run([*add, "power", "--start=now"]) == 0
+    expect(page.locator("tbody tr").first).to_contain_text("in the maintenance power")
+    for name in "fans", "later", "power":
+        assert run(["reservation", "remove", name, *site]) == 0
+    expect(page.locator("main")).to_contain_text("no such servers")

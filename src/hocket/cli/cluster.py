@@ -208,6 +208,8 @@ def _role(replica: ReplicaView) -> str:
 def _server_row(server: ServerView) -> list[object]:
     orphans = "takes no jobs while a forgotten one runs" if server.orphans else ""
     state, jobs = coloured(server.state), ",".join(server.jobs)
-    remark = "; ".join(filter(None, [server.reason, orphans]))
+    state += ", maintenance" * bool(server.maintenance)
+    maintenance = server.maintenance and f"in the maintenance {server.maintenance}"
+    remark = "; ".join(filter(None, [server.reason, maintenance, orphans]))
     place = server.pool, server.pod, server.rack
     return [server.name, *place, state, server.busy_slots, jobs, remark]

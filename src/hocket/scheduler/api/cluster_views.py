@@ -7,6 +7,7 @@ from functools import cache
 from msgspec.structs import astuple
 
 from hocket.model import api, words
+from hocket.model.calendar import Reservation, numbers_in
 from hocket.model.pool import Pool, PoolView
 from hocket.model.relays import FIRST_RELAY, holder_name
 from hocket.model.topology import UP
@@ -29,6 +30,8 @@ from hocket.site.identity import Identity
 async def servers(replica: Replica) -> api.ServerList:
     state = replica.state
     cluster, names = state.ledger.cluster, cache(holder_name)
+    now_s = state.ledger.date_s
+    repairs = [it for it in state.ledger.calendar if it.maintenance and it.start_s <= now_s]
     views = [
         api.ServerView(
             server=number,
@@ -47,12 +50,22 @@ async def servers(replica: Replica) -> api.ServerList:
             address=server.address,
             pool=cluster.pool_of(number).name,
             pod=cluster.place_of(number)[1] if cluster.pod_of else None,
+            maintenance=_first_with(repairs, number, cluster.pool_of(number).name),
         )
         async for some in in_slices(enumerate(state.servers))
         for number, server in some
         if not server.removed and (busy := _given_out(state, number))
     ]
     return api.ServerList(views)
+
+
+def _first_with(entries: list[Reservation], number: int, pool: str) -> str:
+    """The name of the first of these entries that has a server."""
+    for entry in entries:
+        has_its_pool = entry.servers is None and entry.pool in (None, pool)
+        if has_its_pool or number in numbers_in(entry.servers or ""):
+            return entry.name
+    return ""
 
 
 def _given_out(state: State, number: int) -> tuple[int, float]:

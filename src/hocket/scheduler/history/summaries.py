@@ -38,7 +38,7 @@ def bare(job: Job) -> JobSummary:
         reason=job.reason,
         cancelled=job.cancelled,
         attempt=job.attempt,
-        exit_code=job.exit_code,
+        exit_code=None if job.array and not job.is_finished else job.exit_code,
         timed=job.plan.turns is not None,
         submitted_s=job.submitted_s,
         started_s=latest.placed_s if latest.number else None,

@@ -13,7 +13,7 @@ export async function serversPage({ rack, pod, show = "all", from = 0 }) {
   const { servers } = await get("servers");
   const found = servers.filter((server) =>
     (!rack || server.rack === Number(rack)) && (!pod || server.pod === Number(pod))
-    && (show === "all" || server.state !== "up"));
+    && (show === "all" || server.state !== "up" || server.maintenance));
   const next = Number(from) + ROWS;
   const hrefOf = (value) => `#/servers?show=${value}&rack=${rack ?? ""}&pod=${pod ?? ""}`;
   const place = (rack && `rack${rack}`) || (pod && `pod${pod}`);
@@ -26,15 +26,20 @@ export async function serversPage({ rack, pod, show = "all", from = 0 }) {
         Pod: (server) => h("a", { href: `#/servers?pod=${server.pod}` }, `pod${server.pod}`),
       }),
       Rack: (server) => h("a", { href: `#/servers?rack=${server.rack}` }, `rack${server.rack}`),
-      State: (server) => badge(server.state),
+      State: (server) => [badge(server.state), Boolean(server.maintenance) && [" ", badge("maintenance")]],
       "Busy slots#": (server) => server.busy_slots,
       "Busy cores#": (server) => server.busy_cores,
       Jobs: (server) => server.jobs.map((job) => [jobLink(job), " "]),
       Replica: (server) => server.replica,
-      Note: (server) => server.reason || (server.orphans ? ORPHANS : null),
+      Note: note,
     }, found.slice(from, next)),
     next < found.length && h("a.more", { href: `${hrefOf(show)}&from=${next}` },
       `${format.number(found.length - next)} more`));
+}
+
+function note({ reason, maintenance, orphans }) {
+  return [reason, maintenance && `in the maintenance ${maintenance}`, orphans && ORPHANS]
+    .filter(Boolean).join("; ") || null;
 }
 
 export async function usagePage() {
