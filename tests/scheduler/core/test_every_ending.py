@@ -1,0 +1,116 @@
+"""Every cause of an end against every kind of job. A new cause fails until it has its rows."""
+
+from typing import get_args
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.batch import Batch
+from hocket.model.messages import Exit
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.attempts import transitions
+from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state.attempt import StopCause
+from tests.scheduler.core.driver import OK, WHOLE, Driver
+from tests.scheduler.core.test_cpu_jobs import CLUSTER
+from tests.scheduler.core.test_evictions import SAVED, TOLD
+
+PLAIN = JobSpec(("train",), 16, time_limit_s=3600)
+SAVING = replace(PLAIN, stoppable=True, checkpoint="/run")
+KINDS = {
+    "plain": PLAIN,
+    "restarts": replace(PLAIN, restarts=1),
+    "saving": SAVING,
+    "renewed": replace(SAVING, requeue_at_limit=True),
+    "script": replace(PLAIN, restarts=3, batch=Batch("srun a", requeue=True, only_if_lost=True)),
+    "once": replace(PLAIN, batch=Batch("srun a", requeue=False)),
+    "cpu": replace(PLAIN, accelerators=0, servers=2, restarts=1),
+}
+
+# `free` and `restart` are queued again, and the second has used a restart. A dash cannot happen.
+USUALLY = """
+                  plain     restarts  saving    renewed   script    once      cpu
+    cancellation  cancelled cancelled cancelled cancelled cancelled cancelled cancelled
+    time_limit    failed    failed    failed    free      failed    failed    failed
+    withdrawal    free      free      free      free      free      free      free
+    hang          failed    restart   failed    failed    restart   failed    -
+    failure       failed    restart   failed    failed    failed    failed    restart
+    checkpoint    -         -         free      free      -         -         -
+    requeue       -         -         -         -         free      -         -
+    eviction      -         free      -         -         free      -         free
+"""
+AFTER_A_RESTORE = """
+                  plain     restarts  saving    renewed   script    once      cpu
+    cancellation  cancelled cancelled cancelled cancelled cancelled cancelled cancelled
+    time_limit    failed    failed    failed    held      failed    failed    failed
+    withdrawal    held      held      held      held      held      held      held
+    hang          failed    held      held      held      held      failed    -
+    failure       failed    held      held      held      held      failed    held
+    checkpoint    -         -         held      held      -         -         -
+    requeue       -         -         -         -         held      -         -
+    eviction      -         held      -         -         held      -         held
+"""
+# The others are ordered by the scheduler or a person.
+BY_AN_EXIT = {
+    "time_limit": Exit("time_limit", 143),
+    "failure": Exit("exited", 1, rank=0, unreached=()),
+}
+
+
+def cells(table):
+    kinds, *rows = map(str.split, table.strip().splitlines())
+    assert (kinds, [row[0] for row in rows]) == (list(KINDS), list(get_args(StopCause)))
+    every = ((row[0], *cell) for row in rows for cell in zip(kinds, row[1:], strict=True))
+    return [cell for cell in every if cell[2] != "-"]
+
+
+def exit_for(cause, spec):
+    if cause == "time_limit" and spec.stoppable:
+        return replace(SAVED, cause="time_limit")
+    return {**BY_AN_EXIT, "checkpoint": SAVED, "withdrawal": Exit("unstarted")}.get(cause, TOLD)
+
+
+def fate(cause, kind, finished=(), is_silent=False, is_restored=False):
+    """`finished` are the servers whose tasks had ended well by themselves, unheard."""
+    site, spec = Driver(CLUSTER), KINDS[kind]
+    site.place(job := site.submit(spec), 0, 1, slots=WHOLE if spec.accelerators else ())
+    site.ready(job, 0, 1)
+
+    def report(server, *task):
+        site.report(server, *task, replaces=site.state.servers[server].incarnation)
+
+    for server in () if cause == "withdrawal" else (0, 1):
+        report(server, job)
+    if cause not in BY_AN_EXIT:
+        ordered = replace(site.state.jobs[job], cancelled=cause == "cancellation")
+        transitions.stop(site.state, ordered, cause, "it was ordered")
+    if is_restored:
+        site.do(commands.Restored(int(site.now_s)))
+        report(2)
+        report(3)
+    if is_silent:
+        site.do(commands.Detached(0, (1,)))
+    site.wait(60)
+    for server in 0, 1:
+        report(server, job, OK if server in finished else exit_for(cause, spec))
+    seen = site.state.jobs[job]
+    return ("free", "restart")[seen.restarts_used] if seen.state == "queued" else seen.state
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("is_silent", [False, True])
+@pytest.mark.parametrize("finished", [(), (1,)])
+def test_what_follows_each_cause(finished, is_silent, is_restored):
+    """A start cannot be withdrawn once a task has finished."""
+    table = cells(AFTER_A_RESTORE if is_restored else USUALLY)
+    expected = [cell for cell in table if not (finished and cell[0] == "withdrawal")]
+    how = finished, is_silent, is_restored
+    assert [(cause, kind, fate(cause, kind, *how)) for cause, kind, _ in expected] == expected
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_only_what_a_person_was_promised_overrules_a_success(is_silent, is_restored):
+    for cause, kind, _ in cells(USUALLY):
+        has_succeeded = fate(cause, kind, (0, 1), is_silent, is_restored) == "succeeded"
+        assert has_succeeded == (cause not in ("cancellation", "requeue")), (cause, kind)
