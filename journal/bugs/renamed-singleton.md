@@ -8,4 +8,4 @@ test of the running system found it.
 **The fix.** A renaming is refused if it would change what a singleton waits for. Finding them again would have to take queued
 jobs and half-started arrays back. The check reads all of the user's jobs, so renamings are now paced.
 
-**The test.** `tests/scheduler/core/test_renamings.py`.
+**The test.** `tests/scheduler/core/test_singletons.py`.

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from hocket.model import words
 from hocket.model.api import Hold
+from hocket.model.dependencies import SINGLETON
 from hocket.model.messages import Status
 from hocket.model.planning import JobGone
 from hocket.scheduler.core.attempts import resources
@@ -30,6 +31,7 @@ from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 CLOCK_SLACK_S = 10.0  # a restore is refused if the replicas' clocks differ by half of this
+FOR_ITS_KEY = "its key may have made a job that a restore forgot"
 REVOKED = "the credentials that submitted it were revoked"
 
 
@@ -127,11 +129,17 @@ def _why(state: State, job: Job, why: Hold) -> str:
     if why != "restore":
         return f"{job.user if why == 'user' else 'an operator'} put it on hold"
     if job.released_to is None and job.may_repeat:
-        return "its key may have made a job that a restore forgot"
+        return why_it_may_repeat(state, job)
     if job.released_to is None:
         return "it may have run since the backup that was restored"
     server = state.server_name(job.released_to)
     return f"it was released after an earlier restore, and started on {server}"
+
+
+@replaceable
+def why_it_may_repeat(state: State, job: Job) -> str:
+    is_singleton = SINGLETON in (job.spec.dependency or "")
+    return FOR_ITS_KEY + ", or such a job may have its name" * is_singleton
 
 
 def _with(job: Job, why: Hold | None) -> Job:

@@ -98,7 +98,9 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     job = Job(job_id, user, key, spec, size_bytes, ledger.at_s, spec.timing, profile=spec.declared)
     recipe = command.recipe or recipe_of(scripts.joined(spec, text))
     job = replace(job, recipe=recipe, spare_slots=spare_slots, queued_uptime_s=ledger.uptime_s)
-    job = replace(job, may_repeat=forgotten_keys.may_repeat(ledger, key), login=shared.login)
+    for_its_key = forgotten_keys.may_repeat(ledger, key)
+    for_its_name = dependencies.may_have_a_forgotten_namesake(state, job)
+    job = replace(job, may_repeat=for_its_key or for_its_name, login=shared.login)
     job = _with_a_time_limit(state, job)
     state.logins.pieces.update(shared.pieces)
     if text:
@@ -111,8 +113,9 @@ def submit(state: State, command: Submit) -> Acknowledgement:
         dependencies.begin(state, state.jobs[job.id], command.recalled)
     else:
         state.changes.facts += introduce(state.put_job(job), ledger)
-    notice = " ".join(filter(None, [calendar.notice(state, job), of_cores]))
-    return Acknowledgement(job_id, False, spare_slots, job.may_repeat, notice)
+    of_name = "It is held for an operator, since a restore may have forgotten a running namesake."
+    notice = " ".join(filter(None, [calendar.notice(state, job), of_name * for_its_name, of_cores]))
+    return Acknowledgement(job_id, False, spare_slots, for_its_key, notice)
 
 
 def duplicate(job: Job, command: Submit) -> Acknowledgement:

@@ -10,6 +10,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from hocket.model.api import FINISHED, JobState
+from hocket.model.arrays import split_id
 from hocket.model.dependencies import MOST_DEPENDENCIES, SINGLETON, Dependency, parse_dependencies
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts import holds, lifecycle
@@ -37,6 +38,16 @@ def namesakes(state: State, user: str, spec: JobSpec) -> tuple[Dependency, ...]:
         many = f"{MOST_DEPENDENCIES} jobs of this name are unfinished"
         raise Refused("conflict", f"over {many}; use an array with %1 in place of singleton")
     return tuple(Dependency("afterany", job) for job in sorted(found, key=int))
+
+
+@replaceable
+def may_have_a_forgotten_namesake(state: State, job: Job) -> bool:
+    """Agents say whose the jobs are that a restore forgot, but not what they are named."""
+    if not _is_singleton(job.spec):
+        return False
+    holdings = (each for number in state.orphans for each in state.servers[number].holdings)
+    users = (each.user for each in holdings if split_id(each.job)[0] not in state.jobs)
+    return state.quotas_in_doubt or job.user in users
 
 
 @replaceable

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from hocket.scheduler.core.attempts import hardware, outcome, transitions
+from hocket.scheduler.core.attempts import hardware, holds, outcome, transitions
 from hocket.scheduler.core.attempts.verdicts import EndedTask
 from hocket.scheduler.core.jobs import dependencies, history, updates
 from hocket.scheduler.core.state.costs import Cost
@@ -42,6 +42,8 @@ RULES: Rules = {
     dependencies.check_renaming: lambda state, job, name, by: None,
     updates.limit_spent_s: lambda state, job: state.ledger.uptime_s - job.latest.placed_uptime_s,
     updates.may_have_another_limit: lambda state, job: False,
+    dependencies.may_have_a_forgotten_namesake: lambda state, job: False,
+    holds.why_it_may_repeat: lambda state, job: holds.FOR_ITS_KEY,
     history.cost_so_far: _cost_without_cores,
     hardware.with_dead_time: lambda state, job: job,
     hardware.has_ended_soundly: lambda state, job: False,

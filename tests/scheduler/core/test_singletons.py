@@ -1,0 +1,46 @@
+"""Neither a renaming nor a restore lets a singleton run beside a namesake."""
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.job_control import JobUpdate
+from hocket.model.messages import Holding, Status, TaskStatus
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.state import commands
+
+
+@pytest.mark.parametrize(
+    ("names", "renamed", "to", "code"),
+    [
+        ("aB", "2", "a", "conflict"),
+        ("aB", "1", "b", "conflict"),
+        ("aA", "2", "b", "conflict"),
+        ("aA", "1", "b", "conflict"),
+        ("aA", "2", "a", None),
+        ("aB", "2", "c", None),
+        ("Ab", "2", "a", None),
+        ("ab", "2", "a", None),
+    ],
+)
+def test_it_is_refused_if_it_changes_what_a_singleton_waits_for(site, names, renamed, to, code):
+    """A capital letter is a singleton."""
+    for name in names:
+        dependency = "singleton" if name.isupper() else None
+        site.submit(JobSpec(("train",), 8, name=name.lower(), dependency=dependency))
+    assert site.refusal(commands.Update(renamed, "alice", JobUpdate(name=to))) == code
+
+
+def test_a_singleton_is_held_while_a_job_of_its_user_that_a_restore_forgot_may_run(site):
+    def singleton(user):
+        site.state.ledger.keys_in_doubt = False  # as for the client's own keys
+        return site.submit(JobSpec(("train",), 8, dependency="singleton"), user=user)
+
+    site.do(commands.Restored(5))
+    assert site.state_of(singleton("carol")) == "held"
+    for number, server in enumerate(list(site.state.servers)):
+        status = Status("new", server.incarnation, server.address, 9000, (TaskStatus("91", 1),))
+        holdings = (Holding("91", "default", "alice", 8),)
+        site.do(commands.Reported(number, 0, replace(status, holdings=holdings)))
+    hers, his = singleton("alice"), singleton("bob")
+    assert [site.state_of(hers), site.state_of(his)] == ["held", "queued"]
+    assert site.refusal(commands.Release(hers, "root")) == "conflict"
