@@ -4,6 +4,7 @@ import asyncio
 import os
 import sys
 from contextlib import contextmanager
+from itertools import count
 from subprocess import PIPE, Popen
 from unittest.mock import Mock, patch
 
@@ -16,6 +17,7 @@ from hocket.agent.shim.launcher_watch import Launcher
 from hocket.agent.shim.process_tree import read_process
 from hocket.agent.shim.tags import channel_path
 from hocket.agent.shim.worlds import Report, Worlds
+from hocket.agent.telemetry import processes
 from hocket.agent.telemetry.loops import Progress
 from hocket.gate.channel import CHANNEL_BYTES, CHANNEL_VARIABLE, open_channel
 from tests.agent.telemetry import test_stalls
@@ -49,10 +51,13 @@ def test_a_second_training_may_do_without_the_gate(watched):
     assert watched.wait(42) == [40]
 
 
-def test_so_may_one_within_a_server(watched):
+def test_so_may_one_within_a_server_while_it_computes(watched):
     with gate_of(watched):
         assert watched.loop() + watched.loop() == []
-    assert watched.wait(100) == []
+    with patch.object(processes, "count", side_effect=map(processes.Counts, count(step=1000))):
+        assert watched.wait(100) == []
+    with patch.object(processes, "count", return_value=processes.Counts()):
+        assert watched.wait(44) == [40]
 
 
 def test_traffic_hides_no_hang_while_the_gate_is_open(watched):

@@ -64,8 +64,7 @@ class Server:
         for _ in range(seconds // 2):
             self._now_s += 2
             said += self._stalls.look([self.launch], self._now_s)
-            of_gates = (reading for _, reading in self._stalls._gates.values())
-            for reading in (*self._stalls._loading.values(), *of_gates):
+            for reading in (*self._stalls._loading.values(), *self._stalls._gates.values()):
                 if reading._reader:
                     reading._reader.join()
         assert all(event.task == TaskId("1", 1) for event in said)

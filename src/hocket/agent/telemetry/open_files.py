@@ -1,15 +1,12 @@
 """What a task's processes have open. A process can keep a reader of /proc waiting."""
 
-import re
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from threading import Thread
 from typing import Generic, TypeVar
 
 Value = TypeVar("Value")
-
-_GATE_FILE = re.compile(r".*/hocket-[0-9a-f]+( \(deleted\))?")  # see `tags.channel_path`
 
 
 class Reading(Generic[Value]):
@@ -37,9 +34,3 @@ def open_files(pid: int) -> Iterator[str]:
         for file in Path(f"/proc/{pid}/fd").iterdir():
             with suppress(FileNotFoundError):
                 yield str(file.readlink())
-
-
-def have_left_the_gate(pids: Collection[int]) -> bool:
-    """Whether these go on without a gate, whose mapping would keep its file open."""
-    names = (name for pid in pids for name in open_files(pid))
-    return bool(pids) and not any(map(_GATE_FILE.fullmatch, names))

@@ -17,7 +17,7 @@ from hocket.agent.core.events import TaskId, TaskLooped, TaskStalled
 from hocket.agent.shim.launch_table import StallNote
 from hocket.agent.telemetry.loading import Loading, Received
 from hocket.agent.telemetry.loops import Progress, gate_progress
-from hocket.agent.telemetry.open_files import Reading, have_left_the_gate
+from hocket.agent.telemetry.still_gate import Doing, StillGate
 from hocket.agent.timeouts import ABSENCE_S, TCP_BACKOFF_S
 from hocket.model.messages import PING_EVERY_S, Launch
 
@@ -101,8 +101,7 @@ class Stalls:
         self._began_s = now_s
         self._watches: dict[TaskId, Watch] = {}
         self._loading: dict[TaskId, Loading] = {}  # restarts that have yet to loop
-        # Each gate's latest token, and whether the task has left it since.
-        self._gates: dict[TaskId, tuple[int, Reading[bool]]] = {}
+        self._gates: dict[TaskId, StillGate] = {}
         self._cut_s: float | None = None  # when one began, until the next look
         self._excused_until_s = -math.inf
 
@@ -151,18 +150,17 @@ class Stalls:
         if (contents := self._tasks.gate_file(name)) is None:
             return None, False
         by_gate, by_traffic = gate_progress(contents), self._traffic_of(name)
-        if by_gate and not self._has_left_its_gate(name, by_gate.token):
-            return by_gate, True
         if by_gate:
-            is_habit = by_gate.is_habit
-            return by_traffic and by_traffic._replace(is_habit=is_habit), False
+            doing = self._doing(name, by_gate.token)
+            if by_traffic and doing != "holds the gate":
+                return by_traffic._replace(is_habit=by_gate.is_habit), False
+            return None if doing == "computes" else by_gate, True
         if by_traffic is None and launch.first_loops_within_s and not launch.ungated:
             return Progress(0, is_habit=False), False
         return by_traffic, False
 
-    def _has_left_its_gate(self, name: TaskId, token: int) -> bool:
-        if (known := self._gates.get(name)) and known[0] == token:
-            return known[1].latest()
-        reading = Reading(lambda: have_left_the_gate(self._tasks.pids(name)), at_first=False)
-        self._gates[name] = token, reading
-        return False
+    def _doing(self, name: TaskId, token: int) -> Doing:
+        if (gate := self._gates.get(name)) and gate.token == token:
+            return gate.latest()
+        self._gates[name] = StillGate(token, partial(self._tasks.pids, name))
+        return "holds the gate"

@@ -9,15 +9,14 @@ from hocket.model.api import MAX_BODY_BYTES
 from hocket.model.formats import Format, FormatMismatch, Message
 from hocket.model.frames import FrameError, FrameReader, frame
 from hocket.model.messages import MAX_TASKS
-from hocket.scheduler.timeouts import RELAY_GAP_S, now_s
+from hocket.scheduler.timeouts import PROGRESS_WITHIN_S, RELAY_GAP_S, now_s
 from hocket.site.identity import Credential, Identity, credential_of
 
 logger = logging.getLogger(__name__)
 
 MOST_UNSENT_TO_AGENT_BYTES = 4 * 1024 * 1024
-# A reader may be so far beyond its connection's limit, while it keeps taking something this often.
+# A reader may be so far beyond its connection's limit, while it keeps taking something.
 BURST_BYTES = MAX_TASKS * MAX_BODY_BYTES  # every spec of a server
-PROGRESS_WITHIN_S = 10.0
 ITEMS_A_BATCH = 256
 
 Item = TypeVar("Item")
