@@ -19,6 +19,7 @@ from hocket.scheduler.core.attempts import (
     backoff,
     bad_servers,
     checkpoints,
+    crowding,
     hardware,
     holds,
     outages,
@@ -140,6 +141,10 @@ def end_attempt(state: State, job: Job) -> None:
         job = replace(job, reason=job.reason + _what_was_left_out(state, job))
     else:
         job = outages.begin(state, job)
+    if end == "renew" and job.stop_cause == "failure":
+        job = backoff.before_restart(state, job)
+        if (full := crowding.full_server(state, job)) is not None:
+            job = backoff.avoiding(job, full)
     job = replace(job, latest=job.latest.closed())
     bad_servers.acquit(state, job)
     state.changes.facts.append(replace(_gone(state, job), recovers=end == "recover"))

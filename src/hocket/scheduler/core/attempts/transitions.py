@@ -29,7 +29,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import UNSAVED, JobState
 from hocket.model.planning import JobStopping
-from hocket.scheduler.core.attempts import hardware, orders
+from hocket.scheduler.core.attempts import crowding, hardware, orders
 from hocket.scheduler.core.attempts.outcome import evidence_of
 from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.scheduler.core.state import elements
@@ -152,6 +152,7 @@ def _may_still_be_running(state: State, job: Job) -> bool:
 
 _AFTER_FAILURE: list[tuple[Condition, Ending]] = [
     (hardware.excuses, "recover"),
+    (crowding.excuses, "renew"),
     (_may_restart, "restart"),
     (_may_have_run_again, "hold"),
     (_always, "fail"),

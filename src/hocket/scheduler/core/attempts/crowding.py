@@ -1,0 +1,20 @@
+"""A CPU job that was killed so that trainings could have the memory. That uses no restart."""
+
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.replaceable import replaceable
+from hocket.scheduler.core.state.state import State
+
+
+def full_server(state: State, job: Job) -> int | None:
+    """One that ran out of memory as a whole, while it held the job to its limit."""
+    full = (row.server for row in job.latest.rows if row.exit and row.exit.out_of_memory_gib == 0)
+    return next((n for n in full if "memory" not in state.servers[n].machine.unenforced), None)
+
+
+@replaceable
+def excuses(state: State, job: Job) -> bool:
+    """Whether the job runs again after its failed attempt without using a restart."""
+    if job.placement.slots or not (job.borrows and job.may_run_again):
+        return False
+    pool = state.ledger.cluster.pool(job.spec.pool)
+    return bool(pool.accelerators_per_server) and full_server(state, job) is not None

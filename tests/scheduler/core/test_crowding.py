@@ -1,0 +1,16 @@
+"""What it costs a CPU job that its server runs out of memory."""
+
+import pytest
+
+from hocket.model.messages import Exit
+from hocket.model.spec import JobSpec
+
+
+@pytest.mark.parametrize(("limit_gib", "used", "avoided"), [(0.0, 0, (0,)), (0.5, 1, ())])
+def test_a_cpu_job_uses_a_restart_only_for_its_own_lack_of_memory(site, limit_gib, used, avoided):
+    job = site.submit(JobSpec(("prepare",), accelerators=0, restarts=2))
+    site.place(job, 0, slots=())
+    site.report(0, job, Exit("exited", 137, out_of_memory_gib=limit_gib))
+    seen = site.state.jobs[job]
+    assert (seen.state, seen.restarts_used, seen.backoff.avoid) == ("queued", used, avoided)
+    assert seen.backoff.until_s
