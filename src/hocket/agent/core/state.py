@@ -93,6 +93,7 @@ class _Task:
     planned: bool = True  # false until this boot has applied a plan to it
     called_off: bool = False
     settled_peers: Sequence[int] = ()  # of which its shim has been told
+    finished_peers: Sequence[int] = ()  # likewise
     may_await_peers: bool = True  # until this boot has let it begin
     stopping: bool = False
     looped: bool = False
@@ -383,8 +384,9 @@ class AgentState:
         if may_wait_in_vain and task.may_await_peers and task.meeting:
             task.may_await_peers = False
             yield GiveUpOnPeers(name)
-        if launch and launch.settled_peers != task.settled_peers:
-            task.settled_peers = launch.settled_peers
+        told = task.settled_peers, task.finished_peers
+        if launch and (news := (launch.settled_peers, launch.finished_peers)) != told:
+            task.settled_peers, task.finished_peers = news
             yield PassOverPeers(launch)
         least_version = task.version + 1 if task.planned else task.version
         if launch and launch.version >= least_version:
