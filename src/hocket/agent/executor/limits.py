@@ -64,6 +64,8 @@ class Limits:
             limits["lent_cores"] = cores[held : len(limits["cores"])]
         if "memory" not in self.unenforced:
             limits["memory_gib"] = size.memory_of(spec, len(launch.slots))
+            if launch.is_beside_trainings:
+                limits["server_memory_gib"] = size.memory_gib
         return limits
 
     def arrange_cores(self, tasks: Mapping[str, TaskLimits]) -> None:

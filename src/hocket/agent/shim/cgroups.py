@@ -52,6 +52,14 @@ class Cgroup:
     def is_empty(self) -> bool:
         return "populated 1" not in self.read("cgroup.events")
 
+    def memory_bytes(self) -> tuple[int, int]:
+        """The private and the shared memory, which the kernel cannot take back. 0 if unknown."""
+        twin, counts = self.twins().get("memory"), dict[str, str]()
+        with suppress(OSError):
+            counts.update(re.findall(r"(\w+) (\d+)", (twin or self).read("memory.stat")))
+        private, shared = ("total_rss", "total_shmem") if twin else ("anon", "shmem")
+        return int(counts.get(private, 0)), int(counts.get(shared, 0))
+
     def has_run_out_of_memory(self) -> bool:
         """Whether the kernel has killed any process of it for lack of memory."""
         twin = self.twins().get("memory")

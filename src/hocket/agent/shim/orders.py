@@ -28,6 +28,7 @@ class TaskLimits(TypedDict, total=False):
     gives_way: bool  # to trainings, for time on a core and for memory
     idle_weight: bool  # and its cgroup is weighed against theirs
     memory_gib: float
+    server_memory_gib: float  # if it gives way: what all tasks together may use
     hidden: list[int]  # the numbers of devices that it may not open
     closed_ports: list[int]  # that it may not bind
 

@@ -34,9 +34,7 @@ def count(pids: Iterable[int], ended_cpu_s: float, cgroup: Cgroup | None) -> Cou
     memory_bytes = resident_bytes
     if cgroup:
         cpu_s = _sum("usage_usec", cgroup.folder / "cpu.stat") / 1e6 or cpu_s
-        statistics = cgroup.twins().get("memory", cgroup).folder / "memory.stat"
-        names = "total_rss|total_shmem" if "memory" in cgroup.twins() else "anon|shmem"
-        memory_bytes = _sum(names, statistics) or resident_bytes
+        memory_bytes = sum(cgroup.memory_bytes()) or resident_bytes
     return Counts(cpu_s, memory_bytes, resident_bytes + io_bytes)
 
 

@@ -1,0 +1,64 @@
+"""Ends a CPU job that keeps much in shared memory, just before trainings fill its server.
+
+The kernel kills CPU jobs first. But that frees none of their shared memory, so it would go on to a
+training at once. So such a job's shim watches what all the server's tasks use, and acts while the
+system's own part of the memory is still free.
+"""
+
+import os
+import shutil
+import threading
+from contextlib import suppress
+from pathlib import Path
+
+from hocket.agent.shim.cgroups import Cgroup
+from hocket.agent.shim.orders import Orders
+from hocket.agent.shim.tags import SHARED_MEMORY
+from hocket.agent.timeouts import FULL_MEMORY_LOOK_S, MEMORY_LOOK_S
+
+_GIB = 1 << 30
+_HARMLESS = 1 / 4  # of its limit; so much of the whole margin fits in the system's part
+_FASTEST_BYTES_A_SECOND = 50 * _GIB  # at which trainings grow
+
+
+class GivingWay:
+    def __init__(self, orders: Orders) -> None:
+        self.has_killed = False
+        self._limits = orders["limits"]
+        self._is_over = threading.Event()
+        self._cgroup = orders["private_shm"] and orders["cgroup"]
+
+    def __enter__(self) -> None:
+        if self._cgroup and "server_memory_gib" in self._limits:
+            threading.Thread(target=self._watch, args=[Cgroup(self._cgroup)], daemon=True).start()
+
+    def __exit__(self, *_: object) -> None:
+        self._is_over.set()
+
+    def _watch(self, own: Cgroup) -> None:
+        pause_s = MEMORY_LOOK_S
+        while not self._is_over.wait(min(max(pause_s, FULL_MEMORY_LOOK_S), MEMORY_LOOK_S)):
+            pause_s = MEMORY_LOOK_S
+            if own.memory_bytes()[1] > _HARMLESS * self._limits["memory_gib"] * _GIB:
+                tasks = map(Cgroup, own.parent.folder.glob("hocket-*"))
+                used_bytes = sum(sum(task.memory_bytes()) for task in tasks)
+                if (free_bytes := self._limits["server_memory_gib"] * _GIB - used_bytes) < 0:
+                    self.has_killed = True
+                    own.kill()
+                    _free_shared_memory()
+                    return
+                pause_s = free_bytes / _FASTEST_BYTES_A_SECOND
+
+
+def _free_shared_memory() -> None:
+    """Both kinds are in namespaces of the task's own. Hocket's files are still needed."""
+    for path in SHARED_MEMORY.iterdir():
+        if not path.name.startswith("hocket-"):
+            with suppress(OSError, RecursionError):
+                try:
+                    path.unlink()
+                except IsADirectoryError:
+                    shutil.rmtree(path)
+    if os.path.lexists("/proc/self/ns/ipc"):
+        with suppress(OSError):
+            Path("/proc/sys/kernel/shm_rmid_forced").write_text("1")
