@@ -121,3 +121,20 @@ def test_a_job_that_finishes_before_the_order_reaches_it_has_succeeded(site: Dri
     for server in 0, 1:
         site.report(server, job, OK)
     assert site.state_of(job) == "succeeded"
+
+
+def test_a_restart_that_may_only_compute_uses_none_while_its_time_doubles(site: Driver) -> None:
+    job, used = site.run(replace(RESTARTED, restarts=3), 0, 1), []
+    site.say(0, job, looped=True)
+    for attempt in range(1, 9):
+        for server in 0, 1:
+            site.say(server, job)
+            site.say(server, job, stalled_s=40)
+        site.wait(40_000)
+        watch(site, 12)
+        for server in 0, 1:
+            site.report(server, job, replace(OK, code=143, cut_short="told"), attempt=attempt)
+        used.append(site.state.jobs[job].restarts_used)
+        site.wait(10)
+        site.place(job, 0, 1)
+    assert used == [1] * 7 + [2]

@@ -9,6 +9,7 @@ checkpoint, which nobody has timed. So one that does not is soon shown as hung, 
 
 from hocket.model import words
 from hocket.scheduler.core.attempts import detours, transitions
+from hocket.scheduler.core.attempts.false_starts import MOST_DOUBLINGS, is_starting_again
 from hocket.scheduler.core.state.commands import RestartHung
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Task
@@ -17,7 +18,6 @@ from hocket.scheduler.core.state.state import State
 RESUMING_S = 600.0  # a job that was parked for a declined stop has this long to loop again
 TIMES_STARTUP = 4
 LOADING_S = 600.0  # at least, before an attempt that has not looped is restarted
-MOST_DOUBLINGS = 6  # of both, after false starts
 
 
 def false_starts(job: Job) -> int:
@@ -47,23 +47,19 @@ def task_stalled(state: State, task: Task, stalled_s: float) -> None:
         state.put_job(job, "no longer counts as hung" if old.is_hung else None)
 
 
-def _is_starting_again(job: Job) -> bool:
-    return bool(job.latest.expected_startup_s) and not job.latest.looped
-
-
 def may_be_at_work(state: State, job: Job) -> bool:
     """Whether its stalls may only mean that it waits for a save, or loads its checkpoint."""
     if job.latest.resumed_s and state.ledger.uptime_s < job.latest.resumed_s + RESUMING_S:
         return True
     ran_s = state.ledger.uptime_s - job.latest.placed_uptime_s
-    may_be_loading = _is_starting_again(job) and ran_s < _doubled(job, LOADING_S)
+    may_be_loading = is_starting_again(job) and ran_s < _doubled(job, LOADING_S)
     return may_be_loading and not detours.meets_losses(state, job)
 
 
 def is_due_for_restart(state: State, job: Job) -> bool:
     if may_be_at_work(state, job):
         return False
-    if _is_starting_again(job) and not (job.has_restarts_left or detours.meets_losses(state, job)):
+    if is_starting_again(job) and not (job.has_restarts_left or detours.meets_losses(state, job)):
         return False  # it may only be slow to start, and would fail for good
     servers = (state.servers[number] for number in job.placement.servers)
     return job.is_hung and job.spec.restart_if_hung and all(s.replica is not None for s in servers)

@@ -29,7 +29,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import UNSAVED, JobState
 from hocket.model.planning import JobStopping
-from hocket.scheduler.core.attempts import crowding, hardware, orders
+from hocket.scheduler.core.attempts import crowding, false_starts, hardware, orders
 from hocket.scheduler.core.attempts.outcome import evidence_of
 from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.scheduler.core.state import elements
@@ -170,7 +170,7 @@ ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
         (_always, "fail"),
     ],
     "failure": _AFTER_FAILURE,
-    "hang": _AFTER_FAILURE,
+    "hang": [_AFTER_FAILURE[0], (false_starts.is_excused, "requeue"), *_AFTER_FAILURE[1:]],
     "checkpoint": [(_had_finished, "succeed"), (_always, "requeue")],
     "requeue": [(_always, "renew")],
     "eviction": [(_always, "renew")],
