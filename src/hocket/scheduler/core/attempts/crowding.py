@@ -1,5 +1,6 @@
 """A CPU job that was killed so that trainings could have the memory. That uses no restart."""
 
+from hocket.scheduler.core.attempts import backoff
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
@@ -18,3 +19,10 @@ def excuses(state: State, job: Job) -> bool:
         return False
     pool = state.ledger.cluster.pool(job.spec.pool)
     return bool(pool.accelerators_per_server) and full_server(state, job) is not None
+
+
+def with_backoff(state: State, job: Job) -> Job:
+    """Such a job waits, and avoids that server, where it would only be killed again."""
+    is_excused = job.stop_cause == "failure" and excuses(state, job)
+    server = full_server(state, job) if is_excused else None
+    return job if server is None else backoff.before_restart(state, backoff.avoiding(job, server))

@@ -130,6 +130,7 @@ def _run_again(state: State, job: Job, batch: Batch, by: str) -> Done:
 
 def end_attempt(state: State, job: Job) -> None:
     keeps_servers = rooms.is_earned(state, job)
+    job = crowding.with_backoff(state, job)
     job = backoff.after_attempt(_settle(state, hardware.with_dead_time(state, job)), keeps_servers)
     if hardware.has_ended_soundly(state, job):
         job = job.with_backoff(soon_faults=0, wait_s=0.0)
@@ -141,10 +142,6 @@ def end_attempt(state: State, job: Job) -> None:
         job = replace(job, reason=job.reason + _what_was_left_out(state, job))
     else:
         job = outages.begin(state, job)
-    if end == "renew" and job.stop_cause == "failure":
-        job = backoff.before_restart(state, job)
-        if (full := crowding.full_server(state, job)) is not None:
-            job = backoff.avoiding(job, full)
     job = replace(job, latest=job.latest.closed())
     bad_servers.acquit(state, job)
     state.changes.facts.append(replace(_gone(state, job), recovers=end == "recover"))
