@@ -206,11 +206,12 @@ def test_cpu_jobs_in_the_margin_keep_their_cores_whatever_a_training_asks_for(as
 
 def test_a_cpu_job_gives_up_its_shared_memory_before_a_training_lacks_it(server, scheduler):
     need(scheduler, "memory")
-    script = "head -c 50M /dev/zero >/dev/shm/batches; echo $PPID; exec sleep 600"
+    script = "head -c 50M /dev/urandom >/dev/shm/batches; echo $PPID; exec sleep 600"
     scheduler.desire(loader := cpu_job("1", script, memory_gib=1 / 16))
     shim = int(eventually(lambda: scheduler.log("1")))
-    assert (batches := Path(f"/proc/{shim}/root/dev/shm/batches")).exists()
-    fills = "dd if=/dev/zero bs=480M count=1 iflag=fullblock | sleep 600"
+    batches = Path(f"/proc/{shim}/root/dev/shm/batches")
+    assert batches.exists()
+    fills = "dd if=/dev/urandom bs=480M count=1 iflag=fullblock | sleep 600"
     scheduler.desire(loader, job("2", fills, slots=(0, 1), process_per="server"))
     assert scheduler.exit_of("1").out_of_memory_gib == 0
     eventually(lambda: not batches.exists())
