@@ -64,6 +64,13 @@ class TaskLeft(Struct, frozen=True, tag=True):
     server: int
 
 
+class CpuTaskGone(Struct, frozen=True, tag=True):
+    """A job without accelerators holds nothing more on this server, though other tasks go on."""
+
+    job: str
+    server: int
+
+
 class JobMeasured(Struct, frozen=True, tag=True):
     job: str
     report: Report
@@ -192,6 +199,7 @@ Fact = (
     | StopCalledOff
     | TaskLingers
     | TaskLeft
+    | CpuTaskGone
     | JobMeasured
     | FlowsMeasured
     | RecipeLearned

@@ -45,6 +45,7 @@ from hocket.planner.sizes import Sizes
 from hocket.planner.slots import Slots, whole_segments
 
 TICK_S = 60.0
+ENDING_S = 30.0  # for so long a task that outlasts its peers is taken to be ending too
 SEEKING_DEPTH = 30  # jobs of each line, for which islands are searched
 
 
@@ -81,6 +82,7 @@ class Planner(ABC):
         self.short_of_quota: Container[str] = ()  # tenants whose jobs in all pools want more
         self.held: Counter[str] = Counter()  # accelerators, by tenant
         self._lingering: dict[int, str] = {}  # the tenant, by server
+        self._ending_s: dict[int, float] = {}  # of those, until when each is taken to be ending
         self._in_backoff: dict[str, Request] = {}  # jobs that keep servers, and so their quota
         self._sizes = Sizes(cluster.pool(None), cluster.servers)
         self._with_needs: dict[str, None] = {}  # jobs that ask for cores or memory
@@ -101,6 +103,9 @@ class Planner(ABC):
             if (too_small := self._sizes.too_small_for(request)) != request.too_small:
                 self._bar(name, too_small=too_small)
         self._is_resized = False
+        self._ending_s = {
+            n: min(s, now_s + ENDING_S) for n, s in self._ending_s.items() if s > now_s
+        }
         self._follow_calendar(now_s)
         islands = self.slots.islands
         if islands and not islands.are_all_listed and islands.seek(self._wants(now_s)):
@@ -140,14 +145,15 @@ class Planner(ABC):
             case Standing():
                 self._promises.recall(fact)
             case TaskLingers(server, _, killed_s) if server in self._lingering:  # a new time limit
+                self._promises.reopen(self.slots.whole(server))
                 self._promises.take(self.slots.whole(server), killed_s)
-                self._promises.reopen()
             case TaskLingers(server, tenant, killed_s):
-                self._lingering[server] = tenant
+                self._lingering[server], self._ending_s[server] = tenant, math.inf
                 self.slots.take(self.slots.whole(server))
                 self._promises.take(self.slots.whole(server), killed_s)
                 self.held[tenant] += self.slots.width
             case TaskLeft(server):
+                self._ending_s.pop(server, None)
                 self.slots.release(self.slots.whole(server))
                 self._promises.release(self.slots.whole(server))
                 self.held[self._lingering.pop(server)] -= self.slots.width
@@ -169,8 +175,8 @@ class Planner(ABC):
                 self._sizes.note(fact)
                 self._is_resized = True
             case CalendarSet(reservations):
-                self.calendar.note(reservations, self.cluster.servers)
                 self._promises.reopen()
+                self.calendar.note(reservations, self.cluster.servers)
             case LinkChanged(link, gbps):
                 self.slots.set_link(link, gbps)
             case QuotaSet(tenant, None):
@@ -197,9 +203,9 @@ class Planner(ABC):
                 self._mark(name)
 
     def _set_limit(self, job: Job, time_limit_s: float | None) -> None:
+        self._promises.reopen(job.placement)
         job.request = replace(job.request, time_limit_s=time_limit_s)
         self._promises.take(job.placement, job.request.killed_s(job.started_s))
-        self._promises.reopen()
 
     def _grow(self, cluster: Cluster) -> None:
         self.cluster = cluster
@@ -259,9 +265,13 @@ class Planner(ABC):
 
     def _in_time(self, request: Request) -> Request:
         """Smaller sizes take longer, so the calendar may leave room only for the larger."""
-        if request.min_accelerators and request.closed:
-            narrowed = self.calendar.narrowed(request)
-            return narrowed if self.slots.has_room_for(narrowed.least) else request
+        if not (request.min_accelerators and request.closed):
+            return request
+        larger = request.up_to(self._quota_left(request.tenant))
+        while (narrowed := self.calendar.narrowed(larger)).fewest > request.fewest:
+            if self.slots.has_room_for(narrowed.least):
+                return replace(request, min_accelerators=narrowed.fewest, closed=narrowed.closed)
+            larger = request.up_to(narrowed.fewest - 1)
         return request
 
     def _withdraw_promises(self, eligible: Container[str]) -> None:
@@ -342,10 +352,22 @@ class Planner(ABC):
             if tenant not in self._quotas:
                 yield request
             elif request.fewest <= self._quotas[tenant]:
-                capped = request.up_to(self._quota_left(tenant) - claimed[tenant])
-                if self.within_quota(capped, claimed[tenant]):
+                capped = request.up_to(left := self._quota_left(tenant) - claimed[tenant])
+                is_within = self.within_quota(capped, claimed[tenant])
+                if is_within and not self._awaits_quota(request, left):
                     yield capped
                 claimed[tenant] += capped.accelerators * self.claims_quota(capped.least)
+
+    def _awaits_quota(self, request: Request, left: float) -> bool:
+        """Whether a job that is promised nothing would be larger, once ending tasks have gone."""
+        if (
+            not request.min_accelerators
+            or self._promises.standing(request.name).first_s is not None
+        ):
+            return False
+        ending = sum(self._lingering[server] == request.tenant for server in self._ending_s)
+        later = request.up_to(left + ending * self.slots.width)
+        return later.accelerators > request.up_to(left).accelerators
 
     def _why_no_room(self, request: Request) -> Waiting:
         return Waiting("slots")
@@ -361,10 +383,10 @@ class Planner(ABC):
     def _run(self, job: Job) -> None:
         self.queue.discard(job.request.name)
         self.slots.take(job.placement)
+        if job.request.reserved:  # it may outlast its reservation
+            self._promises.reopen(job.placement)
         self._promises.take(job.placement, job.request.killed_s(job.started_s))
         self.running[job.request.name] = job
-        if job.request.reserved:  # it may outlast its reservation
-            self._promises.reopen()
         self.held[job.request.tenant] += job.request.accelerators
 
 

@@ -93,6 +93,12 @@ def test_the_first_job_is_told_its_latest_start(
     assert "first in the queue" not in told("queued", Waiting("slots"))
 
 
+def test_the_first_job_is_not_also_told_that_another_goes_first() -> None:
+    words = told("queued", Waiting("behind", behind="7", first=True))
+    assert "It is first in the queue" in words and "job 7, which may pass it" in words
+    assert "behind" not in words and "goes first" not in words
+
+
 def test_a_job_with_segments_is_told_that_odd_servers_are_of_no_use() -> None:
     words = told("queued", Waiting("slots"), spec=JobSpec(("train",), 16, segment=2))
     assert "a rack's idle servers are of use to it only 2 at a time" in words

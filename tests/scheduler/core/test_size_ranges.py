@@ -5,12 +5,14 @@ from msgspec.structs import replace
 
 from hocket.model.api import PoolSettings, Problem
 from hocket.model.job_control import JobUpdate
+from hocket.model.messages import Exit
 from hocket.model.planning import JobAdopted, JobQueued, ServersKept
 from hocket.model.size_range import sizes_of
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import OK
 from tests.scheduler.core.test_stops import SAVED
 
@@ -139,6 +141,21 @@ def test_an_attempt_that_never_ran_fixes_no_size(site):
     site.place(job, 0, 1, 2, 3)
     site.fence(3)
     assert list(told(site, JobQueued).sizes) == [32, 24, 16]
+
+
+@known_bug("only a withdrawal counts as never run")
+def test_nor_does_one_that_is_stopped_before_it_begins(site):
+    job = site.submit(STOPPABLE)
+    site.place(job, 0, 1, 2, 3)
+    site.do(commands.Drain(3, "a look"))
+    site.do(commands.MoveJobs(3))
+    for server in range(4):
+        site.say(server, job, exit=Exit("unstarted"))
+    assert (site.state.jobs[job].state, site.state.jobs[job].stop_cause) == ("queued", "checkpoint")
+    with the_bug():
+        assert list(told(site, JobQueued).sizes) == [32, 24, 16]
+    site.place(job, 0, 1)
+    assert desired(site.state, 0).launches[0].earlier_runs == 0
 
 
 def test_no_size_outlasts_the_pool_s_longest_limit(site):

@@ -16,6 +16,7 @@ from hocket.model.job import Request
 from hocket.model.planning import (
     CalendarSet,
     ClusterGrew,
+    CpuTaskGone,
     Decision,
     Explanation,
     Fact,
@@ -24,6 +25,7 @@ from hocket.model.planning import (
     JobGone,
     JobQueued,
     LimitChanged,
+    LinkChanged,
     ServerChanged,
     ServersSized,
     Start,
@@ -52,6 +54,8 @@ class CpuPlanner:
         self._cluster = cluster
         self._pools = {pool.name: CpuPool(pool, cluster.min_run_s) for pool in cluster.pools}
         self._requests: dict[str, Request] = {}  # of queued and running jobs of both kinds
+        self._link_gbps = list(cluster.link_gbps)
+        self._is_relinked = True  # since the pools were last told
         self._unusable: set[int] = set()
         self._lingering: set[int] = set()  # servers, which count as full
         self._add_servers(range(cluster.servers), usable=True)
@@ -75,6 +79,8 @@ class CpuPlanner:
                     self._pool_for(request).add(request)
             case JobGone(name) if name in self._requests:
                 self._pool_for(self._requests.pop(name)).forget(name)
+            case CpuTaskGone(name, server) if is_own:
+                self._pool_of(server).free(name, server)
             case LimitChanged(name, time_limit_s) if is_own:
                 self._pool_for(self._requests[name]).set_limit(name, time_limit_s)
             case StoppableChanged(name, stoppable) if is_own:
@@ -94,6 +100,9 @@ class CpuPlanner:
                 self._pool_for(request).run(request, each.placement, now_s)
 
     def decide(self, now_s: float) -> list[Start]:
+        for pool in self._pools.values() if self._is_relinked else ():
+            pool.relink(replace(self._cluster, link_gbps=tuple(self._link_gbps)))
+        self._is_relinked = False
         return [start for pool in self._pools.values() for start in pool.decide(now_s)]
 
     def explain(self, name: str) -> Explanation | None:
@@ -113,6 +122,9 @@ class CpuPlanner:
                 added, self._cluster = range(self._cluster.servers, cluster.servers), cluster
                 self._unusable.update(added)
                 self._add_servers(added, usable=False)
+                self._link_gbps, self._is_relinked = list(cluster.link_gbps), True
+            case LinkChanged(link, gbps):
+                self._link_gbps[link], self._is_relinked = gbps, True
             case CalendarSet(reservations):
                 for pool in self._pools.values():
                     pool.note_calendar(reservations)

@@ -4,6 +4,7 @@ They go by priority, then by fair share in core-hours if that is on, and then by
 that fits may pass those that do not. So that no large one starves, the foremost that was passed
 *keeps* the servers that are nearest to holding it. Another starts there only if its priority is
 higher, or its time limit ends before those servers could be empty. Nothing is kept from trainings.
+A reservation's jobs have a keeper of their own, and no other binds them.
 """
 
 import heapq
@@ -24,6 +25,7 @@ from hocket.model.planning import Start, UsageCounted, Waiting
 from hocket.model.pool import Pool
 from hocket.model.resources import ServerSize
 from hocket.model.usage import cores_of
+from hocket.planner.cpu.reach import islands_by_server
 from hocket.planner.cpu.room import BLOCK, Numbers, Room, kind_of
 from hocket.planner.queueing.calendar import Calendar
 from hocket.planner.queueing.fair_share import ADVANCE_S
@@ -38,11 +40,18 @@ REVIEWED = 16  # kinds of job, for the first that trainings leave room for
 
 class _Queue(Queue):
     def line_of(self, request: Request) -> tuple[int, int, str]:
-        """Sizes are rounded to powers of two, so that there are few lines."""
-        size = request.cores.bit_length(), int(request.memory_gib).bit_length()
+        """Each size has its own, or jobs that cannot fit would hide one that can."""
         whose = request.owner if request.exclude or request.avoid else ""
-        kind = f"{size} {request.may_run_again} {whose} {hash(request.closed)}"
-        return request.priority, request.servers.bit_length(), kind
+        kind = f"{kind_of(request)} {whose} {hash(request.closed)} {request.reserved}"
+        return request.priority, request.servers, kind
+
+
+@dataclass(eq=False, slots=True)
+class _Keeper:
+    request: Request
+    servers: frozenset[int]
+    emptied_s: float  # when time limits will have emptied those
+    chosen_s: float
 
 
 @dataclass(eq=False, slots=True)
@@ -74,10 +83,9 @@ class CpuPool:
         self._resized: dict[int, tuple[int, float]] = {}  # since the last decision
         self._site = UsageCounted(False, math.inf, math.inf, {}, {})
         self._cores: Counter[User] = Counter()  # that running CPU jobs hold
-        self._keeper: Request | None = None
-        self._kept: frozenset[int] = frozenset()
-        self._emptied_s = math.inf  # when time limits will have emptied those
-        self._kept_s = self._sought_s = -math.inf  # when those were chosen, and a keeper sought
+        self._relinked: Cluster | None = None  # as it is now, if its links have changed
+        self._keepers: dict[str | None, _Keeper] = {}  # by reservation
+        self._sought_s: dict[str | None, float] = {}  # likewise, if one was sought just now
 
     def add_servers(self, cluster: Cluster, servers: list[int], usable: bool) -> None:
         for server in servers:
@@ -85,7 +93,11 @@ class CpuPool:
             self._servers.append(server)
             self._on.append(())
         self._room.add_servers(len(servers), usable)
+        self.relink(cluster)
         self._calendar.note(self._calendar.entries, len(self._servers))
+
+    def relink(self, cluster: Cluster) -> None:
+        self._relinked, self.is_due = cluster, True
 
     def note_calendar(self, reservations: Iterable[Reservation]) -> None:
         own = tuple(each.within(self._name, self._own) for each in reservations)
@@ -94,7 +106,7 @@ class CpuPool:
     def set_limit(self, name: str, time_limit_s: float | None) -> None:
         if holder := self._holders.get(name):
             holder.request = replace(holder.request, time_limit_s=time_limit_s)
-            self._keeper, self._kept, self.is_due = None, frozenset(), True
+            self._keepers, self.is_due = {}, True
 
     def set_usable(self, server: int, usable: bool) -> None:
         self._room.set_usable(self._own[server], usable)
@@ -118,15 +130,20 @@ class CpuPool:
         servers = np.fromiter(map(self._own.__getitem__, placement.servers), np.int64)
         holder = _Holder(request, servers, len(placement.slots), started_s)
         self._holders[request.name] = holder
-        self._count(holder, +1)
+        self._count(holder, servers, +1)
+
+    def free(self, name: str, server: int) -> None:
+        holder, own = self._holders.get(name), self._own[server]
+        if holder and holder in self._on[own]:
+            self._count(holder, np.array([own]), -1)
+            holder.servers, self.is_due = holder.servers[holder.servers != own], True
 
     def forget(self, name: str) -> None:
         self.queue.discard(name)
         self._calendar.forget(name)
         if holder := self._holders.pop(name, None):
-            self._count(holder, -1)
-        if self._keeper and self._keeper.name == name:
-            self._keeper, self._kept = None, frozenset()
+            self._count(holder, holder.servers, -1)
+        self._keepers = {key: it for key, it in self._keepers.items() if it.request.name != name}
         self.is_due = True
 
     def decide(self, now_s: float) -> list[Start]:
@@ -134,15 +151,17 @@ class CpuPool:
             None, map(self.queue.get, self._calendar.advance(now_s, self.queue.names))
         ):
             self.add(due)
-            if due is self._keeper:
-                self._keeper = self.queue.get(due.name)
-        is_stale = now_s >= self._kept_s + REVIEW_S
-        is_due, self.is_due = self.is_due or (self._keeper and is_stale), False
+        for reservation, keeper in list(self._keepers.items()):
+            keeper.request = self.queue.get(keeper.request.name) or keeper.request
+            if _reservation(keeper.request) != reservation:
+                del self._keepers[reservation]
+        stale = [it.request for it in self._keepers.values() if now_s >= it.chosen_s + REVIEW_S]
+        is_due, self.is_due = self.is_due or stale, False
         if not (is_due and len(self.queue)):
             return []
-        self._apply_sizes()
-        if self._keeper and is_stale:
-            self._review([self._keeper], now_s)
+        self._update_room()
+        for request in stale:
+            self._review([request], now_s)
         starts: list[Start] = []
         passed, unheard = set[object](), list[Request]()  # the latter may yet keep servers
         for request in self._in_order():
@@ -164,25 +183,28 @@ class CpuPool:
         return starts
 
     def explain(self, request: Request) -> Waiting:
-        self._apply_sizes()
-        barred, keeper = self._never(request), self._keeper
+        self._update_room()
+        barred, keeper = self._never(request), self._keepers.get(_reservation(request))
         if self._room.nearest(request, barred, ()) is None:
             return Waiting("trainings")
         if self._room.find(request, barred) is None:
             could_borrow = self._room.find(replace(request, may_run_again=True), barred)
             return Waiting("margin" if could_borrow else "cores")
-        is_behind = keeper and keeper.name != request.name
-        return Waiting("behind", behind=keeper.name) if keeper and is_behind else Waiting("new")
+        if keeper and keeper.request.name != request.name:
+            return Waiting("behind", behind=keeper.request.name)
+        return Waiting("new")
 
-    def _count(self, holder: _Holder, sign: int) -> None:
-        self._room.hold(request := holder.request, holder.servers, holder.slots, sign)
-        for server in holder.servers.tolist():
+    def _count(self, holder: _Holder, servers: Numbers, sign: int) -> None:
+        self._room.hold(request := holder.request, servers, holder.slots, sign)
+        for server in servers.tolist():
             others = [each for each in self._on[server] if each is not holder]
             self._on[server] = (*others, holder) if sign > 0 else tuple(others)
         if not holder.slots:
-            self._cores[user_of(request)] += sign * _all_cores(request)
+            self._cores[user_of(request)] += sign * len(servers) * (request.cores or 1)
 
-    def _apply_sizes(self) -> None:
+    def _update_room(self) -> None:
+        if cluster := self._relinked:
+            self._room.islands, self._relinked = islands_by_server(cluster, self._servers), None
         alike = defaultdict[tuple[int, float], list[int]](list)
         while self._resized:
             server, size = self._resized.popitem()
@@ -206,38 +228,44 @@ class CpuPool:
         return len(self._servers) - len(request.closed) < request.servers
 
     def _barred(self, request: Request, now_s: float) -> list[Collection[int]]:
-        return [*self._never(request), () if self._may_use_kept(request, now_s) else self._kept]
+        return [*self._never(request), self._kept_from(request, now_s)]
 
-    def _may_use_kept(self, request: Request, now_s: float) -> bool:
-        keeper = self._keeper
-        if not keeper or keeper.name == request.name or request.priority > keeper.priority:
-            return True
-        return request.reserved or request.killed_s(now_s) <= self._emptied_s < math.inf
+    def _kept_from(self, request: Request, now_s: float) -> frozenset[int]:
+        keeper = self._keepers.get(_reservation(request))
+        if not keeper or keeper.request.name == request.name:
+            return frozenset()
+        is_higher = request.priority > keeper.request.priority
+        is_gone_in_time = request.killed_s(now_s) <= keeper.emptied_s < math.inf
+        return frozenset() if is_higher or is_gone_in_time else keeper.servers
 
     def _likeness(self, request: Request, now_s: float) -> object:
         """If one job finds no room, then nor would another for which this is the same."""
-        restrictions = request.exclude, request.avoid, self._may_use_kept(request, now_s)
+        restrictions = request.exclude, request.avoid, self._kept_from(request, now_s)
         return kind_of(request), request.servers, restrictions, request.closed
 
     def _keep_for_one_of(self, passed: list[Request], now_s: float) -> None:
-        """A job that keeps servers gives them up only for a higher priority."""
-        keeper = self._keeper
-        rivals = [each for each in passed if not keeper or each.priority > keeper.priority]
-        if rivals and (now_s >= self._sought_s + REVIEW_S or len(self._servers) <= BLOCK):
-            self._sought_s = now_s
-            self._review([*rivals[:REVIEWED], *filter(None, [keeper])], now_s)
+        """In each reservation. A keeper gives up its servers only for a higher priority."""
+        self._sought_s = {key: s for key, s in self._sought_s.items() if now_s < s + REVIEW_S}
+        for reservation in dict.fromkeys(map(_reservation, passed)):
+            rivals = [each for each in passed if _reservation(each) == reservation]
+            if keeper := self._keepers.get(reservation):
+                rivals = [each for each in rivals if each.priority > keeper.request.priority]
+            if rivals and (reservation not in self._sought_s or len(self._servers) <= BLOCK):
+                self._sought_s[reservation] = now_s
+                self._review(rivals[:REVIEWED] + ([keeper.request] if keeper else []), now_s)
 
     def _review(self, candidates: list[Request], now_s: float) -> None:
-        """Keeps servers for the first of these that trainings leave room for."""
-        self._kept_s = now_s
-        keeper, kept, self._keeper, self._kept = self._keeper, self._kept, None, frozenset()
+        """Keeps servers for the first that trainings leave room for. They share a reservation."""
+        old = self._keepers.pop(reservation := _reservation(candidates[0]), None)
         for each in candidates:
-            if found := self._room.nearest(each, self._never(each), kept if each is keeper else ()):
-                self._keeper, self._kept = each, frozenset(found)
-                break
-        if self._kept and self._kept != kept:
-            ends_s = (it.killed_s for own in self._kept for it in self._on[own] if not it.slots)
-            self._emptied_s = max(ends_s, default=now_s)
+            kept = old.servers if old and each is old.request else ()
+            if servers := frozenset(self._room.nearest(each, self._never(each), kept) or ()):
+                ends_s = (it.killed_s for own in servers for it in self._on[own] if not it.slots)
+                emptied_s = (
+                    old.emptied_s if old and old.servers == servers else max(ends_s, default=now_s)
+                )
+                self._keepers[reservation] = _Keeper(each, servers, emptied_s, now_s)
+                return
 
     def _in_order(self) -> Iterator[Request]:
         """The foremost jobs. Their order follows the starts that are made meanwhile."""
@@ -258,20 +286,24 @@ class CpuPool:
             charge((tenant, name), used_s * (of == pool))
         for user, cores in self._cores.items() if site.on else ():
             charge(user, advance_s * cores)
-        keeper = self._keeper
-        fronts = {user: [job for job in own if job is not keeper] for user, own in fronts.items()}
+        keepers = sorted((it.request for it in self._keepers.values()), key=lambda it: it.priority)
+        names = {keeper.name for keeper in keepers}
+        fronts = {user: [it for it in own if it.name not in names] for user, own in fronts.items()}
         heap = sorted((place(user), user) for user in users if fronts[user])
         while heap:
             was, user = heapq.heappop(heap)
-            if keeper and keeper.priority >= fronts[user][-1].priority:
-                yield keeper
-                keeper = None
+            while keepers and keepers[-1].priority >= fronts[user][-1].priority:
+                yield keepers.pop()
             if was == place(user):
                 yield (job := fronts[user].pop())
                 charge(user, advance_s * _all_cores(job) * (queue.get(job.name) is None))
             if fronts[user]:
                 heapq.heappush(heap, (place(user), user))
-        yield from filter(None, [keeper])
+        yield from reversed(keepers)
+
+
+def _reservation(request: Request) -> str | None:
+    return request.reservation if request.reserved else None
 
 
 def _all_cores(request: Request) -> int:

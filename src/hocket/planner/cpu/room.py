@@ -6,6 +6,7 @@ the servers of about one block, however large the pool is.
 """
 
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from functools import lru_cache
 from itertools import chain, takewhile
@@ -21,6 +22,7 @@ KINDS_KEPT = 8192
 
 Numbers = NDArray[np.int64]
 Kind = tuple[int, float, bool]
+_Found = defaultdict[int, list[int]]  # servers, by island
 
 
 def kind_of(request: Request) -> Kind:
@@ -57,6 +59,7 @@ class Room:
 
     def __init__(self, declared: ServerSize) -> None:
         self._declared = declared
+        self.islands: list[list[int]] = []  # by server, those that it is on; empty if all is one
         self._sizes = {declared: 0}  # numbered
         self._size_of = np.zeros(0, np.int64)
         self._usable = np.zeros(0, np.bool_)
@@ -112,14 +115,14 @@ class Room:
 
     def find(self, request: Request, barred: Sequence[Collection[int]]) -> list[int] | None:
         """Servers on which it could start now."""
-        found: list[int] = []
+        found = _Found(list)
         kind, fits_somewhere = kind_of(request), False
         for number in self._blocks_to_try(kind):
             if self._has_room(number, kind):
                 fits_somewhere = True
-                if _fill(found, self._fitting(request, number), request.servers, barred):
+                if servers := self._fill(found, self._fitting(request, number), request, barred):
                     self._next_block = number + 1
-                    return sorted(found)
+                    return sorted(servers)
         if len(self._missed) >= KINDS_KEPT:
             self._missed.clear()
         if not fits_somewhere:
@@ -140,9 +143,20 @@ class Room:
         free = np.where(keeps_to_margin, self._within_margin(free, slice(None)), free)
         lack = (needs - free) / np.maximum(needs, 1)
         lack[:, list(kept)] = -np.inf
-        found: list[int] = []
         in_order = able[np.argsort(lack.max(axis=0)[able], kind="stable")]
-        return found if _fill(found, map(int, in_order), request.servers, barred) else None
+        return self._fill(_Found(list), map(int, in_order), request, barred)
+
+    def _fill(
+        self, found: _Found, servers: Iterable[int], job: Request, barred: Sequence[Collection[int]]
+    ) -> list[int] | None:
+        """Adds servers until one island has enough, and returns those."""
+        for server in servers:
+            if not any(server in each for each in barred):
+                for island in self.islands[server] if self.islands else (0,):
+                    found[island].append(server)
+                    if len(found[island]) == job.servers:
+                        return found[island]
+        return None
 
     def _within_margin(self, free: Numbers, at: slice) -> Numbers:
         """A job that has a margin to itself may borrow further cores."""
@@ -207,14 +221,3 @@ class Room:
         by_size = [(*amount, not slots, keeps_to_margin) for amount, keeps_to_margin in needs]
         table = np.array(by_size, np.int64).T[:, self._size_of[at]]
         return table[:3], table[3]
-
-
-def _fill(
-    found: list[int], servers: Iterable[int], wanted: int, barred: Sequence[Collection[int]]
-) -> bool:
-    for server in servers:
-        if not any(server in each for each in barred):
-            found.append(server)
-            if len(found) == wanted:
-                return True
-    return False

@@ -123,9 +123,11 @@ class Queue:
             tenant += f" {request.segment}"
         if request.closed or request.reserved:
             tenant += f" {hash(request.closed)} {request.reserved}"
+        if request.min_accelerators:  # its least size says whether it could fit
+            tenant += f" to {request.accelerators.bit_length()}"
         if request.exclude or request.too_small:
             # It may wait beside room, so it must hide only its user's like.
             whose = f"{tenant} {request.owner} {len(request.too_small)}"
-            size = -request.accelerators.bit_length() if request.exclude else request.accelerators
+            size = -request.fewest.bit_length() if request.exclude else request.fewest
             return 0, size, whose
-        return request.priority, request.accelerators, tenant
+        return request.priority, request.fewest, tenant

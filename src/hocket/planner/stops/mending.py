@@ -60,7 +60,7 @@ class Mender:
 
     def _mend(self, entry: Entry) -> Candidate | None:
         name, servers = entry.request.name, self._rooms.servers_of(entry.request.name)
-        vacant = self._rooms.vacancies(name, self._window.avoided(entry))
+        vacant = self._rooms.vacancies(name, self._avoided(entry))
         sound = [server for rank, server in enumerate(servers) if rank not in vacant]
         if entry.servers != len(servers) or not self._is_allowed(entry, sound):
             self._rooms.give_up(name)
@@ -80,7 +80,7 @@ class Mender:
         if not (is_thorough or has_news):
             return None
         occupants = self._occupants(entry) if is_thorough else []
-        idle = self._slots.idle_but(window.avoided(entry))
+        idle = self._slots.idle_but(self._avoided(entry))
         cluster, servers = self._network.cluster, self._rooms.servers_of(name)
         offers, segment = Offers(cluster, idle, occupants), entry.request.segment
         whole = (swap for swap in offers.swaps(servers, vacant, segment) if swap.is_whole)
@@ -97,6 +97,9 @@ class Mender:
                 self._rooms.mend(name, swap.servers)
         entry.mended_at = self._slots.changes
         return None
+
+    def _avoided(self, entry: Entry) -> frozenset[int]:
+        return self._window.avoided(entry) | self._rooms.ceded(entry.request.name)
 
     def _occupants(self, entry: Entry) -> list[Occupant]:
         """Those that are expected to have left before the room expires."""

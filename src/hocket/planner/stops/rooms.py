@@ -4,7 +4,8 @@ The log keeps each room, so the next planner is told of it. A room is given up a
 not be ready: when one of its servers fails, or a job on it is not leaving after all.
 
 But a room of servers that a job has *kept* has *vacancies* then, which `mending` fills. It is in
-the order of the job's ranks, and the log says when it has expired.
+the order of the job's ranks, and the log says when it has expired. A server that the calendar
+closes to the job is *ceded*: it still marks its rank, but other jobs may have it.
 """
 
 from collections import Counter
@@ -15,6 +16,7 @@ from typing import NamedTuple
 from hocket.model.job import Request
 from hocket.model.planning import RoomKept, ServersKept, Waiting
 from hocket.planner.planner import Job
+from hocket.planner.queueing.calendar import Calendar
 from hocket.planner.queueing.promise import Promises
 from hocket.planner.queueing.queue import Queue
 from hocket.planner.slots import Slots
@@ -38,6 +40,7 @@ class _Room:
     servers: tuple[int, ...]
     logged: bool
     span_s: tuple[float, float] | None = None  # from its stops until its jobs must have left
+    ceded: frozenset[int] = frozenset()
 
 
 class Rooms:
@@ -106,6 +109,19 @@ class Rooms:
         for fact in list(self._overlapping.values()):
             self.note_kept(fact) if isinstance(fact, ServersKept) else self.note_room(fact)
 
+    def cede_closed(self, queue: Queue, calendar: Calendar) -> None:
+        """It takes back those that are open again, unless they are in another room by now."""
+        for name, kept in self.kept.items():
+            room = self._rooms[name]
+            closed = calendar.closed_to(queue.get(name) or kept.request, calendar.now_s)
+            ceded = closed.intersection(room.servers) | (room.ceded & self._slots.kept)
+            for server in ceded ^ room.ceded:
+                self._slots.set_kept(server, server not in ceded)
+            room.ceded = ceded
+
+    def ceded(self, name: str) -> frozenset[int]:
+        return self._rooms[name].ceded
+
     def vacancies(self, name: str, avoided: frozenset[int]) -> set[int]:
         """The ranks whose servers the job cannot use, or that are not being left."""
         slots, servers = self._slots, self._rooms[name].servers
@@ -122,10 +138,10 @@ class Rooms:
         return all(self._slots.free_on(s) == self._slots.width for s in self._rooms[name].servers)
 
     def mend(self, name: str, servers: tuple[int, ...]) -> None:
-        if servers != (old := self._rooms[name].servers):
-            for server in (new := set(servers)).symmetric_difference(old):
+        if servers != (old := self._rooms[name]).servers:
+            for server in (new := set(servers)).symmetric_difference(old.servers) - old.ceded:
                 self._slots.set_kept(server, server in new)
-            self._rooms[name] = _Room(servers, logged=False)
+            self._rooms[name] = _Room(servers, logged=False, ceded=old.ceded & new)
             kept = self.kept[name]
             self._promises.keep(name, servers, kept.request.killed_s(kept.until_s))
 
@@ -171,7 +187,9 @@ class Rooms:
         if name in self._rooms:
             return Waiting("stops")
         free_on = self._slots.free_on
-        holders = (n for n, room in self._rooms.items() if any(map(free_on, room.servers)))
+        holders = (
+            n for n, it in self._rooms.items() if any(map(free_on, {*it.servers} - it.ceded))
+        )
         return next((Waiting("behind", behind=other) for other in holders), Waiting("slots"))
 
     def news(self) -> list[RoomKept]:
@@ -194,9 +212,9 @@ class Rooms:
 
     def _drop(self, name: str) -> tuple[int, ...]:
         self._overlapping.pop(name, None)
-        servers = self._rooms.pop(name).servers if name in self._rooms else ()
-        for server in servers:
+        room = self._rooms.pop(name, _Room((), logged=False))
+        for server in set(room.servers) - room.ceded:
             self._slots.set_kept(server, False)
         if self.kept.pop(name, None) is not None:
             self._promises.keep(name, ())
-        return servers
+        return room.servers

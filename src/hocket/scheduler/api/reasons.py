@@ -243,11 +243,13 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
             return f"{opening} for more servers. It would fit now, but would probably end later."
         case Waiting("stops"):
             return f"{opening} for other jobs to save checkpoints and leave it their servers."
-        case Waiting("behind", behind):
-            return (
-                f"{opening} behind job {behind}, which goes first. The free accelerators are kept "
-                "for that job."
+        case Waiting("behind", behind, first=is_first):
+            how = (
+                f"to make way for job {behind}, which may pass it for now"
+                if is_first
+                else f"behind job {behind}, which goes first"
             )
+            return f"{opening} {how}. The free accelerators are kept for that job."
         case Waiting("share", behind):
             return (
                 f"{opening} behind job {behind} and others, in the order of fair share. "

@@ -9,7 +9,7 @@ from bisect import insort
 from msgspec.structs import replace
 
 from hocket.model.messages import FAILED_CHECK, Exit
-from hocket.model.planning import StopCalledOff, TaskLeft
+from hocket.model.planning import CpuTaskGone, StopCalledOff, TaskLeft
 from hocket.model.use import Consumed
 from hocket.scheduler.core.attempts import lifecycle, orders, outages
 from hocket.scheduler.core.attempts.transitions import judge, move, stop
@@ -107,6 +107,8 @@ def gone(
     job = _note_unsafe_end(state, job, task, end)
     job = judge(state, _note_lost_output(state, job, task, end), task.node_rank)
     if job.latest.rows.gone < job.latest.width:
+        if not task.slots:
+            state.changes.facts.append(CpuTaskGone(job.id, number))
         orders.put_job(state, job)
     else:
         lifecycle.end_attempt(state, job)

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from hocket.model.job import Request
 from hocket.model.planning import (
+    CpuTaskGone,
     Fact,
     JobAdopted,
     JobGone,
@@ -29,6 +30,8 @@ def introduce(job: Job, ledger: Ledger) -> list[Fact]:
     elif job.is_placed and not job.latest.partly_released:
         request, launched_s = _at_its_size(job, ledger), job.latest.launched_uptime_s
         facts.append(JobAdopted(request, job.placement, launched_s, job.plan, job.profile))
+        if job.latest.rows.gone and not job.placement.slots:
+            facts += (CpuTaskGone(job.id, row.server) for row in job.latest.rows if row.exit)
         if job.state == "stopping":
             saving = job.stop_cause == "checkpoint"
             facts.append(JobStopping(job.id, job.latest.stopped_uptime_s, saving))

@@ -1,0 +1,204 @@
+"""Jobs that wait though they should not."""
+
+import pytest
+
+from hocket.model.calendar_api import NewReservation
+from hocket.model.cluster import Cluster
+from hocket.model.messages import Exit
+from hocket.model.planning import LimitChanged
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.state import commands
+from tests.scheduler.core.test_cpu_jobs import cpu
+from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct, Site
+from tests.scheduler.queueing.test_cpu_jobs import CpuSite
+
+
+def reserve(site, **which):
+    site.do(commands.Reserve(NewReservation("paper", duration_s=DAY_S, users=("alice",), **which)))
+
+
+def with_a_true_clock(site):
+    site.has_true_clock = True
+    site.elect()
+    return site
+
+
+def test_a_cpu_job_passes_any_number_that_cannot_fit():
+    site = CpuSite()
+    site.submit(JobSpec(("train",), 16), Conduct(DAY_S))
+    site.run(1)
+    for _ in range(40):
+        site.submit(cpu(24, restarts=1, memory_gib=1.0), Conduct(10))
+    job = site.submit(cpu(16, restarts=1, memory_gib=1.0), Conduct(10), "bob")
+    site.run(60)
+    assert job in site.started_s
+
+
+def test_small_cpu_jobs_do_not_starve_a_large_one_in_their_reservation():
+    site, ours = with_a_true_clock(CpuSite()), {"pool": "cpu", "reservation": "paper"}
+    reserve(site, pool="cpu")
+    for number in range(8):
+        site.submit(cpu(64, **ours), Conduct(100 + 50 * number))
+    site.run(1)
+    assert len(site.started_s) == 8
+    large = site.submit(cpu(256, servers=2, **ours), Conduct(10))
+    for _ in range(60):
+        site.submit(cpu(64, priority=-1, **ours), Conduct(330))
+    site.run(600)
+    assert large in site.started_s
+
+
+def test_a_failed_job_keeps_no_server_of_another_s_reservation():
+    site = with_a_true_clock(Site(Cluster.regular(1, 3)))
+    gang = site.submit(JobSpec(("train",), 16, restarts=1), Conduct(DAY_S, loops=True), "bob")
+    site.submit(JobSpec(("train",), 8, time_limit_s=HOUR_S), Conduct(DAY_S), "bob")
+    site.run(60)
+    server = site.state.jobs[gang].placement.servers[0]
+    reserve(site, servers=site.state.server_name(server))
+    job = site.submit(JobSpec(("train",), 8, reservation="paper"), Conduct(10))
+    site.end_task(server, gang, Exit("exited", 1, rank=0))
+    site.run(120)
+    assert site.state.jobs[gang].state == "queued"
+    assert job in site.started_s
+
+
+def test_another_pool_s_entry_puts_off_no_latest_start():
+    site = with_a_true_clock(CpuSite())
+    site.do(commands.SetMaxDelay(60))
+    short, _, first = (
+        site.submit(JobSpec(("train",), 8, time_limit_s=limit_s), Conduct(DAY_S))
+        for limit_s in (HOUR_S, DAY_S, DAY_S)
+    )
+    site.run(30)
+    promised_s = site.state.jobs[first].standing.latest_start_s
+    (server,) = site.state.jobs[short].placement.servers
+    site.do(commands.Drain(server, "a look"))
+    reserve(site, pool="cpu")
+    site.run(1)
+    site.do(commands.Drain(server, None))
+    site.run(1)
+    assert site.state.jobs[first].standing.latest_start_s == promised_s
+
+
+def ranged(fewest, most, **more):
+    return JobSpec(("train",), most, min_accelerators=fewest, **more)
+
+
+def site_of(servers, stands_in=False):
+    site = Site(Cluster.regular(1, servers))
+    site.stands_in = stands_in
+    return with_a_true_clock(site)
+
+
+either_planner = pytest.mark.parametrize("stands_in", [False, True])
+
+
+def test_a_longer_limit_on_a_drained_server_puts_a_latest_start_off_once_that_is_back():
+    site = site_of(2)
+    site.do(commands.SetMaxDelay(60))
+    short, _, first = (
+        site.submit(JobSpec(("train",), 8, time_limit_s=limit_s), Conduct(DAY_S))
+        for limit_s in (HOUR_S, DAY_S, DAY_S)
+    )
+    site.run(30)
+    promised_s = site.state.jobs[first].standing.latest_start_s
+    (server,) = site.state.jobs[short].placement.servers
+    site.do(commands.Drain(server, "a look"))
+    site.run(1)
+    site.planner.tell(LimitChanged(short, 2 * HOUR_S))
+    site.run(1)
+    site.do(commands.Drain(server, None))
+    site.run(1)
+    put_off_s = site.state.jobs[first].standing.latest_start_s - promised_s
+    assert put_off_s == pytest.approx(HOUR_S, abs=60)
+
+
+@either_planner
+@pytest.mark.parametrize("ahead", [JobSpec(("train",), 40), ranged(32, 40)])
+def test_a_range_passes_any_number_of_jobs_that_cannot_fit(stands_in, ahead):
+    site = site_of(5, stands_in)
+    site.do(commands.Drain(3, "a look"), commands.Drain(4, "a look"))
+    for _ in range(40):
+        site.submit(ahead, Conduct(10), "bob")
+    job = site.submit(ranged(8, 40), Conduct(10))
+    site.run(1)
+    assert job in site.started_s
+
+
+@either_planner
+@pytest.mark.parametrize("held", [0, 8])
+def test_a_range_under_a_quota_starts_beside_a_maintenance(stands_in, held):
+    site = site_of(4, stands_in)
+    site.do(commands.SetQuota("default", 8 + held))
+    if held:
+        site.submit(JobSpec(("train",), held), Conduct(DAY_S))
+    server = site.state.server_name(2)
+    entry = {"start_s": site.now_s + 45 * HOUR_S, "duration_s": HOUR_S, "servers": server}
+    site.do(commands.Reserve(NewReservation("fans", maintenance=True, **entry)))
+    assert site.state.ledger.calendar
+    site.run(1)
+    job = site.submit(ranged(8, 16, time_limit_s=DAY_S), Conduct(10))
+    site.run(1)
+    assert job in site.started_s
+
+
+@either_planner
+@pytest.mark.parametrize(("last_task_s", "size"), [(10, 16), (DAY_S, 8)])
+def test_a_range_does_not_shrink_for_quota_that_is_about_to_be_free(stands_in, last_task_s, size):
+    site = site_of(3, stands_in)
+    site.do(commands.SetQuota("default", 16))
+    before = site.submit(ranged(8, 24), Conduct(last_task_s, uneven=True))
+    job = site.submit(ranged(8, 24), Conduct(DAY_S))
+    site.run(5)
+    assert site.state.jobs[before].latest.partly_released
+    site.run(60)
+    assert site.state.jobs[job].latest.accelerators == size
+
+
+def test_the_stand_in_counts_on_the_limit_of_the_size_that_it_started():
+    site = site_of(2, stands_in=True)
+    site.do(commands.SetMaxDelay(0))
+    whole = JobSpec(("train",), 8, time_limit_s=DAY_S)
+    for spec in whole, ranged(8, 16, time_limit_s=HOUR_S), whole:
+        last = site.submit(spec, Conduct(DAY_S))
+        site.run(1)
+    first, latest_s = site.first()
+    site.run(latest_s - site.now_s)
+    assert first == last and first in site.started_s
+
+
+@pytest.mark.parametrize("has_election", [False, True])
+def test_a_silent_server_keeps_only_its_own_part_of_a_cpu_job(has_election):
+    site = CpuSite()
+    wide = site.submit(cpu(256, servers=2, pool="cpu"), Conduct(DAY_S))
+    site.run(1)
+    site.silence(3)
+    site.end_task(2, wide, Exit("exited", 0))
+    site.run(1)
+    if has_election:
+        site.elect()
+    first, second = (site.submit(cpu(256, pool="cpu"), Conduct(DAY_S), "bob") for _ in "ab")
+    site.run(1)
+    assert first in site.started_s
+    site.hear(3)
+    site.run(1)
+    assert second not in site.started_s
+    site.end_task(3, wide, Exit("exited", 0))
+    site.run(1)
+    assert second in site.started_s
+
+
+@pytest.mark.parametrize("has_election", [False, True])
+def test_a_cpu_gang_is_placed_on_racks_that_reach_each_other(has_election):
+    site = CpuSite((0,) * 6)
+    links = range(2 * site.state.ledger.cluster.spines)
+    site.do(commands.Drain(5, "a look"), *(commands.SetLink(link, 0.0) for link in links))
+    if has_election:
+        site.elect()
+    too_wide, job = (site.submit(cpu(servers=count), Conduct(DAY_S)) for count in (4, 3))
+    site.run(1)
+    assert site.state.jobs[job].placement.servers == (0, 1, 2)
+    assert too_wide not in site.started_s
+    site.do(*(commands.SetLink(link, None) for link in links))
+    site.run(1)
+    assert too_wide in site.started_s
