@@ -168,3 +168,17 @@ def play(seed, with_cpu_jobs):
 def test_trainings_start_when_and_where_they_would_without_them(seed, monkeypatch):
     monkeypatch.setattr(room, "BLOCK", 4)
     assert play(seed, with_cpu_jobs=True) == play(seed, with_cpu_jobs=False)
+
+
+def test_a_stopping_job_keeps_its_margin_from_a_borrower_when_a_training_starts():
+    site = CpuSite()
+    site.do(commands.Drain(1, "a look"))
+    leaving = site.submit(cpu(16, grace_s=60), Conduct(DAY_S, stubborn=True))
+    borrower = site.submit(cpu(4, restarts=1), Conduct(DAY_S, stubborn=True))
+    site.run(1)
+    site.do(commands.Cancel(leaving, "alice"))
+    site.submit(JobSpec(("train",), 8), Conduct(DAY_S))
+    site.run(1)
+    assert site.state.jobs[leaving].state == "stopping"
+    assert site.state.jobs[borrower].stop_cause == "eviction"
+    check_amounts(site.state)

@@ -13,6 +13,7 @@ from hocket.model.plan import Placement
 from hocket.model.resources import SEATS, Amount, ServerSize
 from hocket.scheduler.core.attempts import tasks, transitions
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import Server
 from hocket.scheduler.core.state.state import State
 
@@ -66,7 +67,7 @@ def _in_the_way(state: State, number: int) -> list[Job]:
         return holder[0].borrows, -holder[0].spec.priority
 
     held = Amount.total(amount for job, amount in jobs if job.placement.slots)
-    seated = (it for it in jobs if not it[0].placement.slots and it[0].state != "stopping")
+    seated = (it for it in jobs if not it[0].placement.slots and is_counted(state, it[0]))
     leaving = []
     for job, amount in sorted(seated, key=claim):
         with_it = Amount.total([held, amount])
@@ -75,6 +76,12 @@ def _in_the_way(state: State, number: int) -> list[Job]:
         else:
             leaving.append(job)
     return leaving
+
+
+@replaceable
+def is_counted(state: State, job: Job) -> bool:
+    """Beside a new training. A job in the margin has that until it is gone."""
+    return job.state != "stopping" or not job.borrows
 
 
 def _end(state: State, job: Job, reason: str) -> None:
