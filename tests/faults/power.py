@@ -15,16 +15,16 @@ RackDefect = Literal["only feeds answer"]
 
 
 class PowerStrip:
-    def __init__(self, lab: Lab, records: Path) -> None:
+    def __init__(self, lab: Lab, records: Path, feeds: bool) -> None:
         self.silent_s = 0.0
-        self._lab, self._records = lab, records
+        self._lab, self._records, self._feeds = lab, records, feeds
 
-    def configure(self, silent_s: float, feeds: bool, most_an_hour: int = 1000) -> None:
+    def configure(self, silent_s: float, most_an_hour: int = 1000) -> None:
         """Writes the fencing settings, which hold for each replica from its next start."""
         self.silent_s = silent_s
         command = [sys.executable, "-m", __name__, str(self._records), str(silent_s)]
         settings = {"command": command, "silent_s": silent_s, "most_an_hour": most_an_hour}
-        power.enable_fencing(self._lab.site, self._lab.cluster, feeds, **settings)
+        power.enable_fencing(self._lab.site, self._lab.cluster, self._feeds, **settings)
 
     def switched_off(self, since_s: float = 0.0) -> list[int]:
         return [each.server for each in read_power_offs(self._records) if each.at_s > since_s]

@@ -86,9 +86,9 @@ class Rig:
         del lab.agents[agents:]
         self.expected_servers = agents
         self._hear_of_finished_jobs()
-        self.power = PowerStrip(lab, self.records)
+        self.power = PowerStrip(lab, self.records, feeds)
         if fence_after_s:
-            self.power.configure(fence_after_s, feeds)
+            self.power.configure(fence_after_s)
         self.tap = tap.Tap(lab.site)
         self.wires = Tripwires(self.records)
         self.clients = Clients(lab.site, self.records)
