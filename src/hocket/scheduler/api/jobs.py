@@ -139,11 +139,15 @@ async def release(call: Call[JobRelease]) -> api.Done:
     return await call.change_job(job, command)
 
 
-def check_agents_have_called(replica: Replica) -> None:
+def agents_have_called(replica: Replica) -> bool:
     """A server that a restored backup lacks is known only once its agent calls."""
     ledger = replica.state.ledger
     is_recent = ledger.restored_s and ledger.uptime_s < ledger.restored_uptime_s + RECONNECTING_S
-    if is_recent or replica.restored_s != ledger.restored_s:  # the log has yet to hear of it
+    return not is_recent and replica.restored_s == ledger.restored_s  # the log may not know yet
+
+
+def check_agents_have_called(replica: Replica) -> None:
+    if not agents_have_called(replica):
         raise Refused("retry_later", "agents have not had time to call since the restore")
 
 

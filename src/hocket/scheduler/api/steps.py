@@ -9,6 +9,7 @@ from hocket.model.api import Problem
 from hocket.model.messages import AskStep, StepVerb
 from hocket.model.steps import Answer
 from hocket.scheduler.api.calls import Call, Handlers
+from hocket.scheduler.api.jobs import agents_have_called
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
@@ -95,7 +96,7 @@ async def _find_afresh(call: Call[steps.Where]) -> _Task:
         may_be_forgotten = refusal.problem.code != "forbidden" and (
             job is None or "restore" in job.holds
         )
-        is_settled = call.replica.restored_s == state.ledger.restored_s and not state.unheard
+        is_settled = agents_have_called(call.replica) and not state.awaits_a_server()
         if may_be_forgotten and not is_settled:
             raise Refused(
                 "unavailable", "not every server has reported since the restore"

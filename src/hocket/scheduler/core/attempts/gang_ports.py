@@ -54,7 +54,7 @@ def take(state: State, job: str, number: int) -> int:
 def usual_offsets(state: State) -> list[int]:
     """In the order in which they are tried."""
     ordinary, reserve = in_turn(state, _ORDINARY), in_turn(state, _RESERVE)
-    return reserve + ordinary if state.unheard or state.ledger.unlisted else ordinary + reserve
+    return reserve + ordinary if state.awaits_a_server() else ordinary + reserve
 
 
 def in_turn(state: State, offsets: range) -> list[int]:

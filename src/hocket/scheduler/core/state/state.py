@@ -155,6 +155,10 @@ class State:
         return None
 
     @replaceable
+    def awaits_a_server(self) -> bool:
+        return bool(self.unheard or self.unheard_server())  # the first spares a search
+
+    @replaceable
     def admitted(self, array: str) -> int:
         """How many elements count against an array's limit, orphans among them."""
         orphans = self.orphaned_elements.get(array, ())
@@ -272,7 +276,7 @@ class State:
     @property
     def quotas_in_doubt(self) -> bool:
         """A server that has not reported since a restore may be running any tenant's jobs."""
-        return self.ledger.counts_quotas_anew and bool(self.unheard or self.ledger.unlisted)
+        return self.ledger.counts_quotas_anew and self.awaits_a_server()
 
     def server_fact(self, number: int) -> ServerChanged:
         server = self.servers[number]

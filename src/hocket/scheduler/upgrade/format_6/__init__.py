@@ -4,6 +4,12 @@ When you change what a command does, mark the rule as `replaceable` and add its 
 """
 
 from hocket.scheduler.core.state.replaceable import Rules
-from hocket.scheduler.upgrade.format_6 import endings, placing, servers, stops
+from hocket.scheduler.upgrade.format_6 import endings, placing, restores, servers, stops
 
-FORMAT_6: Rules = {**endings.RULES, **placing.RULES, **servers.RULES, **stops.RULES}
+FORMAT_6: Rules = {
+    **endings.RULES,
+    **placing.RULES,
+    **restores.RULES,
+    **servers.RULES,
+    **stops.RULES,
+}
