@@ -27,11 +27,11 @@ def test_the_reading_fails_instead_of_waiting_for_ever(tmp_path, has_the_folder)
         asyncio.run(read())
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="it waits for the socket to appear")
-def test_the_reading_fails_if_only_the_socket_is_deleted(tmp_path):
+def test_the_reading_fails_if_only_the_socket_is_deleted(tmp_path, monkeypatch):
     async def read_without_the_socket(folder):
         assert await seed.read(folder, "key") == []
         (folder / "client:0").unlink()
+        monkeypatch.setattr(seed, "LONE_START_S", 0.0)
         async with asyncio.timeout(2):
             await seed.read(folder, "key")
 

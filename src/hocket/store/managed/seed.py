@@ -29,7 +29,7 @@ from hocket.store.managed.disk import DATA, DATABASE, SEED, Life, last_words
 from hocket.store.managed.disk_watch import LEAST_ROOM_BYTES, lacks_room
 from hocket.store.managed.process import Etcd, run_tool
 from hocket.store.programs import find_programs
-from hocket.store.timeouts import DYING_S
+from hocket.store.timeouts import DYING_S, LONE_START_S
 
 T = TypeVar("T")
 Values = dict[bytes, bytes]
@@ -273,7 +273,10 @@ async def etcdctl(folder: Path, *arguments: str | bytes | Path) -> bytes:
     """Runs etcdctl against the lone etcd, which answers only once it has applied its whole log."""
     if any(isinstance(word, bytes) and b"\0" in word for word in arguments):
         raise Damaged("one of its keys cannot be read")
-    while not (folder / _SOCKET).exists():  # noqa: ASYNC110 (nothing else tells us)
+    deadline_s = time.monotonic() + LONE_START_S
+    while not (folder / _SOCKET).exists():
+        if time.monotonic() > deadline_s:
+            raise FileNotFoundError(f"etcd has no socket in {folder}")
         await asyncio.sleep(0.01)
     patience = f"--dial-timeout={_DEADLINE}", f"--command-timeout={_DEADLINE}"
     words = f"--endpoints=unix://{_SOCKET}", *patience, *arguments
