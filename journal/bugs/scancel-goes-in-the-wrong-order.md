@@ -8,4 +8,6 @@ independent test of the clients found it.
 **The fix.** Named jobs are ordered as filtered ones were, at the cost of a look at each. The caller's own job goes last, in `hocket cancel`
 too.
 
+`hocket cancel` with several numbers also takes followers first.
+
 **The test.** `test_named_jobs_are_cancelled_followers_first_and_the_caller_last` in `tests/slurm/test_changes.py`.

@@ -7,4 +7,6 @@ the clients found it.
 
 **The fix.** They are turned into Slurm's options first.
 
+Also, any error of an `srun` that has started nothing now fails the job, as a refusal does.
+
 **The test.** `test_a_script_that_is_given_more_servers_runs_tasks_on_all` in `tests/slurm/test_running_scripts.py`.

@@ -7,6 +7,7 @@ from unittest.mock import patch
 
 import pytest
 
+from hocket.cli.main import run
 from hocket.client import Client
 from hocket.slurm.control import scancel, scontrol
 from tests.slurm.test_calendar import SCONTROL
@@ -126,3 +127,18 @@ def test_named_jobs_are_cancelled_followers_first_and_the_caller_last(client, co
     ):
         assert scancel([own, running, first, follower]) == 0
     assert [call.args[1] for call in cancel.call_args_list] == [follower, first, running, own]
+
+
+def test_hocket_cancel_takes_followers_first_too(client, commands):
+    first = printed("sbatch --parsable --hold --wrap true")
+    follower = printed(f"sbatch --parsable -d afterany:{first} --wrap true")
+    with patch.object(Client, "cancel", autospec=True, side_effect=Client.cancel) as cancel:
+        assert run(["cancel", first, follower]) == 0
+    assert [call.args[1] for call in cancel.call_args_list] == [follower, first]
+
+
+def test_scontrol_reads_how_a_job_is_named(client, commands):
+    job = printed("sbatch --parsable --hold --wrap true")
+    assert "cannot honour" in shell(f"scontrol release Name={job}").stderr
+    assert "cannot honour" in shell(f"SLURM_CLUSTERS=other scontrol release {job}").stderr
+    printed(f"scontrol release JobId={job}")

@@ -8,7 +8,7 @@ from hocket.slurm.batch import batch_job, job_fields, with_sizes
 from hocket.slurm.commands import SBATCH
 from tests.known_bugs import known_bug, the_bug
 from tests.slurm.comparison import POOL
-from tests.slurm.test_scripts import output, printed, submit
+from tests.slurm.test_scripts import output, printed, shell, submit
 
 
 def test_a_script_has_slurm_s_grace_if_the_site_allows_it(client, commands):
@@ -73,3 +73,26 @@ def test_a_script_of_sh_that_sets_its_path_anew_still_has_srun(client, commands)
     printed("sbatch --wait --wrap 'PATH=/nowhere; srun /bin/touch trained; true'")
     with the_bug():
         assert Path("trained").exists()
+
+
+@pytest.mark.parametrize(
+    ("line", "why"),
+    [
+        (r"printf '\n#!/bin/bash -e\nfalse; true' | sbatch", "#! line"),
+        ("sbcast /dev/null copy", "outside a job"),
+        ("SALLOC_IMMEDIATE=5 salloc true", "SALLOC_IMMEDIATE"),
+    ],
+)
+def test_what_would_be_passed_over_in_silence_is_refused(commands, line, why):
+    assert (done := shell(line)).returncode and why in done.stderr
+
+
+def test_scontrol_update_is_not_called_missing():
+    told = []
+    job_fields("scontrol update JobId=1 TimeLimit=5", ["job"], {}, [POOL], told.append)
+    assert not told
+
+
+def test_a_script_fails_if_its_srun_could_start_nothing(client):
+    job = submit("\n#SBATCH -n1\nsrun -o /dev/null/out touch trained\ntrue")
+    output(client, job, "failed")

@@ -6,15 +6,35 @@ import select
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
+from typing import NamedTuple
 
 import pytest
 
 from hocket.agent.shim.steps import MOST_STEPS
 from hocket.client.steps import StepSpec
+from tests.slurm import real_slurm, test_real_slurm
 from tests.slurm.test_scripts import printed, shell
 from tests.waiting import DEADLINE_S, eventually
 
 ANYWHERE = {"batch": "sbatch -Q -W -G2", "salloc": "salloc -Q -G2 bash", "login": "bash"}
+
+
+class Case(NamedTuple):
+    script: str
+    lines: list[str]
+
+
+VARIABLES = Case(
+    """
+    unset GONE; umask 027; ulimit -Sn 321; module() { echo loaded; }; export -f module
+    env RANK=64 optim.lr=0.1 srun --export=ALL,WORLD_SIZE=16 printenv RANK optim.lr WORLD_SIZE
+    srun --propagate=NOFILE bash -c 'module; echo ${GONE-gone} $(umask) $(ulimit -n)'
+    SLURM_NTASKS=2 srun -O echo task
+    """,
+    ["64", "0.1", "16", "loaded", "gone 0027 321", "task", "task"],
+)
+FOLDER = Case("mkdir -p a/b; cd a/b; srun --chdir=.. -o out pwd -P; basename $(cat out)", ["a"])
+INPUT = Case("seq 2 | while read n; do srun --input=none echo $n; done", ["1", "2"])
 
 
 @pytest.fixture(params=ANYWHERE)
@@ -35,22 +55,26 @@ def job(client, commands):
 
 
 def test_a_task_has_its_caller_s_variables_umask_and_limits(run):
-    script = """
-        unset GONE; umask 027; ulimit -Sn 321; module() { echo loaded; }; export -f module
-        env RANK=64 optim.lr=0.1 srun --export=ALL,WORLD_SIZE=16 printenv RANK optim.lr WORLD_SIZE
-        srun --propagate=NOFILE bash -c 'module; echo ${GONE-gone} $(umask) $(ulimit -n)'
-        SLURM_NTASKS=2 srun -O echo task
-    """
-    assert run(script, "GONE=back") == ["64", "0.1", "16", "loaded", "gone 0027 321", *["task"] * 2]
+    assert run(VARIABLES.script, "GONE=back") == VARIABLES.lines
 
 
 def test_a_relative_folder_is_entered_once(run):
-    Path("a/b").mkdir(parents=True)
-    assert run("cd a/b; srun --chdir=.. -o out pwd -P; cat out") == [str(Path("a").resolve())]
+    assert run(FOLDER.script) == FOLDER.lines
 
 
 def test_input_that_is_not_wanted_is_left_alone(run):
-    assert run("seq 2 | while read n; do srun --input=none echo $n; done") == ["1", "2"]
+    assert run(INPUT.script) == INPUT.lines
+
+
+@test_real_slurm.pytestmark
+@test_real_slurm.as_root
+def test_a_real_slurm_does_the_same(tmp_path):
+    cases = VARIABLES, INPUT, FOLDER
+    (job := tmp_path / "job.sh").write_text("\n".join(case.script for case in cases))
+    outside = "unset $(env | grep -o '^SLURM_[A-Z_]*' | grep -v CONF); GONE=back"
+    ways = "#SBATCH -G2 -n1 -c2\nbash", f"{outside} salloc -G2 -n1 -c2 bash", f"{outside} bash"
+    seen = real_slurm.outputs([f"{way} {job}" for way in ways], tmp_path)
+    assert [it.splitlines() for it in seen] == [[line for it in cases for line in it.lines]] * 3
 
 
 def test_sigterm_reaches_the_tasks(run):

@@ -77,7 +77,7 @@ def cancel(
     """
     query = _filters(jobs, state, name, user, tenant)
     with Client.for_site(site) as client:
-        chosen = _to_cancel(client, query) if query else jobs or []
+        chosen = _to_cancel(client, query) if query else _followers_first(client, jobs or [])
         for answer in cancel_each(client, chosen, state):
             with after_a_change():
                 if as_json:
@@ -169,6 +169,15 @@ def _filters(
 
 def _reaches_others(query: JobQuery) -> bool:
     return bool(query.user or query.tenant)
+
+
+def _followers_first(client: Client, jobs: list[str]) -> list[str]:
+    """Or one could start, since a job that it awaits has been cancelled."""
+    if len(jobs) < 2:
+        return jobs
+    held = client.all_jobs(JobQuery("held", limit=JOBS_A_PAGE))  # the newest first
+    places = {job.job: place for place, job in enumerate(held) if job.awaited}
+    return sorted(jobs, key=lambda job: places.get(job.partition("_")[0], float("inf")))
 
 
 def _to_cancel(client: Client, query: JobQuery) -> list[str]:

@@ -2,6 +2,7 @@
 
 import getpass
 import os
+import re
 import signal
 from collections.abc import Sequence
 from functools import partial
@@ -116,7 +117,8 @@ def _chosen(client: Client, options: Options, words: Sequence[str], only: StateF
 
 def scontrol(arguments: Sequence[str]) -> int:
     options, arguments = _SCONTROL.parse(arguments, mixed=True)
-    match [part for word in arguments for part in word.split("=", 1)]:
+    check_cluster({"clusters": os.environ.get("SLURM_CLUSTERS") or "all"})
+    match _scontrol_words(arguments):
         case ["show", what, *name] if (kind := _kind(what)) and len(name) < 2:
             show(kind, name[0] if name else None, "oneliner" in options)
         case ["show", "hostname" | "hostnames", *lists]:
@@ -149,6 +151,15 @@ def scontrol(arguments: Sequence[str]) -> int:
             can += "requeue, hold, release, create, update and delete"
             raise HocketError(f"Hocket cannot honour `{' '.join(arguments[:2])}`; it has {can}")
     return 0
+
+
+def _scontrol_words(arguments: list[str]) -> list[str]:
+    if arguments[:1] not in (["requeue"], ["hold"], ["release"]):
+        return [part for word in arguments for part in word.split("=", 1)]
+    words = [re.sub("(?i)^job(id)?=", "", word) for word in arguments]
+    for word in (word for word in words if "=" in word):
+        raise cannot_honour(word, "give the jobs' numbers")
+    return words
 
 
 def _release(client: Client, job: str) -> None:

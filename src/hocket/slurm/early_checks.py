@@ -14,7 +14,7 @@ from hocket.slurm.shell import commands_of
 
 _NOT_A_SHELL = re.compile(r"#!(?!.*\b(ba|da|z|k)?sh\b)")
 _HAS_ITS_OWN_SRUN = re.compile(r"\b(function\s+srun\b|srun\s*\(\s*\)|alias\s+srun=)")
-_MISSING_COMMAND = re.compile(r"(sstat|sattach|scontrol update) ")
+_MISSING_COMMAND = re.compile(r"(sstat|sattach) ")
 _KNOWN_OPTION = re.compile(r"--[\w-]+=|-\w")
 
 

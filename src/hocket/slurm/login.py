@@ -39,6 +39,7 @@ ASK_AGAIN_S = 2.0
 
 _OF_THE_STEP = {"output", "error", "input", "open-mode", "wait", "propagate", "parsable"}
 _NEEDS_A_SCRIPT = {"array", "wrap", "requeue", "signal", "container-image", *_OF_THE_STEP}
+_REFUSED_BY_SALLOC = "SALLOC_IMMEDIATE", "SALLOC_KILL_CMD", "SLURM_CLUSTERS"
 _DEPUTY = f"""
 [ "${STEPS_VARIABLE}" ] || {{ echo "srun: error: use hocket exec for that job" >&2; exit 1; }}
 exec "${{{STEPS_VARIABLE}%/*}}/{COMMANDS_FOLDER}/srun" "$@"
@@ -169,6 +170,8 @@ def salloc(arguments: Sequence[str]) -> int:
     check_one_component(command)
     for name in sorted(given.keys() & _NEEDS_A_SCRIPT):
         raise cannot_honour(f"--{name}", "that is for sbatch")
+    for name in filter(os.environ.get, _REFUSED_BY_SALLOC):
+        raise cannot_honour(name)
     as_sbatch_s = {f"SBATCH_{k[7:]}": it for k, it in os.environ.items() if k.startswith("SALLOC_")}
     options = overridden(SBATCH.from_variables(as_sbatch_s, given), given)
     name = Path(command[0]).name if command else "interactive"

@@ -28,6 +28,8 @@ def sbcast(arguments: Sequence[str]) -> int:
         options, paths = _SBCAST.parse(arguments, mixed=True)
     if len(paths) != 2:
         raise HocketError("name a source and a destination")
+    if not ("jobid" in options or os.environ.keys() & {"SLURM_JOB_ID", "HOCKET_JOB"}):
+        raise HocketError("outside a job, name one with --jobid")
     source, destination = Path(paths[0]), Path(paths[1]).absolute()
     if paths[1].endswith("/"):
         destination /= source.name

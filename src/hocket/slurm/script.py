@@ -41,6 +41,8 @@ def check_text(script: str) -> None:
         raise HocketError(f"a batch script may have {MOST_SCRIPT_LETTERS:,} letters at most")
     if not script.strip():
         raise HocketError("the script is empty")
+    if re.match(r"\s+#!\s*/", script):  # its shell and that one's options would be passed over
+        raise HocketError("nothing may come before the script's #! line, not even a blank line")
     if "\0" in script:
         raise HocketError("this is a program, and not a script")
     if found := NOT_TEXT.search(script):
