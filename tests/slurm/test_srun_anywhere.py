@@ -12,6 +12,7 @@ import pytest
 
 from hocket.agent.shim.steps import MOST_STEPS
 from hocket.client.steps import StepSpec
+from hocket.model.api import JobQuery
 from tests.slurm import real_slurm, test_real_slurm
 from tests.slurm.test_scripts import printed, shell
 from tests.waiting import DEADLINE_S, eventually
@@ -83,6 +84,16 @@ def test_sigterm_reaches_the_tasks(run):
         until [ -e up ]; do sleep 0.1; done; kill $!; wait $!; echo $?
     """
     assert run(script) == ["told", "3"]
+
+
+def test_a_new_job_s_limit_is_not_its_step_s_too(client, commands):
+    task = "touch up; exec sleep 600"
+    with subprocess.Popen(["srun", "-t", "10", "sh", "-c", task], stdin=subprocess.DEVNULL):
+        eventually(Path("up").exists)
+        [job] = client.jobs(JobQuery("active")).jobs
+        spec = client.status(job.job).spec
+        client.cancel(job.job)
+    assert spec.time_limit_s == 600 and "--time=10" not in spec.command
 
 
 def test_as_many_tasks_have_input_as_in_a_script(commands):

@@ -64,6 +64,8 @@ def srun(arguments: Sequence[str]) -> int:
         raise HocketError("--jobid is empty")
     if "chdir" in options:
         given["chdir"] = str(Path(options["chdir"]).absolute())
+    if "time" in options and "jobid" not in options:  # it is the job's, whose warning is enough
+        given["time"] = "0"
     if window and not given.keys() & GPU_OPTIONS:  # a shell must not keep them from other steps
         given["overlap"] = ""
     words = [DEPUTY_OPTION, *SRUN.syntax.words(given), "--", *command]
