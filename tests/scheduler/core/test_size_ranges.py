@@ -12,7 +12,6 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import OK
 from tests.scheduler.core.test_stops import SAVED
 
@@ -143,7 +142,6 @@ def test_an_attempt_that_never_ran_fixes_no_size(site):
     assert list(told(site, JobQueued).sizes) == [32, 24, 16]
 
 
-@known_bug("only a withdrawal counts as never run")
 def test_nor_does_one_that_is_stopped_before_it_begins(site):
     job = site.submit(STOPPABLE)
     site.place(job, 0, 1, 2, 3)
@@ -152,8 +150,7 @@ def test_nor_does_one_that_is_stopped_before_it_begins(site):
     for server in range(4):
         site.say(server, job, exit=Exit("unstarted"))
     assert (site.state.jobs[job].state, site.state.jobs[job].stop_cause) == ("queued", "checkpoint")
-    with the_bug():
-        assert list(told(site, JobQueued).sizes) == [32, 24, 16]
+    assert list(told(site, JobQueued).sizes) == [32, 24, 16]
     site.place(job, 0, 1)
     assert desired(site.state, 0).launches[0].earlier_runs == 0
 

@@ -201,7 +201,6 @@ def test_a_job_is_let_in_once_its_recipe_is_known_to_save_again(site: Site) -> N
         assert site.state.jobs[stubborn].state == state
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one entry tells only so many")
 def test_so_is_one_that_is_far_back_in_the_queue(
     site: Site, monkeypatch: pytest.MonkeyPatch
 ) -> None:

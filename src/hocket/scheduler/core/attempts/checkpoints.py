@@ -232,7 +232,8 @@ def _set_failed_save(state: State, job: Job, has_failed: bool) -> None:
 def tell_planner(state: State) -> None:
     """Which jobs it may now stop, after all that an entry has shown of their recipes.
 
-    Of a long queue it hears only about the front. `validator` tells it of the rest as they start.
+    Of the queued jobs that it may no longer stop it hears only about the front, and `validator`
+    tells it of the rest as they start. The others might never start, with a calendar in their way.
     """
     if not (saves := state.changes.saves):
         return
@@ -240,7 +241,9 @@ def tell_planner(state: State) -> None:
     def alike(jobs: Iterable[Job]) -> Iterator[Job]:
         return (job for job in jobs if saves.get((job.user, job.recipe), job.id) != job.id)
 
-    queued = islice(alike(state.by_state["queued"].values()), QUEUED_TOLD)
+    queued, failed = alike(state.by_state["queued"].values()), state.ledger.failed_saves
+    has_saved = any(recipe not in failed.get(user, ()) for user, recipe in saves)
+    queued = islice(queued, None if has_saved else QUEUED_TOLD)
     for job in sorted((*alike(state.placed()), *queued), key=lambda job: id_order(job.id)):
         state.changes.facts.append(StoppableChanged(job.id, state.ledger.planner_may_stop(job)))
 

@@ -142,7 +142,7 @@ def end_attempt(state: State, job: Job) -> None:
         job = replace(job, reason=job.reason + _what_was_left_out(state, job))
     else:
         job = outages.begin(state, job)
-    job = replace(job, latest=job.latest.closed())
+    job = replace(job, latest=replace(job.latest.closed(), unbegun=is_unbegun(state, job)))
     bad_servers.acquit(state, job)
     state.changes.facts.append(replace(_gone(state, job), recovers=end == "recover"))
     state.changes.ended.append(job.id)
@@ -165,6 +165,11 @@ def end_attempt(state: State, job: Job) -> None:
             _requeue(state, _renewed(state, job), "is queued again, with a new time limit")
         case "requeue":
             _requeue(state, job, "is queued again", keeps_servers)
+
+
+@replaceable
+def is_unbegun(state: State, job: Job) -> bool:
+    return all(row.progress == "never ran" for row in job.latest.rows)
 
 
 def _renewed(state: State, job: Job) -> Job:

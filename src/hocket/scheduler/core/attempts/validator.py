@@ -227,7 +227,7 @@ def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> 
         scale=_size(placement) / job.most_accelerators if size_range.has_range(job.spec) else 1.0,
         peers=tuple(peers),
         gang_port=gang_ports.take(state, job.id, placement.servers[0]) if is_gang else 0,
-        withdrawn=job.latest.withdrawn + (job.stop_cause == "withdrawal"),
+        withdrawn=job.latest.never_ran,
         untimed=untimed,
         has_interfaces=bool(placement.flows) and len(interfaces) == 1 and all(interfaces),
         expected_startup_s=job.latest.startup_s or job.latest.expected_startup_s,

@@ -204,6 +204,7 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     gang_port: int = 0  # if it has several servers; see `gang_ports`
     has_interfaces: bool = False  # it has more flows, and all have the same `Machine.interfaces`
     withdrawn: int = 0  # how many earlier attempts never ran
+    unbegun: bool = False  # it is over, and none of its tasks ever ran
     untimed: bool = False  # it was placed while the planner loaded, which has not planned it since
 
     advice: SaveAdvice | None = None  # see `save_advice`
@@ -279,6 +280,11 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     def held_s(self, uptime_s: float) -> float:
         """For how long it has had its place."""
         return uptime_s - self.placed_uptime_s + self.unseen_s
+
+    @property
+    def never_ran(self) -> int:
+        """How many attempts did not, with this one."""
+        return self.withdrawn + (self.unbegun or self.outcome.cause == "withdrawal")
 
     @property
     def all_started(self) -> bool:

@@ -127,8 +127,9 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def keeps_its_size(self) -> bool:
         """Whether an attempt may have saved something that holds only at its size."""
-        never_ran = self.latest.withdrawn + (self.stop_cause == "withdrawal")
-        may_have_run = self.latest.number > never_ran or self.attempt >= RELEASED_ATTEMPTS
+        may_have_run = (
+            self.latest.number > self.latest.never_ran or self.attempt >= RELEASED_ATTEMPTS
+        )
         return may_have_run and not self.spec.resizable
 
     def sizes(self, cluster: Cluster) -> range:
