@@ -245,13 +245,18 @@ class WindingUp:
         return trainer
 
     def _fault_below(self, reporter: Member, launched: list[Ranks]) -> str:
-        """The ranks' own codes overrule their launcher's, if they explain it."""
+        """The ranks' own codes overrule their launcher's, if they explain it.
+
+        A death by the signal may be the launcher's answer to a crash that was not seen.
+        """
         fault = self._fault_of(reporter)
         own = [it for it in launched if self._reporter_of(it.launcher) == reporter]
         seen = [code for it in own for code in it.codes if code is not None]
-        if not (fault and any(seen) and all(map(self._is_good, seen))):
+        are_all_seen = len(seen) == sum(len(it.members) for it in own)
+        is_explained = any(seen) if are_all_seen else any(code > 0 for code in seen)
+        if not (fault and is_explained and all(map(self._is_good, seen))):
             return fault
-        if len(seen) < sum(len(it.members) for it in own):
+        if not are_all_seen:
             self.doubt = f"{reporter.name} hid the exit code of a rank; exit with 0 after a save"
         return ""
 
