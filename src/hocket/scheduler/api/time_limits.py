@@ -6,19 +6,16 @@ from hocket.model import words
 from hocket.model.api import Done
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.replica import Replica
-from hocket.scheduler.timeouts import now_s
-
-WAIT_S = 3.0  # from the request's start
-LOOK_S = 0.05
+from hocket.scheduler.timeouts import LIMIT_LOOK_S, LIMIT_TAKEN_S, now_s
 
 
 async def once_taken(replica: Replica, job_id: str, done: Done, began_s: float) -> Done:
     """The log's answer, which has already named the silent servers, with any others."""
     silent, lacking = set(replica.state.silent), set[int]()
     while (job := replica.state.jobs.get(job_id)) and job.is_placed:
-        if not (lacking := _without_the_limit(job) - silent) or now_s() >= began_s + WAIT_S:
+        if not (lacking := _without_the_limit(job) - silent) or now_s() >= began_s + LIMIT_TAKEN_S:
             break
-        await asyncio.sleep(LOOK_S)
+        await asyncio.sleep(LIMIT_LOOK_S)
     if not lacking:
         return done
     names = words.listing(list(map(replica.state.server_name, sorted(lacking))))
