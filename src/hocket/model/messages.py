@@ -65,8 +65,7 @@ MAX_STEP_REPLY_BYTES = 128 * 1024
 MAX_FROM_AGENT_BYTES = 256 * 1024
 MAX_TO_AGENT_BYTES = 32 * 1024 * 1024
 MAX_TASKS = 256  # in one status
-MAX_FINISHED = 16
-MAX_RELEASED = 2000  # likewise
+MAX_FINISHED = MAX_RELEASED = 2000  # likewise
 MAX_LOOPS = 128  # in one measurement
 MAX_OBJECTION_LETTERS = 512
 MAX_LOST_PEERS = 64  # in one launch; if a job loses more, its shims wait for `all_held`
@@ -421,7 +420,7 @@ class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     ready: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_TASKS)] = ()  # of those on standby
     meeting: Meeting | None = None  # of a live task, until it is registered; a backup may lack it
     holdings: Annotated[tuple[Holding, ...], Meta(max_length=MAX_TASKS)] = ()  # likewise
-    # Likewise: tasks of gangs that ended well or to save, though a backup may have them running.
+    # Likewise: tasks that ended well or to save, though the log has them running after a restore.
     finished: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_FINISHED)] = ()
     # The totals of the tasks that have ended, by job and attempt.
     consumed: Annotated[tuple[tuple[Name, Natural, Consumed], ...], Meta(max_length=MAX_TASKS)] = ()

@@ -85,7 +85,7 @@ def test_a_task_runs_once_and_is_remembered_until_it_is_omitted(state: AgentStat
     assert feed(state, TaskStarted(ONE)) == [status(TaskStatus("1", 1))]
     assert feed(state, TaskGone(ONE, DONE)) == [status(TaskStatus("1", 1, DONE))]
     assert feed(state, Disconnected(), desired(2, job)) == [status(TaskStatus("1", 1, DONE))]
-    assert feed(state, desired(3)) == [ForgetTask(ONE), status()]
+    assert feed(state, desired(3)) == [ForgetTask(ONE, DONE), status()]
     assert [type(each) for each in feed(state, desired(2, job))] == [Leave]
 
 
@@ -223,7 +223,7 @@ def test_a_new_registration_tells_of_a_gang_s_task_that_ended_well(
     state: AgentState, end: Exit, is_told: bool
 ) -> None:
     feed(state, desired(1, GANG), TaskStarted(ONE), TaskGone(ONE, end), desired(2))
-    [said] = feed(state, desired(3, to="void"))
+    [said] = feed(state, desired(3, GANG, to="void"))
     assert isinstance(said, Status)
     assert said.finished == (TaskStatus("1", 1, end),) * is_told
 
@@ -233,7 +233,7 @@ def test_an_earlier_site_s_success_is_not_told_of_a_task_of_the_same_name(
 ) -> None:
     state.note_finished([TaskStatus("1", 1, DONE)])
     feed(state, desired(1, GANG), TaskStarted(ONE), TaskGone(ONE, Exit("exited", 1)), desired(2))
-    [said] = feed(state, desired(3, to="void"))
+    [said] = feed(state, desired(3, GANG, to="void"))
     assert isinstance(said, Status)
     assert said.finished == ()
 
@@ -249,6 +249,14 @@ def test_a_new_registration_tells_of_a_gang_s_task_that_left_to_save(state: Agen
     end, stopped = Exit("exited", 0, save="in_time"), replace(GANG, stop=True, save=True)
     feed(state, desired(1, GANG), TaskStarted(ONE), desired(2, stopped))
     feed(state, TaskGone(ONE, end), desired(3))
-    [said] = feed(state, desired(4, to="void"))
+    [said] = feed(state, desired(4, GANG, to="void"))
     assert isinstance(said, Status)
     assert said.finished == (TaskStatus("1", 1, end),)
+
+
+def test_it_tells_of_any_success_that_the_log_lacks_and_of_no_other(state: AgentState) -> None:
+    for number in range(1, 100):
+        name, before = TaskId(str(number), 1), desired(2 * number, launch(str(number)))
+        feed(state, before, TaskStarted(name), TaskGone(name, DONE), desired(2 * number + 1))
+    [said] = feed(state, desired(200, launch(), to="void"))
+    assert said.finished == (TaskStatus("1", 1, DONE),)

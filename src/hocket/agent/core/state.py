@@ -157,6 +157,7 @@ class AgentState:
         self._ramp_ups = RampUp(ramps_up), RampUp(ramps_up)  # for trainings, and for CPU jobs
         self._desired: Desired | None = None  # the last accepted by this incarnation
         self._replaces: str | None = None  # none until this connection has brought a `Desired`
+        self._in_the_log: set[tuple[str, int]] = set()  # the tasks of that `Desired`
         self._sent: Status | None = None  # on this connection
         self._tasks: dict[TaskId, _Task] = {}
         self._unchecked: dict[TaskId, tuple[int, ...]] = {}  # the slots of forgotten tasks
@@ -189,7 +190,7 @@ class AgentState:
                 self._untold_attempt = max(self._untold_attempt, self._released.pop(0).attempt)
 
     def note_finished(self, tasks: Iterable[TaskStatus]) -> None:
-        """Remembers tasks of gangs that ended well or to save: a backup may have them running."""
+        """Remembers tasks that ended well or to save: a backup may have them running."""
         self._finished += tasks
 
     def _forget_finished(self, name: TaskId) -> None:
@@ -291,6 +292,7 @@ class AgentState:
             why = f"its epoch and position {stamp} are older than {floor}"
             return [self._audit(desired, desired.launches, why), Leave(why)]
         self._replaces = desired.incarnation
+        self._in_the_log = {(launch.job, launch.attempt) for launch in desired.launches}
         if desired.incarnation == self.incarnation:
             self.epoch, self.position = stamp
             self._desired = desired
@@ -336,7 +338,7 @@ class AgentState:
                 self._unchecked[name] = self._tasks.pop(name).slots
                 has_finished = task.exit.is_success and not task.stopping
                 has_saved = task.exit.save and task.exit.cause != "lost"
-                is_kept = task.meeting and (has_finished or has_saved)
+                is_kept = has_finished or has_saved
                 if is_kept:
                     self.note_finished([TaskStatus(name.job, name.attempt, task.exit)])
                 self._ramp_ups[task.is_cpu_job].forget(name, task.stopping or task.called_off)
@@ -451,6 +453,7 @@ class AgentState:
         trainings = (task for task in self._tasks.values() if not (task.exit or task.is_cpu_job))
         meetings = (task.meeting for task in trainings if task.meeting)
         holdings = (it.counts_as for it in self._tasks.values() if it.counts_as and not it.exit)
+        finished = (it for it in self._finished if (it.job, it.attempt) in self._in_the_log)
         status = Status(
             self.incarnation,
             self._replaces,
@@ -465,7 +468,7 @@ class AgentState:
             untold_attempt=0 if self.registered else self._untold_attempt,
             meeting=None if self.registered else next(meetings, None),
             holdings=() if self.registered else tuple(holdings),
-            finished=() if self.registered else tuple(self._finished),
+            finished=() if self.registered else tuple(finished),
             machine=UNMEASURED if self.registered else self._machine,
             ready=tuple(TaskStatus(it.job, it.attempt) for it in standby if self._may_start(it)),
         )
