@@ -5,7 +5,14 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
-from hocket.agent.core.events import Disconnected, StartTask, StopTask, TaskId, TaskStarted
+from hocket.agent.core.events import (
+    Disconnected,
+    StartTask,
+    StopTask,
+    TaskId,
+    TaskStarted,
+    TaskTookLimit,
+)
 from hocket.agent.core.state import AgentState
 from hocket.model.api import Done, NewServer, PoolSettings
 from hocket.model.calendar_api import NewReservation, ReservationChange
@@ -279,7 +286,6 @@ def test_a_restore_keeps_the_calendar_and_ends_no_job_for_it(site: Driver) -> No
     assert on_loan in in_the_way(site.state, site.state.ledger.calendar[0])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="agents report no time limits")
 def test_a_job_whose_extension_a_restore_forgot_is_named_in_advance(site: Driver) -> None:
     agent, job = AgentState("boot", "host0", 9000), site.submit(SHORT)
     site.place(job, 0)
@@ -288,6 +294,7 @@ def test_a_job_whose_extension_a_restore_forgot_is_named_in_advance(site: Driver
     site.report(0, job)
     backup = snapshot.encode(site.state)
     assert site.refusal(limit(job, 4 * HOUR_S)) is None
+    agent.handle(TaskTookLimit(TaskId(job, 1), desired(site.state, 0).launches[0].limit_version))
     agent.handle(Disconnected())
     *_, status = agent.handle(replace(desired(site.state, 0), incarnation=agent.incarnation))
 

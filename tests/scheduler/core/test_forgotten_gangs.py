@@ -1,8 +1,16 @@
 """A gang that a restore forgot should end with the loss of a server, as any other does."""
 
+import asyncio
+from functools import partial
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
 import pytest
 
-from hocket.model.messages import Meeting, TaskStatus
+from hocket.model.job_control import Cancellation
+from hocket.model.messages import Holding, Meeting, TaskStatus
+from hocket.scheduler.api import forgotten_jobs
+from hocket.scheduler.api.calls import Call
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import Driver
@@ -23,3 +31,20 @@ def test_it_is_spared_no_longer_once_one_of_its_servers_is_fenced(
     site.fence(1)
     assert [desired(site.state, server).spared for server in (0, 2)] == [(), ("998",)]
     assert 0 in site.state.changes.servers and site.state.why_it_may_run("999")
+
+
+def test_its_user_can_cancel_it_also_where_it_is_heard_of_later(site: Driver) -> None:
+    def cancel(user, only=None):
+        call = SimpleNamespace(path={"job": "999"}, input=Cancellation(only), is_operator=False)
+        call.replica = SimpleNamespace(state=site.state, write=AsyncMock(side_effect=site.do))
+        call.caller, call.may_touch = SimpleNamespace(name=user), partial(Call.may_touch, call)
+        return asyncio.run(forgotten_jobs.cancel(call))
+
+    site.do(commands.Restored(RESTORED_S))
+    register(site, 0, TaskStatus("999", 1), holdings=(Holding("999", "default", "alice", 8),))
+    with pytest.raises(commands.Refused, match="another user's"):
+        cancel("bob")
+    assert not cancel("alice", "pending").cancelled and desired(site.state, 0).spared
+    assert cancel("alice").cancelled and 0 in site.state.changes.servers
+    register(site, 1, TaskStatus("999", 1), TaskStatus("998", 1))
+    assert [desired(site.state, server).spared for server in (0, 1)] == [(), ("998",)]

@@ -52,7 +52,7 @@ class StopLink:
             answer = await exchange_stop_orders(shim, name.job, wanted)
             if not isinstance(answer, Problem):
                 report = Report(**answer)
-                if "limit" in wanted:
+                if report.limit_version or "limit" in wanted:
                     tell(TaskTookLimit(name, report.limit_version or wanted["limit"][0]))
             elif answer.code in ("unavailable", "unknown"):
                 await asyncio.sleep(STEP_TEND_S)

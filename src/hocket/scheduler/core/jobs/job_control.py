@@ -11,7 +11,14 @@ from hocket.model import words
 from hocket.model.api import PENDING, STATES_NAMED, Done, Hold, JobState
 from hocket.model.messages import RELEASED_ATTEMPTS
 from hocket.scheduler.core.attempts import holds, lifecycle, resources
-from hocket.scheduler.core.jobs import arrays, dependencies, forgotten_keys, forgotten_sizes, pacing
+from hocket.scheduler.core.jobs import (
+    arrays,
+    dependencies,
+    forgotten_jobs,
+    forgotten_keys,
+    forgotten_sizes,
+    pacing,
+)
 from hocket.scheduler.core.state import commands, credentials, elements
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
@@ -20,6 +27,9 @@ from hocket.scheduler.core.state.state import State
 
 def cancel(state: State, command: commands.Cancel) -> Done | None:
     """One by state has an answer to remember, since a late retry might find other jobs in it."""
+    if forgotten_jobs.is_forgotten(state, command.job):
+        forgotten_jobs.cancel(state, command)
+        return None
     job, states = elements.shown(state, command.job), STATES_NAMED[command.only]
     if job.is_finished or job.cancelled:
         return None

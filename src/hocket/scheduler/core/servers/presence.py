@@ -59,6 +59,8 @@ def _may_finish(state: State, server: Server, job_id: str) -> bool:
     was_released = job and job.attempt >= 1000 * state.ledger.restored_s
     if not server.restored or was_released or (job and job.cancelled):
         return False
+    if job_id in state.ledger.cancelled_orphans:
+        return False
     meeting = server.meeting_of(job_id)
     if not (meeting and meeting.follows and meeting.server < len(state.servers)):
         return True

@@ -73,10 +73,12 @@ def first_hit(
 def killed_s(state: State, job: Job) -> float:
     """The date by which its time limit ends a placed job.
 
-    One that outlives it after a restore has an extension that was forgotten.
+    A restore has forgotten its real limit if a shim has a newer one, or if it outlives the old.
     """
-    date_s = state.ledger.date_of(job.killed_s(job.latest.launched_uptime_s))
-    return math.inf if job.restored and date_s < state.ledger.date_s else date_s
+    attempt = job.latest
+    date_s = state.ledger.date_of(job.killed_s(attempt.launched_uptime_s))
+    newer = (row.limit_version > attempt.limit_version for row in attempt.rows)
+    return math.inf if job.restored and (date_s < state.ledger.date_s or any(newer)) else date_s
 
 
 def ahead_of(state: State, job: Job) -> Reservation | None:

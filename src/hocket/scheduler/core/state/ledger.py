@@ -81,6 +81,7 @@ class Ledger(Struct):
     answers: dict[str, dict[bytes, str]] = {}
     calendar: tuple[Reservation, ...] = ()  # by their starts, until they have ended
     past_calendar: tuple[Reservation, ...] = ()  # the last to end, in case the clock was wrong
+    cancelled_orphans: tuple[str, ...] = ()  # see `forgotten_jobs`
 
     @property
     def tenants(self) -> set[str]:

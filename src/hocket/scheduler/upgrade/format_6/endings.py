@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from hocket.scheduler.core.attempts import hardware, holds, outcome, transitions
 from hocket.scheduler.core.attempts.verdicts import EndedTask
-from hocket.scheduler.core.jobs import dependencies, history, updates
+from hocket.scheduler.core.jobs import dependencies, forgotten_jobs, history, updates
 from hocket.scheduler.core.state.costs import Cost
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import Rules
@@ -44,6 +44,7 @@ RULES: Rules = {
     updates.may_have_another_limit: lambda state, job: False,
     dependencies.may_have_a_forgotten_namesake: lambda state, job: False,
     holds.why_it_may_repeat: lambda state, job: holds.FOR_ITS_KEY,
+    forgotten_jobs.is_forgotten: lambda state, job_id: False,
     history.cost_so_far: _cost_without_cores,
     hardware.with_dead_time: lambda state, job: job,
     hardware.has_ended_soundly: lambda state, job: False,
