@@ -7,6 +7,7 @@ import pytest
 from hocket.client import JobSpec, Refused
 from hocket.client.scripts import fit_to_launchers
 from hocket.model.batch import Batch
+from tests.known_bugs import known_bug, the_bug
 
 FILES = {
     "run.sh": """#!/bin/bash
@@ -200,3 +201,12 @@ def test_a_launcher_is_found_behind_variables_and_switches(tmp_path, script):
     (tmp_path / "run.sh").write_text(script)
     spec = fitted(tmp_path, "bash run.sh")
     assert (spec.one_process_for_each(), spec.env) == ("server", {"LOCAL_RANK": "0"})
+
+
+@known_bug("a launcher counts even in a branch that is not taken")
+def test_a_script_that_passes_its_launcher_by_runs_for_each_accelerator(tmp_path):
+    script = "if [ $USE_DEEPSPEED = 1 ]; then deepspeed train.py; else python train.py; fi"
+    (tmp_path / "run.sh").write_text(script)
+    spec = fitted(tmp_path, "bash run.sh", env={"USE_DEEPSPEED": "0"})
+    with the_bug():
+        assert spec.one_process_for_each() == "accelerator"

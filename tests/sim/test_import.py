@@ -220,3 +220,11 @@ def test_accounts_in_a_spreadsheets_numbers_are_refused(tmp_path: Path, times: s
     text = f"JobID|Submit|Start|Elapsed|AllocTRES\n1|{times}|gres/gpu=8"
     with pytest.raises(BadFile, match="spreadsheet"):
         read_log(written(tmp_path / "log", text))
+
+
+def test_limits_that_cannot_be_seconds_need_a_unit(tmp_path: Path) -> None:
+    text = "submit,duration,gpus,time_limit\n0,7000,8,120\n5,3000,8,60\n9,20,8,60"
+    with pytest.raises(BadFile, match=r"time_limit \(min\)"):
+        read_log(written(tmp_path / "log", text))
+    log = read_log(written(tmp_path / "log", text.replace("limit", "limit (min)")))
+    assert [job.time_limit_s for job in log.jobs] == [7200, 3600, 3600]

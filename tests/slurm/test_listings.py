@@ -123,4 +123,4 @@ def test_sinfo_cuts_no_name_unasked(lines, site):
     site.pools.return_value, site.servers.return_value = [pool], [server]
     site.calendar.return_value = []
     assert lines("sinfo -hN")[0].split() == [server.address, "1", f"{pool.name}*", "idle"]
-    assert lines("sinfo -h", SINFO_PARTITION="cpu") == []
+    assert lines("sinfo -h", SINFO_PARTITION="cpu") == lines("sinfo -h --states=") == []

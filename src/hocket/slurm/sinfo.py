@@ -111,7 +111,8 @@ def sinfo(arguments: Sequence[str]) -> int:
 
 def _selected(nodes: list[Node], options: Options) -> Iterator[Node]:
     states = _OUT_OF_USE if "list-reasons" in options else _NAMED["all"]
-    if words := set(filter(None, options.get("states", "").lower().split(","))):
+    if "states" in options:
+        words = set(filter(None, options["states"].lower().split(",")))
         if unknown := words.difference(_NAMED):
             raise HocketError(
                 f"{min(unknown)} is not a node's state; there are {', '.join(_NAMED)}"

@@ -14,6 +14,7 @@ from hocket.sim.importing.rows import Log, LoggedJob, Run, collect, refuse_dates
 from hocket.site.files import BadFile
 
 DELIMITERS = ",;\t|"
+MOST_OVERRUN_SHARE = 0.25  # with more, limits and durations are likelier to differ in their units
 # The usual headers for each field, best first, without case, punctuation or a unit.
 CSV_COLUMNS = {
     "submit_s": ("submit", "submittime", "submissiontime"),
@@ -107,12 +108,24 @@ def read_csv(path: Path, lines: Sequence[str], header: Header) -> Log:
         title = header.titles[header.places["submit_s"]]
         cure = f'write ISO dates, or put the unit in the header, as in "{title} (days)" or "(s)"'
         refuse_dates(log.jobs, f"{path}:{header.line}: {title}", cure)
+    if "time_limit_s" in header.places and header.unit_s("time_limit_s") is None:
+        _check_limits(path, header, log.jobs)
     understood = (
         f"{field} is {header.titles[place]}" + f" times {units_s[field]:g}" * (units_s[field] != 1)
         for field, place in header.places.items()
         if header.titles[place] != field
     )
     return log._replace(columns=", ".join(understood))
+
+
+def _check_limits(path: Path, header: Header, jobs: Sequence[LoggedJob]) -> None:
+    overran = [job.run_s > 2 * job.time_limit_s for job in jobs if job.time_limit_s]
+    if sum(overran) > MOST_OVERRUN_SHARE * len(overran):
+        title = header.titles[header.places["time_limit_s"]]
+        raise BadFile(
+            f"{path}:{header.line}: {title}: {sum(overran):,} of {len(overran):,} jobs ran for over"
+            f' twice their limit; put the units in the header, as in "{title} (min)" or "(s)"'
+        )
 
 
 def _rows(
