@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.client import Client
-from hocket.model.api import JobSummary
+from hocket.model.api import JobSummary, ServerView
 from hocket.slurm.main import run
 
 HOUR_S = 3600
@@ -118,8 +118,19 @@ def test_the_columns_and_lines_of_squeue_are_where_slurm_has_them(lines, site):
 def test_sinfo_cuts_no_name_unasked(lines, site):
     pool = Mock(accelerators_per_server=8)
     pool.name = "eight-h100-with-nvlink"
-    server = Mock(address="gpu001.rack1.example.org", pool=pool.name, state="up")
-    server.busy_slots, server.jobs = 0, []
+    server = ServerView(
+        0,
+        "n1",
+        0,
+        "up",
+        "",
+        0,
+        [],
+        0,
+        "replica",
+        pool=pool.name,
+        address="gpu001.rack1.example.org",
+    )
     site.pools.return_value, site.servers.return_value = [pool], [server]
     site.calendar.return_value = []
     assert lines("sinfo -hN")[0].split() == [server.address, "1", f"{pool.name}*", "idle"]

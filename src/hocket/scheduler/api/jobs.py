@@ -355,7 +355,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         keeps=rooms.view(replica.state, job),
         lost_output=job.lost_output,
         lost_script=bool(job.spec.batch and job.spec.batch.script == LOST_SCRIPT),
-        failed_rank=job.latest.outcome.failed_rank,
+        failed_rank=None if job.state == "cancelled" else job.latest.outcome.failed_rank,
     )
 
 

@@ -25,6 +25,7 @@ _CHECKSUM_BYTES = 4
 def bare(job: Job) -> JobSummary:
     """What the job's own record says. Its pool and servers are only as its spec has them."""
     spec, latest = job.spec, job.latest
+    has_no_code = job.state == "cancelled" or (job.array and not job.is_finished)
     return JobSummary(
         job=job.id,
         key=job.key,
@@ -38,7 +39,7 @@ def bare(job: Job) -> JobSummary:
         reason=job.reason,
         cancelled=job.cancelled,
         attempt=job.attempt,
-        exit_code=None if job.array and not job.is_finished else job.exit_code,
+        exit_code=None if has_no_code else job.exit_code,
         timed=job.plan.turns is not None,
         submitted_s=job.submitted_s,
         started_s=latest.placed_s if latest.number else None,

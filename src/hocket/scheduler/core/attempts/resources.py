@@ -149,9 +149,16 @@ def check_image(state: State, spec: JobSpec) -> None:
 def smallest(state: State, pool: Pool) -> ServerSize:
     """What every server of the pool has at least: as declared, unless an agent has found less."""
     size, undersized = ServerSize.of(pool), undersized_sizes(state, pool)
-    for found in state.counters.of_pool[pool.name].by_size.keys() - undersized:
+    for found in counted_sizes(state, pool).keys() - undersized:
         size = size.capped(*found)
     return size
+
+
+@replaceable
+def counted_sizes(state: State, pool: Pool) -> Counter[tuple[int, float]]:
+    """Those of the pool's servers in service. While it has none, jobs wait for the others."""
+    counters = state.counters.of_pool[pool.name]
+    return counters.by_size or counters.by_found_size
 
 
 def judge_sizes(state: State) -> None:
@@ -168,7 +175,7 @@ def judge_sizes(state: State) -> None:
 @replaceable
 def undersized_sizes(state: State, pool: Pool) -> set[tuple[int, float]]:
     """Of the sizes in the pool. Neither a minority nor a pool's settings can raise the standard."""
-    by_size = state.counters.of_pool[pool.name].by_size
+    by_size = counted_sizes(state, pool)
     if len(by_size) < 2:
         return set()
     usual = ServerSize(0, int(_median(by_size, 0)), _median(by_size, 1))

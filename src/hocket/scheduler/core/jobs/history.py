@@ -66,6 +66,8 @@ def drop_stored(state: State, command: Stored) -> None:
         if isinstance(job, Job):
             state.forget(job)
             ended[job.state] += not job.array
+            if dropped := dropped_elements(state, job):
+                ended["cancelled"] += dropped
             dates_s += _note_key(state, job, serial)
     state.changes.side_effects += len(records)
     day_s = KEPT_S / MARKS
@@ -73,6 +75,12 @@ def drop_stored(state: State, command: Stored) -> None:
     readings = {serial: one for serial, one in marks.readings.items() if serial > last}
     days += (Mark(command.link, now_s, head.keys.including(dates_s), dict(ended)),)
     state.ledger.history = replace(marks, days=days, readings=readings)
+
+
+@replaceable
+def dropped_elements(state: State, job: Job) -> int:
+    """They have no records, so they are counted with their array's."""
+    return job.array.dropped_count if job.array else 0
 
 
 def _note_key(state: State, job: Job, serial: int) -> list[float]:

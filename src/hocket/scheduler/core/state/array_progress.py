@@ -25,5 +25,9 @@ class Progress(Struct, frozen=True, omit_defaults=True, gc=False):
     started_s: float | None = None
     shared_bytes: int = 0  # of the array's size, which its elements do not count again
 
+    @property
+    def dropped_count(self) -> int:
+        return self.dropped.indices.count if self.dropped else 0
+
     def with_ended(self, state: JobState, count: int) -> "Progress":
         return replace(self, ended=self.ended | {state: self.ended.get(state, 0) + count})

@@ -72,6 +72,7 @@ class State:
         # An array is in `jobs` and `by_key`. Its elements are in `jobs` and `by_state`.
         self.arrays: dict[str, ArrayIndex] = {}  # that are unfinished
         self.unmade: Counter[JobState] = Counter()  # elements, by the state of their array
+        self.dropped = 0  # elements that were cancelled before they had records
         self.dependents: dict[str, OrderedDict[str, None]] = {}  # by the job that they wait for
         self.agenda_steps = 0, 0  # an entry's position, and how many were taken in it
         self.held_by_restore: set[str] = set()  # jobs
@@ -115,7 +116,8 @@ class State:
 
     def count(self, name: JobState) -> int:
         """The jobs in a state, with those in the history, and elements that have no records."""
-        return len(self.by_state[name]) + self.unmade[name] + self.ledger.history.count(name)
+        unrecorded = self.unmade[name] + self.dropped * (name == "cancelled")
+        return len(self.by_state[name]) + unrecorded + self.ledger.history.count(name)
 
     def queued(self) -> Iterator[Job]:
         """The queued jobs, and then the arrays that have queued elements with no records yet."""
@@ -209,7 +211,9 @@ class State:
 
     def forget(self, job: Job) -> None:
         del self.jobs[job.id], self.finished[job.id], self.finished_of[job.user][job.id]
-        if not job.array:
+        if job.array:
+            self.dropped -= job.array.dropped_count
+        else:
             del self.by_state[job.state][job.id]
         if not job.is_element:
             del self.by_key[job.user][job.key]
@@ -332,6 +336,7 @@ class State:
         for record, sign in (old, -1), (array, +1):
             if record:
                 self.unmade[record.state] += (more := sign * record.progress.unmade.count)
+                self.dropped += sign * record.progress.dropped_count
                 self.queued_for[record.spec.pool] += more * (record.state == "queued")
                 more_bytes = more * (record.size_bytes - record.progress.shared_bytes)
                 self.active_bytes += more_bytes

@@ -4,9 +4,10 @@ When you change what a command does, mark the rule as `replaceable` and add its 
 """
 
 from hocket.scheduler.core.state.replaceable import Rules
-from hocket.scheduler.upgrade.format_6 import endings, placing, restores, servers, stops
+from hocket.scheduler.upgrade.format_6 import answers, endings, placing, restores, servers, stops
 
 FORMAT_6: Rules = {
+    **answers.RULES,
     **endings.RULES,
     **placing.RULES,
     **restores.RULES,

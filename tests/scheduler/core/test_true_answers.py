@@ -1,0 +1,40 @@
+"""What the state says of jobs stays true as pools change, and as jobs are cancelled."""
+
+from unittest.mock import Mock
+
+from hocket.model.messages import Exit
+from hocket.model.resources import Machine
+from hocket.scheduler.api.jobs import detail
+from hocket.scheduler.core.state.commands import Cancel, Drain
+from tests.scheduler.core.storing import store
+from tests.scheduler.core.test_resources import refusal, reserved, restart_agent, spec
+
+CRASH = Exit("exited", 3, rank=0)
+
+
+def status(site, job):
+    replica = Mock(state=site.state)
+    replica.telemetry.straggler.return_value = None
+    return detail(replica, site.state.jobs[job])
+
+
+def test_a_pool_keeps_its_size_while_all_its_servers_are_drained(site):
+    for server in range(4):
+        restart_agent(site, server, Machine(64, 512.0) if server else Machine(1, 1.0))
+        site.do(Drain(server, "an update"))
+    assert reserved(site, memory_gib=128) == 2
+    assert "has 512G" in refusal(site, memory_gib=600)
+
+
+def test_all_elements_of_a_cancelled_array_are_counted(site):
+    site.do(Cancel(site.submit(spec(array="1-500")), "alice"))
+    assert site.state.count("cancelled") == 500
+    store(site)
+    assert not site.state.jobs and site.state.count("cancelled") == 500
+
+
+def test_a_job_that_is_cancelled_before_its_restart_has_no_exit_code(site):
+    site.report(0, job := site.run(spec(accelerators=8, restarts=1), 0), CRASH)
+    site.do(Cancel(job, "alice"))
+    shown = status(site, job)
+    assert (shown.state, shown.exit_code, shown.failed_rank) == ("cancelled", None, None)
