@@ -2,12 +2,14 @@
 
 from unittest.mock import Mock
 
+import pytest
+
 from hocket.model.messages import Exit
 from hocket.model.resources import Machine
 from hocket.scheduler.api.jobs import detail
 from hocket.scheduler.core.state.commands import Cancel, Drain
 from tests.scheduler.core.storing import store
-from tests.scheduler.core.test_resources import refusal, reserved, restart_agent, spec
+from tests.scheduler.core.test_resources import declare, refusal, reserved, restart_agent, spec
 
 CRASH = Exit("exited", 3, rank=0)
 
@@ -38,3 +40,17 @@ def test_a_job_that_is_cancelled_before_its_restart_has_no_exit_code(site):
     site.do(Cancel(job, "alice"))
     shown = status(site, job)
     assert (shown.state, shown.exit_code, shown.failed_rank) == ("cancelled", None, None)
+
+
+@pytest.mark.parametrize("end", ["none", "success", "cancellation"])
+def test_a_job_keeps_its_size_when_its_pool_changes(site, end):
+    declare(site, 128, 1024)
+    if end == "cancellation":
+        site.do(Cancel(job := site.submit(spec(accelerators=8)), "alice"))
+    else:
+        job = site.run(spec(accelerators=8), 0)
+        site.report(0, job, Exit("exited", 0) if end == "success" else None)
+    declare(site, 32, 64)
+    shown = status(site, job)
+    assert (shown.cores, shown.memory_gib) == (128, 1024)
+    assert shown.allocated_cores == (0 if end == "cancellation" else 128)

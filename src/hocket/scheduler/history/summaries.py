@@ -12,6 +12,7 @@ from msgspec import msgpack
 from msgspec.structs import astuple, fields
 
 from hocket.model.api import JobSummary
+from hocket.model.resources import ServerSize
 from hocket.model.use import JobTotals
 from hocket.scheduler.core.state.job import Job
 
@@ -24,7 +25,7 @@ _CHECKSUM_BYTES = 4
 
 def bare(job: Job) -> JobSummary:
     """What the job's own record says. Its pool and servers are only as its spec has them."""
-    spec, latest = job.spec, job.latest
+    spec, latest, size = job.spec, job.latest, job.latest.server_size or ServerSize()
     has_no_code = job.state == "cancelled" or (job.array and not job.is_finished)
     return JobSummary(
         job=job.id,
@@ -55,7 +56,7 @@ def bare(job: Job) -> JobSummary:
         used=JobTotals.of(latest.consumed) if latest.consumed else None,
         accelerator_s=latest.charged_s,
         lost_server=latest.outcome.lost is not None,
-        allocated_cores=latest.width * (spec.cores or 0),
+        allocated_cores=latest.width * size.cores_of(spec, len(latest.placement.slots)),
     )
 
 

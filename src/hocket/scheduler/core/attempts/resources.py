@@ -10,6 +10,7 @@ from collections import Counter
 from msgspec.structs import replace
 
 from hocket.model import words
+from hocket.model.api import PENDING
 from hocket.model.arrays import id_order
 from hocket.model.plan import Placement
 from hocket.model.pool import Pool
@@ -159,6 +160,17 @@ def counted_sizes(state: State, pool: Pool) -> Counter[tuple[int, float]]:
     """Those of the pool's servers in service. While it has none, jobs wait for the others."""
     counters = state.counters.of_pool[pool.name]
     return counters.by_size or counters.by_found_size
+
+
+@replaceable
+def with_server_size(state: State, job: Job) -> Job:
+    """A job follows its pool's size only while it waits."""
+    size = None if job.state in PENDING else server_size(state, job)
+    return job if size == job.latest.server_size else job.with_attempt(server_size=size)
+
+
+def server_size(state: State, job: Job) -> ServerSize:
+    return job.latest.server_size or smallest(state, state.ledger.cluster.pool(job.spec.pool))
 
 
 def judge_sizes(state: State) -> None:

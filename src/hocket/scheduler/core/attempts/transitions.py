@@ -29,7 +29,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import UNSAVED, JobState
 from hocket.model.planning import JobStopping
-from hocket.scheduler.core.attempts import crowding, false_starts, hardware, orders
+from hocket.scheduler.core.attempts import crowding, false_starts, hardware, orders, resources
 from hocket.scheduler.core.attempts.outcome import evidence_of
 from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.scheduler.core.state import elements
@@ -181,7 +181,8 @@ ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
 def move(state: State, job: Job, event: Event, sentence: str | None) -> Job:
     """Changes a job's state and stores the job. The sentence goes into its history."""
     moves = OF_AN_ARRAY if job.array else TRANSITIONS[job.state]
-    job = orders.put_job(state, replace(job, state=moves[event]), sentence)
+    job = resources.with_server_size(state, replace(job, state=moves[event]))
+    job = orders.put_job(state, job, sentence)
     if job.is_element:
         elements.tell_array(state, job)
     if job.id in state.dependents and job.is_finished:

@@ -13,6 +13,7 @@ from msgspec.structs import astuple, replace
 
 from hocket.model.messages import Exit, Peer, SaveAdvice
 from hocket.model.plan import Placement
+from hocket.model.resources import ServerSize
 from hocket.model.topology import Link
 from hocket.model.use import Consumed
 
@@ -199,6 +200,7 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     placement: Placement
     rows: Rows = NO_ROWS  # until it is over
     scale: float = 1.0  # the share that it has of the most that its job asked for
+    server_size: ServerSize | None = None  # its pool's as its job left the queue, placed or not
     ran: bytes = b""  # from then on: for each task, its index in `TASK_PROGRESS`
     peers: tuple[Peer, ...] = ()  # where its tasks listen, by node rank, until it is over
     gang_port: int = 0  # if it has several servers; see `gang_ports`

@@ -6,5 +6,6 @@ from hocket.scheduler.core.state.replaceable import Rules
 
 RULES: Rules = {
     resources.counted_sizes: lambda state, pool: state.counters.of_pool[pool.name].by_size,
+    resources.with_server_size: lambda state, job: job,
     history.dropped_elements: lambda state, job: 0,
 }
