@@ -11,16 +11,18 @@ from msgspec.structs import replace
 from hocket.agent.agent import Agent
 from hocket.agent.core.events import HealthChecked, StartTask, Survivor, TaskGone, TaskId
 from hocket.agent.core.state import AgentState
+from hocket.agent.executor.limits import Limits
 from hocket.agent.executor.ports import ports_of_others
 from hocket.agent.shim.launcher_watch import LauncherWatch
 from hocket.agent.shim.process_tree import read_process
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.messages import MAX_FROM_AGENT_BYTES, Desired, Exit, Peer, Status
-from hocket.model.resources import SEATS
+from hocket.model.resources import SEATS, ServerSize
 from hocket.model.steps import PORT_OFFSET
 from hocket.scheduler.core.attempts import gang_ports
 from tests.agent.launches import launch
 from tests.agent.telemetry import test_stalls
+from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 watched = test_stalls.server
@@ -101,3 +103,19 @@ def test_a_server_that_copies_with_cat_is_not_idle(tmp_path):
         for _ in range(2):
             watch.scan([read_process(cat.pid)])
     assert watch.idle_s == 0
+
+
+@known_bug("a training is kept only from the ports of gangs that were there before it")
+def test_a_training_cannot_take_the_port_of_a_later_cpu_gang():
+    closed = set(ports_of_others(launch(peers=(Peer(0, "here", 29_500),))))
+    with the_bug():
+        assert {29_500 + it for it in gang_ports.OFFSETS} <= closed
+
+
+@known_bug("a training may use the margin too, and the CPU job in it is then killed")
+def test_a_training_leaves_a_cpu_job_the_memory_that_it_holds():
+    limits, size = Limits(range(8), 8.0, {}), ServerSize(1, 8, 8.0)
+    in_margin = launch(size=size, accelerators=0, slots=(), seat=SEATS[0])
+    both_gib = sum(limits.of(it)["memory_gib"] for it in (launch(size=size), in_margin))
+    with the_bug():
+        assert both_gib <= 8.0
