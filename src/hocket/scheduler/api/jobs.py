@@ -20,7 +20,7 @@ from hocket.model.job_control import (
 from hocket.model.messages import RELEASED_ATTEMPTS, LogChunk, ReadLog
 from hocket.model.planning import Running, Waiting
 from hocket.model.spec import JobSpec
-from hocket.scheduler.api import bad_hardware, calendar
+from hocket.scheduler.api import bad_hardware, calendar, forgotten_jobs, time_limits
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.job_lists import summary, with_use
 from hocket.scheduler.api.reasons import Circumstances, explain
@@ -35,7 +35,7 @@ from hocket.scheduler.core.state.recipes import recipe_of
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history import recall
 from hocket.scheduler.replica import Replica
-from hocket.scheduler.timeouts import RECONNECTING_S
+from hocket.scheduler.timeouts import RECONNECTING_S, now_s
 
 handlers = Handlers()
 
@@ -68,7 +68,12 @@ def _check_checkpoint(spec: JobSpec) -> None:
 
 @handlers.of(routes.CANCEL)
 async def cancel(call: Call[Cancellation]) -> api.JobSummary:
-    job = await call.job()
+    try:
+        job = await call.job()
+    except Refused as refusal:
+        if refusal.problem.code == "not_found" and (answer := await forgotten_jobs.cancel(call)):
+            return answer
+        raise
     if not (job.is_finished or job.cancelled):
         await _write_cancellation(call, job)
         job = await recall.find(call.replica.history, job.id)
@@ -156,9 +161,13 @@ async def update(call: Call[JobChange]) -> api.Done:
     job, limited = await call.job(), not call.is_operator
     asked = call.input
     change = JobUpdate(asked.priority, asked.time_limit_s, asked.name, asked.trainer)
-    return await call.change_job(
+    began_s = now_s()
+    done = await call.change_job(
         job, commands.Update(job.id, call.caller.name, change, limited, asked.longer_by_s)
     )
+    if asked.time_limit_s or asked.longer_by_s:
+        return await time_limits.once_taken(call.replica, job.id, done, began_s)
+    return done
 
 
 @handlers.of(routes.REQUEUE)
