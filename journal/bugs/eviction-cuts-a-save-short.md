@@ -9,3 +9,6 @@ independent test of the running system found it.
 two may now share the server for the save limit.
 
 **The test.** `test_a_stoppable_job_has_its_save_limit` in `tests/scheduler/core/test_evictions.py`.
+
+**What that broke.** A second test found that a job whose forced save failed lost its work but got no new time limit, and so failed
+later. It gets one again: `test_a_job_that_could_not_decline_gets_a_new_limit_unless_it_saved`.

@@ -63,3 +63,12 @@ def test_so_it_has_if_it_was_already_saving(site):
 def test_a_job_that_had_reached_its_time_limit_gets_no_new_one(site):
     site.report(0, job := by_a_training(site, time_limit_s=60), Exit("time_limit", 143))
     assert site.state_of(job) == "failed"
+
+
+@pytest.mark.parametrize(("end", "left_s"), [(SAVED, 900), (replace(TOLD, save="failed"), 3600)])
+def test_a_job_that_could_not_decline_gets_a_new_limit_unless_it_saved(site, end, left_s):
+    job = start(site, cpu(96, stoppable=True, checkpoint="/run", time_limit_s=3600), 0)
+    site.wait(3000)
+    site.place(site.submit(training()), 0)
+    site.report(0, job, end)
+    assert (site.state_of(job), site.state.jobs[job].time_left_s) == ("queued", left_s)

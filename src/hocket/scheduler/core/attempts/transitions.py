@@ -107,6 +107,11 @@ def _had_finished(state: State, job: Job) -> bool:
     return job.stops[-1].outcome == "finished"
 
 
+def _was_evicted_unsaved(state: State, job: Job) -> bool:
+    """It must do its work again, and could not have declined."""
+    return bool(job.latest.order("eviction")) and job.stops[-1].outcome in (*UNSAVED, "lost")
+
+
 def _saved_to_go_on(state: State, job: Job) -> bool:
     """A job that failed to save is not renewed, or it would repeat the same work for ever.
 
@@ -171,7 +176,11 @@ ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
     ],
     "failure": _AFTER_FAILURE,
     "hang": [_AFTER_FAILURE[0], (false_starts.is_excused, "requeue"), *_AFTER_FAILURE[1:]],
-    "checkpoint": [(_had_finished, "succeed"), (_always, "requeue")],
+    "checkpoint": [
+        (_had_finished, "succeed"),
+        (_was_evicted_unsaved, "renew"),
+        (_always, "requeue"),
+    ],
     "requeue": [(_always, "renew")],
     "eviction": [(_always, "renew")],
     "withdrawal": [(_always, "requeue")],
@@ -209,6 +218,8 @@ def stop(state: State, job: Job, cause: StopCause, reason: str) -> Job:
 @replaceable
 def evict(state: State, job: Job, reason: str) -> None:
     """Ends an attempt whose place is needed. It cannot decline, but has its time to save."""
+    if job.spec.stoppable:
+        job = job.with_attempt(orders=(*job.latest.orders, StopOrder("eviction", reason)))
     stop(state, job, "checkpoint" if job.spec.stoppable else "eviction", reason)
 
 
