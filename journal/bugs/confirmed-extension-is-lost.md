@@ -11,3 +11,4 @@ of a limit now costs a report from each server.
 
 **The test.** `test_a_job_that_missed_its_extension_runs_again_if_it_may` and
 `test_the_answer_names_a_server_that_has_not_taken_the_limit` in `tests/scheduler/core/test_extensions.py`.
+`tests/end_to_end/test_extensions.py` asks a real replica.

@@ -9,3 +9,6 @@ it.
 silent for over 15 s.
 
 **The test.** `test_a_crash_behind_a_cut_is_free_but_not_one_beside_an_absent_agent` in `tests/scheduler/core/test_dead_time.py`.
+
+**What that broke.** At first any earlier silence counted, so a second test had a job's own crash excused while the scheduler hung.
+The silence must now last until about when the crash is heard.

@@ -122,3 +122,12 @@ def test_a_crash_behind_a_cut_is_free_but_not_one_beside_an_absent_agent(
     site.do(commands.Detached(0, (0,)))
     site.wait(silent_s)
     assert as_its_agent_tells(site, *[events.Disconnected(is_cut), CRASH][::order]) == state
+
+
+def test_an_earlier_silence_does_not_make_the_schedulers_outage_a_cut(site):
+    site.run(SAVING, 0)
+    site.do(commands.Detached(0, (0,)))
+    site.wait(30)
+    site.report(0, "1")
+    site.wait(HOUR_S)
+    assert as_its_agent_tells(site, events.Disconnected(is_cut=True), CRASH) == "failed"

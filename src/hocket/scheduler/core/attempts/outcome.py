@@ -113,7 +113,9 @@ class Evidence:
         for task in self.tasks:
             if not (silence := task.row.silence):
                 return None
-            if (silence.until_s or task.row.gone_s) - silence.since_s <= BRIEF_SILENCE_S:
+            until_s = silence.until_s or task.row.gone_s
+            was_earlier = until_s < crash.row.gone_s - BRIEF_SILENCE_S
+            if was_earlier or until_s - silence.since_s <= BRIEF_SILENCE_S:
                 return None
         return crash.row
 
