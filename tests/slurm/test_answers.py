@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from hocket.client.logins import login_variables
 from hocket.slurm.batch import job_fields
 from hocket.slurm.script import options_of
 from tests.slurm.comparison import POOL
@@ -55,3 +56,9 @@ def test_the_last_word_on_requeueing_counts(gap, words):
     script = f"#SBATCH {gap.join(words)}\ntrue"
     fields = job_fields(script, ["job"], options_of(script, {}), [POOL])
     assert fields["batch"]["requeue"] == bool(fields["restarts"]) == (words[1] == "--requeue")
+
+
+def test_a_job_inherits_no_size_of_segments(monkeypatch):
+    monkeypatch.setenv("SLURM_JOB_ID", "7")
+    monkeypatch.setenv("SLURM_JOB_SEGMENT_SIZE", "4")
+    assert "SLURM_JOB_SEGMENT_SIZE" not in set(login_variables())
