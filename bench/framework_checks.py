@@ -69,7 +69,11 @@ def measure(model, data, folder):
     assert not watch.sample_data()
     times.append(time.perf_counter())
     replay = Replay(Path(folder, "replay"), "", model, watch.optimizers)
-    replay.begin(data[0], True, True), replay.end(False), replay.write()
+    (
+        replay.begin(data[0], True, True),
+        replay.end(False),
+        replay.write(is_for_a_stop=True, harmless=()),
+    )
     times.append(time.perf_counter())
     names = "start_s", "check_s", "rows_s", "replay_s"
     return {name: round(times[at + 1] - times[at], 3) for at, name in enumerate(names)}

@@ -119,3 +119,27 @@ def test_a_plan_on_trust_is_set_aside_when_a_slightly_slow_host_recovers(
     job = Job(2, jitter=0.005)
     job.lost_ms(300, [250, compute_ms], 80)
     assert job.is_within_budget(1000, [compute_ms] * 2, 80)
+
+
+@pytest.mark.parametrize(("jitter", "long_ms"), [(0.02, 140), (0.15, 88)])
+@pytest.mark.parametrize("error_ms", [0, 20_000])
+def test_no_host_takes_another_s_holds_for_the_cost_of_running_free(
+    channel: Path, jitter: float, long_ms: float, error_ms: float
+) -> None:
+    publish(channel, pack_timing(Timing(2, 208, 20, 15, 200, 90)))
+    job = Job(8, jitter)
+    job._hosts[0].step_ms = error_ms
+    began_ms = job._hosts[0].now_ms
+    lost_ms = sum(job.lost_ms(1, [110] * 8, each) for each in [88, 88, 88, 88, long_ms] * 100)
+    assert job.turns_taken
+    assert lost_ms - 10 * 200 < 0.05 * (job._hosts[0].now_ms - began_ms)
+
+
+def test_a_short_loop_after_a_slow_one_is_held_for_a_period_at_most(channel: Path) -> None:
+    publish(channel, pack_timing(Timing(2, 1020, 0, 50, 1000, 450)))
+    host = Host()
+    for compute_ms in [550] * 4 + [1770, 50, 550]:
+        host.now_ms = came_ms = host.now_ms + compute_ms
+        with host.gate.burst():
+            assert host.now_ms - came_ms <= 1020
+            host.now_ms += 450

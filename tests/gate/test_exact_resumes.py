@@ -8,6 +8,7 @@ from tests.gate.attempts import judge, run
 from tests.gate.corpus import script
 from tests.gate.test_checked_stops import UNNAMED, both
 from tests.installed import needs
+from tests.known_bugs import known_bug, the_bug
 
 pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
 
@@ -203,3 +204,43 @@ def in_step(model):
         return seen.execute("insert into seen values (zeroblob(5000))").lastrowid
 """
     assert judge(tmp_path, script("habits", "Lightning", habit), [[4]], force=force)[0] == verdict
+
+
+@both
+def test_a_stop_that_comes_during_an_advised_save_needs_no_second(tmp_path, framework):
+    habit = """
+import os
+from hocket.gate.checks.stopper import Stopper
+from hocket.gate.stops import Stops
+def hears_only_after_saving(stops): return None, trainer_step() == 2
+def save(*given, usual=Stopper._save): return print("SAVING", flush=True) or usual(*given)
+def trainer_step(): return getattr(trainer, "global_step", 0) or trainer.state.global_step
+if os.environ["HOCKET_ATTEMPT"] == "1":
+    Stops.asked_or_due, Stopper._save = hears_only_after_saving, save
+"""
+    assert judge(tmp_path, script("habits", framework, habit), [[2]]) == EXACT
+    assert (tmp_path / "0/output").read_text().count("SAVING") == 1
+
+
+def test_a_crash_between_the_ranks_writes_spoils_no_checkpoint_of_the_trainer_s(tmp_path):
+    habit = """
+import os
+options = dict(save_steps=3, ddp_timeout=60)
+if (os.environ["HOCKET_ATTEMPT"], os.environ["RANK"]) == ("2", "1"):
+    file = folder / "checkpoint-3/hocket_1_of_2.pt"
+    torch.save(torch.load(file) | {"token": None}, file)  # as the periodic save had left it
+"""
+    assert judge(tmp_path, script("habits", "Trainer", habit), [[3]], ranks=2) == EXACT
+
+
+@known_bug("native code opens files unseen, so this looks like lost state")
+def test_a_stop_s_replay_passes_a_step_whose_native_code_reads_a_changed_file(tmp_path):
+    habit = """
+import os
+os.system("seq $HOCKET_ATTEMPT 9 > mix")
+def in_step(model): return torch.from_file("mix", size=1, dtype=torch.uint8).item()
+"""
+    job = run(tmp_path, script("habits", "Lightning", habit), [4])
+    assert job.attempts == 2
+    with the_bug():
+        assert "other results" not in job.error

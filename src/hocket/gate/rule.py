@@ -15,7 +15,8 @@ what running free costs now.
 What the plan says of the job's loop counts only as far as the gate has seen it: in free loops, or
 in timed ones less their holds. The latter is too short on a host that would else wait for a slower
 one, so such a host runs free to find out. That tells the truth only if no other host is being held,
-so all hosts forget what they found at the same moments of the clock.
+so all hosts forget what they found at the same moments of the clock. A host that has gone free by
+its own count may be waiting for another's holds, so what it finds then excuses no lost turns.
 
 Plans are judged when a burst ends. That is one moment for all of a job's hosts, so they agree.
 The functions use plain numbers only, so that the simulator can compile this very code.
@@ -57,6 +58,7 @@ class Pacing:
     free_ms: float = 0.0  # the mean of the latest free loops
     free_compute_ms: float = 0.0
     free_loops: int = 0
+    is_free_ms_unsure: int = 0  # another host may have been held in those loops
     last_free_ms: float = 0.0
     credit_periods: float = 0.0
     spell_turns: int = 0  # the length of the latest free spell; 0 once timing has paid again
@@ -83,11 +85,13 @@ def follows_plan(job: Pacing) -> bool:
 
 def release_ms(job: Pacing, now_ms: float, own_loop_ms: float) -> float:
     """When a burst that is ready now may begin. `own_loop_ms` is the latest loop less its hold."""
-    used, job.last_turn = job.last_turn + job.given_up, NO_TURN
+    taken, job.last_turn = job.last_turn, NO_TURN
     if not follows_plan(job):
         return now_ms
     slip_ms = LATEST * job.period_ms if job.loop_ms > 0 else job.slip_ms
-    turn, go_ms = next_turn(now_ms, used, job.period_ms, job.shift_ms, slip_ms)
+    turn, go_ms = next_turn(now_ms, taken + job.given_up, job.period_ms, job.shift_ms, slip_ms)
+    if go_ms - now_ms > job.period_ms:  # it has come in time for the turn that it gave up
+        turn, go_ms = next_turn(now_ms, taken, job.period_ms, job.shift_ms, slip_ms)
     if go_ms - now_ms > MOST_HOLD_LOOPS * own_loop_ms:
         return now_ms
     job.last_turn = turn
@@ -165,6 +169,10 @@ def learn_free_loop(job: Pacing, took_ms: float, compute_ms: float) -> None:
         job.free_loops = 0
     took_ms = min(took_ms, STALL * (max(job.free_ms, job.loop_ms) or took_ms))
     job.free_loops = min(job.free_loops + 1, FREE_LOOPS_REMEMBERED)
+    if job.free_loops == 1:
+        job.is_free_ms_unsure = 0
+    if job.free_until_ms > 0 or 0 < job.period_ms <= trusted_loop_ms(job.loop_ms):
+        job.is_free_ms_unsure = 1
     job.free_ms += (took_ms - job.free_ms) / job.free_loops
     job.free_compute_ms += (min(compute_ms, took_ms) - job.free_compute_ms) / job.free_loops
 
@@ -194,7 +202,10 @@ def allowed_loop_ms(job: Pacing) -> float:
         if job.timed_loops > 0:
             free_ms -= max(0.0, job.usual_own_ms - job.own_ms)
             seen_ms = max(job.own_ms, free_ms)
-    return max(trusted_loop_ms(min(job.loop_ms, seen_ms)), free_ms / (1 - MOST_COST_OVER_FREE))
+    excused_ms = free_ms / (1 - MOST_COST_OVER_FREE)
+    if job.is_free_ms_unsure:
+        excused_ms = min(excused_ms, max(job.period_ms, trusted_loop_ms(job.own_ms)))
+    return max(trusted_loop_ms(min(job.loop_ms, seen_ms)), excused_ms)
 
 
 def trusted_loop_ms(unhindered_ms: float) -> float:

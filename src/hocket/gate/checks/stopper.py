@@ -22,7 +22,7 @@ from hocket.gate.draws import get_draws, set_draws
 from hocket.gate.pytorch_saving import pytorch_stops
 from hocket.gate.stops import Ask
 
-Save = Callable[[dict[str, Any]], None]
+Save = Callable[[dict[str, Any]], bool | None]  # False if it has no place to save now
 
 # What changes within an epoch, such as a list of outputs, is often reset at the epoch's end.
 PATIENCE_S = 10.0
@@ -51,7 +51,8 @@ class Stopper:
 
     def resume(self, saved: dict[str, Any], folder: Path) -> None:
         self._watch.begin(saved)
-        if saved.get("token") and "replay" not in self._watch.harmless:
+        # A crash may have left a token on only some ranks, and a replay has a collective.
+        if "replay" not in self._watch.harmless and not any_rank(not saved.get("token")):
             self._begin_replay(folder, saved["token"])
 
     def between_steps(self, is_between_epochs: bool, save: Save, as_advised: Save | None) -> None:
@@ -161,8 +162,11 @@ class Stopper:
             return
         kept, generators = self._watch.kept, [torch.default_generator]
         draws, before = get_draws(generators), kept.state_if_any()
+        began_s = time.monotonic()
         with self._stops.saving():
             self._save(save, objections)
+        if self._is_recording and (ask := self._stops.asked_during_save(began_s)):
+            self._ask, self._is_saved = ask, True
         set_draws(generators, draws)  # no result may depend on when it saved
         kept.restore(dict(before.items() - kept.state_if_any().items()))
 
@@ -171,7 +175,8 @@ class Stopper:
         failure = f"the checkpoint is incomplete: {explain(objections)}" if objections else ""
         token = uuid.uuid4().hex
         try:
-            save(self._watch.state(objections) | {"token": token})
+            if save(self._watch.state(objections) | {"token": token}) is False:
+                return ""
             self._flush()
         except Exception as error:
             traceback.print_exc()
