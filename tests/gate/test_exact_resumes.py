@@ -212,7 +212,8 @@ def test_a_stop_that_comes_during_an_advised_save_needs_no_second(tmp_path, fram
 import os
 from hocket.gate.checks.stopper import Stopper
 from hocket.gate.stops import Stops
-def hears_only_after_saving(stops): return None, trainer_step() == 2
+def hears_only_after_saving(stops, usual=Stops.asked_or_due):
+    return (None, True) if trainer_step() == 2 else usual(stops)
 def save(*given, usual=Stopper._save): return print("SAVING", flush=True) or usual(*given)
 def trainer_step(): return getattr(trainer, "global_step", 0) or trainer.state.global_step
 if os.environ["HOCKET_ATTEMPT"] == "1":

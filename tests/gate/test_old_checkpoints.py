@@ -89,3 +89,9 @@ def test_a_generator_that_it_seeded_for_each_batch_is_refused_by_name(tmp_path):
 def test_state_that_it_never_noticed_is_not_silently_lost(tmp_path):
     job, result = resume(tmp_path, "Lightning-queue", "a queue")
     assert job.error or ends_with(job, result)
+
+
+def test_the_log_says_what_its_checkpoint_may_lack(tmp_path):
+    resume(tmp_path, "Lightning-queue", "a queue")
+    said = (tmp_path / "output").read_text()
+    assert ".seen.queue" in said and "from release 0.2, may lack that" in said

@@ -42,7 +42,7 @@ class Stopper:
         self._patient_until_s: float | None = None
         self._ask: Ask | None = None  # until it is answered
         self._replay: Replay | None = None
-        self._has_ended = False
+        self._has_ended = self._was_stopped_by_0_2 = False
         self._outlasted_an_epoch = False  # some objection did, so waiting for the next is in vain
         self._is_saved = False  # and is yet to park
         self._is_recording = False  # the step after a save
@@ -51,6 +51,7 @@ class Stopper:
 
     def resume(self, saved: dict[str, Any], folder: Path) -> None:
         self._watch.begin(saved)
+        self._was_stopped_by_0_2 = "attributes" in saved
         # A crash may have left a token on only some ranks, and a replay has a collective.
         if "replay" not in self._watch.harmless and not any_rank(not saved.get("token")):
             self._begin_replay(folder, saved["token"])
@@ -214,6 +215,8 @@ class Stopper:
     def _announce(self, objections: Objections) -> None:
         if objections.keys() - self.standing.keys():
             print(f"hocket: this job cannot be moved now: {explain(objections)}", file=sys.stderr)
+            if self._was_stopped_by_0_2:
+                print("hocket: its checkpoint, from release 0.2, may lack that", file=sys.stderr)
         self.standing, self._patient_until_s = objections, None
         self._stops.set_objection(explain(objections))
 
