@@ -1,7 +1,8 @@
-"""A job that release 0.2 stopped goes on, with no change to its script, to that release's result.
+"""A job that an earlier release stopped goes on, with the same script, to that release's result.
 
 release_0_2/ has what that release's callbacks wrote for HABIT after step 5, and for some habits
 in scripts/, with the result that they gave with no stop. Never make it anew with later code.
+release_0_3/ has the same for COUNT, with the recorded step.
 """
 
 import shutil
@@ -12,6 +13,7 @@ import pytest
 
 from tests.gate.attempts import run
 from tests.gate.corpus import read, script
+from tests.gate.test_checked_stops import COUNT
 from tests.installed import needs
 
 pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
@@ -95,3 +97,11 @@ def test_the_log_says_what_its_checkpoint_may_lack(tmp_path):
     resume(tmp_path, "Lightning-queue", "a queue")
     said = (tmp_path / "output").read_text()
     assert ".seen.queue" in said and "from release 0.2, may lack that" in said
+
+
+@pytest.mark.parametrize("framework", ["Lightning", "Trainer"])
+def test_one_of_release_0_3_resumes_exactly_and_can_be_stopped_again(tmp_path, framework):
+    shutil.unpack_archive(Path(__file__).parent / f"release_0_3/{framework}.zip", tmp_path)
+    job = run(tmp_path, script("habits", framework, COUNT + "keep.append('model.count')"), [2])
+    assert (job.error, job.declines, job.attempts, job.steps) == ("", [], 2, 4)
+    assert ends_with(job, (tmp_path / "result").read_text())

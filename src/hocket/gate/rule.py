@@ -16,7 +16,7 @@ What the plan says of the job's loop counts only as far as the gate has seen it:
 in timed ones less their holds. The latter is too short on a host that would else wait for a slower
 one, so such a host runs free to find out. That tells the truth only if no other host is being held,
 so all hosts forget what they found at the same moments of the clock. A host that has gone free by
-its own count may be waiting for another's holds, so what it finds then excuses no lost turns.
+its own count may be waiting for another's holds, so what it first finds excuses no lost turns.
 
 Plans are judged when a burst ends. That is one moment for all of a job's hosts, so they agree.
 The functions use plain numbers only, so that the simulator can compile this very code.
@@ -58,7 +58,7 @@ class Pacing:
     free_ms: float = 0.0  # the mean of the latest free loops
     free_compute_ms: float = 0.0
     free_loops: int = 0
-    is_free_ms_unsure: int = 0  # another host may have been held in those loops
+    went_free_alone: int = 0  # by its own count, so other hosts may have held in the first of them
     last_free_ms: float = 0.0
     credit_periods: float = 0.0
     spell_turns: int = 0  # the length of the latest free spell; 0 once timing has paid again
@@ -170,9 +170,8 @@ def learn_free_loop(job: Pacing, took_ms: float, compute_ms: float) -> None:
     took_ms = min(took_ms, STALL * (max(job.free_ms, job.loop_ms) or took_ms))
     job.free_loops = min(job.free_loops + 1, FREE_LOOPS_REMEMBERED)
     if job.free_loops == 1:
-        job.is_free_ms_unsure = 0
-    if job.free_until_ms > 0 or 0 < job.period_ms <= trusted_loop_ms(job.loop_ms):
-        job.is_free_ms_unsure = 1
+        is_on_trust = 0 < job.period_ms <= trusted_loop_ms(job.loop_ms)
+        job.went_free_alone = int(is_on_trust or job.free_until_ms > 0)
     job.free_ms += (took_ms - job.free_ms) / job.free_loops
     job.free_compute_ms += (min(compute_ms, took_ms) - job.free_compute_ms) / job.free_loops
 
@@ -186,11 +185,10 @@ def count_free_loop(job: Pacing, ended_ms: float, took_ms: float, compute_ms: fl
 
 
 def begin_free_spell(job: Pacing, now_ms: float) -> None:
-    """It ends at a round number of turns, so that neighbours come back to the grid together."""
+    """Its length owes nothing to the date, on which a job's hosts may disagree."""
     job.spell_turns = min(job.spell_turns * SPELL_GROWTH, LONGEST_SPELL_TURNS)
     job.spell_turns = max(job.spell_turns, SHORTEST_SPELL_TURNS)
-    spell_ms = job.spell_turns * job.period_ms
-    job.free_until_ms = math.ceil(now_ms / spell_ms + 0.5) * spell_ms
+    job.free_until_ms = now_ms + job.spell_turns * job.period_ms
     job.credit_periods = 0.0
 
 
@@ -203,7 +201,7 @@ def allowed_loop_ms(job: Pacing) -> float:
             free_ms -= max(0.0, job.usual_own_ms - job.own_ms)
             seen_ms = max(job.own_ms, free_ms)
     excused_ms = free_ms / (1 - MOST_COST_OVER_FREE)
-    if job.is_free_ms_unsure:
+    if job.went_free_alone and job.free_loops < FREE_LOOPS_REMEMBERED:
         excused_ms = min(excused_ms, max(job.period_ms, trusted_loop_ms(job.own_ms)))
     return max(trusted_loop_ms(min(job.loop_ms, seen_ms)), excused_ms)
 
