@@ -4,18 +4,18 @@
 
 **The cause.** Gates go free a few loops apart. One that is free waits in its burst for one that holds, learns that running free is slow, and then follows the plan at any cost.
 
-**The fix.** Free loops in which another gate may have been holding now excuse no more than the period, so skipped turns always overdraw the budget. And a free spell no longer ends at a round date, on which servers may disagree.
+**The fix.** Until a gate that went free by its own count has seen 48 free loops, they excuse about the period and no more, so skipped turns overdraw its budget. And a free spell no longer ends at a round date, on which servers may disagree.
 
 The loss beyond ten loops, for 8 gates over 400 loops on simulated clocks, at the worst of 8 seeds:
 
-| | before | the cap alone | both |
-| --- | --- | --- | --- |
-| uneven bursts | 13.0% | 1.8% | 0.9% |
-| 15% of jitter | 16.0% | 2.1% | 2.5% |
-| half of the clocks 20.1 s off | 31.5% | 5.2% | 5.0% |
-| the same, over 150 loops | 23.9% | 7.0% | 5.1% |
-| efficiency on `narrow`, the median of 16 seeds | 96.8% | 96.9% | 96.7% |
+| | uneven bursts | 15% of jitter | half of the clocks 20.1 s off | why not |
+| --- | --- | --- | --- | --- |
+| before | 13.0% | 16.0% | 31.5% | |
+| that cap for good | 1.8% | 2.1% | 5.2% | A chain of three sound jobs lost 12%, where under 6% is required. |
+| the cap for 48 loops | 2.0% | 3.6% | 5.7% | Up to 7.0% over 150 loops. |
+| **and no round date** | 1.2% | 4.9% | 5.0% | |
+| and a new mean after those 48 | 1.2% | 6.5% | 5.0% | No better. |
 
-So with such clocks it is at the bound, with no slack. Spans in which every gate runs free were weighed only on paper: they would untime sound jobs too.
+So jitter is near the bound, and servers whose clocks disagree can still pass it for a while, since each gate spends an overdraft of its own. Spans in which every gate runs free were weighed only on paper: they would untime sound jobs too.
 
 **The test.** `tests/gate/test_budget.py`, `test_no_host_takes_another_s_holds_for_the_cost_of_running_free`.

@@ -86,14 +86,15 @@ class Stops:
             began_s = time.monotonic()
             with self.saving():
                 has_failed = self._has_any_failed(_failure_of(save))  # so each measures the slowest
-            if not has_failed and self._is_asked_for_no_more():
-                self._saved_from_s = began_s
+            if not has_failed and self.asked_during_save(began_s):
                 self.park()
 
-    def _is_asked_for_no_more(self) -> bool:
-        """After an advised save. A second one might not fit in the stop's time."""
+    def asked_during_save(self, began_s: float) -> Ask | None:
+        """`asked`, after an advised save. That is the stop's too, since a second might not fit."""
         can_count_it = self._shim and self._shim.save_limit_s
-        return not self._any_of(not can_count_it) and bool(self.asked())
+        if ask := None if self._any_of(not can_count_it) else self.asked():
+            self._saved_from_s = began_s
+        return ask
 
     def _has_any_failed(self, failure: str) -> bool:
         """The others may wait for this process inside their `save`, where nothing can free them."""
