@@ -147,12 +147,12 @@ def test_a_short_loop_after_a_slow_one_is_held_for_a_period_at_most(channel: Pat
 
 
 @known_bug("each gate spends an overdraft of its own")
-def test_hosts_whose_clocks_all_disagree_keep_to_the_budget(channel: Path) -> None:
+def test_hosts_whose_clocks_disagree_keep_to_the_budget(channel: Path) -> None:
     publish(channel, pack_timing(Timing(2, 208, 20, 15, 200, 90)))
     job = Job(8, jitter=0.02)
     for number, host in enumerate(job._hosts):
-        host.step_ms = 78 * number
-    is_within_budget = job.is_within_budget(150, [110] * 8, 88)
+        host.step_ms = 156 * (number % 8)
+    is_within_budget = job.is_within_budget(400, [110] * 8, 88)
     assert job.turns_taken
     with the_bug():
         assert is_within_budget
