@@ -13,6 +13,8 @@ from msgspec.structs import replace
 
 from hocket.agent.agent import Agent
 from hocket.agent.connection import Connection, Door
+from hocket.agent.core.events import TaskId, TaskLooped, TaskStarted
+from hocket.agent.core.state import AgentState
 from hocket.agent.shim.launcher_watch import Launcher
 from hocket.agent.shim.process_tree import read_process
 from hocket.agent.shim.tags import channel_path
@@ -20,7 +22,12 @@ from hocket.agent.shim.worlds import Report, Worlds
 from hocket.agent.telemetry import processes
 from hocket.agent.telemetry.loops import Progress
 from hocket.gate.channel import CHANNEL_BYTES, CHANNEL_VARIABLE, open_channel
+from hocket.model.messages import Desired
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.servers.presence import desired
+from tests.agent.launches import launch
 from tests.agent.telemetry import test_stalls
+from tests.scheduler.core.driver import OK, Driver
 
 watched = test_stalls.server
 
@@ -63,6 +70,23 @@ def test_so_may_one_within_a_server_while_it_computes(watched):
 def test_traffic_hides_no_hang_while_the_gate_is_open(watched):
     with gate_of(watched):
         assert watched.loop() + watched.loop() + send(watched, 50) == [40]
+
+
+@pytest.mark.parametrize(("ungated", "said"), [(True, []), (False, [80])])
+def test_a_restart_need_not_show_loops_where_they_cannot_be_seen(watched, ungated, said):
+    agent, name, site = AgentState("boot", "here", 29_500), TaskId("1", 1), Driver()
+    agent.handle(Desired(1, 1, 0, agent.incarnation, (launch(),)))
+    agent.handle(TaskStarted(name))
+    [told] = agent.handle(TaskLooped(name, ungated))[-1].tasks
+    job = site.run(JobSpec(("true",), accelerators=16, restarts=1), 0, 1)
+    site.wait(10)
+    site.say(0, job, looped=told.looped, ungated=told.ungated)
+    for server in 0, 1:
+        site.report(server, job, replace(OK, code=1))
+    site.wait(10)
+    site.place(job, 0, 1)
+    watched.launch = replace(desired(site.state, 0).launches[0], attempt=1)
+    assert watched.wait(200) == said
 
 
 def test_a_restart_that_downloads_is_loading(watched):

@@ -56,10 +56,11 @@ def unwithdrawn(state: State, job: Job) -> Job:
     return move(state, replace(job, reason=""), "resume", "had been started after all")
 
 
-def looped(state: State, task: Task) -> None:
+def looped(state: State, task: Task, ungated: bool) -> None:
     job = state.jobs[task.job]
     startup_s = max(1.0, state.ledger.uptime_s - job.latest.placed_uptime_s)
-    state.put_job(outages.end(state, job.with_attempt(looped=True, startup_s=startup_s)))
+    job = job.with_attempt(looped=True, ungated=ungated, startup_s=startup_s)
+    state.put_job(outages.end(state, job))
 
 
 def newly_unseen_s(state: State, task: Task, age_s: float) -> float:

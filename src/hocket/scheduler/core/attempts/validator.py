@@ -231,6 +231,7 @@ def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> 
         untimed=untimed,
         has_interfaces=bool(placement.flows) and len(interfaces) == 1 and all(interfaces),
         expected_startup_s=job.latest.startup_s or job.latest.expected_startup_s,
+        ungated=job.latest.ungated,
         false_starts=hangs.false_starts(job),
         detours=detours.of(state, peers) if is_gang and placement.slots else (),
         advice=save_advice.advise(state, job, len(placement.servers)),

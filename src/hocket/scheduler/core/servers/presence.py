@@ -124,6 +124,7 @@ def _launch(state: State, task: Task) -> Launch:
         detours=attempt.detours if steered or cluster.routing == "pinned" else (),
         false_starts=attempt.false_starts,
         first_loops_within_s=hangs.first_loops_within_s(job),
+        ungated=attempt.ungated,
         steered=steered,
         flows_seen=cluster.flows_seen,
         proposed_stop=orders.proposed_stop,
@@ -267,7 +268,7 @@ def _note_progress(state: State, task: Task, seen: TaskStatus, command: Reported
         tasks.gone(state, task, end, command.losses.get(task.job, 0.0), next(totals, None))
         return
     if seen.looped and not state.jobs[task.job].latest.looped:
-        tasks.looped(state, task)
+        tasks.looped(state, task, seen.ungated)
     if row.started and row.stalled != bool(seen.stalled_s):
         hangs.task_stalled(state, task, seen.stalled_s)
     if seen.held and row.phase != "held":

@@ -229,6 +229,7 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     last_loop_s: float = 0.0  # while it is hung, about when it last looped
     startup_s: float = 0.0  # until it looped
     expected_startup_s: float = 0.0  # that of the last attempt before it that looped
+    ungated: bool = False  # only traffic showed the latest loops, of this attempt or that one
     false_starts: int = 0  # attempts since that one, which hung before they looped
     detours: tuple[Link, ...] = ()  # see `attempts.detours`
     lost_peers: tuple[int, ...] = ()  # the node ranks whose servers were fenced or rebooted
