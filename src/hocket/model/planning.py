@@ -141,6 +141,7 @@ class ServersSized(Struct, frozen=True, tag=True):
     servers: tuple[int, ...]
     cores: int
     memory_gib: float
+    has_runtime: bool = False  # for containers
 
 
 class LinkChanged(Struct, frozen=True, tag=True):

@@ -223,6 +223,10 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
         return {name: login[name] for name in self.pass_env if name in login} | self.env
 
     @property
+    def needs_runtime(self) -> bool:
+        return bool(self.image or (self.batch and self.batch.needs_runtime))
+
+    @property
     def whole_env(self) -> dict[str, str]:
         return (self.login_env or {}) | self.env
 

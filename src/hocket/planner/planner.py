@@ -85,7 +85,7 @@ class Planner(ABC):
         self._ending_s: dict[int, float] = {}  # of those, until when each is taken to be ending
         self._in_backoff: dict[str, Request] = {}  # jobs that keep servers, and so their quota
         self._sizes = Sizes(cluster.pool(None), cluster.servers)
-        self._with_needs: dict[str, None] = {}  # jobs that ask for cores or memory
+        self._with_needs: dict[str, None] = {}  # jobs that ask for cores, memory or a runtime
         self._is_resized = False  # since those were last compared with the servers
 
     @abstractmethod
@@ -329,7 +329,7 @@ class Planner(ABC):
 
     def _sized(self, request: Request) -> Request:
         request = self.calendar.marked(request)
-        if not (request.cores or request.memory_gib):
+        if not (request.cores or request.memory_gib or request.needs_runtime):
             return request
         self._with_needs[request.name] = None
         return replace(request, too_small=self._sizes.too_small_for(request))

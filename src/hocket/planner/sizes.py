@@ -1,7 +1,8 @@
 """Which servers are too small for a job, even if it had all their slots.
 
 A job is admitted only if every server of its pool could hold it, so there are none until one comes
-back with less. For that job such a server is like one that is drained.
+back with less. For that job such a server is like one that is drained. So is one without a
+container runtime, for a job that needs one.
 """
 
 from bisect import bisect_left
@@ -17,7 +18,9 @@ class Sizes:
     def __init__(self, pool: Pool, servers: int) -> None:
         self._declared = ServerSize.of(pool)
         self._sizes = [self._declared] * servers
-        self._too_small: dict[tuple[int, int], frozenset[int]] = {}  # by how many sizes fall short
+        self._without_runtime = set(range(servers))
+        # By how many sizes fall short, and whether it needs a runtime.
+        self._too_small: dict[tuple[int, int, bool], frozenset[int]] = {}
 
     def grow(self, servers: int) -> None:
         added = tuple(range(len(self._sizes), servers))
@@ -28,6 +31,8 @@ class Sizes:
         size = self._declared.capped(fact.cores, fact.memory_gib)
         for server in fact.servers:
             self._sizes[server] = size
+        self._without_runtime.difference_update(fact.servers)
+        self._without_runtime.update(() if fact.has_runtime else fact.servers)
         self._too_small.clear()
         vars(self).pop("_in_order", None)
 
@@ -37,10 +42,13 @@ class Sizes:
         short = (
             bisect_left(by_cores, True, key=lambda size: size.holds(request.cores, 0.0)),
             bisect_left(by_memory, True, key=lambda size: size.holds(0, request.memory_gib)),
+            request.needs_runtime,
         )
         if short not in self._too_small:
             small = {*by_cores[: short[0]], *by_memory[: short[1]]}
-            self._too_small[short] = frozenset(n for n, s in enumerate(self._sizes) if s in small)
+            servers = frozenset(n for n, size in enumerate(self._sizes) if size in small)
+            lacking = self._without_runtime if request.needs_runtime else ()
+            self._too_small[short] = servers.union(lacking)
         return self._too_small[short]
 
     @cached_property

@@ -115,9 +115,9 @@ class CpuPlanner:
                 self._mark(server, self._unusable, not usable)
             case TaskLingers(server) | TaskLeft(server):
                 self._mark(server, self._lingering, isinstance(fact, TaskLingers))
-            case ServersSized(servers, cores, memory_gib):
+            case ServersSized(servers, cores, memory_gib, has_runtime):
                 for server in servers:
-                    self._pool_of(server).resize(server, cores, memory_gib)
+                    self._pool_of(server).resize(server, cores, memory_gib, has_runtime)
             case ClusterGrew(cluster):
                 added, self._cluster = range(self._cluster.servers, cluster.servers), cluster
                 self._unusable.update(added)

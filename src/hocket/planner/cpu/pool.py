@@ -43,7 +43,7 @@ class _Queue(Queue):
         """Each size has its own, or jobs that cannot fit would hide one that can."""
         whose = request.owner if request.exclude or request.avoid else ""
         kind = f"{kind_of(request)} {whose} {hash(request.closed)} {request.reserved}"
-        return request.priority, request.servers, kind
+        return request.priority, request.servers, kind + " runtime" * request.needs_runtime
 
 
 @dataclass(eq=False, slots=True)
@@ -81,6 +81,7 @@ class CpuPool:
         self._holders: dict[str, _Holder] = {}
         self._on: list[tuple[_Holder, ...]] = []  # by server
         self._resized: dict[int, tuple[int, float]] = {}  # since the last decision
+        self._without_runtime: set[int] = set()
         self._site = UsageCounted(False, math.inf, math.inf, {}, {})
         self._cores: Counter[User] = Counter()  # that running CPU jobs hold
         self._relinked: Cluster | None = None  # as it is now, if its links have changed
@@ -92,6 +93,7 @@ class CpuPool:
             self._own[server] = self._by_name[cluster.server_name(server)] = len(self._servers)
             self._servers.append(server)
             self._on.append(())
+            self._without_runtime.add(self._own[server])
         self._room.add_servers(len(servers), usable)
         self.relink(cluster)
         self._calendar.note(self._calendar.entries, len(self._servers))
@@ -112,8 +114,10 @@ class CpuPool:
         self._room.set_usable(self._own[server], usable)
         self.is_due = True
 
-    def resize(self, server: int, cores: int, memory_gib: float) -> None:
-        self._resized[self._own[server]] = cores, memory_gib
+    def resize(self, server: int, cores: int, memory_gib: float, has_runtime: bool) -> None:
+        own, lacking = self._own[server], self._without_runtime
+        self._resized[own] = cores, memory_gib
+        (lacking.discard if has_runtime else lacking.add)(own)
         self.is_due = True
 
     def note_usage(self, counted: UsageCounted) -> None:
@@ -216,10 +220,11 @@ class CpuPool:
                     self._room.hold(holder.request, np.array([server]), holder.slots, +1)
 
     def _never(self, request: Request) -> list[Collection[int]]:
-        if not (request.exclude or request.avoid):
+        if not (request.exclude or request.avoid or request.needs_runtime):
             return [request.closed]
         names = hostlist.excluded(request.exclude) if request.exclude else ()
         excluded = {self._by_name[name] for name in names if name in self._by_name}
+        excluded.update(self._without_runtime if request.needs_runtime else ())
         avoided = excluded.union(self._own[n] for n in request.avoid if n in self._own)
         has_others = self._room.usable_but(avoided | request.closed) >= request.servers
         return [avoided if has_others else excluded, request.closed]
@@ -241,7 +246,13 @@ class CpuPool:
     def _likeness(self, request: Request, now_s: float) -> object:
         """If one job finds no room, then nor would another for which this is the same."""
         restrictions = request.exclude, request.avoid, self._kept_from(request, now_s)
-        return kind_of(request), request.servers, restrictions, request.closed
+        return (
+            kind_of(request),
+            request.servers,
+            restrictions,
+            request.closed,
+            request.needs_runtime,
+        )
 
     def _keep_for_one_of(self, passed: list[Request], now_s: float) -> None:
         """In each reservation. A keeper gives up its servers only for a higher priority."""

@@ -48,7 +48,7 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
         yield from _promise(why.explanation, cluster.now_s)
         yield from _estimate("It", why.estimated_start_s, cluster.now_s)
         yield from _out_of_service(why.explanation, cluster.servers)
-        yield from _too_small(why.explanation)
+        yield from _too_small(why.explanation, job.spec.needs_runtime)
         yield from _servers_in_view(job)
     elif job.state in FINISHED:
         yield f"Job {job.job} {job.outcome}."
@@ -181,10 +181,11 @@ def _out_of_service(
         yield f"Some servers take no jobs: {words.listing(out)}. `hocket servers` says why."
 
 
-def _too_small(explanation: Waiting | Running | None) -> Iterator[str]:
+def _too_small(explanation: Waiting | Running | None, needs_runtime: bool) -> Iterator[str]:
     if isinstance(explanation, Waiting) and explanation.too_small:
+        wanted = "a container runtime, or " * needs_runtime + "more cores or memory"
         yield (
-            f"It asks for more cores or memory than {words.count(explanation.too_small, 'server')} "
+            f"It asks for {wanted} than {words.count(explanation.too_small, 'server')} "
             "can now give. If the others are too few, it waits until an operator mends that."
         )
 

@@ -77,11 +77,18 @@ def exceeds_margin(state: State, spec: JobSpec) -> bool:
 def is_too_small(state: State, job: Job, placement: Placement) -> bool:
     """Whether one of these servers cannot hold the job at all. The planner is about to hear so."""
     spec = job.spec
+    if spec.needs_runtime and lacks_a_runtime(state, placement):
+        return True
     if not (spec.cores or spec.memory_gib):
         return False
     size = ServerSize.of(state.ledger.cluster.pool(spec.pool))
     sizes = (size.capped(*state.servers[number].planned_size) for number in placement.servers)
     return not all(each.holds(spec.cores or 0, spec.memory_gib or 0.0) for each in sizes)
+
+
+@replaceable
+def lacks_a_runtime(state: State, placement: Placement) -> bool:
+    return not all(state.servers[n].machine.container_runtime for n in placement.servers)
 
 
 @replaceable
@@ -140,7 +147,7 @@ def give_back_slots(state: State, job: Job) -> None:
 
 
 def check_image(state: State, spec: JobSpec) -> None:
-    if not (spec.image or (spec.batch and spec.batch.needs_runtime)):
+    if not spec.needs_runtime:
         return
     if not state.counters.of_pool[state.ledger.cluster.pool(spec.pool).name].with_runtime:
         advice = "an operator names one in site.toml, as `container_runtime`"

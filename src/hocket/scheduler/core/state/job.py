@@ -365,4 +365,5 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             reservation=spec.reservation,
             has_restarts=spec.restarts > 0 and self.may_run_again,
             flow_factor=spec.flow_factor,
+            needs_runtime=spec.needs_runtime,
         )

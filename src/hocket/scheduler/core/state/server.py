@@ -141,6 +141,11 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
         return machine.cores, machine.memory_gib
 
     @property
+    def equipment(self) -> tuple[int, float, bool]:
+        """That, and whether it has a container runtime."""
+        return *self.planned_size, bool(self.machine.container_runtime)
+
+    @property
     def usable(self) -> bool:
         return self.state == "up" and not self.orphans
 

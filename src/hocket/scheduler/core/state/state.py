@@ -265,8 +265,8 @@ class State:
             self.changes.resized.add(pool.name)
         if old.found_size and old.found_size not in self.counters.of_pool[pool.name].by_found_size:
             self.changes.has_grown = True
-        if server.planned_size != old.planned_size:
-            self.changes.facts.append(ServersSized((number,), *server.planned_size))
+        if server.equipment != old.equipment:
+            self.changes.facts.append(ServersSized((number,), *server.equipment))
         if server.usable != old.usable:
             self.changes.facts.append(self.server_fact(number))
 

@@ -1,6 +1,6 @@
 """Format 6's rules for switching servers off, and for what their troubles cost a job."""
 
-from hocket.scheduler.core.attempts import crowding, false_starts
+from hocket.scheduler.core.attempts import crowding, false_starts, resources
 from hocket.scheduler.core.servers import power_orders, survey
 from hocket.scheduler.core.state.replaceable import Rules
 
@@ -8,5 +8,6 @@ RULES: Rules = {
     crowding.excuses: lambda state, job: False,
     false_starts.is_excused: lambda state, job: False,
     power_orders.has_failed: lambda state, server: bool(server.power_failure),
+    resources.lacks_a_runtime: lambda state, placement: False,
     survey.has_ended_elsewhere: lambda state, job: False,
 }
