@@ -4,7 +4,11 @@
 
 **The cause.** The agent held back every exit until the check had ended.
 
-**The fix.** A task that ended well by itself is reported at once. The agent still starts nothing on its slots before the check has passed,
-and a launch that waits there is withdrawn if it fails.
+**The fix.** The agent tells the log of a success at once, and the task keeps its slots. If the server is then fenced or rebooted, that
+success is its exit.
 
-**The test.** `test_a_success_is_told_at_once_and_its_slots_wait_for_the_check` in `tests/agent/test_sound_jobs.py`.
+**What was tried or ruled out.** The first fix reported the exit itself at once, and held the slots only in the agent. An independent test
+of it found two new bugs: the next job was placed during the check and died with the server, and a task that only served steps no longer
+showed that its server was broken.
+
+**The test.** `test_a_success_keeps_its_slots_for_the_check_and_outlives_its_server` and the next in `tests/agent/test_sound_jobs.py`.

@@ -9,20 +9,30 @@ from unittest.mock import Mock
 from msgspec.structs import replace
 
 from hocket.agent.agent import Agent
-from hocket.agent.core.events import HealthChecked, StartTask, Survivor, TaskGone, TaskId
+from hocket.agent.core.events import HealthChecked, Survivor, TaskGone, TaskId
 from hocket.agent.core.state import AgentState
 from hocket.agent.executor.limits import Limits
 from hocket.agent.executor.ports import ports_of_others
 from hocket.agent.shim.launcher_watch import LauncherWatch
 from hocket.agent.shim.process_tree import read_process
 from hocket.model.formats import AGENT_PROTOCOL
-from hocket.model.messages import MAX_FROM_AGENT_BYTES, Desired, Exit, Peer, Status
+from hocket.model.messages import (
+    MAX_FROM_AGENT_BYTES,
+    Desired,
+    Exit,
+    Meeting,
+    Peer,
+    Status,
+    TaskStatus,
+)
 from hocket.model.resources import SEATS, ServerSize
+from hocket.model.spec import JobSpec
 from hocket.model.steps import PORT_OFFSET
 from hocket.scheduler.core.attempts import gang_ports
 from tests.agent.launches import launch
 from tests.agent.telemetry import test_stalls
 from tests.known_bugs import known_bug, the_bug
+from tests.scheduler.core.driver import Driver
 from tests.waiting import eventually
 
 watched = test_stalls.server
@@ -74,13 +84,22 @@ def exits(instructions):
     return [task.exit for status in statuses for task in status.tasks if task.exit]
 
 
-def test_a_success_is_told_at_once_and_its_slots_wait_for_the_check():
-    state, _ = checking()
+def test_a_success_keeps_its_slots_for_the_check_and_outlives_its_server():
+    (state, _), site = checking(), Driver()
     state.handle(HealthChecked(""))
-    assert exits(state.handle(TaskGone(TaskId("1", 1), Exit("exited", 0))))
-    start = StartTask(launch("2"))
-    assert start not in state.handle(Desired(1, 2, 0, state.incarnation, (start.launch,)))
-    assert start in state.handle(HealthChecked(""))
+    [told] = state.handle(TaskGone(TaskId("1", 1), Exit("exited", 0)))[-1].tasks
+    job = site.run(JobSpec(("train",), accelerators=8, restarts=1), 0)
+    site.say(0, job, exit=told.exit, success=told.success)
+    assert site.state.servers[0].busy_slots == 8
+    site.fence(0)
+    assert site.state_of(job) == "succeeded"
+
+
+def test_a_task_that_only_served_steps_shows_that_its_server_is_broken():
+    follower = Survivor(TaskId("1", 1), (0,), exit=Exit("exited", 0), meeting=Meeting(1, 80, True))
+    state, said = checking(follower)
+    assert said[-1].tasks == (TaskStatus("1", 1),)
+    assert exits(state.handle(HealthChecked("GPU 0 is gone")))[0].unhealthy
 
 
 def test_a_failure_that_a_new_agent_finds_waits_for_the_check():

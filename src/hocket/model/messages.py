@@ -401,6 +401,7 @@ class TaskStatus(Struct, frozen=True, omit_defaults=True, gc=False):
     limit_version: Natural = 0  # of the time limit that its shim has taken, unless it is the first
     age_s: Natural = 0  # from its start until now, or its end; 0: not known
     ungated: bool = False  # only its traffic shows that it has looped
+    success: Exit | None = None  # it has ended so, but holds its slots until a health check ends
 
 
 class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):

@@ -2,8 +2,8 @@
 
 It runs when the agent starts, after every task, and at intervals, one run at a time. Nothing starts
 on a task's slots until a run that began after it has ended. Nor is its exit reported until then, so
-that the scheduler learns of a failure and of a failed check together. A success is reported at
-once, since no check can change it, and the server may die meanwhile.
+that the scheduler learns of a failure and of a failed check together. A success is noted at
+once, since no check can change it, and stands if the server dies meanwhile.
 """
 
 from hocket.agent.core.events import Event, HealthCheckDue, HealthChecked, TaskGone, TaskId

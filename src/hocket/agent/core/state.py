@@ -160,7 +160,6 @@ class AgentState:
         self._in_the_log: set[tuple[str, int]] = set()  # the tasks of that `Desired`
         self._sent: Status | None = None  # on this connection
         self._tasks: dict[TaskId, _Task] = {}
-        self._unchecked: dict[TaskId, tuple[int, ...]] = {}  # the slots of forgotten tasks
         self._released: list[TaskStatus] = []  # by attempt
         self._untold_attempt = 0
         self._finished: deque[TaskStatus] = deque(maxlen=MAX_FINISHED)
@@ -335,7 +334,7 @@ class AgentState:
         launches = {TaskId(launch.job, launch.attempt): launch for launch in desired.launches}
         for name, task in list(self._tasks.items()):
             if task.exit and name not in launches:
-                self._unchecked[name] = self._tasks.pop(name).slots
+                del self._tasks[name]
                 has_finished = task.exit.is_success and not task.stopping
                 has_saved = task.exit.save and task.exit.cause != "lost"
                 is_kept = has_finished or has_saved
@@ -348,7 +347,6 @@ class AgentState:
             elif not (task.exit or task.called_off) and name in launches and launches[name].stop:
                 task.called_off = True
                 yield CallOffStart(name)
-        self._unchecked = {n: it for n, it in self._unchecked.items() if self._health.holds_back(n)}
         for name, launch in launches.items():
             if name in self._tasks:
                 continue
@@ -423,29 +421,24 @@ class AgentState:
                 yield PrepareStop(name, stop)
 
     def _may_start(self, launch: Launch) -> bool:
-        is_checked = all(set(it).isdisjoint(launch.places) for it in self._unchecked.values())
-        if self._health.problem or not is_checked:
-            return False
-        return all(
+        return not self._health.problem and all(
             task.exit or (name.job != launch.job and set(task.slots).isdisjoint(launch.places))
             for name, task in self._tasks.items()
         )
 
-    def _exit_to_tell(self, name: TaskId, exit: Exit) -> Exit | None:
-        if exit.is_success and not exit.cut_short:
-            return exit
+    def _status_at_end(self, name: TaskId, exit: Exit, meeting: Meeting | None) -> TaskStatus:
+        """A task that only serves steps leaves well even if they have crashed."""
+        has_finished = exit.is_success and not (exit.cut_short or (meeting and meeting.follows))
         if self._health.holds_back(name):
-            return None
-        is_broken = self._health.has_failed or self._lacks_a_gpu
-        return replace(exit, unhealthy=is_broken and exit.cause != "unstarted")
+            return TaskStatus(*name, success=exit if has_finished else None)
+        is_broken = (self._health.has_failed or self._lacks_a_gpu) and not has_finished
+        return TaskStatus(*name, replace(exit, unhealthy=is_broken and exit.cause != "unstarted"))
 
     def _report(self) -> list[Status]:
         if self._replaces is None:
             return []
         tasks = tuple(
-            TaskStatus(*name, self._exit_to_tell(name, task.exit))
-            if task.exit
-            else task.status(name)
+            self._status_at_end(name, task.exit, task.meeting) if task.exit else task.status(name)
             for name, task in self._tasks.items()
             if task.listed
         )

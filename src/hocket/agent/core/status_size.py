@@ -6,7 +6,7 @@ Its texts come from jobs, and are bounded in letters. They are cut, and every ta
 from msgspec.structs import replace
 
 from hocket.model.formats import AGENT_PROTOCOL
-from hocket.model.messages import MAX_FROM_AGENT_BYTES, Status, TaskStatus
+from hocket.model.messages import MAX_FROM_AGENT_BYTES, Exit, Status, TaskStatus
 
 _LETTERS_KEPT = 256, 64, 16, 1  # never none, since an empty text means that all is well
 
@@ -22,8 +22,12 @@ def fitted(status: Status) -> Status:
 
 
 def _cut(task: TaskStatus, letters: int) -> TaskStatus:
-    if end := task.exit:
-        end = replace(end, detail=end.detail[:letters], lost_output=end.lost_output[:letters])
-        end = replace(end, fault=end.fault[:letters], output=end.output[-letters:])
+    end, success = (it and _cut_exit(it, letters) for it in (task.exit, task.success))
+    task = replace(task, exit=end, success=success)
     objection = task.objection and task.objection[:letters]
-    return replace(task, exit=end, declined=task.declined[:letters], objection=objection)
+    return replace(task, declined=task.declined[:letters], objection=objection)
+
+
+def _cut_exit(end: Exit, letters: int) -> Exit:
+    end = replace(end, detail=end.detail[:letters], lost_output=end.lost_output[:letters])
+    return replace(end, fault=end.fault[:letters], output=end.output[-letters:])

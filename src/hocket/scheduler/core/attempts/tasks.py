@@ -124,7 +124,7 @@ def not_found(state: State, task: Task, was_unheard: bool) -> None:
     never began, their shims find that out and give up.
     """
     job = state.jobs[task.job]
-    may_have_run = job.state in ("starting", "running")
+    may_have_run = job.state in ("starting", "running") and not state.row_of(task).success
     if was_unheard and may_have_run and job.latest.width > 1 and not job.spec.runs_once:
         name = state.server_name(state.row_of(task).server)
         event = f"cannot succeed, since a restore forgot how task {task.node_rank} on {name} ended"
@@ -138,6 +138,9 @@ def lost(state: State, task: Task, end: Exit) -> None:
     job = state.jobs[task.job]
     if job.latest.standby:
         withdraw(state, job, f"{state.server_name(state.row_of(task).server)} went down")
+        return
+    if success := state.row_of(task).success:
+        gone(state, task, success)
         return
     insort(lost_peers := list(job.latest.lost_peers), task.node_rank)
     orders.put_job(state, job.with_attempt(lost_peers=tuple(lost_peers)))

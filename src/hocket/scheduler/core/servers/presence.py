@@ -176,6 +176,8 @@ def _differs(state: State, task: Task, seen: TaskStatus) -> bool:
     row = state.row_of(task)
     if seen.limit_version > row.limit_version or tasks.newly_unseen_s(state, task, seen.age_s):
         return True
+    if seen.success and not row.success:
+        return True
     has_changed = row.stalled != bool(seen.stalled_s) or (seen.held and row.phase != "held")
     is_first_to_loop = seen.looped and not state.jobs[task.job].latest.looped
     return bool(seen.exit) or not row.started or has_changed or is_first_to_loop
@@ -267,6 +269,8 @@ def _note_progress(state: State, task: Task, seen: TaskStatus, command: Reported
         )
         tasks.gone(state, task, end, command.losses.get(task.job, 0.0), next(totals, None))
         return
+    if seen.success and not row.success:
+        state.put_job(state.jobs[task.job].with_row(task.node_rank, success=seen.success))
     if seen.looped and not state.jobs[task.job].latest.looped:
         tasks.looped(state, task, seen.ungated)
     if row.started and row.stalled != bool(seen.stalled_s):

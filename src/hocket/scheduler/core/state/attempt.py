@@ -65,6 +65,7 @@ class Row(Struct, frozen=True, omit_defaults=True, gc=False):
     forgotten: bool = False  # a restore lost its real exit, so it counts as lost
     unhealthy: bool = False  # its server's health check was failing when it was gone
     limit_version: int = 0  # as in `TaskStatus`
+    success: Exit | None = None  # likewise
 
     @property
     def is_broken(self) -> bool:
