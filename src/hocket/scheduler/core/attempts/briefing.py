@@ -58,7 +58,7 @@ def standing_facts(state: State) -> Iterator[planning.Fact]:
 
 
 def _sizes(state: State) -> list[planning.Fact]:
-    alike = defaultdict[tuple[int, float], list[int]](list)
+    alike = defaultdict[tuple[int, float, bool], list[int]](list)
     for number, server in enumerate(state.servers):
         alike[server.equipment].append(number)
     return [planning.ServersSized(tuple(own), *size) for size, own in alike.items() if any(size)]
