@@ -66,6 +66,7 @@ def test_a_folder_that_release_0_3_wrote_opens_whole(unstarted, scheduler):
     unstarted.data.mkdir(0o700)
     archive = Path(__file__).with_name("format-3.tar.xz")
     subprocess.run(["tar", "--no-same-owner", "-xf", archive], cwd=unstarted.data, check=True)
+    scheduler.desire(launch("1"), launch("2"))  # as a backup has them
     unstarted.start(scheduler)
     assert [(one.job, one.exit.is_success) for one in scheduler.finished] == [("1", True)]
     logs = [scheduler.log(job, user="alice", key=f"key{job}") for job in "12"]
