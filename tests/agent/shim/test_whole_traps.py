@@ -85,17 +85,34 @@ def test_so_does_one_on_a_signal_and_its_script_does_not_go_on(
 
 
 def test_a_trap_that_waits_for_the_trainer_goes_on_after_the_save(start, stoppable):
-    traps = f"leave() {{ : >begun; wait; {COPY}; }}; trap leave USR1"
+    traps = f"leave() {{ trap '' TERM; : >begun; wait; {COPY}; }}; trap leave USR1"
     cancel_in_its_trap(job := start(f"{traps}; {TRAIN} & {NOTICE}; publish", stoppable=stoppable))
     assert job.has("kept/weights")
 
 
 @known_bug("the signal that keeps its script from going on makes that `wait` fail")
 def test_also_under_set_e(start, stoppable):
-    traps = f"set -e; leave() {{ : >begun; wait; {COPY}; }}; trap leave USR1"
+    traps = f"set -e; leave() {{ trap '' TERM; : >begun; wait; {COPY}; }}; trap leave USR1"
     cancel_in_its_trap(job := start(f"{traps}; {TRAIN} & {NOTICE}; publish", stoppable=stoppable))
     with the_bug():
         assert job.has("kept/weights")
+
+
+def test_but_a_cancellation_ends_one_that_has_not_shielded_itself(start, stoppable):
+    script = f"trap ': >begun; wait; publish' USR1; {TRAIN} & {NOTICE}"
+    cancel_in_its_trap(start(script, stoppable=stoppable))
+
+
+def test_a_trap_that_has_begun_keeps_its_set_e(start, stoppable):
+    traps = f"set -e; leave() {{ {AWAITS_GO}; kill $!; {COPY}; false; publish; }}; trap leave USR1"
+    cancel_in_its_trap(job := start(f"{traps}; {TRAIN} & {NOTICE}", stoppable=stoppable))
+    assert job.has("kept/weights")
+
+
+def test_no_frozen_job_keeps_a_lock_from_a_trap(start, stoppable):
+    holder = "flock lock sh -c ': >up; sleep 600' & until [ -e up ]; do sleep 0.01; done"
+    job = start(f"trap 'flock -w 60 lock {COPY}' EXIT; {holder}; {TRAIN}", stoppable=stoppable)
+    assert job.saves("cancel") and job.has("kept/weights")
 
 
 def test_a_trap_that_runs_the_trainer_does_not_go_on(start, stoppable):

@@ -2,7 +2,8 @@
 
 A trap that has begun goes on with its commands. A shell's other background jobs are *bystanders*.
 They may watch the trainer, so they stay frozen. But a trap often begins by killing them, and must
-not fail at that, so each lives until the trap signals it or waits for it.
+not fail at that, so each lives until the trap signals it or waits for it. One that has locked a file
+would never let go of it, and is ended first.
 """
 
 import os
@@ -10,19 +11,24 @@ import signal
 import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from itertools import islice
+from pathlib import Path
 
 from hocket.agent.shim.bash_state import ON_EXIT, state_of
+from hocket.agent.shim.batch_folder import asks_for_requeue
 from hocket.agent.shim.errands import ask
 from hocket.agent.shim.family import Member, family_of, processes
 from hocket.agent.shim.freezer import Freezer
 from hocket.agent.shim.orders import Orders
 from hocket.agent.shim.process_tree import status_of
+from hocket.agent.shim.signals import STOP, orders_so_far
 from hocket.agent.shim.survey import Survey
 from hocket.agent.shim.traps import FINISH_TRAP, arm_traps, remind
 from hocket.agent.shim.waiting import Waiting
 from hocket.agent.timeouts import BEGINNING_TRAPS_S
 
 _OF_FREEZING = sum(1 << it - 1 for it in (signal.SIGCHLD, signal.SIGSTOP, signal.SIGCONT))
+_MOST_DESCRIPTORS = 1024
 _UNITS_S = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
 
 
@@ -39,14 +45,19 @@ class Shells:
         self._orders, self._survey, self._kill = orders, survey, kill
         self._freezer, self._waiting = freezer, waiting
         self._savers = {*survey.trainers, *survey.services, *survey.clients}
-        self._commands = {shell: list(trap.commands) for shell, trap in survey.begun.items()}
+        is_cancelled = STOP in orders_so_far() and not asks_for_requeue(orders["batch"])
+        ended = survey.awaiting_a_save() if is_cancelled else []
+        self._begun = {shell: it for shell, it in survey.begun.items() if shell not in ended}
+        self._commands = {shell: list(trap.commands) for shell, trap in self._begun.items()}
         self._bystanders: dict[Member, list[Member]] = {}
         for shell in survey.trapped:
             jobs = [it for it in shell.children if it.process.is_background and self._is_idle(it)]
-            if shell in survey.begun and self._savers.isdisjoint(shell.below()):
+            if shell in self._begun and self._savers.isdisjoint(shell.below()):
                 self._commands[shell] += _trees(jobs)
             else:
-                self._bystanders[shell] = jobs
+                self._bystanders[shell] = [
+                    it for it in jobs if not any(map(_has_lock, _trees([it])))
+                ]
         self.at_work = {it for some in self._commands.values() for it in some}
         self.spared = self.at_work.union(*map(_trees, self._bystanders.values()))
         self._woken_with_s: dict[Member, float] = {}  # left until the deadline
@@ -55,7 +66,7 @@ class Shells:
 
     def wake(self, shell: Member) -> None:
         self._woken_with_s[shell] = self._waiting.left_s
-        if not (trap := self._survey.begun.get(shell)):
+        if not (trap := self._begun.get(shell)):
             self._run_traps(shell)
             return
         if trap.number != ON_EXIT:
@@ -106,7 +117,7 @@ class Shells:
         below = self._started_by(shell)
         paused = [it for it in below if it.role == "shell" and it.process.is_paused]
         running = state_of(shell.pid).trap
-        if running in (self._survey.begun[shell].number, ON_EXIT):
+        if running in (self._begun[shell].number, ON_EXIT):
             for subshell in paused:
                 subshell.process.send(signal.SIGCONT)
         in_front = (it for it in below if it.parent == it.root and not it.process.is_background)
@@ -132,6 +143,12 @@ class Shells:
 
 def _trees(roots: Iterable[Member]) -> list[Member]:
     return [each for it in roots for each in (it, *it.below())]
+
+
+def _has_lock(member: Member) -> bool:
+    with suppress(OSError), os.scandir(f"/proc/{member.pid}/fdinfo") as files:
+        return any(b"\nlock:" in Path(it).read_bytes() for it in islice(files, _MOST_DESCRIPTORS))
+    return False
 
 
 def _is_signalled(member: Member) -> bool:

@@ -116,6 +116,21 @@ class Survey:
     def trap_left_out(self) -> str:
         return next((f"a trap of {it.name} {why}" for it, why in self.unsafe_traps.items()), "")
 
+    def awaiting_a_save(self) -> list[Member]:
+        """The shells whose begun trap only waits for what may save, and would die of the warning.
+
+        Such a trap often submits the job's successor next.
+        """
+        savers = {*self.trainers, *self.services, *self.clients}
+        return [
+            shell
+            for shell, trap in self.begun.items()
+            if trap.number != ON_EXIT
+            and not shell.process.ignores(self._facts.signal)
+            and not savers.isdisjoint(shell.below())
+            and all(it.name == "sleep" for it in trap.commands)
+        ]
+
     def readers(self) -> list[Member]:
         """The frozen processes that read what may save, or may run a trap."""
         unread = self._output_of((*self.trainers, *self.services, *self.clients, *self.trapped))
@@ -133,6 +148,8 @@ class Survey:
             yield f"{member.name} may be a trainer or only drive one; give --trainer NAME"
         yield self.missing_trainer()
         yield self.trap_left_out()
+        for shell in self.awaiting_a_save():
+            yield f"a trap of {shell.name} already waits for its trainer; wait"
         for member in self._unknown_readers():
             yield f"{member.name} would lose the end of the trainer's output; use tee, or a file"
         for member in self._possible_trainers():

@@ -39,7 +39,7 @@ _hocket_end() {
     eval "_hocket_own=(`trap -p "$_hocket_signal" "${_hocket_signal/INT/TERM}"`)"
     eval "_hocket_exit=(`trap -p EXIT`)"
     [[ ${_hocket_own[2]-} != "${_hocket_exit[2]-}" ]] || _hocket_own=()
-    if [[ $_hocket_options${_hocket_earlier-} == *e* ]]; then  # the trap on EXIT may rest on that
+    if [[ $_hocket_options == *e* ]]; then  # the trap on EXIT may rest on that
         _hocket_exit[2]="_hocket_errexit \$? && :; ${_hocket_exit[2]-}"
         trap "${_hocket_exit[2]}" EXIT
     fi
@@ -52,7 +52,8 @@ _hocket_end() {
     exit 143
 }
 _hocket_finish_trap() {
-    _hocket_command=$BASH_COMMAND _hocket_earlier=$-; set -T +e
+    _hocket_command=$BASH_COMMAND; set -T
+    [[ $- != *e* ]] || _hocket_errexit 0
     trap '{ [[ $BASH_COMMAND == "$_hocket_command" ]]; } 2>/dev/null || _hocket_go_on "$@"' DEBUG
 }
 _hocket_go_on() {
