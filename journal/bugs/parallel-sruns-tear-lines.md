@@ -4,6 +4,6 @@
 
 **The cause.** A script's output is a pipe, which keeps only 4,096 bytes whole.
 
-**The fix.** `srun` writes to a pipe in pieces that end with a line, and locks it for the sake of longer lines.
+**The fix.** `srun` writes to a pipe in pieces that end with a line, and locks it for the sake of longer lines. A test of this fix showed that a paused `srun` then held up the others, so its lock is passed over.
 
 **The test.** `test_so_do_sruns_that_share_a_pipe` in `tests/agent/shim/test_whole_lines.py`.

@@ -6,10 +6,13 @@ import re
 import resource
 import select
 import stat
+import struct
+import time
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
+from hocket.agent.shim.process_tree import read_process
 from hocket.model import file_patterns
 from hocket.model.errors import HocketError
 from hocket.slurm.options import Options
@@ -17,6 +20,8 @@ from hocket.slurm.options import Options
 LONGEST_LINE_BYTES = 1 << 20
 
 _STDOUT, _STDERR = 1, 2
+_LOCK = struct.Struct("h22xi4x")  # its type, and who has it
+_TURN_POLL_S = 0.002
 _PIECE = re.compile(rb"(?s).{0,%d}\n|[^\n]+\n?" % (select.PIPE_BUF - 1))
 
 
@@ -31,12 +36,24 @@ def _write_lines(descriptor: int, data: bytes) -> None:
     if not (data and stat.S_ISFIFO(os.fstat(descriptor).st_mode)):
         _write_all(descriptor, data)
         return
-    fcntl.lockf(descriptor, fcntl.LOCK_EX)
+    _await_turn(descriptor)
     try:
         for piece in _PIECE.findall(data):
             _write_all(descriptor, piece)
     finally:
         fcntl.lockf(descriptor, fcntl.LOCK_UN)
+
+
+def _await_turn(pipe: int) -> None:
+    """Locks it, unless the srun that has the lock is paused."""
+    while True:
+        with suppress(BlockingIOError):
+            fcntl.lockf(pipe, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return
+        _, pid = _LOCK.unpack(fcntl.fcntl(pipe, fcntl.F_GETLK, _LOCK.pack(fcntl.F_WRLCK, 0)))
+        if (holder := read_process(pid)) and holder.is_paused:
+            return
+        time.sleep(_TURN_POLL_S)
 
 
 def _write_all(descriptor: int, data: bytes) -> None:

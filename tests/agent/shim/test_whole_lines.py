@@ -1,6 +1,7 @@
 """Lines that several processes print to one file or one pipe."""
 
 import os
+import signal
 import subprocess
 import sys
 
@@ -11,6 +12,7 @@ from hocket.model.batch import Batch
 from tests.agent.shim.ends import python
 from tests.agent.shim.test_saving import on_two_slots
 from tests.known_bugs import known_bug, the_bug
+from tests.waiting import DEADLINE_S
 
 PRINTS = """import glob, os
 open(f"ready-{os.environ['RANK']}", "w")
@@ -35,6 +37,23 @@ def test_so_do_sruns_that_share_a_pipe(length):
     script = f"{{ {srun} {'a' * length} & {srun} {'b' * length}; }} | (sleep 2; cat)"
     lines = subprocess.check_output(["sh", "-c", script, AS_SRUN]).splitlines()
     assert len(set(lines)) == 2
+
+
+def test_an_srun_that_is_paused_in_a_write_holds_up_no_other():
+    reader, writer = os.pipe()
+    run, variables = [sys.executable, "-c"], os.environ | {"HOCKET_ATTEMPT": "1"}
+    with subprocess.Popen([*run, AS_SRUN, "a"], stdout=writer, env=variables) as first:
+        try:
+            os.read(reader, 1)
+            first.send_signal(signal.SIGSTOP)
+            os.waitpid(first.pid, os.WUNTRACED)
+            os.read(reader, 1 << 20)
+            quiet = [*run, AS_SRUN.replace("500_000", "2"), "b"]
+            assert not subprocess.call(quiet, stdout=writer, env=variables, timeout=DEADLINE_S)
+        finally:
+            first.kill()
+            os.close(reader)
+            os.close(writer)
 
 
 @known_bug("its output reaches the file through a pipe")

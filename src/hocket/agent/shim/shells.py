@@ -2,8 +2,8 @@
 
 A trap that has begun goes on with its commands. A shell's other background jobs are *bystanders*.
 They may watch the trainer, so they stay frozen. But a trap often begins by killing them, and must
-not fail at that, so each lives until the trap signals it or waits for it. One that has locked a file
-would never let go of it, and is ended first.
+not fail at that, so each lives until the trap signals it or waits for it. One that has locked a
+file would never let go of it, and is ended first.
 """
 
 import os
