@@ -6,4 +6,4 @@
 
 **The fix.** Profiles are interned by their bytes.
 
-**The test.** `tests/scheduler/core/test_interning.py`. Its first form passed without the fix, since a small waiting job is packed and not interned. It now submits an array.
+**The test.** `tests/scheduler/core/test_minus_zero.py`. Its first form passed without the fix, since a small waiting job is packed and not interned. It now submits an array.

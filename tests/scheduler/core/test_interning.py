@@ -1,17 +1,27 @@
-"""A state does not depend on what its process has seen before."""
+from msgspec import msgpack
 
-import math
-
-from hocket.model.job import Profile
+from hocket.model.job import Profile, Request
+from hocket.model.mesh import mesh_of
 from hocket.model.spec import JobSpec
-from tests.scheduler.core.driver import Driver
+from hocket.scheduler.core.state.interning import interned, interned_request
+from hocket.scheduler.core.state.job import Job
 
 
-def test_a_zero_keeps_its_sign_whichever_came_first():
-    site, signs = Driver(), []
-    for gbps in 0.0, -0.0:
-        job = site.state.jobs[
-            site.submit(JobSpec(("train",), array="0-1", declared=Profile(500.0, 0.4, gbps)))
-        ]
-        signs.append(math.copysign(1, job.spec.declared.gbps))
-    assert signs == [1, -1]
+def test_jobs_stay_equal_and_share_their_words() -> None:
+    declared, learned = Profile(500, 0.4, 300), Profile(600, 0.4, 300)
+    spec = JobSpec(("python", "x" * 1000), env={"MODE": "fast"}, workdir="", declared=declared)
+    jobs = [Job("1", "alice", "key", spec, 0, 0.0, True, profile=it) for it in (declared, learned)]
+    one, other = (interned(msgpack.decode(msgpack.encode(job), type=Job)) for job in jobs)
+    assert [one, other] == jobs
+    assert one.spec.command[0] is other.spec.command[0]
+    assert one.spec.env["MODE"] is other.spec.env["MODE"]
+    assert one.spec.command[1] is not other.spec.command[1]
+
+
+def test_requests_that_are_alike_share_their_values_and_stay_equal() -> None:
+    profile = Profile(400.0, 1.0, 1.0, gated=True)
+    sent = Request("1", 32, declared=profile, user="alice", mesh=mesh_of("ring", 4), ran_s=1.0)
+    data = msgpack.encode(sent)
+    one, other = (interned_request(msgpack.decode(data, type=Request)) for _ in range(2))
+    assert msgpack.encode(one) == data  # 1.0 has not become True
+    assert one.user is other.user and one.mesh is other.mesh
