@@ -145,3 +145,13 @@ def test_in_the_background_srun_leaves_the_terminal_alone_and_runs_on(commands):
     subprocess.run(command, stdin=its, stdout=its, stderr=its, timeout=DEADLINE_S, check=True)
     os.close(own), os.close(its)
     assert (Path("stopped").read_text(), Path("log").read_text()) == ("", "up\ntyped\n")
+
+
+def test_a_new_job_s_tasks_have_no_variable_of_an_earlier_allocation(commands):
+    stale = "SLURM_JOBID=old SLURM_JOB_NODELIST=old"
+    assert "old" not in printed(f"{stale} srun printenv SLURM_JOBID SLURM_JOB_NODELIST </dev/null")
+
+
+def test_a_terminal_s_only_task_awaits_no_other_rank(commands):
+    line = "salloc -Q -n2 -G2 srun --pty printenv WORLD_SIZE LOCAL_WORLD_SIZE </dev/null"
+    assert [word[-1] for word in printed(line).split()] == ["1", "1"]

@@ -38,6 +38,7 @@ class Caller(NamedTuple):
     has_input: bool
     has_terminal: bool  # then it starts its one task itself, where the deputy says
     is_under_salloc: bool  # so it has Slurm's variables of the job, unless it has unset them
+    has_new_job: bool  # so any that it has are of another job
 
     def encoded(self) -> bytes:
         text = json.dumps(self).encode()
@@ -50,12 +51,16 @@ def this_caller(options: Options, has_terminal: bool) -> Caller:
     variables = {name: it for name, it in own.items() if not NOT_TEXT.search(name + it)}
     variables |= umask_variable() | (limit_variables() if "propagate" in options else {})
     has_input = not has_terminal and passes_input(options)
-    return Caller(variables, str(Path.cwd()), has_input, has_terminal, is_under_salloc)
+    return Caller(
+        variables, str(Path.cwd()), has_input, has_terminal, is_under_salloc, "jobid" not in options
+    )
 
 
 def become_caller(options: Options) -> Caller:
     caller = Caller(*json.loads(_take(int.from_bytes(_take(_LENGTH_BYTES)))))
-    variables = _of_the_job(caller) | caller.variables
+    variables = (of_job := _of_the_job(caller)) | caller.variables
+    if caller.has_new_job:
+        variables |= {name: it for name, it in of_job.items() if name.startswith("SLURM_")}
     defaults = (name for name in given_by_hocket() if name not in caller.variables)
     variables[TORCHRUN_VARIABLE] = ",".join(defaults)
     variables.pop(REFUSALS_VARIABLE, None)  # the caller sees a refusal, and the job goes on

@@ -33,6 +33,11 @@ from hocket.slurm.shares import Share, Shares, Taken
 
 _COUNT_TASKS = "ntasks", "ntasks-per-node", "ntasks-per-gpu"
 
+_ALONE = {
+    **dict.fromkeys(["WORLD_SIZE", "LOCAL_WORLD_SIZE", "GROUP_WORLD_SIZE", "PET_NNODES"], "1"),
+    **dict.fromkeys(["GROUP_RANK", "NODE_RANK", "PET_NODE_RANK"], "0"),
+}
+
 
 class Task(NamedTuple):
     """A task as Slurm means it: one process."""
@@ -65,8 +70,13 @@ def with_variables(given: Options) -> Options:
     return overridden({name: found[name] for name in found.keys() - inherited}, given)
 
 
-def lay_out(options: Options, shared: BinaryIO, has_input: bool) -> list[Task]:
-    """The step's tasks, node by node. `shared` is the file that the job's sruns all open."""
+def lay_out(
+    options: Options, shared: BinaryIO, has_input: bool, only_first: bool = False
+) -> list[Task]:
+    """The step's tasks, node by node. `shared` is the file that the job's sruns all open.
+
+    With `only_first`, as on a terminal, no other will start, so that task is a world of one.
+    """
     hosts = job_servers.listed("HOCKET_ADDRESSES")
     width = len(slots := _slots())
     listed, is_arbitrary = listed_hosts(options)
@@ -102,7 +112,8 @@ def lay_out(options: Options, shared: BinaryIO, has_input: bool) -> list[Task]:
         most = 0 if wants_no_gpus(asked) else shape.gpus or widths[node]
         places = taken[node][:most] or range(most)
         claims = tuple(f"{os.environ['HOCKET_SERVER']}-{place}" for place in taken[node])
-        of_node = common | (_for_torchrun(rendezvous.variables(node_id)) if len(taken) > 1 else {})
+        meets = len(taken) > 1 and not only_first
+        of_node = common | (_for_torchrun(rendezvous.variables(node_id)) if meets else {})
         of_node |= {
             "SLURM_NODEID": str(node_id),
             "SLURMD_NODENAME": hosts[node],
@@ -126,7 +137,7 @@ def lay_out(options: Options, shared: BinaryIO, has_input: bool) -> list[Task]:
         first = min(tasks, key=lambda task: task.rank)
         port = _port(first.node_rank, min(taken[first.node_rank], default=0))
         for task in tasks:
-            defaults = _as_a_job(task, first, shape, port)
+            defaults = _as_a_job(task, first, shape, port) | (_ALONE if only_first else {})
             task.variables.update({name: defaults[name] for name in defaults.keys() - chosen})
     return tasks
 

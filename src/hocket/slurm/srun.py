@@ -65,10 +65,11 @@ def srun(arguments: Sequence[str]) -> int:
             variables = _step_variables(options)  # before `Streams` raises its limits
             wanted = StepSpec(tuple(command), variables, container=_container(options))
             has_input = caller.has_input if caller else passes_input(options)
-            tasks, streams = lay_out(options, shared, has_input), Streams(options)
+            has_terminal = bool(caller and caller.has_terminal)
+            tasks, streams = lay_out(options, shared, has_input, has_terminal), Streams(options)
             for task in tasks:
                 streams.open(task.rank, task.pattern_values())
-        if caller and caller.has_terminal:
+        if has_terminal:
             return _leave_to_caller(options, wanted, min(tasks, key=lambda task: task.rank))
         try:
             exit_code = _run(options, replace(wanted, input=has_input), tasks, streams)
