@@ -45,6 +45,11 @@ class GeneratedSite:
         self.makers = Makers(self, self._random)
         self._do(commands.Bootstrap(CLUSTER))
 
+    def going_on_from(self, state, entries, last):
+        self.state, self.entries, self.now_s, self._epoch = state, entries, last.at_s, last.epoch
+        self.makers = Makers(self, self._random)
+        return self
+
     def play(self, entries=ENTRIES):
         while len(self.entries) < entries:
             self.now_s += self._random.choices([2, 60, 3000, 100_000], [900, 50, 2, 1])[0]

@@ -13,12 +13,15 @@ from msgspec.structs import replace
 
 from hocket.model.api import JobQuery
 from hocket.scheduler.core.machine import apply
+from hocket.scheduler.core.state import snapshot
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history.database import Database
 from hocket.scheduler.history.queries import Queries
 from hocket.scheduler.history.records import Span, envelope_of
 from hocket.scheduler.upgrade.entries import decode_entry
-from tests.scheduler.generated.site import gist
+from tests.scheduler.core.test_digest import digest
+from tests.scheduler.generated.site import GeneratedSite, gist
+from tests.scheduler.invariants import loaded, validate
 from tests.scheduler.stored_backup import FOLDER
 from tests.scheduler.upgrade import replay
 
@@ -70,6 +73,22 @@ def test_a_stored_log_gives_the_same_answers_and_states(number):
             for state in states:
                 assert not list(differences(records(state), records(truth), (entry.position,)))
             states[1] = truth
+
+
+@pytest.mark.parametrize("number", range(LOGS))
+def test_today_s_rules_take_over_and_replicas_agree(number):
+    """One replica replays the old log's end, and the other loads a snapshot that the first made."""
+    seed, entries, _, snapshots, _ = stored()[1][number]
+    position = sorted(snapshots)[number % (len(snapshots) - 1)]
+    state = replay.migrated(snapshots[position])
+    for data in entries[position : position + 50]:
+        apply(state, entry := decode_entry(data))
+    twin = loaded(snapshot.encode(state))
+    site = GeneratedSite(seed).going_on_from(state, entries[: entry.position], entry)
+    for data in site.play(entry.position + 200).entries[entry.position :]:
+        apply(twin, decode_entry(data))
+    validate(state)
+    assert digest(twin) == digest(state)
 
 
 def holds(new, old):
