@@ -19,6 +19,7 @@ from hocket.scheduler.upgrade.snapshots import snapshot_loader
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.core.test_digest import digest
 from tests.scheduler.invariants import loaded, validate
+from tests.scheduler.stored_backup import FOLDER
 from tests.scheduler.stored_logs import Meddler, shrink_bounds
 
 FORMATS = 1, 5  # test_format_6.py has the next
@@ -33,6 +34,15 @@ class History(NamedTuple):
 
 def read(file: Path) -> list[History]:
     return msgspec.msgpack.decode(lzma.decompress(file.read_bytes()), type=list[History])
+
+
+def histories(version: int) -> list[History]:
+    if version in FORMATS:
+        return read(FOLDER / f"format-{version}.histories.xz")
+    _, logs = msgspec.msgpack.decode(
+        lzma.decompress((FOLDER / f"format-{version}.logs.xz").read_bytes())
+    )
+    return [History(*log[:4]) for log in logs]
 
 
 def migrated(old: bytes) -> State:

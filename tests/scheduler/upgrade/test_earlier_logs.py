@@ -7,6 +7,7 @@ import pytest
 from msgspec import msgpack
 
 from hocket.model.api import Done, Problem
+from hocket.model.formats import STATE
 from hocket.model.messages import Exit
 from hocket.scheduler.core.attempts import tasks
 from hocket.scheduler.core.machine import apply
@@ -71,7 +72,7 @@ def test_an_answer_of_format_1_is_known_to_a_retry(site: Driver) -> None:
     assert site.state.servers[0].drained is None
 
 
-@pytest.mark.parametrize("version", replay.FORMATS)
+@pytest.mark.parametrize("version", replay.FORMATS)  # no state of format 6 has such a job
 def test_a_command_that_finished_before_the_upgrade_does_not_run_again(site, version):
     checked = 0
     for state in stored_states(version):
@@ -86,7 +87,7 @@ def test_a_command_that_finished_before_the_upgrade_does_not_run_again(site, ver
     assert checked
 
 
-@pytest.mark.parametrize("version", replay.FORMATS)
+@pytest.mark.parametrize("version", STATE.earlier)
 def test_an_attempt_that_was_ending_ends_as_its_user_was_told(site, version):
     checked = set()
     for state in stored_states(version):
@@ -120,5 +121,5 @@ def test_a_batch_jobs_login_becomes_secret():
 
 
 def stored_states(version):
-    for history in replay.read(FOLDER / f"format-{version}.histories.xz"):
+    for history in replay.histories(version):
         yield from map(replay.migrated, history.snapshots.values())
