@@ -13,6 +13,8 @@ def test_a_status_is_read_though_a_later_release_has_added_a_word(tmp_path):
     with Served(tmp_path, replicas=1) as site:
         client = site.client("alice")
         answer = to_builtins(client.status(client.submit(JobSpec(("x",), hold=True)).job))
-    assert caller._decode(routes.JOB, json.encode(answer)).state == "held"
+    assert caller._decode(routes.STATUS, json.encode(answer)).state == "held"
     with the_bug(FormatMismatch):
-        assert caller._decode(routes.JOB, json.encode(answer | {"holds": ["new"]})).state == "held"
+        assert (
+            caller._decode(routes.STATUS, json.encode(answer | {"holds": ["new"]})).state == "held"
+        )
