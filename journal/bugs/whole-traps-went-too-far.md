@@ -5,7 +5,7 @@ An independent test of [those fixes](requeue-cuts-its-own-trap.md) found them.
 | how it showed | cause | fix |
 | --- | --- | --- |
 | A trap ran past a failed check, and moved half a save over the checkpoint. | The prelude turned `set -e` off in a trap that had begun. | It stays on. Only `kill` is forgiven. |
-| A cancelled job submitted its successor. | Its trap was waiting for the trainer, and went on. | A cancellation ends such a trap unless it ignores the signal, as under Slurm, and a stop is declined. |
+| A cancelled job submitted its successor. | Its trap was waiting for the trainer, and went on. | Any forced end but its own requeue ends such a trap, unless it ignores the signal. A stop is declined, so a check that awaits the next attempt no longer gets its scene. |
 | A trap lost half of its grace. | A frozen background job kept its `flock`. | A job that holds a lock is ended first. |
 
 A trap that is busy with another command at a cancellation still runs to its end, with any `sbatch` in it.

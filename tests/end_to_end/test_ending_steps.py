@@ -1,6 +1,7 @@
 """Steps whose job ends, or whose client is away: their time to save, and their output."""
 
 import shlex
+import signal
 import sys
 import time
 
@@ -120,3 +121,13 @@ def test_a_step_outlasts_a_long_pause_of_either_server(lab, client, tmp_path, no
     time.sleep(1)  # in which it would be hung up
     (tmp_path / "go").touch()
     assert job.end().state == "succeeded"
+
+
+def test_an_srun_whose_terminal_hangs_up_in_the_grace_spoils_no_save(lab, client, tmp_path):
+    (job := Pair(lab, client, tmp_path, "srun " + task("wait_for('go')"))).await_training()
+    client.cancel(job.id)
+    await_told(job)
+    job.script(0).children()[0].send_signal(signal.SIGHUP)
+    time.sleep(1)  # in which it would be passed on
+    (tmp_path / "go").touch()
+    assert job.end().state == "cancelled" and (tmp_path / "run/1").exists()

@@ -122,3 +122,10 @@ def test_a_trap_that_runs_the_trainer_does_not_go_on(start, stoppable):
 def test_a_trainer_outlives_the_reader_of_its_output(start, stoppable):
     prints = train("time.sleep(0.3); print(1, flush=True)")
     assert start(f"{prints} | awk 1", stoppable=stoppable).saves("cancel")
+
+
+def test_a_stop_is_declined_while_a_trap_waits_for_the_trainer(start, stoppable):
+    job = start(f"trap ': >begun; wait; publish' USR1; {TRAIN} & {NOTICE}")
+    eventually(lambda: job.has("begun"))
+    assert "already waits" in job.propose()
+    job.finish()

@@ -21,7 +21,6 @@ from hocket.agent.shim.family import Member, family_of, processes
 from hocket.agent.shim.freezer import Freezer
 from hocket.agent.shim.orders import Orders
 from hocket.agent.shim.process_tree import status_of
-from hocket.agent.shim.signals import STOP, orders_so_far
 from hocket.agent.shim.survey import Survey
 from hocket.agent.shim.traps import FINISH_TRAP, arm_traps, remind
 from hocket.agent.shim.waiting import Waiting
@@ -45,8 +44,7 @@ class Shells:
         self._orders, self._survey, self._kill = orders, survey, kill
         self._freezer, self._waiting = freezer, waiting
         self._savers = {*survey.trainers, *survey.services, *survey.clients}
-        is_cancelled = STOP in orders_so_far() and not asks_for_requeue(orders["batch"])
-        ended = survey.awaiting_a_save() if is_cancelled else []
+        ended = [] if asks_for_requeue(orders["batch"]) else survey.awaiting_a_save()
         self._begun = {shell: it for shell, it in survey.begun.items() if shell not in ended}
         self._commands = {shell: list(trap.commands) for shell, trap in self._begun.items()}
         self._bystanders: dict[Member, list[Member]] = {}

@@ -241,6 +241,13 @@ class Steps:
         if (wanted := body.get("signal")) is not None:
             if wanted not in SIGNAL_NAMES:
                 raise ValueError(f"the signal must be one of {', '.join(SIGNAL_NAMES)}")
+            if (
+                wanted == "SIGHUP"
+                and step.is_own
+                and self.news.is_held
+                and not self.news.has_finished
+            ):
+                return {}  # the job's end has hung up its srun's terminal
             key, only = str(body.get("key") or "")[:MOST_NAME_LETTERS], body.get("process")
             if not ((step.is_own or step.servers) and wanted == "SIGKILL" and only is None):
                 step.signal(signal.Signals[wanted], only, key)
