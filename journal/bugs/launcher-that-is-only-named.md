@@ -3,8 +3,9 @@
 An independent test of the clients found it. After `STRATEGY=deepspeed` or `conda activate deepspeed`, a job of 16 ran 2 ranks and succeeded.
 Every assigned value was read as a command, and so was any word after a wrapper.
 
-A missed launcher fails loudly and an imagined one does not, so doubt now counts against a word. A variable counts where it stands as a command.
-The word after a wrapper's option is its value, unless the option is a known switch. A word with nothing to launch, or before `python`, is no launcher.
+A value is read as a command only if it has something to launch, or its variable is used as a command. The word after a wrapper's
+option needs something to launch too. A word with no arguments, or before `python`, is no launcher.
+The first try dropped too much: see `launcher-in-a-variable-is-missed.md`.
 
 Not mended: a launcher in a branch that is not taken still counts. Text cannot show the branch, and refusing every script
 with both `torchrun train.py` and `python train.py` would break many sound ones.

@@ -1,0 +1,13 @@
+# Launchers that 0.3 found were missed
+
+An independent reading of the changes found it before a release. After `CMD=(mpirun); CMD+=(...)`, `declare -a`, `run $CMD` or `time -p`,
+a job got a launcher for each accelerator, and failed.
+
+The first fix of `launcher-that-is-only-named.md` counted a launcher only where it could prove a run: it followed variables to their
+uses, and listed the wrappers' switches. A shell has too many ways to run a variable, and wrappers have too many switches.
+
+A launcher again counts where it is assigned. One question settles both a variable and the word after an option: does something to
+launch follow? That is a program, a variable that is no option's value, or an option such as `--nproc-per-node`.
+It is still a guess: `$PYTHON $SCRIPT --how deepspeed "$@"` counts, as it did in 0.3, and `time -p mpirun train` does not.
+
+`tests/client/test_scripts.py`: `test_a_launcher_is_found_behind_variables_and_switches`.
