@@ -6,7 +6,7 @@ import pytest
 
 from tests.gate.attempts import judge, run
 from tests.gate.corpus import script
-from tests.gate.test_checked_stops import UNNAMED, both
+from tests.gate.test_checked_stops import SCRATCH, UNNAMED, both
 from tests.installed import needs
 from tests.known_bugs import known_bug, the_bug
 
@@ -245,3 +245,49 @@ def in_step(model): return torch.from_file("mix", size=1, dtype=torch.uint8).ite
     assert job.attempts == 2
     with the_bug():
         assert "other results" not in job.error
+
+
+@both
+def test_a_file_that_each_step_updates_is_named_in_advance(tmp_path, framework):
+    text = script("habits", framework, SCRATCH.replace('write_text("")', "touch()"))
+    assert "scratch is read and changed" in run(tmp_path / "told", text).objections[0][1]
+    job = run(tmp_path / "named", "harmless.append('scratch')\n" + text, [4])
+    assert (job.declines, job.attempts, job.objections[0][1]) == ([], 2, "")
+
+
+def test_a_log_that_is_opened_to_read_and_append_declines_nothing(tmp_path):
+    habit = "def in_step(model): return print(1, file=open('log', 'a+'), flush=True) or 0"
+    assert judge(tmp_path, script("habits", "Lightning", habit), [[4]]) == EXACT
+
+
+def test_renamed_weights_come_back_to_a_model_that_its_config_cannot_build(tmp_path):
+    own = """
+class Own(type(model)):
+    def __init__(self, config, needed): super().__init__(config)
+model = Own(config, 1)
+model.lm_head = torch.nn.Sequential(torch.nn.Linear(16, 4), torch.nn.Linear(4, 32))
+arguments ="""
+    text = language_model("kind = 'mixtral'").replace("\narguments =", own)
+    assert judge(tmp_path, text, [[3]]) == EXACT
+
+
+def test_a_rank_saves_only_the_part_of_an_object_that_the_script_does(tmp_path):
+    habit = """
+import os, lightning
+options = dict(strategy="ddp", devices=2)
+rows = Data()
+rows.rank, rows.total, rows.shared = int(os.environ["RANK"]), 0, SETTINGS
+rows.corpus = numpy.zeros(1 << 20)
+class Holder(lightning.Callback):
+    def __init__(self, given): self.rows = given
+    def state_dict(self): return {"total": self.rows.total}
+    def load_state_dict(self, saved): self.rows.total = saved["total"]
+callbacks.append(holder := Holder(rows))
+def in_step(model):
+    holder.rows.total += numpy.float64(1 + holder.rows.rank)
+    return 0
+def after(model):
+    return holder.rows.total, holder.rows.shared is SETTINGS, path.stat().st_size < 1 << 20
+"""
+    job = run(tmp_path, script("habits", "Lightning", habit), [3], ranks=2)
+    assert job.attempts == 2 and job.results[1].endswith("(12.0), True, True))")

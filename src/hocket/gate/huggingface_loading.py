@@ -1,8 +1,9 @@
 """Makes up for what the Trainer (5.27) loses as it loads its own checkpoint."""
 
-from copy import deepcopy
+from copy import copy, deepcopy
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import torch
 from safetensors import safe_open
@@ -36,9 +37,12 @@ def _load_renamed_weights(model: Any, folder: Path) -> None:
     widest = max(kinds, key=lambda it: it.itemsize, default=model.dtype)
     (draws := DataDraws("weights")).swap()
     try:
-        whole, report = type(model).from_pretrained(
-            folder, config=deepcopy(model.config), dtype=widest, output_loading_info=True
-        )
+        # The script may have a constructor of its own, or have changed the layers since.
+        parts = vars(_without_weights(model, {}))
+        with patch.object(type(model), "__init__", lambda it, *_, **__: vars(it).update(parts)):
+            whole, report = type(model).from_pretrained(
+                folder, config=parts["config"], dtype=widest, output_loading_info=True
+            )
         if lost := lacking.intersection(report["missing_keys"]):
             raise KeyError(min(lost))
     except Exception as error:
@@ -50,6 +54,24 @@ def _load_renamed_weights(model: Any, folder: Path) -> None:
         draws.swap()
     found = whole.state_dict()
     model.load_state_dict({name: found[name] for name in lacking}, strict=False)
+
+
+def _without_weights(layer: Any, copies: dict[int, Any]) -> Any:
+    """A copy of its structure. `copies` keeps what was shared so."""
+    twin = object.__new__(type(layer))
+    own = vars(twin)
+    own |= {key: copy(it) if isinstance(it, (dict, set)) else it for key, it in vars(layer).items()}
+    for key in own.keys() & {"config", "generation_config"}:
+        own[key] = deepcopy(own[key], copies)
+    for key, it in layer._modules.items():
+        twin._modules[key] = None if it is None else _without_weights(it, copies)
+    for table in twin._parameters, twin._buffers:
+        for key, it in table.items():
+            if it is not None:
+                empty = torch.empty_like(it, device="meta")
+                empty = torch.nn.Parameter(empty, False) if table is twin._parameters else empty
+                table[key] = copies.setdefault(id(it), empty)
+    return twin
 
 
 def set_epoch(prepared: Any, epoch: int) -> None:

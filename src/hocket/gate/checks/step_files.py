@@ -14,7 +14,8 @@ class StepFiles:
 
     def note(self, name: str, flags: int) -> None:
         """Call it before the file is opened."""
-        if not (flags & (os.O_TRUNC | os.O_WRONLY) or name in self.read or name in self._written):
+        only_writes = flags & (os.O_TRUNC | os.O_WRONLY | os.O_APPEND)
+        if not (only_writes or name in self.read or name in self._written):
             self.read[name] = _stamp(name)
         if flags & (os.O_ACCMODE | os.O_TRUNC):
             self._written.add(name)

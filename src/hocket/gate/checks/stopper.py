@@ -16,7 +16,9 @@ from typing import Any
 import torch
 from torch import distributed
 
+from hocket.gate.checks import files
 from hocket.gate.checks.replay import Replay
+from hocket.gate.checks.step_files import StepFiles
 from hocket.gate.checks.watch import CHANGED, Objections, Watch, explain
 from hocket.gate.draws import get_draws, set_draws
 from hocket.gate.pytorch_saving import pytorch_stops
@@ -28,7 +30,11 @@ Save = Callable[[dict[str, Any]], bool | None]  # False if it has no place to sa
 PATIENCE_S = 10.0
 _SHARE_FOR_CHECKS = 0.01  # of the time, at most, for those between epochs
 _CLOCK = re.compile(r"(time|monotonic|perf_counter)(_ns|_elapsed|_remaining)?|(utc)?now|today")
-_UPDATED = "is read and changed by a step, which a stop would repeat; keep that state in the model"
+_FIRST_STEPS = 4  # in which files are watched, so that a decline for one is known in advance
+_UPDATED = (
+    "is read and changed by a step, which a stop would repeat; keep that state in the model, or "
+    "name the file in SaveOnSignal's `harmless` if it is only a log"
+)
 
 
 class Stopper:
@@ -47,6 +53,8 @@ class Stopper:
         self._is_saved = False  # and is yet to park
         self._is_recording = False  # the step after a save
         self._owes_a_save = False  # an advised one, which a check has put off
+        self._step_files = StepFiles()
+        self._updated: Objections = {}  # which decline a stop, but mark no checkpoint
         self.saving = self._stops.saving
 
     def resume(self, saved: dict[str, Any], folder: Path) -> None:
@@ -83,11 +91,16 @@ class Stopper:
                 self._announce(objections)
 
     def begin_step(self, batch: Any) -> None:
+        self._stop_watching_files()
+        if self._steps < _FIRST_STEPS:
+            self._step_files = StepFiles()
+            files.listeners.append(self._step_files.note)
         if self._replay is not None:
             is_repeatable = self._watch.is_data_repeatable() and "data" not in self._watch.harmless
             self._replay.begin(batch, not _rank(), is_repeatable)
 
     def end_step(self, is_mixed_precision: bool = True) -> None:
+        self._stop_watching_files()
         replay, self._replay = self._replay, None
         if replay is None:
             return
@@ -135,8 +148,14 @@ class Stopper:
         self.close()
 
     def close(self) -> None:
+        self._stop_watching_files()
         self._watch.remove_guards()
         self._stops.close()
+
+    def _stop_watching_files(self) -> None:
+        if self._step_files.note in files.listeners:
+            files.listeners.remove(self._step_files.note)
+            self._updated = dict.fromkeys(self._step_files.updated(self._watch.harmless), _UPDATED)
 
     def _answer(self, ask: Ask, is_between_epochs: bool, save: Save) -> None:
         objections = self._check() or self._watch.sample_data()
@@ -218,7 +237,7 @@ class Stopper:
             if self._was_stopped_by_0_2:
                 print("hocket: its checkpoint, from release 0.2, may lack that", file=sys.stderr)
         self.standing, self._patient_until_s = objections, None
-        self._stops.set_objection(explain(objections))
+        self._stops.set_objection(explain(objections | self._updated))
 
     def _begin_replay(self, folder: Path, token: str) -> None:
         file = folder / f"hocket_replay_{_rank()}.json"
