@@ -291,3 +291,26 @@ def after(model):
 """
     job = run(tmp_path, script("habits", "Lightning", habit), [3], ranks=2)
     assert job.attempts == 2 and job.results[1].endswith("(12.0), True, True))")
+
+
+def test_a_pretrained_model_can_be_stopped(tmp_path):
+    load = "\nmodel.save_pretrained('base')\nmodel = model.from_pretrained('base')\narguments ="
+    assert judge(tmp_path, language_model("").replace("\narguments =", load), [[3]]) == EXACT
+
+
+def test_the_trainer_s_state_can_be_pickled_within_a_save(tmp_path):
+    habit = """
+import pickle, transformers
+transformers.Trainer._save_scaler = lambda self, to: pickle.dumps(self.state)
+"""
+    assert not run(tmp_path, script("habits", "Trainer", habit)).error
+
+
+def test_a_step_that_looks_at_its_machine_hides_no_lost_state(tmp_path):
+    habit = f"""{UNNAMED}
+import subprocess
+def in_step(model):
+    subprocess.run("true"), open("/proc/self/statm").read()
+    return count_up()
+"""
+    assert "other results" in run(tmp_path, script("habits", "Lightning", habit), [4]).error

@@ -43,8 +43,18 @@ def find_archives() -> list[Any]:
     kinds = [getattr(sys.modules.get(module), name, ()) for module, name in _ARCHIVES]
     everything = _all_objects()
     wanted = {it for it in set(map(type, everything)) if any(k in kinds for k in it.__mro__)}
-    found = [it for it in everything if type(it) in wanted]
+    found = [it for it in everything if type(it) in wanted and _is_being_written(it)]
     return [it for kind in kinds for it in found if isinstance(it, kind)]
+
+
+def _is_being_written(archive: Any) -> bool:
+    """A thread may still be reading another."""
+    try:
+        if isinstance(archive, io.IOBase):
+            return not archive.closed and archive.writable()
+        return getattr(archive, "mode", "w") != "r"
+    except Exception:  # it is closed, or was never opened
+        return False
 
 
 def close_archives(archives: list[Any]) -> None:

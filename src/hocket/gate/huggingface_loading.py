@@ -39,7 +39,7 @@ def _load_renamed_weights(model: Any, folder: Path) -> None:
     try:
         # The script may have a constructor of its own, or have changed the layers since.
         parts = vars(_without_weights(model, {}))
-        with patch.object(type(model), "__init__", lambda it, *_, **__: vars(it).update(parts)):
+        with patch.object(type(model), "__init__", lambda it, *_, **__: it.__dict__.update(parts)):
             whole, report = type(model).from_pretrained(
                 folder, config=parts["config"], dtype=widest, output_loading_info=True
             )

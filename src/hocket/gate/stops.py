@@ -32,7 +32,7 @@ from hocket.gate.warning_signal import WarningSignal, in_main_thread
 
 PARKED_POLL_S = 0.05
 USUAL_SAVE_LIMIT_S = 300.0
-SLOW_SAVE = 3  # times as long as the job's saves have taken
+SLOW_SAVE = 3  # times the save limit, or what the job's saves have taken
 
 _PEER_FAILED = "another of its processes did not save; the job's log says why"
 _PEER_LOST = "another of its processes was lost while they saved"
@@ -77,7 +77,7 @@ class Stops:
 
         It does if the stop is called off, as when `save` has raised an error in any process.
         `save` needs no barrier. If the others wait at one for a process that has failed, that
-        process exits with 1 after the job's save limit, as if its error had not been caught.
+        process exits with 1 after three save limits, as if its error had not been caught.
         """
         ask, is_due = self.asked_or_due()
         if ask:
@@ -99,7 +99,7 @@ class Stops:
     def _has_any_failed(self, failure: str) -> bool:
         """The others may wait for this process inside their `save`, where nothing can free them."""
         limit_s = (self._shim.save_limit_s if self._shim else 0) or USUAL_SAVE_LIMIT_S
-        timer = threading.Timer(max(limit_s, SLOW_SAVE * self._timer.stall_s), _crash, [failure])
+        timer = threading.Timer(SLOW_SAVE * max(limit_s, self._timer.stall_s), _crash, [failure])
         if failure and not self._is_forced:
             timer.start()
         try:

@@ -2,7 +2,7 @@
 
 The weights, generators, rates and batch that go into the step are always compared. What comes out
 is compared only where it repeats: in full precision, on like processors, and if the step reads
-no entropy, no answer from the network or another program, and no file that has changed since.
+no entropy and no answer from the network.
 """
 
 import json
@@ -10,7 +10,6 @@ import math
 import random
 import socket
 import ssl
-import subprocess
 import threading
 import zlib
 from collections.abc import Collection
@@ -30,7 +29,6 @@ from hocket.gate.draws import get_draws
 _TOLERANCE = 1e-4  # threads and ranks may add in another order
 _SOURCES_OF_CHANGE = (
     (random, "_urandom"),  # which a generator with no seed calls
-    (subprocess.Popen, "__init__"),
     *((kind, name) for kind in (socket.socket, ssl.SSLSocket) for name in ("recv", "recv_into")),
 )
 
@@ -82,10 +80,6 @@ class Replay:
                 "python": hash(random.getstate()[1]),
             }
         old, found["read"] = self.expected or {}, dict(self._files.read)
-        for name, stamp in old.get("read", {}).items():
-            is_own = files.is_written_by_the_script(name) or Path(name).name in old["updated"]
-            if found["read"].get(name, stamp) != stamp and not is_own:
-                return False
         return "sizes" in old and all(old[it] == found.get(it) for it in ("hardware", "python"))
 
     def write(self, is_for_a_stop: bool, harmless: Collection[str]) -> list[str]:
@@ -100,6 +94,10 @@ class Replay:
     def may_differ(self, reads_clock: bool) -> bool:
         """Whether other results may be sound. The record of an advised save may be hours old."""
         old = self.expected or {}
+        for name, stamp in old.get("read", {}).items():
+            is_own = files.is_written_by_the_script(name) or Path(name).name in old["updated"]
+            if self._files.read.get(name, stamp) != stamp and not is_own:
+                return True
         return bool(old.get("is_advised") or (reads_clock and not old.get("updated")))
 
     def differences(self, with_results: bool) -> list[str]:

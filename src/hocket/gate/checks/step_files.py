@@ -29,6 +29,8 @@ class StepFiles:
 
 def _stamp(name: str) -> str:
     """Empty if it is missing. A device or a pipe never reads alike twice."""
+    if name.startswith(("/proc/", "/sys/")):  # which a step reads for its log
+        return "kernel"
     try:
         found = Path(name).stat()
     except (OSError, ValueError):

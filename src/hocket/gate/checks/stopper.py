@@ -112,9 +112,9 @@ class Stopper:
             if must_park:
                 can_decline = not (self._ask and self._ask.force)
                 self._park(explain(dict.fromkeys(updated, _UPDATED)) * can_decline)
-        elif (names := replay.differences(with_results)) == ["results"] and replay.may_differ(
-            reads_clock
-        ):
+            return
+        may_differ = any_rank(replay.may_differ(reads_clock))
+        if (names := replay.differences(with_results)) == ["results"] and may_differ:
             print(
                 "hocket: the step after the checkpoint has other results than the first time. "
                 "Unless it depends on the time or on another program, some state was lost",
