@@ -72,7 +72,7 @@ def measure(model, data, folder):
     (
         replay.begin(data[0], True, True),
         replay.end(False),
-        replay.write(is_for_a_stop=True, harmless=()),
+        replay.write(harmless=()),
     )
     times.append(time.perf_counter())
     names = "start_s", "check_s", "rows_s", "replay_s"

@@ -4,6 +4,6 @@
 
 **The cause.** Any other result was taken for lost state.
 
-**The fix.** The record names the files that the step read, and other results only warn if another program has changed one. Excusing a step that starts a program, or reads /proc, was undone: an independent test showed that it hid lost state. Native code reads unseen, so after an advised save other results only warn. Other weights, data, rates or generators are facts, and are still refused.
+**The fix.** The record names the files that the step read, and other results only warn if another program has changed one. Excusing a step that starts a program, or reads /proc, was undone: an independent test showed that it hid lost state. So was only warning after any advised save, with which a job succeeded with other weights. A file that native code reads is thus still unseen, and can fail the replay. Other weights, data, rates or generators are facts, and are still refused.
 
 **The test.** `tests/gate/test_exact_resumes.py`, `test_a_file_that_another_program_has_changed_fails_no_replay` and the next.

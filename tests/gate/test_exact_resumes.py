@@ -177,9 +177,10 @@ def in_step(model): return len((folder / "mix").read_text())
 """
     job = run(tmp_path, script("habits", framework, habit), [4])
     assert (job.error, job.attempts) == ("", 2)
+    assert "other results than the first time" in (tmp_path / "output").read_text()
 
 
-def test_other_results_after_an_advised_save_only_warn(tmp_path):
+def test_lost_state_is_refused_after_an_advised_save_too(tmp_path):
     habit = f"""{UNNAMED}
 import os
 from hocket.gate.save_timer import SaveTimer
@@ -189,8 +190,7 @@ def in_step(model):
     return count_up()
 """
     job = run(tmp_path, script("habits", "Lightning", habit))
-    assert (job.error, job.attempts) == ("", 2)
-    assert "other results than the first time" in (tmp_path / "output").read_text()
+    assert job.attempts == 2 and "other results" in job.error
 
 
 @pytest.mark.parametrize(("force", "verdict"), [(False, "declined"), (True, "fails")])
@@ -314,3 +314,15 @@ def in_step(model):
     return count_up()
 """
     assert "other results" in run(tmp_path, script("habits", "Lightning", habit), [4]).error
+
+
+@known_bug("a log that a step reads and rewrites looks like state")
+def test_a_log_that_each_step_rewrites_declines_nothing(tmp_path):
+    habit = """
+(log := folder / "log").touch()
+def in_step(model): return 0 * log.write_text(log.read_text() + ".")
+"""
+    verdict, _ = judge(tmp_path, script("habits", "Lightning", habit), [[4]])
+    assert verdict in ("exact", "declined")
+    with the_bug():
+        assert verdict == "exact"

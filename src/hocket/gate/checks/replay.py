@@ -82,23 +82,23 @@ class Replay:
         old, found["read"] = self.expected or {}, dict(self._files.read)
         return "sizes" in old and all(old[it] == found.get(it) for it in ("hardware", "python"))
 
-    def write(self, is_for_a_stop: bool, harmless: Collection[str]) -> list[str]:
+    def write(self, harmless: Collection[str]) -> list[str]:
         """Returns the names of the files that the step has read and then changed."""
         updated = self._files.updated(harmless)
-        record = self._found | {"is_advised": not is_for_a_stop, "updated": updated}
+        record = self._found | {"updated": updated}
         with suppress(OSError):  # the checkpoint is whole without it
             self._file.parent.mkdir(parents=True, exist_ok=True)
             self._file.write_text(json.dumps(record))
         return updated
 
     def may_differ(self, reads_clock: bool) -> bool:
-        """Whether other results may be sound. The record of an advised save may be hours old."""
+        """Whether other results may be sound, since the time or another's file has changed."""
         old = self.expected or {}
         for name, stamp in old.get("read", {}).items():
             is_own = files.is_written_by_the_script(name) or Path(name).name in old["updated"]
             if self._files.read.get(name, stamp) != stamp and not is_own:
                 return True
-        return bool(old.get("is_advised") or (reads_clock and not old.get("updated")))
+        return bool(reads_clock and not old.get("updated"))
 
     def differences(self, with_results: bool) -> list[str]:
         if (old := self.expected) is None:

@@ -108,7 +108,7 @@ class Stopper:
         with_results = not any_rank(not replay.end(is_mixed_precision))
         if self._is_recording:
             must_park, self._is_saved, self._is_recording = self._is_saved, False, False
-            updated = replay.write(must_park, self._watch.harmless)
+            updated = replay.write(self._watch.harmless)
             if must_park:
                 can_decline = not (self._ask and self._ask.force)
                 self._park(explain(dict.fromkeys(updated, _UPDATED)) * can_decline)
