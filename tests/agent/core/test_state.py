@@ -260,3 +260,10 @@ def test_it_tells_of_any_success_that_the_log_lacks_and_of_no_other(state: Agent
         feed(state, before, TaskStarted(name), TaskGone(name, DONE), desired(2 * number + 1))
     [said] = feed(state, desired(200, launch(), to="void"))
     assert said.finished == (TaskStatus("1", 1, DONE),)
+
+
+def test_a_success_that_a_requeue_overrode_is_not_told_after_a_restore(state):
+    feed(state, desired(1, launch()), TaskStarted(ONE), TaskGone(ONE, DONE))
+    feed(state, desired(2, replace(launch(), stop=True)), desired(3))
+    [said] = feed(state, desired(4, launch(), to="void"))
+    assert said.finished == ()

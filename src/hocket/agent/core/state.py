@@ -334,19 +334,14 @@ class AgentState:
         launches = {TaskId(launch.job, launch.attempt): launch for launch in desired.launches}
         for name, task in list(self._tasks.items()):
             if task.exit and name not in launches:
-                del self._tasks[name]
-                has_finished = task.exit.is_success and not task.stopping
-                has_saved = task.exit.save and task.exit.cause != "lost"
-                is_kept = has_finished or has_saved
-                if is_kept:
-                    self.note_finished([TaskStatus(name.job, name.attempt, task.exit)])
-                self._ramp_ups[task.is_cpu_job].forget(name, task.stopping or task.called_off)
-                yield ForgetTask(name, task.exit if is_kept else None)
+                yield self._forget(name, task, task.exit)
             elif not task.exit and not task.starting:
                 yield from self._steer(name, task, launches.get(name), name.job in desired.spared)
             elif not (task.exit or task.called_off) and name in launches and launches[name].stop:
                 task.called_off = True
                 yield CallOffStart(name)
+            elif task.exit and launches[name].stop and not task.meeting:
+                task.stopping = True  # with no peer to end it, that may be a requeue
         for name, launch in launches.items():
             if name in self._tasks:
                 continue
@@ -373,6 +368,16 @@ class AgentState:
                 self.note_begun([name])
                 self._forget_finished(name)
                 yield StartTask(launch)
+
+    def _forget(self, name: TaskId, task: _Task, end: Exit) -> ForgetTask:
+        del self._tasks[name]
+        has_finished = end.is_success and not task.stopping
+        has_saved = end.save and end.cause != "lost"
+        is_kept = has_finished or has_saved
+        if is_kept:
+            self.note_finished([TaskStatus(name.job, name.attempt, end)])
+        self._ramp_ups[task.is_cpu_job].forget(name, task.stopping or task.called_off)
+        return ForgetTask(name, end if is_kept else None)
 
     def _steer(
         self, name: TaskId, task: _Task, launch: Launch | None, spared: bool
