@@ -66,7 +66,17 @@ def why_it_ended(client: Client, job: str, code: int, wait_s: float = QUIET_WAIT
     return ""
 
 
-def attach(step: Step, has_terminal: bool, preface: bytes = b"", has_input: bool = True) -> int:
+def _show_at_once(stream: str, data: bytes) -> None:
+    _write(_STDOUT if stream == "stdout" else _STDERR, data)
+
+
+def attach(
+    step: Step,
+    has_terminal: bool,
+    preface: bytes = b"",
+    has_input: bool = True,
+    show: Callable[[str, bytes], None] = _show_at_once,
+) -> int:
     """Returns the step's exit code. If this process has to leave first, the step is hung up.
 
     The step reads the `preface` before any input.
@@ -77,18 +87,18 @@ def attach(step: Step, has_terminal: bool, preface: bytes = b"", has_input: bool
             _in_background(_send_input, step, has_terminal, is_raw, preface, has_input)
             if has_terminal:  # it may have changed while the job was queued
                 _in_background(_send_window, step)
-            return _show_output(step)
+            return _show_output(step, show)
     except _HangUp as hang_up:
         return 128 + int(hang_up.args[0])
     except BrokenPipeError:
         return 128 + signal.SIGPIPE
 
 
-def _show_output(step: Step) -> int:
+def _show_output(step: Step, show: Callable[[str, bytes], None]) -> int:
     code = 0
     for event in step.events():
         if isinstance(event, Output):
-            _write(_STDOUT if event.stream == "stdout" else _STDERR, event.data)
+            show(event.stream, event.data)
         else:
             code = event.code
     return code

@@ -34,6 +34,7 @@ from hocket.slurm.deputy import OF_A_NODE, Caller, this_caller
 from hocket.slurm.environment import exported
 from hocket.slurm.options import Options, cannot_honour, time_limit_s
 from hocket.slurm.shape import GPU_OPTIONS
+from hocket.slurm.streams import relaying_lines
 
 ASK_AGAIN_S = 2.0
 
@@ -77,7 +78,7 @@ def srun(arguments: Sequence[str]) -> int:
                 code = _on_terminal(client, job, command, options, deputy, caller, window)
             else:
                 step = _start(client, job, deputy, tell)
-                code = attach(step, False, caller.encoded(), caller.has_input)
+                code = attach_deputy(step, caller, options)
         elif window:  # that is a shell, as of `hocket shell`, and has the whole job
             own = _with_own_ranks(command, options, caller)
             job, step = _allocate(client, own, _of_new_job(options, command), window, tell)
@@ -85,10 +86,17 @@ def srun(arguments: Sequence[str]) -> int:
         else:
             of_job = _of_new_job(pyxis.without(options), command)
             job, step = _allocate(client, list(deputy.command), of_job, None, tell)
-            code = attach(step, False, caller.encoded(), caller.has_input)
+            code = attach_deputy(step, caller, options)
         if reason := why_it_ended(client, job, code):
             print(f"srun: job {job} has ended, because {reason}", file=sys.stderr)
     return code
+
+
+def attach_deputy(step: Step, caller: Caller, options: Options) -> int:
+    if "unbuffered" in options and "label" not in options:
+        return attach(step, False, caller.encoded(), caller.has_input)
+    with relaying_lines() as show:
+        return attach(step, False, caller.encoded(), caller.has_input, show)
 
 
 def _of_new_job(options: Options, command: list[str]) -> Options:

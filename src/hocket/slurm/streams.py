@@ -8,8 +8,8 @@ import select
 import stat
 import struct
 import time
-from collections.abc import Mapping
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from hocket.agent.shim.process_tree import read_process
@@ -65,6 +65,37 @@ def _write_all(descriptor: int, data: bytes) -> None:
             room.poll()
 
 
+def _whole_lines(held: bytearray, data: bytes, shows_bars: bool) -> bytes:
+    """An unfinished line stays in `held`. No data ends the stream."""
+    end = data.rfind(b"\n") + 1
+    is_progress_bar = shows_bars and b"\r" in data[end:]
+    if not data or is_progress_bar or (not end and len(held) > LONGEST_LINE_BYTES):
+        end = len(data)
+    elif not end:
+        held += data
+        return b""
+    lines = bytes(held) + data[:end]
+    held[:] = data[end:]
+    return lines
+
+
+@contextmanager
+def relaying_lines() -> Iterator[Callable[[str, bytes], None]]:
+    """Writes a deputy's output, whose lines were cut at any place on their way here."""
+    held = {_STDOUT: bytearray(), _STDERR: bytearray()}
+
+    def write(stream: str, data: bytes) -> None:
+        own = _STDOUT if stream == "stdout" else _STDERR
+        _write_lines(own, _whole_lines(held[own], data, shows_bars=own == _STDERR))
+
+    try:
+        yield write
+    finally:
+        for own, rest in held.items():
+            with suppress(BrokenPipeError):
+                _write_lines(own, bytes(rest))
+
+
 class Streams:
     """Only srun writes to the files, so tasks on several servers can share one on any disk.
 
@@ -99,7 +130,8 @@ class Streams:
     def write(self, task: int, stream: str, data: bytes) -> None:
         """No data ends the stream."""
         if not self._goes_straight(task, stream):
-            data = self._whole_lines(task, stream, data)
+            held = self._unfinished.setdefault((task, stream), bytearray())
+            data = _whole_lines(held, data, shows_bars=stream == "stderr" and not self._labels)
         if self._labels and data:
             lines = data.removesuffix(b"\n").split(b"\n")
             data = b"".join(b"%d: %s\n" % (task, line) for line in lines)
@@ -130,18 +162,6 @@ class Streams:
         is_alone = len(self._targets) == len(self._patterns)
         is_at_once = self._is_unbuffered or (is_alone and os.isatty(self._targets[task, stream]))
         return is_at_once and not self._labels
-
-    def _whole_lines(self, task: int, stream: str, data: bytes) -> bytes:
-        held = self._unfinished.setdefault((task, stream), bytearray())
-        end = data.rfind(b"\n") + 1
-        is_progress_bar = stream == "stderr" and b"\r" in data[end:] and not self._labels
-        if not data or is_progress_bar or (not end and len(held) > LONGEST_LINE_BYTES):
-            end = len(data)
-        elif not end:
-            held += data
-            return b""
-        self._unfinished[task, stream] = bytearray(data[end:])
-        return bytes(held) + data[:end]
 
     def _open(self, pattern: str, values: Mapping[str, object]) -> int:
         try:
