@@ -4,6 +4,6 @@
 
 **The cause.** Transformers notes the model's mode in `_kernels_mode`, which the check took for state.
 
-**The fix.** It is listed among the library's notes.
+**The fix.** It is listed among the library's notes. So is `_weight_conversions`, which a save changes.
 
 **The test.** `tests/gate/test_exact_resumes.py`, `test_a_pretrained_model_can_be_stopped`.

@@ -293,9 +293,11 @@ def after(model):
     assert job.attempts == 2 and job.results[1].endswith("(12.0), True, True))")
 
 
-def test_a_pretrained_model_can_be_stopped(tmp_path):
+@pytest.mark.parametrize("habit", ["", "kind = 'gpt_neox'"])
+def test_a_pretrained_model_can_be_stopped(tmp_path, habit):
     load = "\nmodel.save_pretrained('base')\nmodel = model.from_pretrained('base')\narguments ="
-    assert judge(tmp_path, language_model("").replace("\narguments =", load), [[3]]) == EXACT
+    text = language_model(habit + "\noptions = dict(save_steps=2)").replace("\narguments =", load)
+    assert judge(tmp_path, text, [[3]]) == EXACT
 
 
 def test_the_trainer_s_state_can_be_pickled_within_a_save(tmp_path):
@@ -326,3 +328,17 @@ def in_step(model): return 0 * log.write_text(log.read_text() + ".")
     assert verdict in ("exact", "declined")
     with the_bug():
         assert verdict == "exact"
+
+
+def test_a_rank_s_listed_objects_are_not_replaced_by_copies(tmp_path):
+    habit = """
+import os, lightning
+options, data.rank = dict(strategy="ddp", devices=2), os.environ["RANK"]
+class Holder(lightning.Callback):
+    def __init__(self, given): self.sources = [given]
+    def state_dict(self): return {"count": len(self.sources)}
+    def load_state_dict(self, saved): assert len(self.sources) == saved["count"]
+callbacks.append(holder := Holder(data))
+def after(model): return holder.sources[0] is data
+"""
+    assert judge(tmp_path, script("habits", "Lightning", habit), [[3]], ranks=2) == EXACT

@@ -10,6 +10,7 @@ import zlib
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from enum import Enum
+from inspect import isroutine
 from random import Random
 from types import ModuleType
 from typing import Any
@@ -95,6 +96,8 @@ class _Summary(pickle.Pickler):
     def persistent_id(self, it: Any) -> Any:
         if id(it) in self._shared or isinstance(it, Dataset) or type(it).__name__ == "memmap":
             raise TypeError("it refers to data, or to what the framework restores")
+        if hasattr(it, "__dict__") and not isinstance(it, (*_VALUES, type)) and not isroutine(it):
+            raise TypeError("it holds an object that others may share")
         return (tuple(it.shape), checksum(it)) if isinstance(it, torch.Tensor) else None
 
 

@@ -31,7 +31,8 @@ CACHES = {
     "torchmetrics.collections": "_groups _groups_checked _state_is_copy",
     "torchmetrics.metric": "_computed _forward_cache _update_count _to_sync _device",
     "transformers.configuration_utils": "architectures dtype problem_type transformers_version",
-    "transformers.modeling_utils": "_output_capturing_hooks_installed _kernels_mode",
+    "transformers.modeling_utils": """_output_capturing_hooks_installed _kernels_mode
+        _weight_conversions""",
     "transformers.tokenization_utils_base": "deprecation_warnings",
 }
 # A function that sets a hidden variable is known by its name, and so is the one that reads it.
