@@ -129,3 +129,15 @@ def test_a_stop_is_declined_while_a_trap_waits_for_the_trainer(start, stoppable)
     eventually(lambda: job.has("begun"))
     assert "already waits" in job.propose()
     job.finish()
+
+
+@pytest.mark.parametrize("waits", ["wait $!", "while kill -0 $!; do sleep 300; done"])
+def test_a_cancellation_ends_a_trap_whose_trainer_handles_only_its_signal(start, waits, stoppable):
+    trainer = python("""import signal, time
+signal.signal(signal.SIGUSR1, lambda *_: (time.sleep(0.3), open("begun", "w")))
+open("ready-1", "w"); time.sleep(600)""")
+    traps = f"trap 'kill -USR1 $!; {waits}; publish' USR1; trap ': >kept' EXIT"
+    job = start(f"{traps}; {trainer} & {NOTICE}", stoppable=stoppable)
+    eventually(lambda: job.has("begun"))
+    job.cancel()
+    assert job.has("kept")

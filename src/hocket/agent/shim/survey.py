@@ -23,6 +23,7 @@ from typing import NamedTuple
 
 from hocket.agent.shim.bash_state import ON_EXIT
 from hocket.agent.shim.family import MOST_PROCESSES, Member, family_of
+from hocket.agent.shim.process_tree import FIRST_SENT
 from hocket.agent.shim.trainers import Registration
 from hocket.agent.shim.traps import (
     BegunTrap,
@@ -127,7 +128,7 @@ class Survey:
             for shell, trap in self.begun.items()
             if trap.number != ON_EXIT
             and not shell.process.ignores(self._facts.signal)
-            and not savers.isdisjoint(shell.below())
+            and (not savers.isdisjoint(shell.below()) or _has_only_earlier_work(shell, trap))
             and all(it.name == "sleep" for it in trap.commands)
         ]
 
@@ -263,3 +264,15 @@ class Survey:
                 is_in_front = is_beside and not member.process.is_background
                 if is_in_front or member.process.has_accelerator_open():
                     yield member
+
+
+def _has_only_earlier_work(shell: Member, trap: BegunTrap) -> bool:
+    """Whether a program from before the trap runs in its background, and none of the trap's own.
+
+    If the job sent the signal itself, only a handler for it marks a program as earlier.
+    """
+    jobs = [it for it in shell.children if it.name != "sleep"]
+    programs = [it for it in shell.below() if it.role == "unknown" and it.name != "sleep"]
+    if (sent := FIRST_SENT.get(trap.number)) is None:
+        return any(it.process.handles(trap.number) for it in programs)
+    return bool(programs) and all(it.process.started < sent for it in jobs)
