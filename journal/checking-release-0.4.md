@@ -13,8 +13,8 @@ The outside check ran on 0.3's source, for four minutes each. None lost a job, s
 The three others were seen once and not traced: a rank had only 0.9 s to save, which may be a loss; an agent's telemetry logged a traceback for a missing
 `cgroup.procs`; and `api/history_pages.py` logged one for an aborted connection.
 
-An independent test of the core found two new bugs, which are open. After a restore, a confirmed limit that equals the backup's never reaches the shim.
-And a job that ran through a restore gets an extension confirmed during its grace, and is killed. The clients were not tested.
+An independent test of the core found two new bugs, since mended. After a restore, a confirmed limit that equalled the backup's never reached the shim.
+And a job that ran through a restore got an extension confirmed during its grace, and was killed.
 
 Its leads, by reading only:
 
@@ -24,8 +24,45 @@ Its leads, by reading only:
 - An update of an array changes the shown spec of its dropped elements.
 - `admission.duplicate` leaves out `may_repeat`, so a retry does not say that the job is held.
 
+The outside check ran again at b2c9a7d0, before most of the fixes. All its violations were of known bugs: by its own marks, but for one hole in a step's output.
+
+| seed | site | violations |
+| --- | --- | --- |
+| 910901 | 3 replicas | 42 |
+| 910902 | 5 replicas | 57 |
+| 910903 | 3 replicas, losing unsynced writes | 53 |
+| 910904 | a copy with 12 more checks, briefly | 18 |
+
+FINDS
+
+Fixes caused many bugs where they guess at a user's program: in traps, in a rank's own state, and in finding a launcher. The project's tests caught few of those.
+One early fix made the shims' messenger import a module of ours, so that no shim reached its peers. The end-to-end tests caught that.
+Many tests were written with their fix, and not first as expected failures. Some of those were never seen to fail.
+
+Of the 176 scripts of known bugs, 174 passed at 360b17ca. A CPU job still dies where it used to take a training with it, and 0.2's `wait` still fails at a declined stop.
+The latter would need code that is kept only for an old program.
+
+Fencing without feeds ran once by itself, with seed 910950. Its three violations were replicas that restarted while the source held a conflict's markers.
+
+`bench/run stops`, on its 58 cases and 400 random scripts, had no wrong result before or after most of the shim's changes, and 77 and 73 declines.
+No GPU was to be had.
+
+Leads that nobody has followed:
+
+- After a restore, agents left both relays over their epoch and position. Their return was not awaited.
+- The SIGKILL of `srun -K` seems to be dropped while a stop is held, even if that is then declined.
+- A trap that polls for a frozen background loop loses half its grace. Hocket's `sbatch` can shadow a user's own wrapper.
+- `time -p mpirun train` is not taken for a launcher, though 0.3 took it for one.
+- No whole backup can be taken while a gap in the history is neither mended nor given up.
+- A dependency on a job that a restore forgot is refused, where the runbook says that it counts as failed.
+- A sound submission was refused as malformed during a one-way cut. Seven stops were dated 2 to 11 s off.
+- A replay of format 6 sets `Server.power_failed_in_s`, and a migrated snapshot does not.
+- A caller that retries a fence less often than every 12 s never gets a slow power command's answer.
+- A CPU gang is charged for servers whose task has ended.
+- In an array, `%j` and `$SLURM_JOB_ID` differ. `sbatch -o /dev/stdout` doubles the log. `--gres=gpu:2` beside `--gpus-per-node=4` gives untrue variables.
+
 ## What 0.3 stored
 
 `tests/scheduler/generated` sends every command, with the real planners. 0.3 wrote 20 logs of 1,000 entries with it, with their snapshots and history records.
 They are of seeds with the default policy, timed or not, or Cassini's, on which no planner hung or raised. Format 6 needs no migration while new fields
-have defaults. No history database and no agent's folder of that release is stored yet.
+have defaults. 0.3 also wrote a history's file, with the records of one log, and an agent's folder.
