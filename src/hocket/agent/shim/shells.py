@@ -134,7 +134,8 @@ class Shells:
     def _only_waits(self, shell: Member) -> bool:
         """Whether it has slept since the last look, though no command of its trap runs."""
         status, before = status_of(shell.pid), self._slept_at.get(shell)
-        is_idle = status.get("State") == "S" and not self._started_by(shell)
+        is_busy = self._started_by(shell) or any(it.is_ending for it in shell.process.children())
+        is_idle = status.get("State") == "S" and not is_busy
         self._slept_at[shell] = status.get("voluntary_ctxt_switches") if is_idle else None
         return before is not None and before == self._slept_at[shell]
 
