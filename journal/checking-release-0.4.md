@@ -33,7 +33,16 @@ The outside check ran again at b2c9a7d0, before most of the fixes. All its viola
 | 910903 | 3 replicas, losing unsynced writes | 53 |
 | 910904 | a copy with 12 more checks, briefly | 18 |
 
-FINDS
+| an independent test of | found | of those, caused by fixes | left open |
+| --- | --- | --- | --- |
+| the core, with the outside check | 10 | 0 | 0 |
+| the clients | 10 | 0 | 1 |
+| the operator's tools | 4 | 0 | 1 |
+| the fixes to the core and the servers | 5 | 4 | 0 |
+| the fixes to stops and Slurm's commands | 11 | 9 | 0 |
+| the fixes to the library and the history | 11 | 9 | 1 |
+| the changed tests, and the fixes to the planner and the clients | 2 | 2 | 1, as an upgrade step |
+| all | 53 | 24 | 4 |
 
 Fixes caused many bugs where they guess at a user's program: in traps, in a rank's own state, and in finding a launcher. The project's tests caught few of those.
 One early fix made the shims' messenger import a module of ours, so that no shim reached its peers. The end-to-end tests caught that.
@@ -60,6 +69,16 @@ Leads that nobody has followed:
 - A caller that retries a fence less often than every 12 s never gets a slow power command's answer.
 - A CPU gang is charged for servers whose task has ended.
 - In an array, `%j` and `$SLURM_JOB_ID` differ. `sbatch -o /dev/stdout` doubles the log. `--gres=gpu:2` beside `--gpus-per-node=4` gives untrue variables.
+
+## What the fixes cost
+
+Each bug's page has its own cost. These are the largest, and only the first was measured.
+
+- On a full pool a round of CPU jobs takes 13 ms with 1,000 different queued sizes, and 1.2 s with 50,000.
+- A stop syncs the checkpoint's whole file system, for up to 30 s more.
+- A change of a running job's limit waits up to 3 s.
+- After a cut, a true hang is found up to 120 s later. Switching a server off waits 16 s after a replica falls silent.
+- Lists of old jobs are slower until the summaries that 0.3 stored have been rewritten.
 
 ## What 0.3 stored
 
