@@ -17,5 +17,5 @@ def test_a_shell_whose_command_is_still_ending_does_not_wait_for_its_background_
         states = [psutil.STATUS_SLEEPING, psutil.STATUS_ZOMBIE]
         eventually(lambda: [it.status() for it in (process, *process.children())] == states)
         (shell,) = family_of([parent.pid])
-        shells = Shells({"batch": None}, *(MagicMock() for _ in range(4)))
+        shells = Shells({"batch": None}, MagicMock(members=[shell]), None, None, None)
         assert not any(shells._only_waits(shell) for _ in range(3))
