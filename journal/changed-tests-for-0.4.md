@@ -32,4 +32,13 @@ workload or seed changed. Two changes were looser without reason.
 
 Both were then mended. The tests of interning are back. Format 6 is now in the tests that replicas agree, that today's rules take over, and that ending
 attempts end as told. None of its stored states has a finished command beside live steps, so that one test still has only formats 1 and 5.
-Nobody has yet read the tests that changed after ffaff7ca in this way.
+
+Another reader, who also wrote none of them, read the lines of tests and benchmarks that changed from ffaff7ca to e83db4ee. No fault test changed.
+
+| What changed | Verdict | Why |
+| --- | --- | --- |
+| A trap that waits for its trainer now begins with `trap '' TERM` (two tests) | Looser with good reason | Without that, a cancelled job submitted its successor. A cancellation now ends such a trap, so its copy after the `wait` is not made either. The manual says so, and new tests show that end, and that a stop is declined. |
+| Lost state after an advised save must fail the job, and not only warn | Stricter | The warning is now checked where another program has changed a file. |
+| The tests that replicas agree and that ending attempts end as told take every earlier format | Stricter | Formats 1 and 5 keep their epoch and their snapshot. |
+| The test of a zero's sign left the tests of interning | As strict | It is unchanged in `test_minus_zero.py`. |
+| The benchmark of the checks follows a new signature, and imports changed | As strict | No assertion changed. |

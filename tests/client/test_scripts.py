@@ -232,3 +232,13 @@ def test_a_script_that_passes_its_launcher_by_runs_for_each_accelerator(tmp_path
     spec = fitted(tmp_path, "bash run.sh", env={"USE_DEEPSPEED": "0"})
     with the_bug():
         assert spec.one_process_for_each() == "accelerator"
+
+
+@known_bug("the word after a wrapper's switch is taken for its value")
+def test_mpirun_is_found_after_a_wrapper_s_switch(tmp_path):
+    (tmp_path / "run.sh").write_text("time mpirun train")
+    assert fitted(tmp_path, "bash run.sh").one_process_for_each() == "job"
+    (tmp_path / "run.sh").write_text("time -p mpirun train")
+    spec = fitted(tmp_path, "bash run.sh")
+    with the_bug():
+        assert spec.one_process_for_each() == "job"

@@ -17,6 +17,7 @@ from hocket.site.create import create_site, local_replicas
 from hocket.site.identity import Credential, Identity
 from hocket.site.relay_passes import VALID_S, Signer
 from hocket.site.tls import relay_context, to_relay_context
+from tests.known_bugs import known_bug, the_bug
 
 RELAY, REPLICA, SERVER = Identity.relay(0), Identity.replica(0), Identity.server(0)
 ORDERS = Desired(1, 1, 0, "")
@@ -33,6 +34,19 @@ ORDERS = Desired(1, 1, 0, "")
     ],
 )
 def test_orders_need_a_pass(tmp_path, signer, age_s, later_ms, obeyed):
+    assert orders_heard(tmp_path, signer, age_s, later_ms) == obeyed
+
+
+@known_bug("an agent learns of a revocation only as the relay's last pass runs out")
+def test_a_relay_whose_passes_are_no_longer_renewed_is_not_obeyed(tmp_path, monkeypatch):
+    now_s = time.time()
+    monkeypatch.setattr(time, "time", lambda: now_s)
+    heard = orders_heard(tmp_path, REPLICA, VALID_S - 5, 0)
+    with the_bug():
+        assert not heard
+
+
+def orders_heard(tmp_path, signer, age_s, later_ms):
     relays = [RelayAddress("127.0.0.1")]
     site = create_site(tmp_path / "site", Cluster.regular(1, 1), local_replicas(1), relays=relays)
     issue(site, [RELAY, SERVER])
@@ -55,4 +69,4 @@ def test_orders_need_a_pass(tmp_path, signer, age_s, later_ms, obeyed):
             await line.closed
 
     asyncio.run(call())
-    assert heard == obeyed
+    return heard

@@ -96,3 +96,12 @@ def test_scontrol_update_is_not_called_missing():
 def test_a_script_fails_if_its_srun_could_start_nothing(client):
     job = submit("\n#SBATCH -n1\nsrun -o /dev/null/out touch trained\ntrue")
     output(client, job, "failed")
+
+
+@known_bug("it is sourced, so that its PATH can be mended after the profile")
+def test_a_login_script_of_sh_is_read_by_its_shell_as_a_file(client, commands):
+    Path("job.sh").write_text("#!/bin/sh -l\nxargs -0 -n1 </proc/$$/cmdline >arguments; true")
+    printed(f"HOME={Path.cwd()} sbatch --wait job.sh")
+    *interpreter, _ = Path("arguments").read_text().splitlines()
+    with the_bug():
+        assert interpreter == ["/bin/sh", "-l"]

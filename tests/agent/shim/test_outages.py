@@ -1,17 +1,20 @@
 """A client's silence counts against its step only while the client could have reached it."""
 
 import time
+from contextlib import closing
 from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 
+from hocket.agent.executor.shims import find_shims
 from hocket.client.errors import Unavailable
-from hocket.client.steps import Ended, Step
+from hocket.client.steps import Ended, Step, StepSpec
 from hocket.model.spec import Interactive
 from hocket.model.steps import StepEvents
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler
+from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 PATIENCE_S = 1.0
@@ -46,3 +49,31 @@ def test_a_client_waits_out_an_outage_that_is_longer_than_its_steps_patience() -
         raise Unavailable("unavailable", "there is no quorum")
 
     assert list(Step(Mock(side_effect=ask), 1, 0, abandoned_after_s=0.01).events()) == [Ended(0, 0)]
+
+
+@known_bug("a step's start gives up, so that a blocked port hangs no job")
+def test_it_does_so_as_the_step_starts_too():
+    tries = iter(range(4))
+
+    def ask(*_, **__):
+        if next(tries, None) is not None:
+            time.sleep(0.02)
+            raise Unavailable("unavailable", "the server cannot be reached")
+
+    with Step(ask, 1, 0, abandoned_after_s=0.01) as step, the_bug(Unavailable):
+        step.start(StepSpec(("train",)))
+
+
+@known_bug("it has no age, by which alone the replicas' own outage is charged")
+def test_a_task_that_ended_while_its_agent_was_down_tells_its_age(agent, scheduler, tmp_path):
+    script = "sleep 1.1; : >begun; until [ -e go ]; do sleep 0.01; done"
+    scheduler.desire(launch(script=script, process_per="job", workdir=str(tmp_path)))
+    eventually((tmp_path / "begun").exists)
+    agent.kill()
+    with closing(next(iter(find_shims(agent.tags.__contains__)))) as shim:
+        (tmp_path / "go").touch()
+        eventually(lambda: shim.read_record()[1])
+    agent.start(scheduler)
+    assert scheduler.exit_of("1").is_success
+    with the_bug():
+        assert scheduler.task("1").age_s >= 1

@@ -1,10 +1,18 @@
 """Ranks that save under a launcher, which kills them all once it is warned or one has failed."""
 
+import select
+import subprocess
 import sys
+from unittest.mock import Mock
 
 import pytest
 
+from hocket.agent.shim import ranks
+from hocket.agent.shim.family import Member
+from hocket.agent.shim.process_tree import read_process
 from tests.agent.shim.ends import train
+from tests.known_bugs import known_bug, the_bug
+from tests.waiting import eventually
 
 LAUNCHER = """import os, signal, subprocess, sys, time
 def end(*_):
@@ -52,3 +60,17 @@ os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT); time.sleep(1); sys.exit(1)"""
     dies = f"({waits}, signal.signal(15, signal.SIG_DFL), signal.raise_signal(15))"
     job = launched(start, tmp_path, f"1 if late == '0' else {dies}", launcher)
     assert job.stop().save == "failed"
+
+
+@known_bug("the code of a rank that its launcher has collected is unknown")
+def test_a_rank_s_143_is_seen_even_if_its_launcher_collects_it_first(monkeypatch):
+    """The test is the launcher, and collects the rank just before the watcher wakes."""
+    with subprocess.Popen(["sh", "-c", "read _; exit 143"], stdin=subprocess.PIPE) as rank:
+        poll = select.poll()
+        late = Mock(wraps=poll, poll=lambda: rank.communicate() and poll.poll())
+        monkeypatch.setattr(ranks, "select", Mock(poll=lambda: late, POLLIN=select.POLLIN))
+        watched = ranks.Ranks(Mock(), [Member(read_process(rank.pid), None)], bool)
+        eventually(watched.have_left.is_set)
+    assert (rank.returncode, len(watched.codes)) == (143, 1)
+    with the_bug():
+        assert watched.codes == [143]
