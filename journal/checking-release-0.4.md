@@ -56,6 +56,9 @@ Fencing without feeds ran once by itself, with seed 910950. Its three violations
 `bench/run stops`, on its 58 cases and 400 random scripts, had no wrong result before or after most of the shim's changes, and 77 and 73 declines.
 No GPU was to be had.
 
+CI failed twice at e83db4ee. A test raced with SQLite to delete a folder. And the test of the bound on a search for launchers had lost its scene, since a value that cannot be
+run is no longer split. With a scene that is split, it showed that each pass had the whole bound anew. The passes now share it.
+
 Leads that nobody has followed:
 
 - After a restore, agents left both relays over their epoch and position. Their return was not awaited.

@@ -84,12 +84,13 @@ for line in sys.stdin:
     subprocess.run(arguments, input="\n".join(lines), text=True, timeout=DEADLINE_S, check=True)
 
 
+@pytest.mark.parametrize("first", [(), ("X=x", "$X")], ids=["one pass", "more passes"])
 def test_no_command_holds_up_a_replica_that_looks_for_its_launcher(
-    monkeypatch: pytest.MonkeyPatch,
+    monkeypatch: pytest.MonkeyPatch, first: tuple[str, ...]
 ) -> None:
     """A request for one rank's log does so. Splitting takes about 2 microseconds a letter."""
     monkeypatch.setattr(shlex, "shlex", split := Mock(wraps=shlex.shlex))
-    command = ("A=" + "B=C=D=e " * 4000,) * 4
+    command = first + ("A=" + "B=C=D=e.sh " * 2900,) * 4  # only what may be run is split
     assert JobSpec(command).processes_on_a_server(8) == 8
     assert 0 < sum(len(call.args[0]) for call in split.call_args_list) <= 16_384
 

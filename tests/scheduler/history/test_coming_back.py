@@ -32,7 +32,8 @@ def test_records_that_were_given_up_come_back_from_a_backup(site, monkeypatch, t
     finish(site, monkeypatch, later)
     site.__exit__()
     for file in files(site):
-        shutil.rmtree(file.parent)
+        shutil.rmtree(file.parent, ignore_errors=True)  # SQLite may be deleting its journal too
+        assert not file.exists()
     site.again().__enter__()
     eventually(lambda: all("no replica has" in each for each in troubles(site)))
     site.client().call(routes.GIVE_UP_HISTORY, api.Input())
