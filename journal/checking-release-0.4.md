@@ -56,8 +56,10 @@ Fencing without feeds ran once by itself, with seed 910950. Its three violations
 `bench/run stops`, on its 58 cases and 400 random scripts, had no wrong result before or after most of the shim's changes, and 77 and 73 declines.
 No GPU was to be had.
 
-CI failed twice at e83db4ee. A test raced with SQLite to delete a folder. And the test of the bound on a search for launchers had lost its scene, since a value that cannot be
+Two tests failed in CI at e83db4ee. A test raced with SQLite to delete a folder. And the test of the bound on a search for launchers had lost its scene, since a value that cannot be
 run is no longer split. With a scene that is split, it showed that each pass had the whole bound anew. The passes now share it.
+One failed at e5d6fe2a: it let a task print before the shim that it had paused had stopped, so the output that was to be withheld arrived. It now waits for that.
+The whole fault run, the drills and `bench/run sites` have not run since the fixes, nor has the outside check.
 
 Leads that nobody has followed:
 
@@ -75,7 +77,18 @@ Leads that nobody has followed:
 
 ## What the fixes cost
 
-Each bug's page has its own cost. These are the largest, and only the first was measured.
+`bench/run scale --servers 12000 --parts acks --seed 4101` ran alternately on a fresh machine of 32 cores, with no violation. Only memory differs beyond the noise.
+No other part was measured. Why one run timed fewer jobs is not known.
+
+| | 123313d3 | e83db4ee |
+| --- | --- | --- |
+| `acks_per_s` | 2,668, 2,606, 2,593 | 2,755, 2,589, 2,676 |
+| `ack_p99_ms` | 30.8, 51.1, 46.8 | 27.9, 28.8, 43.0 |
+| `status_p99_ms` | 27.1, 46.2, 37.9 | 29.4, 24.5, 32.5 |
+| `replica_mib` | 1,075, 1,085, 1,113 | 1,140, 1,126, 1,116 |
+| `timed_jobs` | 209, 201, 233 | 207, 211, 150 |
+
+These are the largest other costs. Only the first was measured.
 
 - On a full pool a round of CPU jobs takes 13 ms with 1,000 different queued sizes, and 1.2 s with 50,000.
 - A stop syncs the checkpoint's whole file system, for up to 30 s more.

@@ -4,7 +4,9 @@ import shlex
 import signal
 import sys
 import time
+from contextlib import suppress
 
+import psutil
 import pytest
 
 from hocket.agent.shim.steps import ROOM_AT_END_BYTES
@@ -38,6 +40,12 @@ def task(second_saves):
     return shlex.join([sys.executable, "-uc", TASK, second_saves])
 
 
+def has_stopped(process):
+    with suppress(psutil.NoSuchProcess):  # a thread has ended
+        threads = (psutil.Process(thread.id) for thread in process.threads())
+        return all(thread.status() == psutil.STATUS_STOPPED for thread in threads)
+
+
 def await_told(job):
     eventually(lambda: len(list(job.folder.glob("told-*"))) == 2)
 
@@ -66,8 +74,10 @@ def test_output_that_srun_never_gets_is_in_the_log_and_its_file_says_so(lab, cli
     (job := Pair(lab, client, tmp_path, script, grace_s=5.0)).await_training()
     client.cancel(job.id)
     await_told(job)
-    with paused(job.shim(1)):
+    with paused(shim := job.shim(1)):
+        eventually(lambda: has_stopped(shim))  # or a thread could still pass the output on
         (tmp_path / "go").touch()
+        eventually((tmp_path / "run/1").exists)
         job.await_no_processes(0)
     assert job.end().lost_output
     assert "may be lost" in next(tmp_path.glob("*.out")).read_text()
