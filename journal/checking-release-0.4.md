@@ -59,6 +59,7 @@ No GPU was to be had.
 Two tests failed in CI at e83db4ee. A test raced with SQLite to delete a folder. And the test of the bound on a search for launchers had lost its scene, since a value that cannot be
 run is no longer split. With a scene that is split, it showed that each pass had the whole bound anew. The passes now share it.
 One failed at e5d6fe2a: it let a task print before the shim that it had paused had stopped, so the output that was to be withheld arrived. It now waits for that.
+One failed at a904566a: its shim counted the memory of another test's job, since their agents shared a cgroup. It now has its own. The whole CI has not run since.
 The whole fault run, the drills and `bench/run sites` have not run since the fixes, nor has the outside check.
 
 Leads that nobody has followed:

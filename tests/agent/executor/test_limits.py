@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +13,7 @@ from hypothesis import strategies as st
 
 from hocket.agent.executor.limits import Limits
 from hocket.agent.executor.spare_cores import shared_out
+from hocket.agent.shim.cgroups import Cgroup, own_cgroup
 from hocket.model.errors import HocketError
 from hocket.model.messages import Launch
 from hocket.model.resources import SEATS, Limit, ServerSize
@@ -204,7 +206,23 @@ def test_cpu_jobs_in_the_margin_keep_their_cores_whatever_a_training_asks_for(as
     assert len({*one, *other}) == 16
 
 
-def test_a_cpu_job_gives_up_its_shared_memory_before_a_training_lacks_it(server, scheduler):
+@pytest.fixture
+def alone(site, scheduler):
+    """A server whose tasks have no other test's beside them, since a shim would count those too."""
+    if not has_cgroups():
+        pytest.skip("cgroups need root")
+    (parent := own_cgroup() / f"alone-{os.getpid()}").mkdir()
+    own = Path("/proc/self/cgroup").read_text().partition("0::")[2].split()[0]
+    with shared_server(site) as agent:
+        agent.job_cgroups = lambda: list(map(Cgroup, parent.glob("hocket-*")))
+        option = f"--cgroup-parent={Path(own, parent.name)}"
+        agent.start(scheduler, devices_option(agent), option, single_user=False)
+        yield
+    with suppress(OSError):
+        parent.rmdir()
+
+
+def test_a_cpu_job_gives_up_its_shared_memory_before_a_training_lacks_it(alone, scheduler):
     need(scheduler, "memory")
     script = "head -c 50M /dev/urandom >/dev/shm/batches; echo $PPID; exec sleep 600"
     scheduler.desire(loader := cpu_job("1", script, memory_gib=1 / 16))
