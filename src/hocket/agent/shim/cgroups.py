@@ -8,6 +8,7 @@ Where one of our controllers is still mounted as version 1, its limits go on a *
 cgroup of the same name in that controller's hierarchy, which is joined and removed with this one.
 """
 
+import math
 import os
 import re
 import signal
@@ -74,6 +75,15 @@ class Cgroup:
             counts = twin.folder.glob("memory*.failcnt")
             return any(twin.read(count.name).strip() not in ("", "0") for count in counts)
         return bool(re.search(r"^oom [1-9]", self.read("memory.events"), re.MULTILINE))
+
+    def memory_limit_gib(self) -> float:
+        twin = self.twins().get("memory")
+        text = twin.read("memory.limit_in_bytes") if twin else self.read("memory.max")
+        return int(text) / (1 << 30) if text.strip().isdigit() else math.inf
+
+    def reached_memory_limit_gib(self) -> float:
+        """0 if it has reached none."""
+        return self.memory_limit_gib() if self.has_reached_memory_limit() else 0.0
 
     def kill(self) -> bool:
         """Kills every process in it. True if there was none."""
