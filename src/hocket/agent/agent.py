@@ -35,7 +35,7 @@ from hocket.agent.core.events import (
 )
 from hocket.agent.core.state import AgentState
 from hocket.agent.core.status_size import fitted
-from hocket.agent.telemetry.reporting import Reporting, contained, is_sendable
+from hocket.agent.telemetry.reporting import Reporting, is_sendable
 from hocket.agent.telemetry.stalls import Stalls
 from hocket.agent.timeouts import (
     AVOID_RELAY_S,
@@ -73,6 +73,7 @@ from hocket.model.messages import (
 from hocket.model.resources import UNMEASURED, Machine
 from hocket.model.steps import encode_problem
 from hocket.model.use import Consumed, UseReport
+from hocket.site.containment import contained
 from hocket.site.identity import Identity
 
 MOST_LOG_READS = 64

@@ -23,11 +23,11 @@ from hocket.agent.telemetry import processes
 from hocket.agent.telemetry.activity import Activity, Reported, Sample
 from hocket.agent.telemetry.gpus import GpuWatch
 from hocket.agent.telemetry.loops import Progress, gate_progress
-from hocket.agent.telemetry.reporting import contained
 from hocket.agent.timeouts import ABSENCE_S, USE_SAMPLE_S
 from hocket.model.messages import TaskStatus
 from hocket.model.resources import SEATS
 from hocket.model.use import Consumed, UseReport
+from hocket.site.containment import contained
 
 
 class Tasks(Protocol):

@@ -7,11 +7,9 @@ fifteenth ping. Flows are reported when they change, and to each new connection.
 """
 
 import itertools
-import logging
 import math
 import random
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from hocket.agent.core.events import TaskId
@@ -28,14 +26,13 @@ from hocket.model.messages import (
     Telemetry,
     Uses,
 )
+from hocket.site.containment import contained
 
 EARLY_REPORTS = 30
 EARLY_REPORTS_IN_ONE_SERVER = 3
 PINGS_A_RARE_REPORT = 3 * PINGS_A_FULL_REPORT
 # Of shorter loops, more might pass between full reports than one measurement holds.
 SHORT_LOOP_MS = 1.5 * 1000 * PING_EVERY_S * PINGS_A_FULL_REPORT / MAX_LOOPS
-
-log = logging.getLogger(__name__)
 
 
 class _Reported(NamedTuple):
@@ -75,15 +72,6 @@ class Reporting:
             return ()
         self._flows, self._flows_s = flows, now_s
         return flows
-
-
-@contextmanager
-def contained(purpose: str) -> Iterator[None]:
-    """Telemetry is made of what jobs write. A fault in it costs a report, and never the agent."""
-    try:
-        yield
-    except Exception:
-        log.exception("Cannot %s.", purpose)
 
 
 def is_sendable(message: Telemetry | Flows | Uses) -> bool:

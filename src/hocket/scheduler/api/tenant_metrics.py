@@ -15,6 +15,7 @@ from hocket.scheduler.api import cluster_views
 from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.core.state.state import Changes
 from hocket.scheduler.replica import Replica
+from hocket.site.containment import contained
 
 OTHERS = "(others)"  # no tenant can have this name
 MOST_TENANTS = 200
@@ -58,6 +59,7 @@ class TenantMetrics:
         usage = [*await self._usage(), *await self._queue(), await self._objecting()]
         return [*counted, *usage, await self._unused()]
 
+    @contained("count waits and outages")
     def _changed(self, changes: Changes | None) -> None:
         if changes and (changes.waits_s or changes.outages_s) and self._replica.leadership.leading:
             self._label_new_tenants()

@@ -20,7 +20,7 @@ import asyncio
 import logging
 import math
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from itertools import accumulate, chain, takewhile
 
 from msgspec import msgpack
@@ -33,6 +33,7 @@ from hocket.model.planning import (
     Decision,
     Fact,
     Forecast,
+    JobAdopted,
     JobMeasured,
     PlannerAnswer,
     Replan,
@@ -63,6 +64,7 @@ from hocket.scheduler.timeouts import (
     PLANNER_TICK_S,
     RETRY_S,
 )
+from hocket.site.containment import contained
 
 logger = logging.getLogger(__name__)
 
@@ -197,7 +199,7 @@ class Planning:
     async def _brief(self, plainly: bool) -> None:
         state = self._log_follower.state
         self._briefed, self._deciding_in, self._untold = self._settings(), None, Untold()
-        facts = chain(standing_facts(state), self._flows.take_all())
+        facts = chain(standing_facts(state), _measured(self._flows.take_all))
         self.plainly = plainly
         if plainly and self._keeps_failing():
             logger.error("Placing jobs by best-fit for a while, because the planner keeps failing.")
@@ -215,7 +217,7 @@ class Planning:
             await self._tell(chain(self._noting_adoptions(facts), overdue_switches(state)))
             return
         await self._tell(self._noting_adoptions(facts))
-        await self._tell(iter(self._flows.take_news()))
+        await self._tell(iter(_measured(self._flows.take_news)))
         if timeouts.now_s() > self._answered_s + PLANNER_TICK_S:
             await self._play(Round())  # so that one that is dead or hung is replaced in good time
         if not self._leadership.leading:
@@ -223,7 +225,9 @@ class Planning:
 
     def _noting_adoptions(self, facts: Iterator[Fact | None]) -> Iterator[Fact | None]:
         for fact in facts:
-            self._flows.note_told([fact] if fact else ())
+            if isinstance(fact, JobAdopted):
+                with contained("tell the planner of flows"):
+                    self._flows.note_told([fact])
             yield fact
 
     async def _tell(self, facts: Iterator[Fact | None]) -> None:
@@ -233,7 +237,7 @@ class Planning:
     async def _plan(self) -> None:
         ledger = self._log_follower.state.ledger
         generation, seen = ledger.generation, ledger.position
-        facts = [*self._facts.take(), *self._take_new_requests(), *self._flows.take_news()]
+        facts = [*self._facts.take(), *self._take_new_requests(), *_measured(self._flows.take_news)]
         facts += self._take_measurements()
         results: list[Awaitable[Result]] = []
         stale_s = timeouts.now_s() + FACTS_FRESH_S
@@ -299,6 +303,12 @@ class Planning:
             propose(Decided(generation, _bounded(decision), seen, was_loading), None)
             for decision in (decisions if self._is_current() else ())
         ]
+
+
+def _measured(take: Callable[[], Sequence[Fact]]) -> Sequence[Fact]:
+    with contained("tell the planner of flows"):
+        return take()
+    return ()
 
 
 async def _next_round_of(facts: Iterator[Fact | None]) -> list[Fact]:

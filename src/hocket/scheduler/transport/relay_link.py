@@ -14,6 +14,7 @@ from hocket.scheduler.timeouts import now_s
 from hocket.scheduler.transport.connections import ServedAgent
 from hocket.scheduler.transport.framed import Batching
 from hocket.site.authenticator import REREAD_S, Authenticator
+from hocket.site.containment import contained
 from hocket.site.identity import Credential
 from hocket.site.relay_passes import RENEWED_S
 
@@ -78,7 +79,8 @@ class RelayLink(Batching[list[Up], Down]):
         for item in message:
             match item:
                 case Merged():
-                    self.replica.telemetry.from_relay(item)
+                    with contained("take in a relay's telemetry"):
+                        self.replica.telemetry.from_relay(item)
                 case items.Said() if agent := self._agents.get(item.stream):
                     agent.hear(item.message)
                 case items.Joined(stream, credential) if self.is_home:

@@ -1,0 +1,36 @@
+"""Measurements can be made again, so a fault in handling them ends no replica and stops no job."""
+
+from contextlib import closing
+
+import pytest
+
+from hocket.scheduler.core.state.commands import Cancel
+from hocket.scheduler.telemetry.flows import MeasuredFlows
+from hocket.scheduler.telemetry.links import LinkWatch
+from hocket.scheduler.telemetry.loops import LoopTelemetry
+from hocket.scheduler.telemetry.trends import TrendRecorder
+from hocket.scheduler.telemetry.uses import JobUses
+from tests.scheduler.planning.test_warm_followers import Site
+from tests.scheduler.simulation.world import World
+
+
+def fail(*_):
+    raise KeyError("planted")
+
+
+@pytest.mark.parametrize("kind", [MeasuredFlows, LinkWatch, LoopTelemetry, TrendRecorder, JobUses])
+def test_a_job_runs_and_ends_though_every_call_raises(kind, monkeypatch, caplog):
+    for name, method in vars(kind).items():
+        if callable(method) and not name.startswith("_"):
+            monkeypatch.setattr(kind, name, fail)
+    with closing(World(seed=0)) as world:
+        site = Site(world)
+        epoch = site.state.ledger.epoch
+        site.submit("key", 16)
+        site.wait(10.0)
+        assert site.state.jobs["1"].state == "running"
+        site.write(Cancel("1", "alice"))
+        site.wait(20.0)
+        assert not list(site.state.placed())
+        assert site.state.ledger.epoch == epoch
+    assert 0 < caplog.text.count("KeyError: 'planted'") < 30
