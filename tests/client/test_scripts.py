@@ -234,11 +234,21 @@ def test_a_script_that_passes_its_launcher_by_runs_for_each_accelerator(tmp_path
         assert spec.one_process_for_each() == "accelerator"
 
 
-@known_bug("the word after a wrapper's switch is taken for its value")
-def test_mpirun_is_found_after_a_wrapper_s_switch(tmp_path):
-    (tmp_path / "run.sh").write_text("time mpirun train")
-    assert fitted(tmp_path, "bash run.sh").one_process_for_each() == "job"
-    (tmp_path / "run.sh").write_text("time -p mpirun train")
-    spec = fitted(tmp_path, "bash run.sh")
-    with the_bug():
-        assert spec.one_process_for_each() == "job"
+@pytest.mark.parametrize(
+    ("line", "each"),
+    [
+        ("time -p mpirun train", "job"),
+        ("/usr/bin/time -v mpiexec /opt/bin/train --fast", "job"),
+        ("uv run --frozen mpirun --bind-to none train", "job"),
+        ("numactl -l mpirun -x SEED train", "job"),
+        ("time -p torchrun --no-python train", "server"),
+        ("env -i deepspeed --module train", "server"),
+        ("time -p train --launcher mpirun data", "accelerator"),
+        ("time -p train --how mpirun --steps 3", "accelerator"),
+        ("time -p train --how mpirun 2>&1 >log", "accelerator"),
+        ("time -p train --how mpirun steps=3", "accelerator"),
+    ],
+)
+def test_a_launcher_of_any_program_is_found_after_a_wrapper_s_switch(tmp_path, line, each):
+    (tmp_path / "run.sh").write_text(line)
+    assert fitted(tmp_path, "bash run.sh").one_process_for_each() == each

@@ -68,9 +68,16 @@ def test_a_script_that_sets_its_path_anew_still_has_srun(client):
     assert output(client, job) == ["3", "one", "two", " line 8: missing: command not found", "127"]
 
 
+def test_a_script_s_own_wrapper_stays_first_on_its_new_path(client):
+    Path("sbatch").write_text("echo wrapper")
+    Path("sbatch").chmod(0o755)
+    job = submit("\n#SBATCH -n1\nPATH=$PWD:/usr/bin:/bin; . /dev/null; sbatch; nice srun echo one")
+    assert output(client, job) == ["wrapper", "one"]
+
+
 @known_bug("only bash reads a file of Hocket's before its script")
 def test_a_script_of_sh_that_sets_its_path_anew_still_has_srun(client, commands):
-    printed("sbatch --wait --wrap 'PATH=/nowhere; srun /bin/touch trained; true'")
+    shell("sbatch --wait --wrap 'PATH=/nowhere; srun /bin/touch trained; true'")
     with the_bug():
         assert Path("trained").exists()
 
@@ -98,10 +105,11 @@ def test_a_script_fails_if_its_srun_could_start_nothing(client):
     output(client, job, "failed")
 
 
-@known_bug("it is sourced, so that its PATH can be mended after the profile")
 def test_a_login_script_of_sh_is_read_by_its_shell_as_a_file(client, commands):
-    Path("job.sh").write_text("#!/bin/sh -l\nxargs -0 -n1 </proc/$$/cmdline >arguments; true")
+    Path(".profile").write_text("PATH=/usr/bin:/bin; module() { touch loaded; }")
+    script = "#!/bin/sh -l\nxargs -0 -n1 </proc/$$/cmdline >arguments; module; srun cp $0 copy"
+    Path("job.sh").write_text(script)
     printed(f"HOME={Path.cwd()} sbatch --wait job.sh")
     *interpreter, _ = Path("arguments").read_text().splitlines()
-    with the_bug():
-        assert interpreter == ["/bin/sh", "-l"]
+    assert interpreter == ["/bin/sh", "-l"]
+    assert Path("loaded").exists() and Path("copy").read_text() == script

@@ -5,6 +5,7 @@ An interactive job gets the same variables and commands, as it would from `sallo
 
 import os
 import re
+import shlex
 import signal
 import sys
 from pathlib import Path
@@ -40,7 +41,12 @@ USUAL_INTERPRETER = "/bin/bash"
 SHELL_BATCH = Batch(script="", requeue=False)  # stands in for a script, in an interactive job
 
 _FIRST_LINE_LETTERS = 255  # the kernel reads no more
-_LOGIN_SHELL = re.compile(r"\S*/(da|z|k)?sh (-[a-z]*l[a-z]*|--login)")  # bash has the prelude
+
+# A login shell's profile may replace the PATH, and only bash reads the prelude after that. Others
+# find `_HOOK` in place of their script's #! line. It mends the PATH, and writes that line back.
+_LOGIN_LINE = re.compile(r"#!\s*\S{4,}/(da|z|k)?sh\s+(-[a-z]*l[a-z]*|--login)\s*")
+_HOOK_VARIABLE = "HKT_"  # so that the hook is no longer than the shortest such line
+_HOOK = f'eval "${_HOOK_VARIABLE}"'
 
 # Scripts do sums with SLURM_JOB_ID, and Lightning takes its port from the last four digits. So an
 # array's element gets a number, whose end depends on both its array and its index.
@@ -56,7 +62,7 @@ def batch_orders(batch: Batch, folder: Path) -> BatchOrders:
         notice = NoticeOrders(signal=number, before_s=asked.before_s, to_script=asked.to_script)
     return BatchOrders(
         folder=str(folder),
-        script=batch.script,
+        script=_with_hook(batch.script),
         commands=links_for_jobs(),
         notice=notice,
         may_requeue=batch.requeue,
@@ -70,14 +76,27 @@ def script_command(
 
     The shim knows a process by its RANK. The script gets the one that was submitted, or none.
     """
-    first_line = batch.script[:_FIRST_LINE_LETTERS].partition("\n")[0]
-    interpreter = first_line[2:].strip().split(maxsplit=1) if first_line.startswith("#!") else []
-    if _LOGIN_SHELL.fullmatch(" ".join(interpreter)):  # whose profile may replace the PATH
-        interpreter += ["-c", f'PATH="{folder / COMMANDS_FOLDER}:$PATH"; . "$0"']
+    line = _first_line(batch.script)
+    interpreter = line[2:].strip().split(maxsplit=1) if line.startswith("#!") else []
+    options = ["-u", "RANK"] if rank is None else [f"RANK={rank}"]
+    if _LOGIN_LINE.fullmatch(line):
+        options.append(
+            f'{_HOOK_VARIABLE}=unset {_HOOK_VARIABLE}; PATH="{folder / COMMANDS_FOLDER}:$PATH"; '
+            f"printf %s {shlex.quote(line)} 1<>{folder / SCRIPT_FILE}"
+        )
     return through_env(
-        ["-u", "RANK"] if rank is None else [f"RANK={rank}"],
-        [*(interpreter or [USUAL_INTERPRETER]), str(folder / SCRIPT_FILE), *arguments],
+        options, [*(interpreter or [USUAL_INTERPRETER]), str(folder / SCRIPT_FILE), *arguments]
     )
+
+
+def _first_line(script: str) -> str:
+    return script[:_FIRST_LINE_LETTERS].partition("\n")[0]
+
+
+def _with_hook(script: str) -> str:
+    if not _LOGIN_LINE.fullmatch(line := _first_line(script)):
+        return script
+    return _HOOK.ljust(len(line.encode())) + script[len(line) :]
 
 
 def shell_variables(launch: Launch, usual: dict[str, str], folder: Path) -> dict[str, str]:

@@ -28,8 +28,12 @@ KEEPING_COMMANDS = r"""
             echo "${BASH_SOURCE[1]:-$0}: line ${BASH_LINENO[0]}: $1: command not found" >&2
             return 127
         }
-        _hocket_mend_path() { export PATH="$_hocket_commands${PATH:+:$PATH}" || :; }
-        ! shopt -q login_shell || _hocket_mend_path
+        _hocket_mend_path() {  # the script's own folders stay ahead, as they would of /usr/bin
+            set -- "${PATH:+:$PATH}"
+            set -- "${1%%:/usr/*}:$_hocket_commands${1#"${1%%:/usr/*}"}"
+            export PATH="${1#:}" || :
+        }
+        ! shopt -q login_shell || export PATH="$_hocket_commands${PATH:+:$PATH}" || :
         [[ ${BASH_EXECUTION_STRING+given} ]] || trap '{
             [[ :${PATH-}: == *":$_hocket_commands:"* ]] || _hocket_mend_path; } 2>/dev/null' RETURN
     fi
