@@ -16,6 +16,7 @@ from hocket.scheduler.api import announcer, cluster_views
 from hocket.scheduler.core.jobs import history
 from hocket.scheduler.core.state.announcements import Announcements
 from hocket.scheduler.core.state.commands import Announced, Cancel
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.history import disk, keeper
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.history.test_answers import HELD, SCRIPT, SECRET, store_all
@@ -125,28 +126,38 @@ def test_a_record_in_the_state_is_found_by_the_serial_that_it_will_have():
     assert found == dict(history.unstored(site.state)) and len(found) > 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a round ends with its last run")
-def test_one_run_that_hangs_does_not_hold_up_a_later_job(monkeypatch):
+def announcing(monkeypatch, jobs, outcome):
+    """Finishes jobs, the last one later. `outcome` gets a serial, and whether this is a retry."""
     site, told = Driver(), []
     site.do(Announced(Announcements(1, True)))
     replica = Mock(state=site.state, write=AsyncMock(side_effect=site.do))
     monkeypatch.setattr(timeouts, "ANNOUNCE_ROUND_S", 0.0)
 
-    async def tell_of(self, serial):
-        told.append(serial)
-        await asyncio.sleep(timeouts.ANNOUNCE_S if serial == 1 else 0.0)
-        return announcer._Outcome()
+    async def run_for(self, job):
+        what = outcome(job.serial, job.serial in told)
+        told.append(job.serial)
+        await asyncio.sleep(timeouts.ANNOUNCE_S if what == "hangs" else 0.0)
+        return what
 
-    async def finish_two():
-        running = asyncio.create_task(announcer.Announcer(replica, ["notify"]).run())
-        for _ in range(2):
+    async def finish_all():
+        for _ in range(jobs - 1):
             site.do(Cancel(site.submit(JobSpec(("x",))), "alice"))
-            for _ in range(100):
-                await asyncio.sleep(0.0)
+        running = asyncio.create_task(announcer.Announcer(replica, ["notify"]).run())
+        for turn in range(400):
+            await asyncio.sleep(0.0)
+            if turn == 200:
+                site.do(Cancel(site.submit(JobSpec(("x",))), "alice"))
         running.cancel()
 
-    monkeypatch.setattr(announcer.Announcer, "_tell_of", tell_of)
-    asyncio.run(finish_two())
+    record = AsyncMock(side_effect=lambda _, serial: Mock(Job, serial=serial, finished_uptime_s=0))
+    monkeypatch.setattr(announcer.recall, "record", record)
+    monkeypatch.setattr(announcer.Announcer, "_run_for", run_for)
+    asyncio.run(finish_all())
+    return site, told
+
+
+def test_one_run_that_hangs_does_not_hold_up_a_later_job(monkeypatch):
+    site, told = announcing(monkeypatch, 2, lambda serial, _: "hangs" * (serial == 1))
     assert told[-1] == history.last_serial(site.state)
 
 
@@ -173,3 +184,15 @@ def test_a_leader_with_a_full_disk_tells_from_the_others(site, tmp_path, monkeyp
     (tmp_path / "cured").touch()
     eventually(lambda: jobs_heard(site) == jobs)
     assert {record["spec"]["batch"]["script"] for record in heard(site)} == {SCRIPT}
+
+
+def test_a_failure_is_reported_though_later_runs_hang(monkeypatch):
+    site = announcing(monkeypatch, 3, lambda serial, _: "hangs" if serial > 1 else "fails")[0]
+    assert site.state.ledger.announcements.trouble == "fails"
+
+
+def test_retries_that_hang_hold_up_no_new_job(monkeypatch):
+    monkeypatch.setattr(timeouts, "ANNOUNCE_AGAIN_S", 0.0)
+    count = 2 * announcer.RUNS_AT_ONCE
+    site, told = announcing(monkeypatch, count, lambda _, again: "hangs" if again else "fails")
+    assert told[-1] == history.last_serial(site.state)

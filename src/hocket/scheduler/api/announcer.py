@@ -7,9 +7,9 @@ and tried again, so that one bad record does not stop the rest.
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from itertools import islice
+from itertools import islice, takewhile
 from typing import NamedTuple, NoReturn
 
 from msgspec import json
@@ -44,22 +44,27 @@ class Announcer:
         self._replica = replica
         self._command = command
         self._runs = asyncio.Semaphore(RUNS_AT_ONCE)
+        self._retries = asyncio.Semaphore(RUNS_AT_ONCE // 2)
+        self._new: dict[int, asyncio.Task[_Outcome]] = {}  # by serial, until the log has them
+        self._again: dict[int, asyncio.Task[_Outcome]] = {}
+        self._as_of = 0, 0  # the epoch and the round that those runs follow from
         self._retry_s = 0.0  # when those that failed are next due
         self._retried = 0  # the serial that was last tried again
         replica.peers.announces = bool(command)
 
     async def run(self) -> NoReturn:
-        while True:
-            with suppress(Refused):
-                if self._leads and await self._round():
-                    continue
-            await asyncio.sleep(timeouts.ANNOUNCE_ROUND_S)
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                with suppress(Refused):
+                    if self._leads and await self._round(tasks):
+                        continue
+                await asyncio.sleep(timeouts.ANNOUNCE_ROUND_S)
 
     @property
     def _leads(self) -> bool:
         return self._replica.leadership.leading and self._replica.ready
 
-    async def _round(self) -> bool:
+    async def _round(self, tasks: asyncio.TaskGroup) -> bool:
         """Returns whether there is more to do at once."""
         state, peers = self._replica.state, self._replica.peers
         old = state.ledger.announcements
@@ -74,30 +79,50 @@ class Announcer:
                 Announcements(old.round, True, state.ledger.history.head.link.serial)
             )
             return True
-        due = old.failed_runs if timeouts.now_s() >= self._retry_s else []
-        again = list(islice(serial_runs.in_turn(due, self._retried), JOBS_A_ROUND))
-        self._retried = again[-1] if again else self._retried
-        last = min(last_serial(state), old.last + JOBS_A_ROUND)
-        if again or last > old.last:
-            await self._record(await self._tell(old, again, last))
-        return last - old.last == JOBS_A_ROUND
+        self._begin(old, tasks)
+        if not (runs := {*self._new.values(), *self._again.values()}):
+            return False
+        await asyncio.wait(runs, timeout=timeouts.ANNOUNCE_ROUND_S)
+        new = list(takewhile(lambda serial: self._new[serial].done(), self._new))
+        again = [serial for serial, run in self._again.items() if run.done()]
+        found = {n: (self._new if n in new else self._again).pop(n).result() for n in again + new}
+        if found:
+            await self._record(self._after(old, found, again))
+        return bool(self._new or self._again) or len(new) == JOBS_A_ROUND
 
-    async def _tell(self, old: Announcements, again: Sequence[int], last: int) -> Announcements:
-        serials = [*again, *range(old.last + 1, last + 1)]
-        found = await asyncio.gather(*map(self._tell_of, serials))
-        troubles = {n: it.trouble for n, it in zip(serials, found, strict=True) if it.trouble}
+    def _begin(self, old: Announcements, tasks: asyncio.TaskGroup) -> None:
+        """Runs outlast a round, so that one that hangs holds up neither others nor the news."""
+        state = self._replica.state
+        if (state.ledger.epoch, old.round) != self._as_of:
+            self._new, self._again, self._as_of = {}, {}, (state.ledger.epoch, old.round)
+        if not self._again and timeouts.now_s() >= self._retry_s:
+            for serial in islice(serial_runs.in_turn(old.failed_runs, self._retried), JOBS_A_ROUND):
+                self._again[serial] = tasks.create_task(self._tell_again(serial))
+                self._retried = serial
+        last = min(last_serial(state), old.last + JOBS_A_ROUND)
+        for serial in range(old.last + len(self._new) + 1, last + 1):
+            self._new[serial] = tasks.create_task(self._tell_of(serial))
+
+    def _after(
+        self, old: Announcements, found: Mapping[int, _Outcome], again: Sequence[int]
+    ) -> Announcements:
+        troubles = {serial: it.trouble for serial, it in found.items() if it.trouble}
         if troubles and (troubles.keys() >= set(again) if again else not old.failed):
             self._retry_s = timeouts.now_s() + timeouts.ANNOUNCE_AGAIN_S
         waiting = serial_runs.without(old.failed_runs, again)
         failed = serial_runs.joined([*waiting, *((n, n) for n in troubles)], MOST_FAILED_RUNS)
         return replace(
             old,
-            last=last,
+            last=max(old.last, *found),
             failed=failed,
             trouble=next(reversed(troubles.values()), old.trouble) if failed else "",
-            lost=old.lost + sum(it.is_lost for it in found),
-            finished_s=max(old.finished_s, *(it.finished_s for it in found)),
+            lost=old.lost + sum(it.is_lost for it in found.values()),
+            finished_s=max(old.finished_s, *(it.finished_s for it in found.values())),
         )
+
+    async def _tell_again(self, serial: int) -> _Outcome:
+        async with self._retries:
+            return await self._tell_of(serial)
 
     async def _tell_of(self, serial: int) -> _Outcome:
         async with self._runs:
@@ -122,6 +147,7 @@ class Announcer:
 
     async def _record(self, new: Announcements) -> None:
         """It insists, or a store that is full would have the same jobs told again and again."""
+        self._as_of = self._as_of[0], new.round + 1
         while self._leads and self._replica.state.ledger.announcements.round == new.round:
             try:
                 await self._replica.write(Announced(replace(new, round=new.round + 1)))
