@@ -28,8 +28,11 @@ from hocket.store.managed.disk import sync
 from hocket.store.operator import Operator
 
 
-async def back_up(operator: Operator, target: Path) -> None:
-    """Writes a backup, which holds all that was acknowledged before this call."""
+async def back_up(operator: Operator, target: Path) -> int:
+    """Writes a backup, which holds all that was acknowledged before this call.
+
+    Returns the number of finished jobs' scripts of which it found no sound copy.
+    """
     target = target.resolve()  # noqa: ASYNC240 (nothing else runs meanwhile)
     with tempfile.TemporaryDirectory(dir=target.parent) as private:
         copy, draft = Path(private, "copy"), Path(private, "backup")
@@ -46,14 +49,21 @@ async def back_up(operator: Operator, target: Path) -> None:
                 f"({error!r}); {kept} is a plain copy of the store, which can be restored too"
             ) from error
         try:
-            await copying.save(operator.site, operator.me, span, draft)
-        except (HocketError, OSError) as error:
+            lost_scripts = await copying.save(operator.site, operator.me, span, draft)
+        except HocketError as error:
+            _publish(draft, kept := target.with_name(f"{target.name}.partial"))
+            raise HocketError(
+                f"{target} was not saved, because the history could not be copied ({error}); "
+                f"{kept} has the store and any later records, and can be restored too"
+            ) from error
+        except OSError as error:
             _publish(copy, kept := target.with_name(f"{target.name}.with-log"))
             raise HocketError(
                 f"{target} was not saved, because the history could not be copied ({error}); "
                 f"{kept} is a plain copy of the store, without the history"
             ) from error
         _publish(draft, target)
+    return lost_scripts
 
 
 async def restore(operator: Operator, backup: Path, without: frozenset[int]) -> None:
@@ -79,7 +89,10 @@ async def restore_history(operator: Operator, backup: Path) -> None:
     await asyncio.to_thread(backup_file.check, backup)
     if (history := backup_file.extent(backup)) is None:
         raise HocketError(f"{backup} holds no history")
-    if lacking := await copying.restore(operator.site, operator.me, backup, history):
+    lacking = await copying.restore(operator.site, operator.me, backup, history)
+    if isinstance(lacking, str):
+        raise HocketError("the history still lacks a job's script; try another backup")
+    if lacking:
         raise HocketError(
             f"the history still lacks record {lacking.serial:,}; try another backup, or go on "
             "without it by `hocket give-up-history`, unless that has been done"

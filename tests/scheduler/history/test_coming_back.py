@@ -7,16 +7,20 @@ from contextlib import closing, suppress
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
 
+from hocket.cli.main import run
 from hocket.model import api, routes
 from hocket.model.errors import HocketError
 from hocket.scheduler.api import history_pages
 from hocket.scheduler.core.state.commands import Refused
-from hocket.scheduler.core.state.history_marks import Reading
+from hocket.scheduler.core.state.history_marks import Link, Reading
 from hocket.scheduler.history import backup_file, copying, database, disk, keeper, records
 from hocket.scheduler.history.database import Database
 from hocket.scheduler.history.queries import Queries
 from hocket.scheduler.history.records import DamagedFile, Span
+from hocket.scheduler.replication.peers import Page
 from tests.scheduler.history.test_answers import site, troubles
 from tests.scheduler.history.test_damage import files, finish, overwrite, pages_of, written
 from tests.waiting import eventually
@@ -95,3 +99,39 @@ def test_a_restore_may_hang_up_on_a_slow_replica():
     request = Mock(clone=lambda **_: Mock(read=AsyncMock(side_effect=ConnectionAbortedError)))
     with pytest.raises(Refused):
         asyncio.run(history_pages.serve(Mock(), request))
+
+
+def test_another_site_s_records_fill_no_gap(tmp_path):
+    file, span, jobs = written(tmp_path, 6)
+    link, foreign = Link(), []
+    for job in jobs[:4]:
+        foreign.append(records.after(link, replace(job, user="mallory")))
+        link = foreign[-1].envelope.link
+    with closing(Database.open(file, "rwc")) as opened, opened.transaction():
+        own = records.envelope_of(opened.sealed(2)).link
+        for serial in 3, 4, 5:
+            opened.set_aside(serial)
+        opened.take(Page([one.sealed for one in foreign[::-1]], {}), span)
+        assert opened.rest_before(5, [span.head]) == own
+
+
+def test_a_backup_that_meets_a_gap_keeps_the_records_after_it(site, monkeypatch, tmp_path):
+    monkeypatch.setattr(copying, "HISTORY_COPY_S", 0.0)
+    finish(site, monkeypatch, 3)
+    span = Span.of(site.store.truth.ledger.history)
+    site.__exit__()
+    for file in files(site):
+        with closing(Database.open(file, "rwc")) as opened, opened.transaction():
+            opened.set_aside(span.head.serial - 2)
+    site.again().__enter__()
+    (backup := tmp_path / "backup").write_bytes(bytes(4096 + 32))
+    with pytest.raises(HocketError, match="lacks record"):
+        asyncio.run(copying.save(site.site, 0, span, backup))
+    backup_file.check(backup)
+    (page,) = backup_file.pages(backup, backup_file.extent(backup))
+    assert len(msgpack.decode(page, type=Page).records) == 2
+
+
+def test_a_backup_onto_a_folder_is_refused_at_once(tmp_path, capsys):
+    assert run(["store", "backup", str(tmp_path), f"--site={tmp_path}"]) == 1
+    assert "is a folder" in capsys.readouterr().err

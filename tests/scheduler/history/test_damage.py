@@ -14,7 +14,9 @@ from msgspec.structs import replace
 from hocket.client import Refused
 from hocket.model import api, routes
 from hocket.model.batch import LOST_SCRIPT, Batch
+from hocket.model.errors import HocketError
 from hocket.model.spec import JobSpec, new_key
+from hocket.scheduler.backup import restore_history
 from hocket.scheduler.core.jobs import history
 from hocket.scheduler.core.state.commands import Cancel
 from hocket.scheduler.core.state.history_marks import Link, Reading
@@ -274,9 +276,10 @@ def test_a_script_is_lost_only_with_its_last_copy_and_the_answer_says_so(
         detail = site.client("alice", replica).status(job)
         return detail.state, detail.spec.batch.script, detail.lost_script
 
-    def save(name):
+    def save(name, lost_scripts=0):
         (backup := tmp_path / name).write_bytes(bytes(4096 + 32))
-        asyncio.run(copying.save(site.site, 0, Span.of(site.store.truth.ledger.history), backup))
+        span = Span.of(site.store.truth.ledger.history)
+        assert asyncio.run(copying.save(site.site, 0, span, backup)) == lost_scripts
         return backup
 
     submission = api.Submission(new_key(), JobSpec(("x",), batch=Batch(SCRIPT), **HELD))
@@ -295,7 +298,8 @@ def test_a_script_is_lost_only_with_its_last_copy_and_the_answer_says_so(
     eventually(lambda: sizes() == [[(0,)]] * 3 and not any(troubles(site)))
     assert shown(1) == ("cancelled", LOST_SCRIPT, True)
     assert site.client("alice").call(routes.SUBMIT, submission).job == job
-    backup_file.check(save("later"))
+    with pytest.raises(HocketError, match="still lacks a job's script"):
+        asyncio.run(restore_history(SimpleNamespace(site=site.site, me=0), save("later", 1)))
     asyncio.run(copying.restore(site.site, 0, backup, backup_file.extent(backup)))
     eventually(lambda: sizes() == sound)
     assert shown(2) == ("cancelled", SCRIPT, False)

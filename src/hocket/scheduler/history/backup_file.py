@@ -22,14 +22,17 @@ _LENGTH = struct.Struct("!Q")
 
 @contextmanager
 def appending(backup: Path) -> Iterator["_Pages"]:
+    """If the pages stop coming, the file is sound with those that it has."""
     with backup.open("r+b") as file:
         file.truncate(begins := backup.stat().st_size - _DIGEST_BYTES)
         pages = _Pages(file)
-        yield pages
-        ends = file.tell()
-        pages.write(bytes(-(ends + _ENDING.size) % _BLOCK_BYTES))
-        pages.write(_ENDING.pack(_MAGIC, begins, ends))
-        file.write(pages.digest.digest())
+        try:
+            yield pages
+        finally:
+            ends = file.tell()
+            pages.write(bytes(-(ends + _ENDING.size) % _BLOCK_BYTES))
+            pages.write(_ENDING.pack(_MAGIC, begins, ends))
+            file.write(pages.digest.digest())
 
 
 class _Pages:

@@ -9,7 +9,7 @@ from functools import cached_property
 from pathlib import Path
 
 import aiohttp
-from msgspec import json, msgpack
+from msgspec import DecodeError, json, msgpack
 
 from hocket.model.api import Problem
 from hocket.model.errors import HocketError
@@ -33,32 +33,36 @@ _TOKEN_S = 86_400
 _LACKING = msgpack.Decoder[Wanted | None](Wanted | None)
 
 
-async def save(site: Site, me: int, span: Span, backup: Path) -> None:
-    """Every record is checked against the chain, so it does not matter which replica sent it."""
+async def save(site: Site, me: int, span: Span, backup: Path) -> int:
+    """Every record is checked against the chain, so it does not matter which replica sent it.
+
+    Returns the number of scripts of which it found no sound copy.
+    """
     if (link := span.first_from(span.head)) is None:
-        return
+        return 0
     async with _replicas(site, me) as replicas:
         with backup_file.appending(backup) as pages:
             while link:
                 data, link = await replicas.page(link)
                 pages.add(data)
                 link = span.first_from(link)
+    return len(replicas.lost_scripts)
 
 
-async def restore(site: Site, me: int, backup: Path, history: range) -> Link | None:
-    """Gives it to most replicas, which take what they lack. Returns a record still lacking."""
+async def restore(site: Site, me: int, backup: Path, history: range) -> Wanted | None:
+    """Gives it to most replicas, which take what they lack. Returns something still lacking."""
 
-    async def give(replica: int) -> Link | None:
+    async def give(replica: int) -> Wanted | None:
         lacking = None
         for page in backup_file.pages(backup, history):
             answer = await replicas.insist(replica, WRITE_PATH, page)
             if (lacking := _LACKING.decode(answer)) is None:
                 break
-        return lacking if isinstance(lacking, Link) else None
+        return lacking
 
     async with _replicas(site, me) as replicas:
         tasks = [asyncio.create_task(give(replica)) for replica in range(len(site.replicas))]
-        answers, failures = list[Link | None](), []
+        answers, failures = list[Wanted | None](), []
         try:
             for task in asyncio.as_completed(tasks):
                 try:
@@ -92,6 +96,7 @@ class _Replicas:
     def __init__(self, session: aiohttp.ClientSession, site: Site, me: int) -> None:
         self._session, self._site = session, site
         self._source = self._me = me
+        self.lost_scripts = set[str]()
 
     async def page(self, link: Link) -> tuple[bytes, Link]:
         """From any replica. Also returns the record before the page's oldest."""
@@ -119,6 +124,7 @@ class _Replicas:
             with suppress(HocketError):
                 if sealed := (await self._read(replica, name)).scripts[name]:
                     return sealed
+        self.lost_scripts.add(name)
         return b""
 
     async def _read(self, replica: int, wanted: Wanted) -> Page:
@@ -153,7 +159,10 @@ class _Replicas:
         except (aiohttp.ClientError, OSError) as error:
             raise HocketError(f"replica {replica} does not answer ({error})") from None
         if not answer.ok:
-            raise HocketError(f"replica {replica} says: {json.decode(data, type=Problem).message}")
+            why = answer.reason
+            with suppress(DecodeError):
+                why = json.decode(data, type=Problem).message
+            raise HocketError(f"replica {replica} says: {why}")
         return data
 
 

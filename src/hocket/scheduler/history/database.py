@@ -172,7 +172,8 @@ class Database:
         while rest := self._links_from(serial - 1):
             serial = self._before_the_run_of(rest[0]).serial + 1
             within = [link for link in known if serial <= link.serial <= rest[0].serial]
-            if not within or self.has(within[-1]):
+            is_contradicted = bool(self.sealed(serial - 1))  # by one that it does not follow from
+            if self.has(within[-1]) if within else not is_contradicted:
                 return rest[0]
             if last := next(filter(self.has, reversed(within)), None):
                 return last

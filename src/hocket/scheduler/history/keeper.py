@@ -205,7 +205,7 @@ class Keeper:
         """
         try:
             lacking = await self._disk.write(partial(self._take, page, span := self.span))
-            if lacking or not span.holes:
+            if isinstance(lacking, Link) or not span.holes:
                 return lacking
             lacking = await self._disk.write(partial(self._take, page, span._replace(holes={})))
             await self._close_holes()
