@@ -8,6 +8,8 @@ from hocket.model.calendar_api import NewReservation
 from hocket.model.job import LOAN_S
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
+from hocket.scheduler.replication import clocks
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.planning.test_warm_followers import Site
 from tests.scheduler.simulation.world import World
 
@@ -77,11 +79,38 @@ def test_nor_late_though_one_of_two_lags(site):
     assert is_asked_to_leave(site, in_s=60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader alone dates the log")
-def test_a_leader_whose_clock_lags_places_no_job_into_a_maintenance(site):
+ONE_OF_TWO = pytest.param(-3600, 1, marks=known_bug("nothing shows which of two is right"))
+
+
+@pytest.mark.parametrize(("error_s", "down"), [(-3600, 0), (7200, 0), ONE_OF_TWO])
+def test_a_leader_whose_clock_is_wrong_places_no_job_into_a_maintenance(site, error_s, down):
     maintain(site, in_s=0)
-    site.nodes[site.state.ledger.leader].clock_error_s = -3600
+    if down:
+        site.nodes[site.state.ledger.leader - 1].crash()
+    site.nodes[site.state.ledger.leader].clock_error_s = error_s
     site.wait(10.0)
     site.write(commands.Submit("alice", "key", JobSpec(("sleep", "1000"), 8, time_limit_s=600)))
     site.wait(10.0)
-    assert site.state.jobs["1"].state == "queued"
+    with the_bug():
+        assert site.state.jobs["1"].state == "queued"
+
+
+def test_nor_does_it_ask_a_job_too_late(site):
+    run_a_job_that_can_save(site)
+    assert not is_asked_to_leave(site, in_s=400)
+    site.nodes[site.state.ledger.leader].clock_error_s = -3600
+    site.wait(80.0)
+    assert any("tuesday needs its servers" in it.what for it in site.state.jobs["1"].history)
+
+
+def test_greetings_that_waited_through_a_pause_do_not_set_the_date_back(monkeypatch):
+    def hear(at_s, *dates_s):
+        monkeypatch.setattr(clocks, "now_s", lambda: at_s)
+        for date_s in dates_s:
+            known.note(1, date_s)
+            known.note(2, date_s)
+        return known.corrected_s(1000 + at_s, (1, 2))
+
+    known = clocks.Clocks(3)
+    assert [hear(0, 1000), hear(60, 1001, 1002), hear(61, 1003, 1061)] == [1000, 1060, 1061]
+    assert [hear(62, 62), hear(80, 80)] == [1062, 80]

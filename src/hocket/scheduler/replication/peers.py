@@ -13,6 +13,7 @@ from hocket.model.messages import AskStep, Flows, LogChunk, Measurement, ReadLog
 from hocket.model.planning import PlannerAnswer
 from hocket.model.use import UseReport
 from hocket.scheduler.core.state.history_marks import Link
+from hocket.scheduler.replication.clocks import Clocks
 from hocket.scheduler.timeouts import HEARTBEAT_S, PEER_SILENT_S, now_s
 
 ENTRIES_IN_STEP = 500
@@ -170,6 +171,7 @@ class Peers:
         self.relays: tuple[int, ...] = ()  # whose home this one is, as holders
         self.date_s = 0.0  # by this one's clock, at its last greeting
         self.greetings: dict[int, Greeting] = {}
+        self._clocks = Clocks(replicas)
         self._heard_s: dict[int, float] = {}
         self._hung_up_s: dict[int, float] = {}
 
@@ -189,6 +191,7 @@ class Peers:
     def greeted(self, peer: int, greeting: Greeting) -> None:
         self.greetings[peer] = greeting
         self._heard_s[peer] = now_s()
+        self._clocks.note(peer, greeting.date_s)
         self._hung_up_s.pop(peer, None)
 
     def hung_up(self, peer: int) -> None:
@@ -245,6 +248,9 @@ class Peers:
         """The latest that most replicas' clocks have reached, or all that are in reach."""
         told = (self.greetings[peer].date_s for peer in self.others if self.reaches(peer))
         return sorted((self.date_s, *told), reverse=True)[: self.replicas // 2 + 1][-1]
+
+    def corrected_s(self, date_s: float) -> float:
+        return self._clocks.corrected_s(date_s, filter(self.reaches, self.others))
 
     def listening(self) -> set[int]:
         """The others that would now hear a report, and know what it is about."""
