@@ -208,8 +208,8 @@ def test_so_is_one_that_is_far_back_in_the_queue(
     test_a_job_is_let_in_once_its_recipe_is_known_to_save_again(site)
 
 
-def whose_recipe_failed_to_save(site: Site) -> str:
-    reserve(site, "tuesday", 1, 1, maintenance=True)
+def whose_recipe_failed_to_save(site: Site, **whose) -> str:
+    reserve(site, "tuesday", 1, 1, **whose)
     saving = JobSpec(("train",), 8, stoppable=True, checkpoint="/run", save_limit_s=60)
     stubborn, willing = (site.submit(saving, Conduct(1e9, it)) for it in (True, False))
     site.run(60)
@@ -218,14 +218,15 @@ def whose_recipe_failed_to_save(site: Site) -> str:
     return willing
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="asking could lose its work")
 def test_a_job_leaves_for_a_maintenance_though_its_recipe_has_failed_to_save(site: Site) -> None:
-    willing = whose_recipe_failed_to_save(site)
+    willing = whose_recipe_failed_to_save(site, maintenance=True)
     assert site.state.jobs[willing].state == "queued"
+    [stop] = site.state.jobs[willing].stops
+    assert stop.outcome == "saved" and site.state.ledger.calendar[0].start_s - stop.at_s < 180
 
 
 def test_such_a_job_loses_no_work_and_is_named_so_that_an_operator_can_ask_it(site: Site) -> None:
-    willing = whose_recipe_failed_to_save(site)
+    willing = whose_recipe_failed_to_save(site, users=("bob",))  # which switches nothing off
     assert (site.state.jobs[willing].state, site.state.jobs[willing].attempt) == ("running", 1)
     assert in_the_way(site.state, site.state.ledger.calendar[0]) == [willing]
     site.do(commands.Requeue(willing, "root"))

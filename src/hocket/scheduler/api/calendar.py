@@ -83,5 +83,5 @@ def _of_placed(state: State, job: Job) -> Iterator[str]:
             "save": "It will be asked to save before that",
             "eviction": f"It will be ended by {by}, and queued again",
             "none": "It may run into that, and Hocket will not stop it",
-        }[calendar.way_out(state, job)]
+        }[calendar.way_out(state, job, hit)]
         yield f"Its servers are in {calendar.title(hit)}, {calendar.period(hit)}. {fate}."

@@ -56,10 +56,10 @@ def make_way(state: State, command: MakeWay) -> None:
 
 @replaceable
 def send_away(state: State, job: Job, reason: str) -> None:
-    if calendar.way_out(state, job) == "save":
-        stop_proposals.propose(state, job, reason, by_planner=True)
-    else:
+    if calendar.way_out(state, job) == "eviction":
         transitions.evict(state, job, reason)
+    else:
+        stop_proposals.propose(state, job, reason, by_planner=True)
 
 
 def mend(state: State, command: MendReservation) -> None:
@@ -93,14 +93,14 @@ def to_leave_for(state: State, job: Job, date_s: float) -> Reservation | None:
     servers = job.latest.live_servers
     if not (job.is_placed and any(calendar.has_any(state, each, servers) for each in soon)):
         return None
-    hit = calendar.first_hit(
+    for hit in calendar.hits(
         state, job.request, servers, min(gone_s, calendar.killed_s(state, job))
-    )
-    match calendar.way_out(state, job):
-        case "eviction" if job.latest.leaves_by_s < gone_s:
-            return hit
-        case "save" if hit and not job.latest.proposal and _is_time_to_ask(state, job, hit):
-            return hit
+    ):
+        match calendar.way_out(state, job, hit):
+            case "eviction":
+                return hit if job.latest.leaves_by_s < gone_s else None
+            case "save":
+                return hit if not job.latest.proposal and _is_time_to_ask(state, job, hit) else None
     return None
 
 

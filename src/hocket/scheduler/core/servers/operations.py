@@ -53,10 +53,7 @@ def move_jobs(state: State, command: commands.MoveJobs) -> Done:
         raise Refused("conflict", f"drain {name} first, or its jobs would come straight back")
     jobs = [state.jobs[task.job] for task in server.tasks]
     for job in jobs:
-        has_failed_to_save = any(
-            it.outcome in ("killed", "failed") for it in job.completed_stops[-1:]
-        )
-        would_lose_work = has_failed_to_save and state.ledger.failed_save(job)
+        would_lose_work = state.ledger.would_lose_work(job)
         if job.is_stoppable and not (stop_proposals.is_too_late(state, job) or would_lose_work):
             stop_proposals.propose(state, job, f"{name} is being drained")
         elif proposal := job.latest.proposal:

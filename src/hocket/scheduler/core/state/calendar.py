@@ -64,10 +64,15 @@ def first_hit(
     state: State, request: Request, servers: Sequence[int], gone_s: float
 ) -> Reservation | None:
     """The first that a job would run into, if it stayed on these servers until that date."""
+    return next(hits(state, request, servers, gone_s), None)
+
+
+def hits(
+    state: State, request: Request, servers: Sequence[int], gone_s: float
+) -> Iterator[Reservation]:
     for each in binding(own(state, request), state.ledger.calendar):
         if each.overlaps(state.ledger.date_s, gone_s) and has_any(state, each, servers):
-            return each
-    return None
+            yield each
 
 
 def killed_s(state: State, job: Job) -> float:
@@ -96,10 +101,11 @@ def review_loans(state: State) -> None:
             state.put_job(job.with_attempt(leaves_by_s=leaves_by_s))
 
 
-def way_out(state: State, job: Job) -> WayOut:
+def way_out(state: State, job: Job, entry: Reservation | None = None) -> WayOut:
     """A job is evicted only if it is *on loan*: it was let in because it can begin again.
 
-    One whose saves are trusted always keeps its right to decline.
+    One whose saves are trusted always keeps its right to decline. Maintenance may switch its
+    servers off, so for that even a doubtful save is better than none.
     """
     if job.state == "stopping":
         return "stopping"
@@ -107,7 +113,8 @@ def way_out(state: State, job: Job) -> WayOut:
     if is_on_loan and not state.ledger.trusts_saves(job):
         return "eviction"
     can_save = job.latest.proposal or not job.is_ending
-    return "save" if can_save and state.ledger.may_ask_to_save(job) else "none"
+    is_last_chance = entry is not None and entry.maintenance
+    return "save" if can_save and state.ledger.may_ask_to_save(job, is_last_chance) else "none"
 
 
 @replaceable

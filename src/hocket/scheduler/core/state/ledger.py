@@ -82,6 +82,7 @@ class Ledger(Struct):
     calendar: tuple[Reservation, ...] = ()  # by their starts, until they have ended
     past_calendar: tuple[Reservation, ...] = ()  # the last to end, in case the clock was wrong
     cancelled_orphans: tuple[str, ...] = ()  # see `forgotten_jobs`
+    bereaved_orphans: tuple[str, ...] = ()  # likewise: they have lost a task since the last restore
 
     @property
     def tenants(self) -> set[str]:
@@ -116,13 +117,20 @@ class Ledger(Struct):
         """The job of this one's recipe that failed to save, unless any has saved since."""
         return self.failed_saves.get(job.user, {}).get(job.recipe) if job.spec.stoppable else None
 
-    def trusts_saves(self, job: Job) -> bool:
+    def trusts_saves(self, job: Job, is_last_chance: bool = False) -> bool:
         can_show_a_save = job.is_stoppable and job.spec.lasting_checkpoint is not None
-        return self.stops and can_show_a_save and not self.failed_save(job)
+        is_in_doubt = self.would_lose_work(job) if is_last_chance else self.failed_save(job)
+        return self.stops and can_show_a_save and not is_in_doubt
 
-    def may_ask_to_save(self, job: Job) -> bool:
+    def would_lose_work(self, job: Job) -> bool:
+        """Its own last save failed. Nothing less keeps it on servers that an operator empties."""
+        has_failed = any(it.outcome in ("killed", "failed") for it in job.completed_stops[-1:])
+        return has_failed and bool(self.failed_save(job))
+
+    def may_ask_to_save(self, job: Job, is_last_chance: bool = False) -> bool:
         """Whether the scheduler may do so with no person's word."""
-        return self.trusts_saves(job) and not (job.is_placed and job.latest.rows.objecting)
+        objects = job.is_placed and job.latest.rows.objecting
+        return self.trusts_saves(job, is_last_chance) and not objects
 
     def planner_may_stop(self, job: Job) -> bool:
         """Whether it can also be expected to agree."""
