@@ -8,29 +8,63 @@ from unittest.mock import AsyncMock
 import pytest
 
 from hocket.model.job_control import Cancellation
-from hocket.model.messages import Holding, Meeting, TaskStatus
+from hocket.model.messages import Exit, Holding, Meeting, Status, TaskStatus
 from hocket.scheduler.api import forgotten_jobs
 from hocket.scheduler.api.calls import Call
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
-from tests.scheduler.core.driver import Driver
+from tests.known_bugs import known_bug, the_bug
+from tests.scheduler.core.driver import OK, Driver
 from tests.scheduler.core.test_restores import RESTORED_S, register
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no shim would hear of the fence")
-@pytest.mark.parametrize("was_heard", [True, False])
-def test_it_is_spared_no_longer_once_one_of_its_servers_is_fenced(
-    site: Driver, was_heard: bool
-) -> None:
+def runs(site, server, job):
+    holdings = (Holding(job, "default", "alice", 8),)
+    register(site, server, TaskStatus(job, 2), meeting=Meeting(0, 9300), holdings=holdings)
+
+
+def comes_back(site, server, task):
+    status = Status("new", site.state.servers[server].incarnation, f"host{server}", 9000, (task,))
+    site.do(commands.Reported(server, 0, status))
+
+
+MAY_HAVE_FINISHED = known_bug("its task on a server that was never heard may have finished")
+
+
+@pytest.mark.parametrize("was_heard", [True, pytest.param(False, marks=MAY_HAVE_FINISHED)])
+def test_it_is_spared_no_longer_once_one_of_its_servers_is_fenced(site, was_heard):
     site.do(commands.Restored(RESTORED_S))
     for server in range(1 + was_heard):
-        register(site, server, TaskStatus("999", 1), meeting=Meeting(0, 9300))
-    register(site, 2, TaskStatus("998", 1))
+        runs(site, server, "999")
+    runs(site, 2, "998")
     site.fence(3)
     assert desired(site.state, 0).spared == ("999",)
     site.fence(1)
-    assert [desired(site.state, server).spared for server in (0, 2)] == [(), ("998",)]
+    with the_bug():
+        assert [desired(site.state, server).spared for server in (0, 2)] == [(), ("998",)]
     assert 0 in site.state.changes.servers and site.state.why_it_may_run("999")
+
+
+@pytest.mark.parametrize(("end", "spared"), [(Exit("lost"), ()), (OK, ("999",))])
+def test_or_has_rebooted_before_its_task_had_finished(site, end, spared):
+    site.do(commands.Restored(RESTORED_S))
+    for server in 0, 1:
+        runs(site, server, "999")
+    comes_back(site, 1, TaskStatus("999", 2, end))
+    assert desired(site.state, 0).spared == spared
+    site.fence(1)
+    assert desired(site.state, 0).spared == spared
+
+
+def test_the_loss_of_an_earlier_attempt_ends_no_later_one(site):
+    site.do(commands.Restored(RESTORED_S))
+    runs(site, 2, "999")
+    site.fence(2)
+    site.do(commands.Restored(RESTORED_S + 60))
+    runs(site, 0, "999")
+    comes_back(site, 1, TaskStatus("999", 1, Exit("lost")))
+    site.fence(1)
+    assert desired(site.state, 0).spared == ("999",)
 
 
 def test_its_user_can_cancel_it_also_where_it_is_heard_of_later(site: Driver) -> None:

@@ -1,18 +1,75 @@
-"""A job that ended between a backup and its restore."""
+"""What is said of a job that ended, or may have, between a backup and its restore."""
 
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.batch import Batch
 from hocket.model.messages import TaskStatus
+from hocket.scheduler.api import waits
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import OK, START_S
-from tests.scheduler.core.test_restores import ONE, register
+from tests.scheduler.core.test_restores import ONE, RESTORED_S, register, restore
+from tests.scheduler.core.test_true_answers import status
 
 
-@known_bug("an end is dated by when the log hears of it")
-def test_it_keeps_the_date_of_its_end(site):
-    job = site.run(ONE, 0)
+def restore_an_hour_later(site):
     site.clock_error_s = 3600
     site.do(commands.Restored(int(START_S + 3600)))
+
+
+def test_it_keeps_the_date_of_its_end(site):
+    job = site.run(ONE, 0)
+    restore_an_hour_later(site)
     register(site, 0, finished=(TaskStatus(job, 1, OK, age_s=60),))
     assert site.state_of(job) == "succeeded"
-    with the_bug():
-        assert site.state.jobs[job].finished_s < START_S + 120
+    assert site.state.jobs[job].finished_s == START_S + 60
+    assert site.state.ledger.accounts["alice"].spent["default"].accelerator_s == 8 * 60
+
+
+@pytest.mark.parametrize(("last_s", "shown_s"), [(30, 60), (90, 90), (0, 3600), (9999, 3600)])
+def test_a_gang_ends_with_its_last_task_as_far_as_that_is_known(site, last_s, shown_s):
+    job = site.run(replace(ONE, accelerators=24), 0, 1, 2)
+    site.report(2, job, OK)
+    site.wait(1)
+    restore_an_hour_later(site)
+    register(site, 0, finished=(TaskStatus(job, 1, OK, age_s=60),))
+    register(site, 1, TaskStatus(job, 1, OK, age_s=last_s))
+    assert site.state.jobs[job].finished_s - START_S == pytest.approx(shown_s, abs=1)
+
+
+def test_one_that_outlives_the_restore_ends_when_that_is_heard(site):
+    job = site.run(replace(ONE, accelerators=16), 0, 1)
+    restore_an_hour_later(site)
+    register(site, 0, TaskStatus(job, 1))
+    site.say(0, job, exit=OK, age_s=5)
+    register(site, 1, finished=(TaskStatus(job, 1, OK, age_s=60),))
+    assert site.state.jobs[job].finished_s == START_S + 3600
+
+
+def test_a_dependency_on_a_forgotten_job_is_refused_with_the_reason(site):
+    restore(site, "999")
+    answer = site.do(commands.Submit("alice", "key", replace(ONE, dependency="afternotok:999")))
+    assert answer.code == "not_found" and "restore" in answer.message
+
+
+def test_a_requeue_does_not_promise_the_queue_to_a_script_that_will_be_held(site):
+    job = site.run(replace(ONE, batch=Batch("train")), 0)
+    restore(site, job)
+    answer = site.do(commands.Requeue(job, "alice"))
+    site.say(0, job, exit=OK)
+    assert site.state_of(job) == "held" and "held" in answer.message
+
+
+def test_a_retry_is_told_too_that_its_job_is_held_for_its_key(site):
+    restore(site)
+    first, again = (site.do(commands.Submit("alice", "mine", ONE)) for _ in range(2))
+    assert first.may_repeat and again.may_repeat and again.duplicate
+
+
+def test_no_release_is_advised_that_would_be_refused(site):
+    job = site.submit(ONE)
+    site.do(commands.Restored(RESTORED_S))
+    assert "hocket release" in " ".join(waits.of_job(status(site, job)))
+    register(site, 0, released=(TaskStatus(job, 1000 * RESTORED_S - 5),))
+    advice = " ".join(waits.of_job(status(site, job)))
+    assert "hocket cancel" in advice and "hocket release" not in advice

@@ -25,7 +25,7 @@ from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.job_lists import summary, with_use
 from hocket.scheduler.api.reasons import Circumstances, explain
 from hocket.scheduler.api.sharing import estimated_starts
-from hocket.scheduler.core.attempts import checkpoints, resources, rooms, stop_proposals
+from hocket.scheduler.core.attempts import checkpoints, holds, resources, rooms, stop_proposals
 from hocket.scheduler.core.attempts.earlier_servers import servers_of
 from hocket.scheduler.core.state import commands, pools
 from hocket.scheduler.core.state.attempt import Outage
@@ -363,6 +363,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         room=() if job.keeps_until_s else tuple(map(replica.state.server_name, job.room)),
         keeps=rooms.view(replica.state, job),
         lost_output=job.lost_output,
+        cannot_be_released=holds.is_for_good(replica.state, job),
         lost_script=bool(job.spec.batch and job.spec.batch.script == LOST_SCRIPT),
         failed_rank=None if job.state == "cancelled" else job.latest.outcome.failed_rank,
     )

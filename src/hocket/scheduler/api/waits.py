@@ -37,7 +37,9 @@ def of_array(job: JobDetail) -> Iterator[str]:
 
 def _what_ends_it(job: JobDetail) -> Iterator[str]:
     release = f"`hocket release {job.job}`"
-    if "restore" in job.holds or "revocation" in job.holds:
+    if job.cannot_be_released:
+        yield f"It cannot be released a second time: `hocket cancel {job.job}`, and submit it anew."
+    elif "restore" in job.holds or "revocation" in job.holds:
         yield f"An operator decides, with {release} or `hocket cancel {job.job}`."
     elif job.holds:
         who = "Only an operator can end the hold" if "operator" in job.holds else "The hold ends"

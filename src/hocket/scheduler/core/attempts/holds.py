@@ -115,6 +115,12 @@ def may_have_run_untold(state: State, job: Job) -> bool:
     return job.attempt < untold and was_there
 
 
+def is_for_good(state: State, job: Job) -> bool:
+    """Whether a restore holds it, and it has had its one release."""
+    was_released = job.released_to is not None or may_have_run_untold(state, job)
+    return "restore" in job.holds and was_released
+
+
 def why_held(state: State, job: Job) -> str:
     """Empty if nothing of its own holds it."""
     reasons = [_why(state, job, why) for why in job.holds]

@@ -125,7 +125,12 @@ def _run_again(state: State, job: Job, batch: Batch, by: str) -> Done:
             "conflict", f"job {job.id} {words.in_state(job.state)}, and so cannot be requeued"
         )
     stop(state, job, "requeue", f"{by} requeued it")
-    return Done(f"Job {job.id} is being stopped, and will then be queued with a new time limit.")
+    return Done(f"Job {job.id} is being stopped, and will then be {what_follows(state, job)}.")
+
+
+@replaceable
+def what_follows(state: State, job: Job) -> str:
+    return "held, since it comes from a backup" if job.restored else "queued with a new time limit"
 
 
 def end_attempt(state: State, job: Job) -> None:
@@ -142,13 +147,14 @@ def end_attempt(state: State, job: Job) -> None:
         job = replace(job, reason=job.reason + _what_was_left_out(state, job))
     else:
         job = outages.begin(state, job)
+    ended_s = _ended_s(state, job)
     job = replace(job, latest=replace(job.latest.closed(), unbegun=is_unbegun(state, job)))
     bad_servers.acquit(state, job)
     state.changes.facts.append(replace(_gone(state, job), recovers=end == "recover"))
     state.changes.ended.append(job.id)
     match end:
         case "succeed" | "fail" | "cancel":
-            finish(state, job, end)
+            finish(state, job, end, ended_s)
         case "hold":
             holds.hold(state, job, "restore")
         case "hold_cancelled":
@@ -165,6 +171,15 @@ def end_attempt(state: State, job: Job) -> None:
             _requeue(state, _renewed(state, job), "is queued again, with a new time limit")
         case "requeue":
             _requeue(state, job, "is queued again", keeps_servers)
+
+
+def _ended_s(state: State, job: Job) -> float:
+    """The date of an attempt's end, which may lie between a backup and its restore."""
+    ledger, attempt = state.ledger, job.latest
+    ages_s = [row.age_s for row in attempt.rows if row.gone_s >= ledger.restored_uptime_s]
+    if not (ages_s and all(ages_s)):
+        return ledger.at_s
+    return min(ledger.at_s, attempt.placed_s + attempt.late_launch_s + max(ages_s))
 
 
 @replaceable
@@ -244,10 +259,12 @@ def _requeue(state: State, job: Job, sentence: str, keeps_servers: bool = False)
         holds.enqueue(state, backoff.renew_avoidance(state, job), "requeue", sentence)
 
 
-def finish(state: State, job: Job, event: Event) -> None:
+def finish(state: State, job: Job, event: Event, at_s: float | None = None) -> None:
     job = outages.end(state, job)
     job = replace(job.with_backoff(until_s=0.0), plan=Plan(job.plan.turns), room=(), standing=None)
-    job = replace(job, finished_s=state.ledger.at_s, finished_uptime_s=state.ledger.uptime_s)
+    job = replace(
+        job, finished_s=at_s or state.ledger.at_s, finished_uptime_s=state.ledger.uptime_s
+    )
     job = replace(job, stored_spec=job.spec.without_secrets(), login=b"")
     move(state, replace(job, holds=(), awaits=()), event, _OUTCOMES[event])
 

@@ -17,7 +17,7 @@ from hocket.model import size_range, words
 from hocket.model.api import Acknowledgement, Problem
 from hocket.model.arrays import parse_array
 from hocket.model.job_control import JobUpdate
-from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s
+from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s, key_restored_s
 from hocket.scheduler.core.attempts import holds, resources
 from hocket.scheduler.core.jobs import dependencies, forgotten_keys, pacing
 from hocket.scheduler.core.state import calendar, logins, pools, scripts
@@ -126,7 +126,8 @@ def duplicate(job: Job, command: Submit) -> Acknowledgement:
     spec = replace(spec, flow_factor=first.flow_factor)  # which may come of the environment
     if spec not in (first, replace(first, tenant=DEFAULT_TENANT)):
         raise Refused("conflict", f"the key {job.key} already made job {job.id}, which differs")
-    return Acknowledgement(job.id, duplicate=True, spare_slots=job.spare_slots)
+    for_its_key = job.may_repeat and job.state == "held" and key_restored_s(job.key) is None
+    return Acknowledgement(job.id, True, job.spare_slots, for_its_key)
 
 
 def check_time_limit(state: State, spec: JobSpec, limit_s: float | None) -> None:

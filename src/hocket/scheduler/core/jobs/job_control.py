@@ -10,11 +10,10 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.api import PENDING, STATES_NAMED, Done, Hold, JobState
 from hocket.model.messages import RELEASED_ATTEMPTS
-from hocket.scheduler.core.attempts import holds, lifecycle, resources
+from hocket.scheduler.core.attempts import forgotten_jobs, holds, lifecycle, resources
 from hocket.scheduler.core.jobs import (
     arrays,
     dependencies,
-    forgotten_jobs,
     forgotten_keys,
     forgotten_sizes,
     pacing,

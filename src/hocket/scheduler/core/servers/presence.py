@@ -12,6 +12,7 @@ from hocket.model.messages import MAX_LOST_PEERS, Desired, Exit, Launch, Status,
 from hocket.model.relays import holder_name
 from hocket.model.resources import ServerSize
 from hocket.scheduler.core.attempts import (
+    forgotten_jobs,
     gang_ports,
     hangs,
     holds,
@@ -59,7 +60,7 @@ def _may_finish(state: State, server: Server, job_id: str) -> bool:
     was_released = job and job.attempt >= 1000 * state.ledger.restored_s
     if not server.restored or was_released or (job and job.cancelled):
         return False
-    if job_id in state.ledger.cancelled_orphans:
+    if job_id in state.ledger.cancelled_orphans or job_id in state.ledger.bereaved_orphans:
         return False
     meeting = server.meeting_of(job_id)
     if not (meeting and meeting.follows and meeting.server < len(state.servers)):
@@ -203,6 +204,8 @@ def report(state: State, command: Reported) -> None:
     lists_all_begun = status.launch_table == server.launch_table != ""
     was_unheard = server.unheard
     if booted:
+        lost = (task.job for task in status.tasks if task.exit and task.exit.cause == "lost")
+        forgotten_jobs.note_losses(state, number, lost)
         _note_forgotten_replacement(state, command)
         _revoke_older_credentials(state, command)
         replaced_machines.note_address(state, number, status)
@@ -218,6 +221,8 @@ def report(state: State, command: Reported) -> None:
         state, number, replace(server, replica=command.replica, orphans=orphans, restored=restored)
     )
     for task, seen in _pair(server, status):
+        if seen and seen.exit and was_unheard:
+            state.put_job(state.jobs[task.job].with_row(task.node_rank, age_s=seen.age_s))
         if seen:
             _note_progress(state, task, seen, command)
         elif booted and (state.row_of(task).started or not lists_all_begun):
@@ -382,6 +387,7 @@ def fence(state: State, command: Fence) -> Done:
     server = check_still_silent(state, number, command.incarnation, command.silent_since_s)
     if server.unheard:  # so the operator cannot have meant a machine that it replaced
         replaced_machines.forget_move(state, number)
+    forgotten_jobs.note_losses(state, number, server.orphans)
     account_for(state, number, replace(disowned(state, server), fenced=command.reason))
     for task in server.tasks:
         tasks.lost(state, task, _FENCED)

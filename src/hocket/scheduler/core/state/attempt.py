@@ -66,6 +66,7 @@ class Row(Struct, frozen=True, omit_defaults=True, gc=False):
     unhealthy: bool = False  # its server's health check was failing when it was gone
     limit_version: int = 0  # as in `TaskStatus`
     success: Exit | None = None  # likewise
+    age_s: int = 0  # at its end, if that was before its server was first heard after a restore
 
     @property
     def is_broken(self) -> bool:

@@ -109,7 +109,8 @@ class State:
     def job(self, job_id: str) -> Job:
         if job := self.jobs.get(job_id):
             return job
-        raise Refused("not_found", f"there is no job {job_id}, or it finished long ago")
+        or_else = ", or a restore has forgotten it" * bool(self.ledger.restored_s)
+        raise Refused("not_found", f"there is no job {job_id}, or it finished long ago{or_else}")
 
     def row_of(self, task: Task) -> Row:
         return self.jobs[task.job].latest.rows[task.node_rank]

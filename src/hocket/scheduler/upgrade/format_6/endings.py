@@ -2,9 +2,9 @@
 
 from collections.abc import Iterable
 
-from hocket.scheduler.core.attempts import hardware, holds, outcome, transitions
+from hocket.scheduler.core.attempts import forgotten_jobs, hardware, holds, outcome, transitions
 from hocket.scheduler.core.attempts.verdicts import EndedTask
-from hocket.scheduler.core.jobs import dependencies, forgotten_jobs, history, updates
+from hocket.scheduler.core.jobs import dependencies, history, updates
 from hocket.scheduler.core.state.costs import Cost
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import Rules

@@ -1,6 +1,11 @@
-"""Quotas and ports took a restore for settled while a replaced machine was still awaited."""
+"""Format 6's rules for what follows a restore."""
 
+from hocket.scheduler.core.attempts import forgotten_jobs, lifecycle
 from hocket.scheduler.core.state.replaceable import Rules
 from hocket.scheduler.core.state.state import State
 
-RULES: Rules = {State.awaits_a_server: lambda state: bool(state.unheard or state.ledger.unlisted)}
+RULES: Rules = {
+    State.awaits_a_server: lambda state: bool(state.unheard or state.ledger.unlisted),
+    forgotten_jobs.note_losses: lambda state, number, jobs: None,
+    lifecycle.what_follows: lambda state, job: "queued with a new time limit",
+}

@@ -1,8 +1,10 @@
 """Jobs that a restore forgot, and that still run. Only their agents know of them.
 
-They are left to finish. One may wait for ever on a peer that has died, but nothing shows that it
-does, so it is for a person to cancel it.
+They are left to finish, or until they lose a task, as any job is. But a server that has not been
+heard since the restore may have died after its task had finished. Then a person must decide.
 """
+
+from collections.abc import Iterable
 
 from hocket.model.api import STATES_NAMED
 from hocket.scheduler.core.state import elements
@@ -27,3 +29,14 @@ def cancel(state: State, command: Cancel) -> None:
         state.changes.notes.append(
             f"{command.by} cancelled job {command.job}, which was forgotten."
         )
+
+
+@replaceable
+def note_losses(state: State, number: int, jobs: Iterable[str]) -> None:
+    """Of these jobs, which a server has lost, ends those that it was running after the restore."""
+    ledger, running = state.ledger, {each.job for each in state.servers[number].holdings}
+    for job in sorted(running.intersection(jobs).difference(ledger.bereaved_orphans)):
+        ledger.bereaved_orphans = (*ledger.bereaved_orphans, job)[-CANCELLATIONS_KEPT:]
+        state.changes.servers |= state.orphaned_on(job)
+        name = state.server_name(number)
+        state.changes.notes.append(f"Job {job}, which was forgotten, ends since it lost {name}.")
