@@ -4,6 +4,8 @@
 
 **The cause.** Each side took the other's silence for its death.
 
-**The fix.** `srun` waits for a step that has started, until the job is ended or the server fenced. A shim blames the client only while the job's first server answers, and not for its own pauses. A step's start still gives up after two minutes, since a blocked port must not hang a job. So does the shim of a step whose `srun` runs on a third server.
+**The fix.** `srun` waits for a step, also as it starts, until the job is ended or the server fenced. A shim blames the client only while that client's own server answers, and not for its own pauses.
 
-**The test.** `test_a_step_outlasts_a_long_pause_of_either_server` in `tests/end_to_end/test_ending_steps.py`.
+At first a start still gave up, so that a blocked port would hang no job. But nothing tells that from a cut of the jobs' network. So `srun` says every two minutes whom it awaits, and gives up then only if it has been told to end.
+
+**The tests.** `test_a_step_outlasts_a_long_pause_of_either_server` and the two after it, in `tests/end_to_end/test_ending_steps.py`.

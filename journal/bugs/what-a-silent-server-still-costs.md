@@ -1,15 +1,24 @@
-# What a silent server still costs at a forced end (open)
+# What a silent server still costs at a forced end (partly open)
 
-A review of the known issues listed these four. No fix was built. This page has the reasons.
+A review of the known issues listed these four.
 
-**A wrapped trainer with only a handler is killed unwarned, and a script on the silent server can go on.** Take two jobs whose other
-server is silent. In one it is off. In the other only its shim is paused, and `train && publish` still runs. They look alike from every other
-server. A warning lets the second publish, since its ranks save together and exit with 0, and no warning loses the first's work. If the script is
-`train; publish`, even the kill lets it go on. Waiting longer only moves the line, and a cancellation must end.
+**A wrapped trainer with only a handler was killed unwarned, and a script on the silent server could go on.** The others waited for only the grace,
+which is less than an ordinary cut, or than an automatic fence takes.
 
-A shim could freeze its scripts whenever it loses its peers. That would mend a cut, though not a shim that is paused or dead. It needs heartbeats
-among all shims, which are silent while a job trains, and it would stall sound jobs in every cut of the management network. A kernel timer that
-freezes a cgroup would cover the rest, and there is none.
+| option | verdict |
+| --- | --- |
+| Wait until the server is back or fenced, up to the save limit. | Built. It ends sooner at the time limit, in a shutdown, for an orphan, and once no such trainer lives. A held task no longer delays its rack's fence. |
+| A shim that is cut off pauses its scripts. | Built, for the shells around trainers. It asks its peers only while its agent has no scheduler, so a sound job sends nothing. It takes about 8 s. |
+| Then warn, trusting that pause. | No. With the other shim paused, `train && publish` then publishes. |
+| Wait without end. | No. One dead server would keep all of a cancelled job's others, and a time limit would bound nothing. |
+
+What stays open cannot be had. Take two jobs whose other server is silent. In one it is off. In the other its shim cannot run, and `train && publish` does. They look
+alike from every other server. A warning lets the second publish, since its ranks save together and exit with 0, and no warning loses the first's work.
+If the script is `train; publish`, even the kill lets it go on. Only a tracer holds a script whose shim is paused, and [that caused more bugs](guard-skips-a-trap.md).
+A program other than a shell is not paused in a cut, since its trainers may need it.
+
+The cost: beside a dead server that nobody fences, such a job keeps its other servers for five minutes. In a cut from both the scheduler and a peer, a script
+waits after its trainer. The tests are in `tests/end_to_end/test_silent_peers.py`.
 
 **A shutdown without `hocket-jobs.service`** signals a trainer before any shim knows. Under systemd the agent refuses to start without the unit. Refusing
 elsewhere too would stop labs and containers, and an operator's flag would prove nothing.

@@ -100,7 +100,8 @@ def test_a_step_on_some_servers_lets_no_script_go_on_that_a_silent_one_has(lab, 
     second = (
         f"srun -N1 -n1 -r1 {sys.executable} -c \"import train; train.RANK = '1'; train.main()\""
     )
-    job = Pair(lab, client, tmp_path, f"{second} & {TRAIN} && touch published", grace_s=2.0)
+    script = f"{second} & {TRAIN} && touch published"
+    job = Pair(lab, client, tmp_path, script, grace_s=2.0, save_limit_s=2.0)
     job.await_training()
     with paused(job.agents[0], job.shim(0)):
         client.cancel(job.id)
@@ -131,6 +132,27 @@ def test_a_step_outlasts_a_long_pause_of_either_server(lab, client, tmp_path, no
     time.sleep(1)  # in which it would be hung up
     (tmp_path / "go").touch()
     assert job.end().state == "succeeded"
+
+
+def test_also_if_its_client_is_not_on_the_first(lab, client, tmp_path):
+    driver = shlex.join([sys.executable, "-c", DRIVER.replace("start_step(1", "start_step(0")])
+    job = Pair(lab, client, tmp_path, f"srun -N1 -n1 -r1 {driver}")
+    eventually(lambda: (tmp_path / "waits").exists() and (tmp_path / "started").exists())
+    with paused(shim := job.shim(1), *shim.children(recursive=True)):
+        time.sleep(6)  # beyond its patience
+    (tmp_path / "go").touch()
+    assert job.end().state == "succeeded"
+
+
+def test_and_as_it_starts(lab, client, tmp_path):
+    driver = shlex.join([sys.executable, "-c", DRIVER.replace(": >waits", "echo >>began")])
+    script = f"srun true; : >waits; until [ -e go ]; do sleep 0.1; done; {driver}"
+    job = Pair(lab, client, tmp_path, script)
+    eventually((tmp_path / "waits").exists)
+    with paused(job.shim(1)):
+        (tmp_path / "go").touch()
+        time.sleep(13)  # beyond its patience, and the time for one request
+    assert (job.end().state, (tmp_path / "began").read_text()) == ("succeeded", "\n")
 
 
 def test_an_srun_whose_terminal_hangs_up_in_the_grace_spoils_no_save(lab, client, tmp_path):

@@ -29,6 +29,7 @@ from tests.end_to_end.test_interruptions import (
     is_frozen,
     processes_of_jobs,
 )
+from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 TRAIN = f"{sys.executable} train.py"
@@ -169,7 +170,7 @@ def test_so_does_one_that_comes_while_a_stop_waits_for_the_other_agent(
 def test_a_silent_shim_costs_only_a_wrapped_trainer_its_warning(
     lab: Lab, client: Client, tmp_path: Path, script: str, is_warned: bool
 ) -> None:
-    job = Pair(lab, client, tmp_path, script, grace_s=600.0 if is_warned else 1.0)
+    job = Pair(lab, client, tmp_path, script, grace_s=600.0 if is_warned else 1.0, save_limit_s=1)
     job.await_training()
     with paused(job.agents[0], job.shim(0)):
         client.cancel(job.id)
@@ -178,27 +179,31 @@ def test_a_silent_shim_costs_only_a_wrapped_trainer_its_warning(
     assert ("got no signal" in job.end().reason) != is_warned
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a warning could let it publish")
+@known_bug("beyond the save limit it must end, and a warning could let it publish")
 def test_a_wrapped_trainer_is_warned_beside_a_silent_server(lab, client, tmp_path):
-    (job := Pair(lab, client, tmp_path, f"{ONLOOKER} {WRAPPED}", grace_s=1.0)).await_training()
+    job = Pair(lab, client, tmp_path, f"{ONLOOKER} {WRAPPED}", grace_s=1.0, save_limit_s=1)
+    job.await_training()
     with paused(job.agents[0], job.shim(0)):
         client.cancel(job.id)
         job.await_no_processes(1)
     assert job.end().state == "cancelled"
-    assert job.saves
+    with the_bug():
+        assert job.saves
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing there can hold the script")
+@known_bug("a shim that is paused beyond the save limit cannot hold the script")
 def test_a_script_on_a_silent_server_does_not_go_on_when_its_peer_is_killed(lab, client, tmp_path):
     os.mkfifo(tmp_path / "peer")
     script = f"[ $NODE_RANK = 0 ] || {TRAIN} >peer; cat peer; touch published"
-    job = Pair(lab, client, tmp_path, script, grace_s=1.0)
+    job = Pair(lab, client, tmp_path, script, grace_s=1.0, save_limit_s=1)
     eventually(lambda: any(tmp_path.glob("words/*")) and client.status(job.id).state == "running")
     shell = job.script(0)
     with paused(job.agents[0], job.shim(0)):
         client.cancel(job.id)
         eventually(lambda: not is_alive(shell))
-    assert (job.end().state, job.has_published) == ("cancelled", False)
+    assert job.end().state == "cancelled"
+    with the_bug():
+        assert not job.has_published
 
 
 def test_a_fenced_server_is_not_waited_for(lab: Lab, client: Client, tmp_path: Path) -> None:
@@ -221,7 +226,7 @@ def test_a_trap_has_all_of_its_grace_after_the_wait_for_a_silent_shim(
     """The trap runs until it is killed, so a machine that is slow meanwhile only adds to that."""
     trap = ": >trapped-$NODE_RANK; while sleep 0.1; do echo >ran-$NODE_RANK; done; exit"
     script = f"trap '{trap}' TERM; {ONLOOKER} {WRAPPED}"
-    job = Pair(lab, client, tmp_path, script, grace_s=8.0, stoppable=True)
+    job = Pair(lab, client, tmp_path, script, grace_s=8.0, stoppable=True, save_limit_s=8.0)
     job.await_training()
     shell = job.script(1)
     with paused(job.agents[0], job.shim(0)):
@@ -378,7 +383,7 @@ def is_alive(process: psutil.Process) -> bool:
 def test_a_killed_shim_is_not_taken_for_the_end_of_its_task(
     lab: Lab, client: Client, tmp_path: Path
 ) -> None:
-    (job := Pair(lab, client, tmp_path, WRAPPED, grace_s=2.0)).await_training()
+    (job := Pair(lab, client, tmp_path, WRAPPED, grace_s=2.0, save_limit_s=2)).await_training()
     shell = job.script(0)
     with paused(job.agents[0]):
         job.shim(0).kill()
@@ -393,7 +398,7 @@ def test_a_bare_trainer_lets_no_script_go_on_that_only_a_silent_server_has(
     lab: Lab, client: Client, tmp_path: Path, first: str
 ) -> None:
     script = f'if [ "$NODE_RANK" = 0 ]; then {first}; else exec {TRAIN}; fi'
-    (job := Pair(lab, client, tmp_path, script, grace_s=4.0)).await_training()
+    (job := Pair(lab, client, tmp_path, script, grace_s=4.0, save_limit_s=4)).await_training()
     with paused(job.agents[0], job.shim(0)):
         client.cancel(job.id)
         job.await_no_processes(1)
@@ -406,7 +411,7 @@ def test_nor_if_that_shim_has_been_paused_since_before_its_trainer_began(
 ) -> None:
     waits = "touch waits; until [ -e begin ]; do sleep 0.1; done"
     script = f'if [ "$NODE_RANK" = 0 ]; then {waits}; {WRAPPED}; else exec {TRAIN}; fi'
-    job = Pair(lab, client, tmp_path, script, grace_s=4.0)
+    job = Pair(lab, client, tmp_path, script, grace_s=4.0, save_limit_s=4)
     eventually(lambda: (tmp_path / "waits").exists() and client.status(job.id).state == "running")
     with paused(job.agents[0], job.shim(0)):
         (tmp_path / "begin").touch()

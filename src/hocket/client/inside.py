@@ -21,7 +21,7 @@ from hocket.client.cuts import CutWatch
 from hocket.client.errors import OutcomeUnknown, Refused, StepLost, Unavailable
 from hocket.client.idle import Idle
 from hocket.client.step_news import OwnStep, Teller
-from hocket.client.steps import Step, merged
+from hocket.client.steps import Step, WaitsOn, merged
 from hocket.client.timeouts import STEP_FORWARD_S, STEP_RETRY_S
 from hocket.model import routes, steps
 from hocket.model.api import Problem
@@ -51,8 +51,8 @@ _VERBS: dict[Route[Any, Any], StepVerb] = {
 _MAKING_TELLER = threading.Lock()
 
 
-def start_step(node_rank: int, spec: steps.StepSpec) -> Step:
-    """Starts a step on one of this job's servers. It waits for one that is still starting."""
+def start_step(node_rank: int, spec: steps.StepSpec, waits_on: WaitsOn = lambda _: True) -> Step:
+    """Starts a step on one of this job's servers. It waits for one that is starting or away."""
     if steps.KEY_VARIABLE not in os.environ:
         raise HocketError("steps can be started only inside a job with `--process-per job`")
     shim, attempt = _shim_on(node_rank), int(os.environ["HOCKET_ATTEMPT"])
@@ -61,7 +61,8 @@ def start_step(node_rank: int, spec: steps.StepSpec) -> Step:
     with _MAKING_TELLER:
         teller = _teller(os.getpid())
     shim.watch_for_cuts(partial(teller.cut_from, node_rank))
-    return OwnStep(teller, shim.ask, attempt, node_rank, spec.abandoned_after_s).start(spec)
+    step = OwnStep(teller, shim.ask, attempt, node_rank, spec.abandoned_after_s)
+    return step.start(spec, waits_on)
 
 
 @cache
@@ -184,12 +185,7 @@ class _Shim:
     def tell(self, teller: str, news: steps.News) -> steps.Heard:
         """For a shim that is known to have started, as the first server's has."""
         self._has_answered = True
-        heard = steps.Heard()
-        try:
-            heard = self._send("tell", teller, news, steps.Heard, STEP_RETRY_S)
-        except Refused as refusal:
-            if refusal.code != "not_found":  # as a shim from before an upgrade answers
-                raise
+        heard = self._send("tell", teller, news, steps.Heard, STEP_RETRY_S)
         self._idle.close()
         return heard
 
@@ -203,7 +199,8 @@ class _Shim:
     ) -> Answer:
         job, key = os.environ["HOCKET_JOB"], os.environ["HOCKET_KEY"]
         body, for_visitor = Raw(json.encode(given)), steps.VISITOR_VARIABLE in os.environ
-        request = steps.ShimRequest(verb, step, body, job, key, for_visitor=for_visitor)
+        own_rank = int(os.environ.get("HOCKET_SHIM_RANK", 0))
+        request = steps.ShimRequest(verb, step, body, job, key, "", for_visitor, own_rank)
         if len(line := json.encode(request) + b"\n") > steps.MAX_REQUEST_BYTES:
             raise Refused(
                 "too_large", f"the step is over the limit of {steps.MAX_REQUEST_BYTES} bytes"

@@ -3,7 +3,7 @@
     open      before its first step starts
     over      once it has seen each of them end, or has ended it; with any that were out of reach
     refused   a step could not start, because the job is ending
-    lost      a step's server has gone, or cannot be reached for its start
+    lost      a step's server has gone, or the wait for its start was given up
     warned    it has had the job's warning, and asks whether that is because the job has finished
     finished  that it has; this is for the other servers, whose time limit then fails nothing
 
@@ -19,7 +19,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from hocket.client.errors import OutcomeUnknown, Refused, Unavailable
-from hocket.client.steps import Ask, Step
+from hocket.client.steps import Ask, Step, WaitsOn
 from hocket.client.timeouts import STEP_CUT_NEWS_S, STEP_NEWS_S, STEP_UNREACHED_S
 from hocket.model import routes, steps
 from hocket.model.routes import Gives, Route, Takes
@@ -109,9 +109,9 @@ class OwnStep(Step):
             self._teller.over(step)
         return answer
 
-    def _persist(self, route: Route[Takes, Gives], given: Takes, limit_s: float) -> Gives:
+    def _persist(self, route: Route[Takes, Gives], given: Takes, waits_on: WaitsOn) -> Gives:
         try:
-            return super()._persist(route, given, limit_s)
+            return super()._persist(route, given, waits_on)
         except (Refused, OutcomeUnknown) as error:
             if not self._closed.is_set():
                 self._tell_of(error, is_start=route is routes.START_STEP)

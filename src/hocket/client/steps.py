@@ -5,12 +5,11 @@ with client.start_step(job, StepSpec(("nvidia-smi",))) as step:
         print(event)
 """
 
-import math
 import queue
 import secrets
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from typing import Any, Protocol, Self
 
@@ -22,6 +21,9 @@ from hocket.model.spec import Window
 from hocket.model.steps import Ended, Output, StepSignal, StepSpec
 
 __all__ = ["Ended", "Output", "Step", "StepLost", "StepSpec", "Window", "merged"]
+
+
+WaitsOn = Callable[[Exception], bool]
 
 
 class Ask(Protocol):
@@ -61,8 +63,9 @@ class Step:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def start(self, spec: StepSpec) -> Self:
-        self._persist(routes.START_STEP, steps.StartStep(spec, **self._where), self._patience_s)
+    def start(self, spec: StepSpec, waits_on: WaitsOn = lambda _: False) -> Self:
+        """After each `abandoned_after_s` with no answer, `waits_on` is given the error."""
+        self._persist(routes.START_STEP, steps.StartStep(spec, **self._where), waits_on)
         return self.keep_alive()
 
     def keep_alive(self) -> Self:
@@ -126,21 +129,23 @@ class Step:
     def _call(self, route: Route[Takes, Gives], given: Takes) -> Gives | None:
         """None once the step has been closed."""
         try:
-            return None if self._closed.is_set() else self._persist(route, given, math.inf)
+            return None if self._closed.is_set() else self._persist(route, given, lambda _: True)
         except (Refused, OutcomeUnknown) as error:
             if self._closed.is_set():
                 return None
             raise StepLost(f"the step on node rank {self.node_rank} is lost: {error}") from None
 
-    def _persist(self, route: Route[Takes, Gives], given: Takes, limit_s: float) -> Gives:
-        deadline_s = time.monotonic() + limit_s
+    def _persist(self, route: Route[Takes, Gives], given: Takes, waits_on: WaitsOn) -> Gives:
+        since_s = time.monotonic()
         doubt: OutcomeUnknown | None = None
         while True:
             try:
                 return self._ask(route, given, STEP_RETRY_S, step=self.name)
             except (Unavailable, OutcomeUnknown) as error:
                 doubt = error if isinstance(error, OutcomeUnknown) else doubt
-                if time.monotonic() > deadline_s or self._closed.wait(FIRST_POLL_S):
+                if is_long := time.monotonic() > since_s + self._patience_s:
+                    since_s = time.monotonic()
+                if (is_long and not waits_on(error)) or self._closed.wait(FIRST_POLL_S):
                     raise doubt or error from None
             except Refused as refusal:
                 if doubt:

@@ -166,6 +166,7 @@ class ShimRequest(Struct, frozen=True):
     key: str  # of the job's submission, since a restored backup may use a job's number again
     user: str = ""  # empty from the job's own processes
     for_visitor: bool = False  # from a process that has `VISITOR_VARIABLE`
+    from_node_rank: Position = 0  # of the asker's own server, if it is in the job
 
 
 class _ShimReply(Struct, Generic[Answer], frozen=True):

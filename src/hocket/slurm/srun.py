@@ -178,7 +178,7 @@ def _run(options: Options, wanted: StepSpec, tasks: list[Task], streams: Streams
             has_ended = True
             if not event.code:
                 continue
-            failed_s = step.failed_s.get(event.process, time.time())  # an older shim does not say
+            failed_s = step.failed_s[event.process]
             if kills and not exit_code:
                 _kill_after(0, steps, all_started)
             if failed_s < first_failed_s or not kills:
@@ -214,11 +214,16 @@ def _as_started(
 
 
 def _start(task: Task, spec: StepSpec, signals: Sequence[str]) -> Step:
-    """Waits for room on the task's server, where steps from outside may have taken it."""
+    """Waits for the task's server, and for room there, which steps from outside may have taken."""
+
+    def waits_on(error: Exception) -> bool:
+        say(f"srun: waiting for {task.host}: {error}")
+        return set(signals) <= {"SIGUSR1", "SIGUSR2"}
+
     tries = itertools.count()
     while True:
         try:
-            return start_step(task.node_rank, spec)
+            return start_step(task.node_rank, spec, waits_on)
         except Refused as refusal:
             if NO_CONTAINER in str(refusal):
                 with failing_the_job():

@@ -51,17 +51,18 @@ def test_a_client_waits_out_an_outage_that_is_longer_than_its_steps_patience() -
     assert list(Step(Mock(side_effect=ask), 1, 0, abandoned_after_s=0.01).events()) == [Ended(0, 0)]
 
 
-@known_bug("a step's start gives up, so that a blocked port hangs no job")
-def test_it_does_so_as_the_step_starts_too():
-    tries = iter(range(4))
+def test_as_the_step_starts_it_does_so_for_as_long_as_its_caller_wants():
+    tries = iter(range(6))
 
     def ask(*_, **__):
         if next(tries, None) is not None:
             time.sleep(0.02)
             raise Unavailable("unavailable", "the server cannot be reached")
 
-    with Step(ask, 1, 0, abandoned_after_s=0.01) as step, the_bug(Unavailable):
-        step.start(StepSpec(("train",)))
+    with Step(ask, 1, 0, abandoned_after_s=0.01) as step:
+        with pytest.raises(Unavailable):
+            step.start(StepSpec(("train",)), Mock(side_effect=[True, False]))
+        step.start(StepSpec(("train",)), lambda _: True)
 
 
 @known_bug("it has no age, by which alone the replicas' own outage is charged")

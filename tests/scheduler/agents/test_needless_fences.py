@@ -96,6 +96,18 @@ def test_a_rack_is_switched_off_once_its_job_has_crashed_everywhere_else(code):
     assert bool(order(site, 0, ground="stalled")) == (code == 0)
 
 
+def test_or_is_held_there_and_awaits_that_fence_to_warn_its_trainers():
+    site, job = wide_job()
+    silence_racks(site, 0)
+    first, *others = site.state.jobs[job].placement.servers[3:]
+    site.report(first, job, replace(OK, code=1))
+    site.wait(11)
+    assert order(site, 0, ground="stalled")
+    for server in others:
+        site.say(server, job, held=True)
+    assert not order(site, 0, ground="stalled")
+
+
 def test_tables_of_power_options_take_host_lists_and_must_name_servers(tmp_path):
     served = Served(tmp_path, replicas=1)
     with served:

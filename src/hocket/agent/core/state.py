@@ -406,6 +406,8 @@ class AgentState:
         save = bool(launch and launch.save)
         if unwanted and (not task.stopping or (task.saving and not save)):
             task.stopping, task.saving = True, save
+            if task.meeting and not launch:
+                yield GiveUpOnPeers(name)
             why = "the scheduler says so" if launch else "it is an orphan"
             yield StopTask(name, why, save)
 

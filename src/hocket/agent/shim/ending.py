@@ -24,7 +24,8 @@ from hocket.agent.shim.family import Member, processes
 from hocket.agent.shim.freezer import Freezer
 from hocket.agent.shim.orders import Orders
 from hocket.agent.shim.outcome import LostOutput, Saved
-from hocket.agent.shim.signals import SAVE, STOP, orders_so_far
+from hocket.agent.shim.reach import CutOff
+from hocket.agent.shim.signals import SAVE, STOP, has_given_up, is_shutting_down, orders_so_far
 from hocket.agent.shim.steps import Steps
 from hocket.agent.shim.survey import Survey, TaskFacts
 from hocket.agent.shim.trainers import Trainers
@@ -59,6 +60,7 @@ class Ending:
         self._steps, self._trainers = steps, trainers
         self._peers, self._stop_orders = steps.peers, steps.stop_orders
         self._freezer = Freezer(children.cgroup)
+        self._cut_off, self._has_paused_scripts = CutOff(orders, self._peers), False
         self.waiting = Waiting(orders, children, self._freezer)
         self.began_at = 0  # the offset in its log
         self.loss = LostOutput()
@@ -90,6 +92,17 @@ class Ending:
                 self._stop_orders.tell(objection=objection)
             wait_s = min(max(FIRST_SURVEY_S, (now_s - self._changed_s) / 4), SURVEY_EVERY_S)
             self.survey_at_s = time.monotonic() + wait_s
+
+    def pause_scripts_if_cut_off(self) -> None:
+        """Their trainers go on, but may be ended with their peers at any time. Call it often."""
+        if self._cut_off.is_time_to_ask() and self._survey().waiting_shells():
+            self._cut_off.ask()
+        if self._cut_off:
+            self._has_paused_scripts = True
+            self._freezer.freeze(processes(self._survey().waiting_shells()))
+        elif self._has_paused_scripts and not self._is_told_to_end():
+            self._has_paused_scripts = False
+            self._freezer.thaw_all()
 
     def stranded_fault(self) -> str:
         """Why the job cannot go on after a stop that was called off, if it cannot."""
@@ -185,6 +198,9 @@ class Ending:
                 break
             self._let_go()  # its training has just ended by itself
         return True
+
+    def _is_told_to_end(self) -> bool:
+        return bool(orders_so_far()) or self._peers.must_save or self._peers.ended_by is not None
 
     def _let_go(self) -> None:
         self.held = None
@@ -290,13 +306,25 @@ class Ending:
         else:
             wait_s = PEERS_WAIT_S if survey.trainers or survey.clients else PEER_AGREES_S
         waiting.leave_at_least(left_s + wait_s * is_extra)
-        have_agreed = waiting.until(lambda: not peers.unheld, wait_s)
+        waiting.until(lambda: not peers.unheld, wait_s)
+        if left_s and not must_save:
+            self._await_silent_servers(wrapped, self._orders["silent_peer_s"] - wait_s, left_s)
         waiting.end_within(left_s)
         if orders_so_far() - {SAVE}:
             waiting.leave_at_least(min(left_s, grace_s))
         if peers.unheld & 1:  # the first server, which has the script
             self._steps.disavow()
-        return [] if have_agreed else wrapped
+        return wrapped if peers.unheld else []
+
+    def _await_silent_servers(self, wrapped: list[Member], most_s: float, keep_s: float) -> None:
+        """Until they are back or fenced, while there is work to lose and time to save it."""
+
+        def is_over() -> bool:
+            self.waiting.leave_at_least(keep_s + PEERS_WAIT_S)
+            is_in_vain = is_shutting_down() or has_given_up()
+            return is_in_vain or not (self._peers.unheld and any(map(Member.is_alive, wrapped)))
+
+        self.waiting.until(is_over, min(most_s, self._stop_orders.limit.left_s))
 
     def _keep_in_touch(self, must_save: bool) -> None:
         """Shims that cannot reach each other take the scheduler's word that all are held.

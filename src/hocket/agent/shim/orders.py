@@ -29,6 +29,8 @@ class TaskLimits(TypedDict, total=False):
     idle_weight: bool  # and its cgroup is weighed against theirs
     memory_gib: float
     server_memory_gib: float  # if it gives way: what all tasks together may use
+    lent_memory_gib: float  # of its limit, what a training does not hold
+    in_margin: bool  # it cannot run again, so trainings leave it its memory
     hidden: list[int]  # the numbers of devices that it may not open
     closed_ports: list[int]  # that it may not bind
 
@@ -81,6 +83,7 @@ class Orders(TypedDict):
     grace_s: float
     output_wait_s: float  # for its output files, once it has ended well
     save_limit_s: float | None  # none: the job is not stoppable
+    silent_peer_s: float  # for which a forced end waits for a silent server, before a warning
     trainer: str  # the name of the program that saves, if the job gave one
     script_name: str  # under which its batch script was submitted, if it has one
     holding: list[str | int]  # a `model.messages.Holding`, for a later agent

@@ -4,7 +4,7 @@ STOP: end the job within its grace; see `ending`. SAVE: end it within its save l
 outcome whether it saved. SIGTERM, which a shutdown sends, is like STOP, but the job then counts as
 lost however well it exits, and the shim does not linger.
 BEGIN: every server of the job has its shim, so its processes may start; see `peers`.
-GIVE_UP: any shim that the job still lacks will never come.
+GIVE_UP: any shim that the job still lacks will never come, and no word of a silent one.
 """
 
 import os
@@ -39,6 +39,10 @@ def orders_so_far() -> set[int]:
 
 def is_shutting_down() -> bool:
     return signal.SIGTERM in orders_so_far()
+
+
+def has_given_up() -> bool:
+    return GIVE_UP in signal.sigpending()
 
 
 def wake_main_thread() -> None:

@@ -44,6 +44,7 @@ class Step:
         self.is_own = is_own
         self.abandoned_after_s = abandoned_after_s
         self.heard_s = time.monotonic()
+        self.clients_node_rank = 0  # if that is inside the job
         self.hung_up_s: float | None = None
         self.room_at_end_bytes = 0  # set once its job is ending
         self.dropped_bytes = self._gap_bytes = 0  # in all, and since its client was last told

@@ -35,7 +35,7 @@ Answer = Callable[[Json], Json]
 
 @contextmanager
 def serving(steps: Steps, orders: Orders) -> Iterator[None]:
-    """Takes requests meanwhile. It adds this shim's process id to the job's variables."""
+    """Takes requests meanwhile. It gives the job this shim's process id and node rank."""
     servers = []
     os.set_inheritable(TMPFS, False)
     with suppress(OSError):  # the job can run without
@@ -48,6 +48,7 @@ def serving(steps: Steps, orders: Orders) -> Iterator[None]:
         )
     if orders["starts_steps"]:
         orders["environment"]["HOCKET_SHIM_PID"] = str(os.getpid())
+        orders["environment"]["HOCKET_SHIM_RANK"] = str(orders["node_rank"])
     with _keeping(orders["kept_port"]):
         yield
     for server in servers:

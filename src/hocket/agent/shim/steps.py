@@ -15,20 +15,20 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from itertools import takewhile
 from queue import SimpleQueue
 from typing import NamedTuple
 
 from hocket.agent.shim.batch_folder import DEPUTY_OPTION, asks_for_requeue
 from hocket.agent.shim.container import StepContainers
-from hocket.agent.shim.first_server import FirstServer
 from hocket.agent.shim.job_clock import JobClock
 from hocket.agent.shim.launch_table import contact_s
 from hocket.agent.shim.orders import Json, Orders, owner_of
 from hocket.agent.shim.outcome import SUCCESS, ExitRecord
 from hocket.agent.shim.pauses import PAUSES
 from hocket.agent.shim.peers import Peers
+from hocket.agent.shim.reach import ClientsServer
 from hocket.agent.shim.signals import BEGIN, is_shutting_down, wake_main_thread
 from hocket.agent.shim.spawn import fork_step
 from hocket.agent.shim.step import MARK_VARIABLE, Step, in_thread
@@ -77,7 +77,7 @@ class Steps:
         self.stop_orders = StopOrders(orders["trainer"], TimeLimit(orders))
         self.containers = StepContainers(orders)
         self.have_saved = False  # then the codes of the wrappers that the shim kills are hidden
-        self._orders, self._first = orders, FirstServer(orders)
+        self._orders, self._server = orders, cache(partial(ClientsServer, orders))
         self._steps: dict[str, Step] = {}
         self._over: dict[str, str] = {}  # by name, why the step is no more
         self._to_start: list[_Waiting] = []
@@ -124,7 +124,12 @@ class Steps:
         if verb == "start" and name == SHELL:
             raise Refusal("conflict", "that name is kept for an interactive job's command")
         if verb == "start":
-            return self._ask_to_start(name, body, is_own and not request.get("for_visitor"))
+            if (asker := request.get("from_node_rank", 0)) not in range(len(orders["peers"]) or 1):
+                raise ValueError("the node rank is out of bounds")
+            self._ask_to_start(name, body, is_own and not request.get("for_visitor"))
+            with suppress(KeyError):
+                self._steps[name].clients_node_rank = int(asker)
+            return {}
         with self.lock:
             self._refuse_if_over(name)
             if (step := self._steps.get(name)) is None:
@@ -267,7 +272,7 @@ class Steps:
             raise _too_late()
         return {}
 
-    def _ask_to_start(self, name: str, body: Json, is_own: bool) -> Json:
+    def _ask_to_start(self, name: str, body: Json, is_own: bool) -> None:
         self._clear_the_way(body["spec"])
         outcome: SimpleQueue[Exception | None] = SimpleQueue()
         with self.lock:
@@ -279,7 +284,6 @@ class Steps:
         wake_main_thread()
         if error := outcome.get():
             raise error
-        return {}
 
     def _clear_the_way(self, spec: Json) -> None:
         """An srun has got the locks of these steps' GPUs, so their own srun is gone."""
@@ -373,7 +377,8 @@ class Steps:
         """
         patience_s, away_s = step.abandoned_after_s, now_s - max(step.heard_s, PAUSES.woke_s())
         if step.is_own and name != SHELL:
-            is_to_blame = away_s > patience_s / 2 and self._first.answered_for_s() > patience_s / 4
+            server = self._server(step.clients_node_rank)
+            is_to_blame = away_s > patience_s / 2 and server.answered_for_s() > patience_s / 4
             return is_to_blame and away_s > patience_s
         if away_s <= patience_s:
             return False

@@ -137,6 +137,18 @@ class Survey:
         unread = self._output_of((*self.trainers, *self.services, *self.clients, *self.trapped))
         return [it for it in self.frozen if it.input in unread]
 
+    def waiting_shells(self) -> list[Member]:
+        """Those that would go on if a trainer ended, and that no running process needs."""
+        trainers = [
+            it
+            for it in self.members
+            if it in self.trainers or it.role == "launcher" or it.process.has_accelerator_open()
+        ]
+        printed = {end.pipe for it in trainers for end in it.outputs}
+        readers = [it for it in self.members if it.input in printed]
+        above = {each for it in (*trainers, *readers) for each in it.above()}
+        return [it for it in self.frozen if it in above and it.role == "shell" and not _reads(it)]
+
     def _objections(self) -> Iterator[str]:
         yield from (
             self._facts.registered[it.pid].objection for it in self.members if self._state(it)
@@ -264,6 +276,12 @@ class Survey:
                 is_in_front = is_beside and not member.process.is_background
                 if is_in_front or member.process.has_accelerator_open():
                     yield member
+
+
+def _reads(shell: Member) -> bool:
+    """Whether it has a pipe to read that it has not left to a filter."""
+    left = {it.input for it in shell.children if it.role == "filter"}
+    return any(end.reads and end.pipe not in left for end in shell.pipe_ends)
 
 
 def _has_only_earlier_work(shell: Member, trap: BegunTrap) -> bool:

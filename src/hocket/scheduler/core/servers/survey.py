@@ -72,7 +72,8 @@ def has_ended_elsewhere(state: State, job: Job) -> bool:
     if job.state != "stopping" or state.ledger.uptime_s < due_s:
         return False
     heard = (row for row in attempt.rows if state.servers[row.server].replica is not None)
-    return {row.phase for row in heard} == {"gone"}
+    phases = {row.phase for row in heard}
+    return bool(phases) and phases <= {"gone", "held"}  # a held task waits for this very fence
 
 
 @replaceable

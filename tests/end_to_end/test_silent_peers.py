@@ -1,0 +1,106 @@
+"""A forced end beside a server that is silent, seen from both sides."""
+
+import subprocess
+import time
+from contextlib import contextmanager
+
+import pytest
+
+from hocket.agent.timeouts import PEERS_WAIT_S
+from hocket.lab.lab import Lab, lab_cluster
+from tests.end_to_end.test_interruptions import is_frozen
+from tests.end_to_end.test_peers import TRAIN, WRAPPED, Pair, client, is_alive, is_fenced, paused
+from tests.waiting import eventually
+
+__all__ = ["client"]
+
+
+@pytest.fixture(scope="module")
+def lab(namespaces, tmp_path_factory):
+    cluster = lab_cluster(1, 2, accelerators_per_server=1)
+    with Lab(cluster, tmp_path_factory.mktemp("lab") / "site", replicas=1) as lab:
+        yield lab
+
+
+@contextmanager
+def cut_off(lab, job):
+    """The job's first server, whose trainer still hears its peer, as over InfiniBand."""
+    server = job.client.status(job.id).tasks[0].server
+    rule = [*lab.fabric.enter(f"server{server}"), "ip", "rule"]
+    with paused(job.agents[0]):
+        subprocess.check_call([*rule, "add", "blackhole", "prio", "1"])
+        try:
+            yield lambda: subprocess.check_call([*rule, "del", "blackhole", "prio", "1"])
+        finally:
+            subprocess.call([*rule, "del", "blackhole", "prio", "1"])
+
+
+@pytest.mark.parametrize("stoppable", [False, True])
+def test_a_trainer_is_warned_once_a_silent_server_is_back(lab, client, tmp_path, stoppable):
+    (job := Pair(lab, client, tmp_path, WRAPPED, grace_s=5.0, stoppable=stoppable)).await_training()
+    shell = job.script(1)
+    with paused(job.agents[0], job.shim(0)):
+        client.cancel(job.id)
+        eventually(lambda: is_frozen(shell))
+        time.sleep(PEERS_WAIT_S + 2)  # and so beyond its grace
+    assert (job.end().state, job.saves, job.has_published) == ("cancelled", 2, False)
+
+
+def test_it_is_not_awaited_for_a_trainer_that_has_died(lab, client, tmp_path):
+    (job := Pair(lab, client, tmp_path, WRAPPED, grace_s=1.0)).await_training()
+    shell = job.script(1)
+    with paused(job.agents[0], job.shim(0)):
+        client.cancel(job.id)
+        eventually(lambda: is_frozen(shell))
+        shell.children()[0].kill()
+        job.await_no_processes(1)
+    assert job.end().state == "cancelled"
+
+
+def test_nor_by_a_task_whose_job_has_gone_on_without_it(lab, client, tmp_path):
+    (job := Pair(lab, client, tmp_path, WRAPPED, grace_s=1.0)).await_training()
+    server, (trainer,) = client.status(job.id).tasks[0].server, job.script(0).children()
+    with cut_off(lab, job), paused(trainer):
+        eventually(lambda: is_fenced(client, server))
+        eventually(lambda: client.status(job.id).finished_s)
+    job.await_no_processes(0)
+    assert (job.end().state, job.has_published) == ("failed", False)
+
+
+@pytest.mark.parametrize(
+    "script", [f"{TRAIN}; touch published", f"{TRAIN} | (cat; touch published)"], ids=[";", "|"]
+)
+def test_a_script_that_is_cut_off_does_not_go_on_when_its_peer_ends(lab, client, tmp_path, script):
+    (job := Pair(lab, client, tmp_path, script, grace_s=1.0, save_limit_s=0.0)).await_training()
+    shell = job.script(0)
+    (trainer,) = (it for it in shell.children() if it.name() != "bash")
+    with cut_off(lab, job):
+        eventually(lambda: is_frozen(shell))
+        client.cancel(job.id)
+        job.await_no_processes(1)
+        trainer.kill()  # as its next collective would
+        eventually(lambda: not is_alive(trainer))
+    assert (job.end().state, job.has_published) == ("cancelled", False)
+
+
+def test_its_trainer_goes_on_and_so_does_it_once_a_peer_answers(lab, client, tmp_path):
+    (job := Pair(lab, client, tmp_path, WRAPPED)).await_training()
+    shell = job.script(0)
+    with cut_off(lab, job) as heal:
+        eventually(lambda: is_frozen(shell))
+        steps = len(list(tmp_path.glob("words/*")))
+        eventually(lambda: len(list(tmp_path.glob("words/*"))) > steps + 4)
+        heal()
+        eventually(lambda: not is_frozen(shell))
+    (tmp_path / "go").touch()
+    assert job.end().state == "succeeded"
+
+
+def test_or_once_the_scheduler_does_if_its_peers_have_finished(lab, client, tmp_path):
+    (job := Pair(lab, client, tmp_path, WRAPPED)).await_training()
+    shell = job.script(0)
+    with cut_off(lab, job):
+        eventually(lambda: is_frozen(shell))
+        (tmp_path / "go").touch()
+        eventually(lambda: not job.agents[1].children())
+    assert job.end().state == "succeeded" and (tmp_path / "published").read_text() == "66"
