@@ -7,6 +7,7 @@ import pytest
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.jobs import agenda
+from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands, elements
 from tests.scheduler.core.driver import OK, Driver
 
@@ -118,3 +119,27 @@ def test_a_job_whose_credentials_were_not_recorded_goes_by_its_date(site, after_
     job = submit(site, issued_ms=None)
     site.do(commands.Revoke({"user-bob": int(1000 * (site.now_s + after_s))}))
     assert site.state_of(job) == state
+
+
+@pytest.mark.parametrize("had_begun", [True, False])
+def test_a_gang_that_was_told_to_start_runs_on_or_is_held_but_does_not_fail(site, had_begun):
+    site.place(job := submit(site, 16), 0, 1)
+    site.ready(job, 0, 1)
+    site.do(REVOKE)
+    for server in 0, 1:
+        [launch] = desired(site.state, server).launches
+        assert launch.stop and not launch.must_end
+    for server in 0, 1:
+        site.report(server, job, None if had_begun else Exit("unstarted"))
+    assert site.state_of(job) == ("running" if had_begun else "held")
+
+
+def test_a_script_does_not_begin_though_its_other_servers_have(site):
+    site.place(job := submit(site, 16, process_per="job"), 0, 1)
+    site.ready(job, 0, 1)
+    site.report(1, job)
+    site.do(REVOKE)
+    assert desired(site.state, 0).launches[0].stop
+    site.report(0, job, Exit("unstarted"))
+    site.report(1, job, OK)
+    assert_held(site, job)

@@ -44,3 +44,18 @@ def test_a_singleton_is_held_while_a_job_of_its_user_that_a_restore_forgot_may_r
     hers, his = singleton("alice"), singleton("bob")
     assert [site.state_of(hers), site.state_of(his)] == ["held", "queued"]
     assert site.refusal(commands.Release(hers, "root")) == "conflict"
+
+
+def test_an_element_that_has_a_name_of_its_own_is_a_namesake(site):
+    def rename(element, name):
+        return site.refusal(commands.Update(element, "alice", JobUpdate(name=name)))
+
+    site.submit(JobSpec(("train",), 8, name="sweep", array="0-2"))
+    assert rename("1_0", "a") is None
+    job = site.submit(JobSpec(("train",), 8, name="a", dependency="singleton"))
+    assert site.state_of(job) == "held"
+    assert [rename("1_1", "a"), rename("1_0", "b"), rename("1_1", "b")] == ["conflict"] * 2 + [None]
+    site.do(commands.Cancel("1_0", "alice"))
+    assert site.state_of(job) == "queued"
+    site.submit(JobSpec(("train",), 8, name="sweep", dependency="singleton"))
+    assert rename("1_2", "c") is None  # its array is awaited all the same

@@ -5,12 +5,12 @@ state until all that wait for it have been told of its end. Only an end counts: 
 restarted or stopped to save has not ended, and an array ends with its last element.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 from msgspec.structs import replace
 
-from hocket.model.api import FINISHED, JobState
-from hocket.model.arrays import split_id
+from hocket.model.api import FINISHED, STATES_NAMED, JobState
+from hocket.model.arrays import id_order, split_id
 from hocket.model.dependencies import MOST_DEPENDENCIES, SINGLETON, Dependency, parse_dependencies
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts import holds, lifecycle
@@ -37,7 +37,7 @@ def namesakes(state: State, user: str, spec: JobSpec) -> tuple[Dependency, ...]:
     if len(found) > MOST_DEPENDENCIES:
         many = f"{MOST_DEPENDENCIES} jobs of this name are unfinished"
         raise Refused("conflict", f"over {many}; use an array with %1 in place of singleton")
-    return tuple(Dependency("afterany", job) for job in sorted(found, key=int))
+    return tuple(Dependency("afterany", job) for job in sorted(found, key=id_order))
 
 
 @replaceable
@@ -53,20 +53,23 @@ def may_have_a_forgotten_namesake(state: State, job: Job) -> bool:
 @replaceable
 def check_renaming(state: State, job: Job, name: str, by: str) -> None:
     """A singleton's namesakes are found as it is submitted, and must stay the same."""
-    if job.is_element or name == job.spec.name:
+    names = {name} ^ {job.spec.name}
+    if job.is_element:  # whoever has its array's name waits for that anyway
+        names.discard(elements.array_of(state, job).spec.name)
+    if not names:
         return
     pacing.check(state, job.user, by)
     pacing.charge(state, job.user, len(state.by_key[job.user]) // DEPENDENCIES_A_STEP)
-    for other in sorted(_unfinished(state, job.user, name, job.spec.name), key=_number):
-        earlier, later = sorted((job, other), key=_number)
-        if other.id != job.id and _is_singleton(later.spec):
+    for other in sorted(_unfinished(state, job.user, *names), key=_order):
+        earlier, later = sorted((job, other), key=_order)
+        if split_id(other.id)[0] != split_id(job.id)[0] and _is_singleton(later.spec):
             what = f"whether job {later.id}, a singleton, waits for job {earlier.id}"
             advice = f"cancel job {job.id}, and submit it under that name"
             raise Refused("conflict", f"the new name would change {what}; {advice}")
 
 
-def _number(job: Job) -> int:
-    return int(job.id)
+def _order(job: Job) -> tuple[int, int]:
+    return id_order(job.id)
 
 
 def _is_singleton(spec: JobSpec) -> bool:
@@ -75,7 +78,18 @@ def _is_singleton(spec: JobSpec) -> bool:
 
 def _unfinished(state: State, user: str, *names: str) -> list[Job]:
     jobs = map(state.jobs.__getitem__, state.by_key[user].values())
-    return [job for job in jobs if not job.is_finished and job.spec.name in names]
+    whole = [job for job in jobs if not job.is_finished and job.spec.name in names]
+    return whole + [job for job in renamed_elements(state, user) if job.spec.name in names]
+
+
+@replaceable
+def renamed_elements(state: State, user: str) -> Iterator[Job]:
+    for array in map(
+        state.jobs.__getitem__, sorted(state.arrays.keys() & state.by_key[user].values())
+    ):
+        made = elements.made(state, array, STATES_NAMED["active"])
+        pacing.charge(state, user, len(made) // DEPENDENCIES_A_STEP)
+        yield from (job for job in made if job.spec.name != array.spec.name)
 
 
 def check(state: State, spec: JobSpec, user: str | None, recalled: Recalled) -> None:

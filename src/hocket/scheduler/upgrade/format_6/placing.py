@@ -1,9 +1,21 @@
-"""Format 6's rules for what a job is placed with."""
+"""Format 6's rules for when a job starts, and with what."""
 
-from hocket.scheduler.core.attempts import cpu_jobs, lifecycle
+from hocket.scheduler.core.attempts import cpu_jobs, holds, lifecycle, tasks
+from hocket.scheduler.core.jobs import dependencies, revocations
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import Rules
+from hocket.scheduler.core.state.state import State
+
+
+def _call_off(state: State, job: Job) -> bool:
+    if not job.latest.rows.started:
+        tasks.withdraw(state, job, holds.REVOKED)
+    return not job.latest.rows.started
+
 
 RULES: Rules = {
+    revocations.call_off: _call_off,
+    dependencies.renamed_elements: lambda state, user: (),
     cpu_jobs.is_counted: lambda state, job: job.state != "stopping",
     lifecycle.is_unbegun: lambda state, job: False,
 }
