@@ -140,7 +140,7 @@ def _with_terms(
     now_s = state.ledger.date_s
     if asked.end_s is not None and asked.duration_s is not None:
         raise Refused("malformed", "give an end or a duration, but not both")
-    start_s = (old.start_s or now_s) if asked.start_s is None else asked.start_s
+    start_s = usual_start_s(state, old) if asked.start_s is None else asked.start_s
     lasts_s = asked.duration_s or old.end_s - old.start_s
     edits = asked if isinstance(asked, ReservationChange) else ReservationChange()
     end_s = (start_s + lasts_s if asked.end_s is None else asked.end_s) + edits.longer_by_s
@@ -165,6 +165,12 @@ def _with_terms(
     return replace(entry, start_s=start_s, end_s=end_s)
 
 
+@replaceable
+def usual_start_s(state: State, entry: Reservation) -> float:
+    """One that has no end yet is new."""
+    return entry.start_s if entry.end_s else state.ledger.date_s
+
+
 def _edited(
     names: tuple[str, ...], added: tuple[str, ...], removed: tuple[str, ...]
 ) -> tuple[str, ...]:
@@ -180,7 +186,7 @@ def _with_servers(
     state: State, entry: Reservation, new: NewReservation, had: frozenset[int] = frozenset()
 ) -> Reservation:
     cluster, entry = state.ledger.cluster, replace(entry, by_count=bool(new.count), pod=None)
-    pool = pools.named(cluster, new.pool).name if new.pool or new.count else None
+    pool = pools.named(cluster, meant_pool(state, new)).name if new.pool or new.count else None
     if not (new.servers or new.count or new.pod is not None):
         return replace(entry, servers=None, pool=pool, sizes={})
     numbers = choosing.candidates(state, entry, pool)
@@ -199,6 +205,17 @@ def _with_servers(
         found = f"only {words.count(len(numbers), 'server')}" if numbers else "no server"
         raise Refused("impossible", f"{found} of those that it asks for can be had then")
     return on_servers(state, entry, numbers)
+
+
+@replaceable
+def meant_pool(state: State, new: NewReservation) -> str | None:
+    """The one that it names, or else the only one with any of its servers, or else the default."""
+    if new.pool or not (new.servers or new.pod is not None):
+        return new.pool
+    numbers = sorted(_listed(state, new.servers)) if new.servers else choosing.of_pool(state, None)
+    numbers = numbers if new.pod is None else _in_pod(state, numbers, new.pod)
+    names = {state.ledger.cluster.pool_of(number).name for number in numbers}
+    return names.pop() if len(names) == 1 else None
 
 
 @replaceable

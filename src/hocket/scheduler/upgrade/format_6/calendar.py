@@ -52,6 +52,8 @@ RULES: Rules = {
     calendar.review_loans: lambda state: None,
     changes.is_counted: lambda state, number: True,
     changes.follow_servers: lambda state: None,
+    changes.usual_start_s: lambda state, entry: entry.start_s or state.ledger.date_s,
+    changes.meant_pool: lambda state, new: new.pool,
     changes.of_whole_pod: lambda state, entry, pod, pool: entry,
     changes.share_a_pool: lambda state, entry, rival: False,
     upkeep.to_leave_for: _to_leave_for,
