@@ -50,7 +50,7 @@ def validate(state: State) -> None:
     assert state.held_by == held
     cores = Counter[str]()
     for job in state.placed():
-        cores[job.spec.tenant] += job.cores
+        cores[job.spec.tenant] += job.cores - job.latest.freed_cores
     for (pool, tenant, _), use in state.ledger.fair_share.uses.items():
         (cores if pool.endswith("/cores") else held)[tenant] -= use.held
     assert not any(cores.values()), "usage is charged for other cores than are held"

@@ -231,3 +231,14 @@ def test_a_restored_job_that_may_have_outlived_a_fault_is_held(site):
     for server in 0, 1:
         site.report(server, boot="new", replaces=site.state.servers[server].incarnation)
     assert (site.state_of(job), site.state.jobs[job].room) == ("held", ())
+
+
+def test_a_room_and_an_avoidance_that_end_together_both_end(site):
+    """A replica that loaded a snapshot would ring the second alarm, so all must."""
+    site.report(1, job := looping(site, RESTARTS), Exit("lost"))
+    site.wait(299)
+    site.say(0, job, exit=KILLED)
+    record = site.state.jobs[job]
+    assert record.keeps_until_s == record.backoff.avoid_until_s > 0
+    site.wait(1000)
+    assert not site.state.jobs[job].alarm_s

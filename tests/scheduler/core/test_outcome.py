@@ -83,7 +83,7 @@ def fate(before, ends, order):
     job = state.jobs["1"]
     assert not job.is_placed
     if job.state == "succeeded":
-        job = job.with_attempt(stopped_uptime_s=0.0)
+        job = job.with_attempt(stopped_uptime_s=0.0, stopped_s=0.0)
     job = replace(job, history=(), size_bytes=0, event_bytes=0, stored_spec=job.spec)
     return job, state.servers, state.ledger.accounts, state.ledger.failed_saves
 

@@ -3,12 +3,16 @@
 from unittest.mock import Mock, patch
 
 import pytest
+from msgspec.structs import replace
 
 from hocket.model.formats import STATE
+from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Exit
+from hocket.model.planning import RoomKept
 from hocket.model.resources import Machine
 from hocket.scheduler.api.jobs import detail
-from hocket.scheduler.core.state.commands import Cancel, Drain
+from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state.commands import Cancel, Drain, Requeue, Update
 from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core import driver
 from tests.scheduler.core.storing import store
@@ -64,16 +68,15 @@ def under_0_3():
     return patch.object(driver, "STATE", Mock(encode=lambda it: b"\x06" + STATE.encode(it)[1:]))
 
 
-@known_bug("0.3 did not record the size")
-def test_so_does_one_that_ended_under_0_3(site):
+def test_so_does_one_that_ended_under_0_3():
     with under_0_3():
+        site = driver.Driver()
         declare(site, 128, 1024)
         site.report(0, job := site.run(spec(accelerators=8), 0), Exit("exited", 0))
     assert (site.state_of(job), status(site, job).cores) == ("succeeded", 128)
     declare(site, 32, 64)
     shown = status(site, job)
-    with the_bug():
-        assert (shown.cores, shown.memory_gib) == (128, 1024)
+    assert (shown.cores, shown.memory_gib) == (128, 1024)
 
 
 @known_bug("0.3 counted only the jobs that had records")
@@ -84,3 +87,54 @@ def test_the_elements_that_were_cancelled_under_0_3_are_counted(site):
     assert not site.state.jobs
     with the_bug():
         assert site.state.count("cancelled") == 500
+
+
+def test_a_cpu_gang_pays_for_a_server_only_until_its_task_there_has_ended(site):
+    declare(site, 128, 1024)
+    site.place(job := site.submit(spec(accelerators=0, servers=2, cores=4)), 0, 1, slots=())
+    for end in None, Exit("exited", 0):
+        for server in 0, 1:
+            site.wait(100 if end else 0)
+            site.report(server, job, end)
+    assert site.state.ledger.accounts["alice"].spent["default"].core_s == 4 * (100 + 200)
+    site.wait(100)
+    [use] = site.state.ledger.fair_share.uses.values()
+    assert (use.held, use.decayed_s + use.correction_s) == (0, pytest.approx(1200, rel=0.01))
+
+
+@pytest.mark.parametrize("how", ["proposed", "agreed", "time limit"])
+def test_a_stop_keeps_its_date_through_an_outage(site, how):
+    saves = {"stoppable": True, "checkpoint": "/run", "requeue_at_limit": True}
+    job = site.run(spec(accelerators=8, time_limit_s=1000, **saves), 0)
+    saved = Exit("exited", 0, save="in_time", checkpoint_changed=True)
+    if how != "time limit":
+        site.do(Requeue(job, "alice"))
+    if how == "agreed":
+        site.agree(job)
+    site.clock_error_s = 5000  # the dates go on, and the uptime does not
+    if how == "proposed":
+        site.agree(job)
+    end = replace(saved, cause="time_limit") if how == "time limit" else saved
+    site.say(0, job, exit=end, age_s=1010 if how == "time limit" else 10)
+    [stop] = status(site, job).stops
+    assert stop.at_s == driver.START_S + 1000 * (how == "time limit")
+
+
+def test_a_history_says_that_kept_servers_were_given_up(site):
+    job = site.run(spec(accelerators=8, restarts=1), 0)
+    site.say(0, job, looped=True)
+    site.report(0, job, CRASH)
+    assert "keeps its sound servers" in status(site, job).history[-1].what
+    site.decide(RoomKept(job, ()))
+    assert "gave up its servers" in status(site, job).history[-1].what
+
+
+def test_an_update_changes_no_element_that_has_ended(site):
+    array = site.submit(spec(accelerators=8, array="0-499", name="old", restarts=1))
+    site.place(f"{array}_0", 0)
+    site.do(Cancel(array, "alice", "pending"))
+    site.report(0, f"{array}_0", CRASH)
+    site.wait(10)
+    assert site.refusal(Update(array, "alice", JobUpdate(name="new"))) is None
+    names = [elements.shown(site.state, f"{array}_{index}").spec.name for index in (0, 1, 499)]
+    assert names == ["new", "old", "old"]

@@ -325,7 +325,7 @@ def _log_of(job: Job, query: api.LogQuery, servers: int, slots: int) -> tuple[in
 
 def detail(replica: Replica, job: Job) -> api.JobDetail:
     track = replica.telemetry.tracks.get(job.id)
-    size = resources.server_size(replica.state, job)
+    size = resources.shown_size(replica.state, job)
     slots = min(job.accelerators, size.slots)
     own_flows = job.spec.flow_factor * replica.state.ledger.cluster.flows_per_pair
     return api.JobDetail(

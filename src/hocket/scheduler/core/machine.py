@@ -139,13 +139,14 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
 def _ring_alarms(state: State) -> None:
     while state.alarms and state.alarms[0][0] <= state.ledger.uptime_s:
         due_s, job_id = heapq.heappop(state.alarms)
-        if (job := state.jobs.get(job_id)) and job.alarm_s == due_s:
+        while (job := state.jobs.get(job_id)) and job.alarm_s == due_s:  # it may have two
             (stop_proposals.end_pause if job.is_placed else backoff.expire)(state, job)
 
 
 def apply(state: State, entry: Entry) -> Changes:
     ledger = state.ledger
     changes = state.changes = Changes(entry.rules)
+    resources.note_former_sizes(state)
     had_doubt = state.quotas_in_doubt
     if entry.epoch != ledger.epoch:
         ledger.epoch, ledger.leader, ledger.successor = entry.epoch, entry.leader, None

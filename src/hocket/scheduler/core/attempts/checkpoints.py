@@ -84,8 +84,14 @@ def stops_of(state: State, job: Job) -> tuple[JobStop, ...]:
         reason, uptime_s = _reason(job), job.latest.stopped_uptime_s
     else:
         return job.stops
-    stop = JobStop(job.next_stop, job.attempt, state.ledger.date_of(uptime_s), reason)
+    stop = JobStop(job.next_stop, job.attempt, date_of_stop(state, job, uptime_s), reason)
     return (*(replace(each, output="") for each in job.stops), stop)[-STOPS_KEPT:]
+
+
+@replaceable
+def date_of_stop(state: State, job: Job, uptime_s: float) -> float:
+    """An uptime's date moves with each outage, and serves only for a stop that 0.3 began."""
+    return job.latest.stopped_s or state.ledger.date_of(uptime_s)
 
 
 def _reason(job: Job) -> str:
@@ -173,8 +179,11 @@ def conclude(state: State, job: Job) -> Job:
     The time needed to load the checkpoint is not counted against the job's time limit.
     """
     if job.stop_cause == "time_limit" and not job.latest.order("checkpoint"):
-        due_s = job.latest.placed_uptime_s + (job.time_left_s or 0.0)  # when the shims began
-        job = job.with_attempt(stopped_uptime_s=min(job.latest.stopped_uptime_s, due_s))
+        attempt, left_s = job.latest, job.time_left_s or 0.0  # after which the shims began
+        job = job.with_attempt(
+            stopped_uptime_s=min(attempt.stopped_uptime_s, attempt.placed_uptime_s + left_s),
+            stopped_s=min(attempt.stopped_s, attempt.placed_s + attempt.late_launch_s + left_s),
+        )
     tasks = ended_tasks(job, range(job.latest.width))
     job = _judged(state, replace(job, stops=stops_of(state, job)), tasks)
     counts_s = [ran_s for task in tasks if (ran_s := _ran_s(job, task)) is not None]

@@ -238,7 +238,7 @@ def _settle(state: State, job: Job) -> Job:
 
 @replaceable
 def with_its_charge(state: State, job: Job) -> Job:
-    charged_s = job.latest.charged_s + job.latest.accelerator_s(state.ledger.uptime_s)
+    charged_s = job.latest.charged_s + cost_of(job, state.ledger.uptime_s).accelerator_s
     return job.with_attempt(charged_s=charged_s)
 
 
@@ -273,6 +273,14 @@ def stop_billing(state: State, job: Job, tasks: int) -> Job:
     attempt = job.latest
     taken = tasks * len(job.placement.slots) * attempt.held_s(state.ledger.uptime_s)
     return job.with_attempt(freed_accelerator_s=attempt.freed_accelerator_s + taken)
+
+
+@replaceable
+def stop_billing_cores(state: State, job: Job) -> Job:
+    """For one task of a CPU job, whose cores others may have at once."""
+    attempt, cores = job.latest, job.cores // job.latest.width
+    taken = attempt.freed_core_s + cores * attempt.held_s(state.ledger.uptime_s)
+    return job.with_attempt(freed_cores=attempt.freed_cores + cores, freed_core_s=taken)
 
 
 def _charge(state: State, job: Job) -> None:

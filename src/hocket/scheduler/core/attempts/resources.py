@@ -18,6 +18,7 @@ from hocket.model.resources import ServerSize
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.ledger import FormerSizes
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
@@ -178,6 +179,25 @@ def with_server_size(state: State, job: Job) -> Job:
 
 def server_size(state: State, job: Job) -> ServerSize:
     return job.latest.server_size or smallest(state, state.ledger.cluster.pool(job.spec.pool))
+
+
+def shown_size(state: State, job: Job) -> ServerSize:
+    former, is_unrecorded = state.ledger.former_sizes, not job.latest.server_size
+    if (
+        former
+        and is_unrecorded
+        and job.state not in PENDING
+        and job.request.number < former.next_job
+    ):
+        return former.by_pool[state.ledger.cluster.pool(job.spec.pool).name]
+    return server_size(state, job)
+
+
+@replaceable
+def note_former_sizes(state: State) -> None:
+    if (ledger := state.ledger).former_sizes is None:
+        sizes = {pool.name: smallest(state, pool) for pool in ledger.cluster.pools if state.servers}
+        ledger.former_sizes = FormerSizes(ledger.next_job if sizes else 0, sizes)
 
 
 def judge_sizes(state: State) -> None:

@@ -18,6 +18,7 @@ from hocket.model.planning import RoomKept
 from hocket.scheduler.core.attempts import hardware
 from hocket.scheduler.core.state import pools
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 KEEP_S = 600.0
@@ -77,10 +78,17 @@ def note_decision(state: State, job: Job, room: RoomKept) -> None:
     if room.is_mended and not job.keeps_until_s:  # the planner is about to hear that it expired
         return
     if not all(pools.may_use(state.ledger.cluster, job.spec, number) for number in room.servers):
-        state.put_job(_without_room(job))
+        state.put_job(_without_room(job), giving_way(state, job))
         state.changes.facts.append(RoomKept(job.id, ()))
+    elif room.is_mended:
+        state.put_job(replace(job, room=room.servers))
     else:
-        state.put_job(replace(job if room.is_mended else _without_room(job), room=room.servers))
+        state.put_job(replace(_without_room(job), room=room.servers), giving_way(state, job))
+
+
+@replaceable
+def giving_way(state: State, job: Job) -> str | None:
+    return "gave up its servers, and waits like any other job" if job.keeps_until_s else None
 
 
 def note_refused_stop(state: State, for_job: str | None) -> None:

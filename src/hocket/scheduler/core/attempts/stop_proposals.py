@@ -47,7 +47,8 @@ def propose(
         transitions.stop(state, job, "checkpoint", reason)
         return
     proposal = ProposedStop(job.next_stop, reason, state.ledger.uptime_s, by_planner)
-    orders.put_job(state, job.with_attempt(proposal=proposal), "is asked whether it can stop")
+    job = job.with_attempt(proposal=proposal, stopped_s=state.ledger.at_s)
+    orders.put_job(state, job, "is asked whether it can stop")
     state.changes.facts.append(JobStopping(job.id, proposal.uptime_s))
 
 

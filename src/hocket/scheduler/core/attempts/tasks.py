@@ -110,6 +110,7 @@ def gone(
     if job.latest.rows.gone < job.latest.width:
         if not task.slots:
             state.changes.facts.append(CpuTaskGone(job.id, number))
+            job = lifecycle.stop_billing_cores(state, job)
         orders.put_job(state, job)
     else:
         lifecycle.end_attempt(state, job)

@@ -251,7 +251,7 @@ def judge(state: State, job: Job, *ended: int) -> Job:
     if attempt.proposal:  # it has been saving since then, as the planner knows
         job = job.with_attempt(stopped_uptime_s=attempt.proposal.uptime_s, proposal=None)
     elif job.state != "stopping":
-        job = job.with_attempt(stopped_uptime_s=now_s)
+        job = job.with_attempt(stopped_uptime_s=now_s, stopped_s=state.ledger.at_s)
         if not attempt.partly_released:
             state.changes.facts.append(JobStopping(job.id, now_s, is_saving))
     doing = "is told to save a checkpoint" if is_saving else "is stopping"

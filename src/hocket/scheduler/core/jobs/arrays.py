@@ -60,7 +60,7 @@ def make_all(state: State, array: Job) -> None:
 def drop_unmade(state: State, array: Job, reason: str) -> Job:
     """Cancels the elements that have no record, which then never get one."""
     if (unmade := array.progress.unmade).count:
-        dropped = Dropped(unmade, state.ledger.at_s, state.ledger.uptime_s, reason)
+        dropped = Dropped(unmade, state.ledger.at_s, state.ledger.uptime_s, reason, array.terms)
         progress = replace(array.progress, unmade=Indices(), dropped=dropped)
         array = replace(array, array=progress.with_ended("cancelled", unmade.count))
     state.follow_up(array)

@@ -147,7 +147,7 @@ def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> boo
     is_limit_new |= change.time_limit_s is not None and may_have_another_limit(state, job)
     if new == old and not is_limit_new:
         return False
-    first = job.as_submitted or JobUpdate(old.priority, old.time_limit_s, old.name, old.trainer)
+    first = job.as_submitted or job.terms
     size_bytes = job.size_bytes + growth_bytes(state, job, new.name)
     job = replace(job, stored_spec=new, as_submitted=first, size_bytes=size_bytes)
     if job.is_placed:

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import JobState
 from hocket.model.arrays import Indices
+from hocket.model.job_control import JobUpdate
 
 
 class Dropped(Struct, frozen=True, array_like=True, gc=False):
@@ -14,6 +15,7 @@ class Dropped(Struct, frozen=True, array_like=True, gc=False):
     at_s: float
     uptime_s: float
     reason: str
+    terms: JobUpdate | None = None  # theirs, since the array's may yet be updated
 
 
 class Progress(Struct, frozen=True, omit_defaults=True, gc=False):

@@ -223,7 +223,7 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     late_launch_s: float = 0.0  # by so much at most, a lost connection put off a task's start
     unseen_s: float = 0.0  # it ran so long, by its agents' count, while the uptime stood still
     leaves_by_s: float = 0.0  # the start of the first entry in its way, if placed on loan
-    too_late: bool = False  # for the calendar, so a task that has not begun must not
+    too_late: bool = False  # for the calendar or its credentials, so no further task may begin
     limit_version: int = 0  # rises with each new time limit; 0 if its shims cannot take one
     standby: bool = False  # no task may start yet; see `standby`
     in_kept_room: bool = False  # its job had kept servers until it was placed; see `rooms`
@@ -246,11 +246,14 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     witnesses: tuple[int, ...] = ()  # the node ranks of the few rows that decide `outcome` so far
     outcome: Outcome = NO_OUTCOME  # final once every task is gone
     stopped_uptime_s: float = 0.0  # when its tasks were told to stop
+    stopped_s: float = 0.0  # the date of that, or of the latest proposal to
     dead_s: float = 0.0  # for so long before that, one of its servers had been dead
 
     loss: float = 0.0  # the share of its time that it lost to the network
     partly_released: bool = False  # some tasks linger, and the servers of the rest are free again
     freed_accelerator_s: float = 0.0  # what the slots that it no longer holds had taken
+    freed_cores: int = 0  # of a CPU job's tasks that are gone
+    freed_core_s: float = 0.0  # what those had taken
 
     @property
     def width(self) -> int:

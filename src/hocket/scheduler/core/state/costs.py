@@ -12,4 +12,5 @@ class Cost(NamedTuple):
 
 def cost_of(job: Job, uptime_s: float) -> Cost:
     attempt = job.latest
-    return Cost(attempt.accelerator_s(uptime_s), job.cores * attempt.held_s(uptime_s))
+    core_s = attempt.freed_core_s + job.held_cores * attempt.held_s(uptime_s)
+    return Cost(attempt.accelerator_s(uptime_s), core_s)

@@ -9,7 +9,7 @@ element looks like any other job.
 from collections import Counter
 from collections.abc import Iterable
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from hocket.model.api import FINISHED, JobState
 from hocket.model.arrays import element_id, split_id
@@ -124,6 +124,8 @@ def unmade_of(array: Job, job_id: str) -> Job | None:
         return job
     if (dropped := array.array.dropped) and index in dropped.indices:
         job = replace(job, state="cancelled", cancelled=True, reason=dropped.reason)
+        if dropped.terms and dropped.terms != job.terms:
+            job = replace(job, stored_spec=replace(job.spec, **asdict(dropped.terms)))
         return replace(job, finished_s=dropped.at_s, finished_uptime_s=dropped.uptime_s)
     return None
 

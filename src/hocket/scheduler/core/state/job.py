@@ -181,6 +181,12 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         return replace(self.spec, **asdict(self.as_submitted)) if self.as_submitted else self.spec
 
     @property
+    def terms(self) -> JobUpdate:
+        """All that an update can change."""
+        spec = self.spec
+        return JobUpdate(spec.priority, spec.time_limit_s, spec.name, spec.trainer)
+
+    @property
     def progress(self) -> Progress:
         assert self.array
         return self.array
@@ -298,7 +304,8 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def held_cores(self) -> int:
-        return self.cores if self.is_placed and not self.placement.slots else 0
+        holds_some = self.is_placed and not self.placement.slots
+        return self.cores - self.latest.freed_cores if holds_some else 0
 
     @property
     def may_run_again(self) -> bool:

@@ -8,6 +8,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.detours import links_of
 from hocket.model.job import RecipeStats
 from hocket.model.planning import CalendarSet
+from hocket.model.resources import ServerSize
 from hocket.model.usage import FairShare
 from hocket.scheduler.core.state.announcements import Announcements
 from hocket.scheduler.core.state.fault_rate import FaultRate
@@ -30,6 +31,13 @@ class Account(Struct):
     spent: dict[str, Spent] = {}  # by tenant
     failing_on: tuple[int, ...] = ()  # the last two servers to fail its jobs; one after a success
     busy_until_s: float = 0.0  # see `pacing`
+
+
+class FormerSizes(Struct, frozen=True, array_like=True):
+    """What each pool's servers had when the site left 0.3, whose jobs did not record that."""
+
+    next_job: int
+    by_pool: dict[str, ServerSize]
 
 
 class Ledger(Struct):
@@ -83,6 +91,7 @@ class Ledger(Struct):
     past_calendar: tuple[Reservation, ...] = ()  # the last to end, in case the clock was wrong
     cancelled_orphans: tuple[str, ...] = ()  # see `forgotten_jobs`
     bereaved_orphans: tuple[str, ...] = ()  # likewise: they have lost a task since the last restore
+    former_sizes: FormerSizes | None = None
 
     @property
     def tenants(self) -> set[str]:

@@ -1,11 +1,15 @@
-"""Format 6's rules for the sizes and the counts of jobs."""
+"""Format 6's rules for what is recorded of jobs: sizes, counts, costs, dates and events."""
 
-from hocket.scheduler.core.attempts import resources
+from hocket.scheduler.core.attempts import checkpoints, lifecycle, resources, rooms
 from hocket.scheduler.core.jobs import history
 from hocket.scheduler.core.state.replaceable import Rules
 
 RULES: Rules = {
     resources.counted_sizes: lambda state, pool: state.counters.of_pool[pool.name].by_size,
     resources.with_server_size: lambda state, job: job,
+    resources.note_former_sizes: lambda state: None,
+    lifecycle.stop_billing_cores: lambda state, job: job,
+    checkpoints.date_of_stop: lambda state, job, uptime_s: state.ledger.date_of(uptime_s),
+    rooms.giving_way: lambda state, job: None,
     history.dropped_elements: lambda state, job: 0,
 }
