@@ -68,7 +68,7 @@ def check_renaming(state: State, job: Job, name: str, by: str) -> None:
             raise Refused("conflict", f"the new name would change {what}; {advice}")
 
 
-def _order(job: Job) -> tuple[int, int]:
+def _order(job: Job) -> tuple[int, str, int]:
     return id_order(job.id)
 
 
