@@ -6,7 +6,16 @@ from hocket.model import topology
 from hocket.model.api import NewServer, PodSettings, PoolSettings, StopSettings
 from hocket.model.calendar_api import NewReservation, ReservationChange
 from hocket.model.job_control import JobUpdate
-from hocket.model.messages import FAILED_CHECK, NOT_CHECKED_YET, Exit, Status, TaskStatus
+from hocket.model.messages import (
+    FAILED_CHECK,
+    NOT_CHECKED_YET,
+    RELEASED_ATTEMPTS,
+    Exit,
+    Holding,
+    Meeting,
+    Status,
+    TaskStatus,
+)
 from hocket.model.planning import Stop
 from hocket.model.resources import Machine
 from hocket.model.sharing import FairShareSettings
@@ -16,7 +25,7 @@ from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands as c
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.history import records
-from tests.scheduler.core.driver import dated_key
+from tests.scheduler.core.driver import OK, dated_key
 from tests.scheduler.generated.specs import random_spec
 from tests.scheduler.stored_logs import ENDS
 
@@ -47,11 +56,17 @@ class Makers:
     def _of_jobs(self):
         one, job, attempt = self._one, self._job, self._attempt
         return {
-            c.Submit: (120, lambda: (one(*USERS), self._key(), random_spec(self._random))),
-            c.Cancel: (30, lambda: (job(), "admin")),
+            c.Submit: (
+                120,
+                lambda: (one(*USERS), self._key(), random_spec(self._random), *self._issued()),
+            ),
+            c.Cancel: (30, lambda: (job(), "admin", one(None, None, None, "pending", "running"))),
             c.PutOnHold: (5, lambda: (job(), "admin")),
             c.Release: (40, lambda: (job("held"), "alice", one(False, True), None, one(None, 8))),
-            c.Update: (30, lambda: (job(), "admin", self._update())),
+            c.Update: (
+                30,
+                lambda: (job(), "admin", self._update(), False, one(*[None] * 5, -60.0)),
+            ),
             c.Requeue: (10, lambda: (job(), "admin")),
             c.Once: (5, lambda: ("user", one(b"a", b"b", b"c"), c.Requeue(job(), "bob"), "bob")),
             c.SwitchTiming: (2, lambda: (one(None, job()), one(False, True))),
@@ -91,7 +106,7 @@ class Makers:
         return {
             c.Bootstrap: (1, lambda: (ledger().cluster,)),
             c.ClusterPiece: (1, lambda: (0, 2, b"late")),
-            c.Restored: (2, lambda: (int(self._site.now_s), one(False, True))),
+            c.Restored: (2, lambda: (int(self._site.date_s), one(False, True))),
             c.TrustKeys: (3, tuple),
             c.TrustMachines: (3, tuple),
             c.KeptRevocations: (1, lambda: (0, 1, 0)),
@@ -100,7 +115,7 @@ class Makers:
             c.Announced: (1, self._announced),
             c.GiveUpHistory: (0.3, lambda: (ledger().history.days[0].link.serial, Link())),
             c.RegainHistory: (0.3, lambda: (max(ledger().history.holes, default=0),)),
-            c.Revoke: (0.5, lambda: ({"user carol": int(self._site.now_s * 1000)},)),
+            c.Revoke: (0.5, lambda: ({"user-bob": int(self._site.date_s * 1000)},)),
             c.HandOver: (1, lambda: (1,)),
             c.LinkFound: (1, lambda: (self._cable(), one(1.0, 100.0), one(0.0, 0.5))),
             c.SetLink: (2, lambda: (0, one(None, None, 0.0, 50.0))),
@@ -120,8 +135,12 @@ class Makers:
             c.MendReservation: (2, lambda: (one(*ENTRIES),)),
         }
 
+    def _issued(self):
+        """As an operator, or as a user whose credentials no revocation has reached yet."""
+        return self._one(False, False, True), "", int(self._site.date_s * 1000)
+
     def _key(self):
-        now_s, number = self._site.now_s, self._random.randrange(999)
+        now_s, number = self._site.date_s, self._random.randrange(999)
         return self._one(f"key{number}", dated_key(now_s + self._one(-99, 0, 0, 600, 10**6)))
 
     def _job(self, state=None):
@@ -154,7 +173,7 @@ class Makers:
         return number, self._state.servers[number].power_orders[0]
 
     def _ahead_s(self):
-        return self._site.now_s + self._one(0, 60, 700, 3000, 200_000)
+        return self._site.date_s + self._one(0, 60, 700, 3000, 200_000)
 
     def _reservation(self):
         one, name = self._one, self._one(*ENTRIES)
@@ -179,8 +198,8 @@ class Makers:
         server, launches = self._state.servers[number], desired(self._state, number).launches
         ready = tuple(TaskStatus(it.job, it.attempt) for it in launches if it.standby)
         tasks = tuple(self._task(it) for it in launches if it.stop or not it.standby)
-        if server.restored:
-            tasks = one(tasks, tasks, (), (TaskStatus(self._job(), 7),))
+        more = self._after_a_restore(server, tasks) if server.restored else {}
+        problem = one(*[""] * 40, "disk full", NOT_CHECKED_YET, f"{FAILED_CHECK}Xid 79")
         boot = one(*[server.incarnation or "boot"] * 40, f"boot{self._random.randrange(99)}")
         status = Status(
             "boot" if server.restored or server.fenced or server.removed else boot,
@@ -188,11 +207,23 @@ class Makers:
             f"host{number}",
             9000,
             one(*[tasks] * 30, ()),
-            problem=one(*[""] * 40, "disk full", NOT_CHECKED_YET, f"{FAILED_CHECK}Xid 79"),
+            problem=problem,
+            sick=bool(problem) and one(False, True),
+            incomplete=bool(problem) and one(False, False, False, True),
             machine=Machine(64, one(*[512.0] * 30, 256.0)),
             ready=ready,
         )
-        return number, 0, status, {}, 1
+        return number, 0, replace(status, **more), {}, 1
+
+    def _after_a_restore(self, server, tasks):
+        job = server.orphans[0] if server.orphans else self._one("999", self._job())
+        meeting = self._one(None, Meeting(0, 9300), Meeting(0, 9300, follows=True))
+        holding = Holding(job, self._one(*TENANTS), "alice", 8)
+        forgotten = {"tasks": (TaskStatus(job, 7),), "holdings": (holding,), "meeting": meeting}
+        ended = tuple(replace(task, exit=self._one(OK, SAVED), age_s=1) for task in tasks)
+        released = (TaskStatus(job, RELEASED_ATTEMPTS + 1),)
+        others = {"tasks": ()}, {"tasks": (), "finished": ended}, {"released": released}
+        return self._one({}, {}, forgotten, forgotten, *others)
 
     def _task(self, launch):
         one, obedient = self._one, SAVED if launch.save else TOLD if launch.stop else None
@@ -203,6 +234,9 @@ class Makers:
             stalled_s=one(*[0.0] * 9, 99.0),
             looped=one(False, True),
             held=launch.must_end,
+            objection=one(None, None, "", "", "", "no trainer; name one"),
+            limit_version=one(0, launch.limit_version),
+            success=one(*[None] * 30, OK),
             answered_stop=launch.proposed_stop,
             declined=one("", "", "", "no trainer; name one") if launch.proposed_stop else "",
         )

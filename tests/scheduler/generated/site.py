@@ -36,7 +36,8 @@ CLUSTER = replace(Cluster.regular(2, 3), server_names=NAMES, min_run_s=0.0)
 
 class GeneratedSite:
     def __init__(self, seed, after_entry=lambda site: None):
-        self.state, self.now_s = State(), START_S
+        self.state, self.now_s = State(), START_S  # the uptime
+        self._outages_s = 0.0
         self.entries, self.answers, self.snapshots = [], [], {}
         self.records = []  # of the history, sealed
         self._random, self._after_entry = Random(seed), after_entry
@@ -44,6 +45,10 @@ class GeneratedSite:
         self._facts, self._requests, self._generation = [], [], -1
         self.makers = Makers(self, self._random)
         self._do(commands.Bootstrap(CLUSTER))
+
+    @property
+    def date_s(self):
+        return self.now_s + self._outages_s
 
     def going_on_from(self, state, entries, last):
         self.state, self.entries, self.now_s, self._epoch = state, entries, last.at_s, last.epoch
@@ -53,7 +58,9 @@ class GeneratedSite:
     def play(self, entries=ENTRIES):
         while len(self.entries) < entries:
             self.now_s += self._random.choices([2, 60, 3000, 100_000], [900, 50, 2, 1])[0]
-            self._epoch += self._random.random() < 0.005
+            if self._random.random() < 0.005:
+                self._epoch += 1
+                self._outages_s += self._random.choice([0, 30, 5000])
             self._do(command := self.makers.command())
             if isinstance(command, commands.Restored):
                 self._do(commands.KeptRevocations(0, 1, 0))
@@ -65,7 +72,7 @@ class GeneratedSite:
 
     def _do(self, command):
         position, proposals = len(self.entries) + 1, (commands.Proposal(1, command),)
-        entry = commands.Entry(self._epoch, position, 0, self.now_s, proposals, self.now_s)
+        entry = commands.Entry(self._epoch, position, 0, self.date_s, proposals, self.now_s)
         self.entries.append(STATE.encode(entry))
         changes = apply(self.state, decode_entry(self.entries[-1]))
         self._facts += changes.facts

@@ -1,21 +1,65 @@
 """After every entry of any stream, the views of servers, usage and the calendar agree."""
 
+import asyncio
 from collections import Counter
+from itertools import pairwise
+from random import Random
+from types import SimpleNamespace
 
 import pytest
 
+from hocket.model.api import Period
+from hocket.scheduler.api import cluster_views
+from hocket.scheduler.core.calendar import upkeep
 from hocket.scheduler.core.calendar.changes import in_the_way
 from hocket.scheduler.core.calendar.choosing import rivals, servers_of
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import calendar
-from hocket.scheduler.core.state.costs import cost_of
+from hocket.scheduler.core.state.commands import MakeWay
+from hocket.slurm.nodes import Node
+from tests.scheduler.core.driver import START_S
 from tests.scheduler.generated.site import GeneratedSite
 
 
-def check_servers(state):
-    by_job = {(number, job.id) for job in state.placed() for number in job.latest.live_servers}
-    orders = (desired(state, number) for number in range(len(state.servers)))
-    assert by_job == {(each.server, launch.job) for each in orders for launch in each.launches}
+class Views:
+    """What the API answers of a state. It stands in for a replica, and for its history."""
+
+    fencing = SimpleNamespace(outlook=lambda state, number: "")
+    telemetry = SimpleNamespace(loss=lambda job: 0.0)
+
+    def __init__(self, runner):
+        self.history, self.readings, self._run = self, {}, runner.run
+
+    def follow(self, state):
+        self.state = state
+        self.readings |= state.ledger.history.readings
+
+    async def ask(self, _, query):
+        return query(SimpleNamespace(readings_around=lambda at_s: [*self.readings.values()]))
+
+    def servers(self):
+        return self._run(cluster_views.servers(self)).servers
+
+    def usage_s(self, *period):
+        totals = Counter()
+        for row in self._run(cluster_views.usage(self, None, Period(*period))).rows:
+            totals[row.user, "accelerators"] += 3600 * row.accelerator_hours
+            totals[row.user, "cores"] += 3600 * row.core_hours
+        return totals
+
+
+def check_servers(state, views):
+    placed = [(number, job) for job in state.placed() for number in job.latest.live_servers]
+    assert {number for number, _ in placed} <= {view.server for view in views}
+    for view in views:
+        jobs, server = [job for n, job in placed if n == view.server], state.servers[view.server]
+        ordered = [launch.job for launch in desired(state, view.server).launches]
+        assert sorted(job.id for job in jobs) == sorted(ordered) == sorted(view.jobs)
+        assert view.busy_slots == sum(len(job.placement.slots) for job in jobs)
+        is_busy = bool(jobs or server.orphans)
+        assert is_busy == bool(server.jobs) == bool(view.jobs or view.orphans)
+        word = Node(view, state.ledger.cluster.pool_of(view.server), True).state
+        assert word in ("down", "unknown") or is_busy == (word not in ("idle", "drained"))
 
 
 def check_entry(state, entry):
@@ -27,38 +71,50 @@ def check_entry(state, entry):
     for server in (state.servers[number] for number in numbers):
         assert not server.restored or named.issuperset(server.orphans)
         for job in (state.jobs[task.job] for task in server.tasks):
-            if not job.spec.reservation and calendar.killed_s(state, job) > start_s:
-                assert job.id in named or calendar.way_out(state, job) != "none"
+            if job.spec.reservation or job.id in named or calendar.killed_s(state, job) <= start_s:
+                continue
+            assert calendar.way_out(state, job) != "none"
+            if start_s <= state.ledger.date_s + job.leaving_s:
+                is_asked = job.latest.proposal or job.state == "stopping"
+                assert is_asked or MakeWay(job.id, job.attempt) in upkeep.due(state)
 
 
-def usage(state):
-    totals = Counter()
-    costs = [(job.user, cost_of(job, state.ledger.uptime_s)) for job in state.placed()]
-    for user, account in state.ledger.accounts.items():
-        costs += ((user, spent) for spent in account.spent.values())
-    for user, cost in costs:
-        totals.update({(user, "accelerators"): cost.accelerator_s, (user, "cores"): cost.core_s})
-    return totals
+def assert_same(found, expected):
+    for key in found.keys() | expected.keys():
+        assert found[key] == pytest.approx(expected[key], abs=0.01), key
 
 
 @pytest.mark.parametrize("seed", range(12))
 def test_the_views_agree(seed):
-    expected, held, last_s = Counter(), Counter(), 0.0
+    expected, held, last_s, random = Counter(), Counter(), 0.0, Random(seed)
+    at_readings = {}
 
-    def follow(site):
-        """Usage up to any moment is the sum of what was held between each two entries."""
+    def check_usage(state):
+        """It is the sum of what was held between each two entries, however it is split."""
         nonlocal last_s
-        state = site.state
-        check_servers(state)
-        for entry in state.ledger.calendar:
-            check_entry(state, entry)
         passed_s, last_s = state.ledger.uptime_s - last_s, state.ledger.uptime_s
         expected.update({key: count * passed_s for key, count in held.items()})
-        for key, used_s in usage(state).items():
-            assert used_s == pytest.approx(expected[key], abs=0.01), key
+        assert_same(views.usage_s(), expected)
+        cuts_s, parts = sorted(random.uniform(START_S, state.ledger.at_s) for _ in "ab"), Counter()
+        for period in pairwise([None, *cuts_s, None]):
+            parts.update(views.usage_s(*period))
+        assert_same(parts, expected)
+        for reading in views.readings.values():
+            at_readings.setdefault(reading.at_s, expected.copy())
+        until_s = random.choice([*at_readings])
+        assert_same(views.usage_s(None, until_s), at_readings[until_s])
         held.clear()
         for job in state.placed():
             held[job.user, "accelerators"] += job.held_accelerators
-            held[job.user, "cores"] += job.held_cores
+            held[job.user, "cores"] += job.cores * len(job.latest.live_servers) / job.latest.width
 
-    GeneratedSite(seed, follow).play()
+    def follow(site):
+        views.follow(state := site.state)
+        check_servers(state, views.servers())
+        check_usage(state)
+        for entry in state.ledger.calendar:
+            check_entry(state, entry)
+
+    with asyncio.Runner() as runner:
+        views = Views(runner)
+        GeneratedSite(seed, follow).play()
