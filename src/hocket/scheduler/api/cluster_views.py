@@ -86,7 +86,7 @@ def _reason(replica: Replica, number: int) -> str:
     small = "it has far fewer cores or less memory than most of its pool" * server.undersized
     is_slow = any(each.until_s > state.ledger.uptime_s for each in server.slow_for)
     avoided = server.set_aside or "a job found it slow, so that user's jobs avoid it" * is_slow
-    forgotten = [f"job {job}" for job in server.orphans if server.restored]
+    forgotten = [f"job {job}" for job in server.forgotten]
     left = f"a restore has left {words.listing(forgotten)} here" if forgotten else ""
     return ordered or outlook(state, number) or server.problem or small or left or avoided
 

@@ -84,12 +84,11 @@ def stops_of(state: State, job: Job) -> tuple[JobStop, ...]:
         reason, uptime_s = _reason(job), job.latest.stopped_uptime_s
     else:
         return job.stops
-    stop = JobStop(job.next_stop, job.attempt, date_of_stop(state, job, uptime_s), reason)
+    stop = JobStop(job.next_stop, job.attempt, _date_of_stop(state, job, uptime_s), reason)
     return (*(replace(each, output="") for each in job.stops), stop)[-STOPS_KEPT:]
 
 
-@replaceable
-def date_of_stop(state: State, job: Job, uptime_s: float) -> float:
+def _date_of_stop(state: State, job: Job, uptime_s: float) -> float:
     """An uptime's date moves with each outage, and serves only for a stop that 0.3 began."""
     return job.latest.stopped_s or state.ledger.date_of(uptime_s)
 

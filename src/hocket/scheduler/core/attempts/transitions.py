@@ -138,7 +138,7 @@ def _had_little_time(state: State, job: Job) -> bool:
 
 def _may_have_run_again(state: State, job: Job) -> bool:
     """Whether the job may have had a later attempt, which the restored backup does not know of."""
-    may_be_requeued = job.spec.stoppable or bool(job.spec.batch and job.spec.batch.requeue)
+    may_be_requeued = job.spec.stoppable or job.may_requeue
     may_be_withdrawn = not job.latest.all_started
     may_restart = job.has_restarts_left or hardware.outlives_faults(state, job)
     return job.restored and (may_restart or may_be_requeued or may_be_withdrawn)
@@ -147,8 +147,7 @@ def _may_have_run_again(state: State, job: Job) -> bool:
 def _may_have_been_renewed(state: State, job: Job) -> bool:
     """It was stopping in the backup, which may end before the exit with which it requeued."""
     was_stopping = job.restored and job.latest.stopped_uptime_s <= state.ledger.restored_uptime_s
-    may_requeue = bool(job.spec.batch and job.spec.batch.requeue)
-    return was_stopping and may_requeue
+    return was_stopping and job.may_requeue
 
 
 def _may_still_be_running(state: State, job: Job) -> bool:
@@ -251,7 +250,7 @@ def judge(state: State, job: Job, *ended: int) -> Job:
     if attempt.proposal:  # it has been saving since then, as the planner knows
         job = job.with_attempt(stopped_uptime_s=attempt.proposal.uptime_s, proposal=None)
     elif job.state != "stopping":
-        job = job.with_attempt(stopped_uptime_s=now_s, stopped_s=state.ledger.at_s)
+        job = job.with_attempt(stopped_uptime_s=now_s, stopped_s=stop_date_s(state))
         if not attempt.partly_released:
             state.changes.facts.append(JobStopping(job.id, now_s, is_saving))
     doing = "is told to save a checkpoint" if is_saving else "is stopping"
@@ -262,6 +261,11 @@ def judge(state: State, job: Job, *ended: int) -> Job:
     if sentence and [it.what.startswith(doing) for it in job.history[-2:]] == [True, True]:
         job = replace(job, history=job.history[:-1])  # the first cause and the latest are enough
     return move(state, job, "stop", sentence)
+
+
+@replaceable
+def stop_date_s(state: State) -> float:
+    return state.ledger.at_s
 
 
 def _is_the_same_crash(*outcomes: Outcome) -> bool:

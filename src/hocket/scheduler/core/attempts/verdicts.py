@@ -97,8 +97,7 @@ def finished_command(job: Job) -> Exit | None:
 
 
 def _context(job: Job, command: Exit | None) -> _Context:
-    may_requeue = bool(job.spec.batch and job.spec.batch.requeue)
-    return _Context(may_requeue, bool(job.latest.order("checkpoint")), command)
+    return _Context(job.may_requeue, bool(job.latest.order("checkpoint")), command)
 
 
 def _verdict(context: _Context, end: Exit) -> Verdict:

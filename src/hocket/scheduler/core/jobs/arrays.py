@@ -10,11 +10,13 @@ from msgspec.structs import replace
 
 from hocket.model import words
 from hocket.model.arrays import MOST_ELEMENTS, Indices, element_id
+from hocket.model.job_control import JobUpdate
 from hocket.scheduler.core.attempts import holds, lifecycle
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.array_index import turn
 from hocket.scheduler.core.state.array_progress import Dropped
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 MOST_QUEUED = 100  # of one array and priority
@@ -60,11 +62,17 @@ def make_all(state: State, array: Job) -> None:
 def drop_unmade(state: State, array: Job, reason: str) -> Job:
     """Cancels the elements that have no record, which then never get one."""
     if (unmade := array.progress.unmade).count:
-        dropped = Dropped(unmade, state.ledger.at_s, state.ledger.uptime_s, reason, array.terms)
+        terms = terms_to_keep(state, array)
+        dropped = Dropped(unmade, state.ledger.at_s, state.ledger.uptime_s, reason, terms)
         progress = replace(array.progress, unmade=Indices(), dropped=dropped)
         array = replace(array, array=progress.with_ended("cancelled", unmade.count))
     state.follow_up(array)
     return state.put_job(array)
+
+
+@replaceable
+def terms_to_keep(state: State, array: Job) -> JobUpdate | None:
+    return array.terms
 
 
 def _end(state: State, array: Job) -> None:

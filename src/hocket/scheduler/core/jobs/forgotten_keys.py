@@ -45,8 +45,8 @@ def may_repeat(ledger: Ledger, key: str) -> bool:
 
 def why_one_may_run(state: State) -> str | None:
     """Why a job that the state has forgotten, and whose key is not known, may still be running."""
-    for number, orphans in sorted(state.orphans.items()):
-        if state.servers[number].restored and (lost := [j for j in orphans if j not in state.jobs]):
+    for number in sorted(state.orphans):
+        if lost := [job for job in state.servers[number].forgotten if job not in state.jobs]:
             return f"job {lost[0]}, which the backup lacks, runs on {state.server_name(number)}"
     unheard = state.unheard_server()
     return unheard and f"a job that the backup lacks may be running on {unheard}"

@@ -40,7 +40,7 @@ def drain(state: State, command: commands.Drain) -> Done:
         state.put_server(command.server, bad_servers.cleared(server))
         return Done(f"{name} is no longer drained.")
     state.put_server(command.server, replace(server, drained=command.reason))
-    jobs = len({task.job for task in server.tasks}.union(server.orphans))
+    jobs = len(server.jobs)
     rest = f"still has {words.count(jobs, 'job')}" if jobs else "is idle"
     if server.unheard:
         rest = "may still run jobs, since its agent has not been heard after the restore"
@@ -60,7 +60,7 @@ def move_jobs(state: State, command: commands.MoveJobs) -> Done:
             state.put_job(job.with_attempt(proposal=replace(proposal, by_planner=False)))
     staying = [job.id for job in jobs if not state.jobs[job.id].is_ending]
     leaving = words.count(len(jobs) - len(staying), "job")
-    staying += server.orphans if server.restored else ()
+    staying += server.forgotten
     rest = f", but not {words.listing(staying)}, which cannot be stopped" if staying else ""
     is_asked = any(state.jobs[job.id].latest.proposal for job in jobs)
     caveat = " A job that declines to stop stays, and `hocket status` says why." * is_asked
@@ -108,7 +108,7 @@ def tell_of_growth(state: State) -> None:
 
 def remove_server(state: State, command: commands.RemoveServer) -> Done:
     server, name = state.servers[command.server], state.server_name(command.server)
-    if server.tasks or server.orphans:
+    if server.jobs:
         raise Refused("conflict", f"{name} still holds jobs; drain it and wait, or fence it")
     if server.unheard:
         raise Refused("conflict", f"{name} has not reported since the restore; if off, fence it")

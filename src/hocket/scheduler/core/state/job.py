@@ -313,6 +313,11 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         return self.spec.may_run_again and self.attempt < RELEASED_ATTEMPTS
 
     @property
+    def may_requeue(self) -> bool:
+        """Whether it is a batch script that may run again when it, or a person, asks for that."""
+        return bool(self.spec.batch and self.spec.batch.requeue)
+
+    @property
     def borrows(self) -> bool:
         """Whether it is a CPU job that may leave the margin, and that a training may end."""
         return not self.spec.accelerators and (self.may_run_again or self.backoff.must_borrow)

@@ -155,6 +155,16 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
         return self.restored and not self.orphans and not self.removed
 
     @property
+    def jobs(self) -> set[str]:
+        """All that are known to run here, whether or not the log has their tasks."""
+        return {*(task.job for task in self.tasks), *self.orphans}
+
+    @property
+    def forgotten(self) -> tuple[str, ...]:
+        """The orphans that a restore left it. Its agent ends any other at once."""
+        return self.orphans if self.restored else ()
+
+    @property
     def busy_slots(self) -> int:
         return sum(len(task.slots) for task in self.tasks)
 

@@ -1,7 +1,7 @@
 """Format 6's rules for what is recorded of jobs: sizes, counts, costs, dates and events."""
 
-from hocket.scheduler.core.attempts import checkpoints, lifecycle, resources, rooms
-from hocket.scheduler.core.jobs import history
+from hocket.scheduler.core.attempts import lifecycle, resources, rooms, transitions
+from hocket.scheduler.core.jobs import arrays, history
 from hocket.scheduler.core.state.replaceable import Rules
 
 RULES: Rules = {
@@ -9,7 +9,8 @@ RULES: Rules = {
     resources.with_server_size: lambda state, job: job,
     resources.note_former_sizes: lambda state: None,
     lifecycle.stop_billing_cores: lambda state, job: job,
-    checkpoints.date_of_stop: lambda state, job, uptime_s: state.ledger.date_of(uptime_s),
+    transitions.stop_date_s: lambda state: 0.0,
+    arrays.terms_to_keep: lambda state, array: None,
     rooms.giving_way: lambda state, job: None,
     history.dropped_elements: lambda state, job: 0,
 }
