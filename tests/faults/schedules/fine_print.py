@@ -6,6 +6,7 @@ from itertools import permutations, product
 
 import psutil
 
+from hocket.model import api, routes
 from hocket.model.spec import new_key
 from hocket.site.config import ReplicaAddress
 from tests.faults.network import both_ways
@@ -22,8 +23,12 @@ PEER_PORT = ReplicaAddress("any").peer_port
 def live_fence(scene: Scene) -> None:
     """A live server is fenced through every replica, and again where its own cannot be reached."""
     rig = scene.rig
-    followers = rig.others(rig.leader())
-    servers = expect("the servers", rig.clients.operator.servers)
+    leader, servers = rig.leader(), expect("the servers", rig.clients.operator.servers)
+    if all(one.replica in (None, f"replica-{leader}") for one in servers):
+        leader = rig.others(leader)[0]
+        hand_over = partial(rig.clients.operator.call, routes.HANDOVER, api.Handover(str(leader)))
+        expect("a handover", lambda: hand_over() and rig.leader() == leader)
+    followers = rig.others(leader)
     held = [(one.server, n) for one in servers for n in followers if one.replica == f"replica-{n}"]
     if not held:
         raise Missed("an agent on a follower")
