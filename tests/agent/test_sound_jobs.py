@@ -129,12 +129,3 @@ def test_a_training_cannot_take_the_port_of_a_later_cpu_gang():
     closed = set(ports_of_others(launch(peers=(Peer(0, "here", 29_500),))))
     with the_bug():
         assert {29_500 + it for it in gang_ports.OFFSETS} <= closed
-
-
-@known_bug("a training may use the margin too, and the CPU job in it is then killed")
-def test_a_training_leaves_a_cpu_job_the_memory_that_it_holds():
-    limits, size = Limits(range(8), 8.0, {}), ServerSize(1, 8, 8.0)
-    in_margin = launch(size=size, accelerators=0, slots=(), seat=SEATS[0])
-    both_gib = sum(limits.of(it)["memory_gib"] for it in (launch(size=size), in_margin))
-    with the_bug():
-        assert both_gib <= 8.0

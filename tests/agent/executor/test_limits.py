@@ -11,6 +11,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from hocket.agent.executor import lent_memory
 from hocket.agent.executor.limits import Limits
 from hocket.agent.executor.spare_cores import shared_out
 from hocket.agent.shim.cgroups import Cgroup, own_cgroup
@@ -100,7 +101,7 @@ def test_a_cpu_job_opens_no_gpu_gives_way_and_has_a_memory_limit(
     script = f"""cd {server.data.with_name("dev")}; echo "[${{CUDA_VISIBLE_DEVICES-unset}}]"
         for file in gpu* /dev/urandom; do (: <$file) 2>&- && echo $file; done
         cat /proc/self/oom_score_adj; cut -d' ' -f41 /proc/self/stat; {hog(40)}"""
-    scheduler.desire(cpu_job("1", script, memory_gib=1 / 32))
+    scheduler.desire(cpu_job("1", script, memory_gib=1 / 32, restarts=1))
     assert scheduler.exit_of("1").out_of_memory_gib == 1 / 32
     assert scheduler.log("1").split()[:4] == ["[]", "/dev/urandom", "1000", str(os.SCHED_IDLE)]
 
@@ -222,15 +223,73 @@ def alone(site, scheduler):
         parent.rmdir()
 
 
-def test_a_cpu_job_gives_up_its_shared_memory_before_a_training_lacks_it(alone, scheduler):
+LOADS = "head -c 50M /dev/urandom >/dev/shm/batches; echo $PPID; exec sleep 600"
+FILLS = "dd if=/dev/urandom bs=480M count=1 iflag=fullblock | (head -c1 | wc -c; sleep 600)"
+
+
+def training(number, script, **changes):
+    return job(number, script, slots=(0, 1), process_per="server", **changes)
+
+
+@pytest.mark.parametrize(("restarts", "named_gib"), [(1, None), (0, 0.5)])
+def test_a_cpu_job_gives_up_its_shared_memory_before_a_training_lacks_it(
+    alone, scheduler, restarts, named_gib
+):
     need(scheduler, "memory")
-    script = "head -c 50M /dev/urandom >/dev/shm/batches; echo $PPID; exec sleep 600"
-    scheduler.desire(loader := cpu_job("1", script, memory_gib=1 / 16))
+    scheduler.desire(loader := cpu_job("1", LOADS, memory_gib=1 / 16, restarts=restarts))
     shim = int(eventually(lambda: scheduler.log("1")))
     batches = Path(f"/proc/{shim}/root/dev/shm/batches")
     assert batches.exists()
-    fills = "dd if=/dev/urandom bs=480M count=1 iflag=fullblock | sleep 600"
-    scheduler.desire(loader, job("2", fills, slots=(0, 1), process_per="server"))
+    scheduler.desire(loader, training("2", FILLS, memory_gib=named_gib))
     assert scheduler.exit_of("1").out_of_memory_gib == 0
     eventually(lambda: not batches.exists())
     assert [task.job for task in scheduler.status.tasks if not task.exit] == ["2"]
+
+
+def test_a_training_is_not_given_the_memory_of_a_cpu_job_that_cannot_run_again(alone, scheduler):
+    need(scheduler, "memory")
+    scheduler.desire(loader := cpu_job("1", LOADS, memory_gib=1 / 16))
+    eventually(lambda: scheduler.log("1"))
+    scheduler.desire(loader, training("2", hog(480)))
+    assert scheduler.exit_of("2").out_of_memory_gib == 7 / 16
+    scheduler.desire(loader, training("3", hog(420)))
+    assert scheduler.exit_of("3").is_success
+    assert not scheduler.task("1").exit
+
+
+def test_it_has_its_whole_share_again_afterwards_though_under_another_agent(server, scheduler):
+    need(scheduler, "memory")
+    scheduler.desire(trains := training("2", "echo; exec sleep 600"))
+    eventually(lambda: scheduler.log("2"))
+    [cgroup] = server.job_cgroups()
+    scheduler.desire(trains, cpu_job("1", "echo; exec sleep 600", memory_gib=1 / 32))
+    eventually(lambda: scheduler.log("1"))
+    assert cgroup.memory_limit_gib() == 15 / 32
+    server.kill()
+    server.start(scheduler, devices_option(server), single_user=False)
+    scheduler.desire(trains)
+    eventually(lambda: cgroup.memory_limit_gib() == 1 / 2)
+
+
+def test_a_training_that_uses_the_margin_keeps_it_and_the_cpu_job_is_handed_back(alone, scheduler):
+    need(scheduler, "memory")
+    scheduler.desire(trains := training("2", FILLS))
+    eventually(lambda: scheduler.log("2"))
+    scheduler.desire(trains, cpu_job("1", LOADS, memory_gib=1 / 16))
+    assert ((end := scheduler.exit_of("1")).cause, end.out_of_memory_gib) == ("unstarted", 0)
+    assert not scheduler.task("2").exit
+
+
+@pytest.mark.parametrize(
+    ("limit", "used", "room", "new_limit", "is_refused"),
+    [
+        pytest.param(64, 63, 120, 64, False, id="idle slots have the memory"),
+        pytest.param(64, 58, 63, 63, False, id="a small job fits beside a nearly full training"),
+        pytest.param(64, 52, 56, 58, True, id="it keeps half of its headroom"),
+        pytest.param(56, 55, 56, 56, False, id="what it has given up stays so"),
+    ],
+)
+def test_what_a_training_gives_back(limit, used, room, new_limit, is_refused):
+    trainings = [lent_memory.Training(64, 8, limit, used)]
+    assert lent_memory.limits_gib(trainings, room) == [new_limit]
+    assert lent_memory.use_too_much(trainings, room) == is_refused

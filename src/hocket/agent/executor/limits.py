@@ -3,7 +3,8 @@
 They follow from the task's slots alone. So no two trainings' limits overlap, and a new agent needs
 to know nothing of what an earlier one gave out. A CPU job has no slots, and gets `spare_cores`. On
 a server with accelerators it *gives way*: it runs only on a core that no training wants just then,
-and is the first that the kernel kills if the whole machine lacks memory.
+and is the first that the kernel kills if the whole machine lacks memory. One that cannot run again
+has its memory taken off the trainings' limits, as `lent_memory` says.
 
 A task's shim works for its job, so it runs on the job's cores, though outside its cgroup. With the
 cpu controller the whole job counts there as one rival, so no number of threads can starve the shim.
@@ -21,6 +22,7 @@ from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from hocket.agent.executor import lent_memory
 from hocket.agent.executor.device_filter import deny
 from hocket.agent.executor.ports import deny_ports
 from hocket.agent.executor.spare_cores import shared_out
@@ -28,7 +30,7 @@ from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.orders import TaskLimits
 from hocket.model import hostlist, words
 from hocket.model.errors import HocketError
-from hocket.model.messages import Launch
+from hocket.model.messages import RELEASED_ATTEMPTS, Launch
 from hocket.model.resources import Limit
 
 JOBS_SHARE_OF_MEMORY = 0.95  # the rest is for the system, the agent and the shims
@@ -64,9 +66,34 @@ class Limits:
             limits["lent_cores"] = cores[held : len(limits["cores"])]
         if "memory" not in self.unenforced:
             limits["memory_gib"] = size.memory_of(spec, len(launch.slots))
+            amount = size.held(spec.cores or 0, spec.memory_gib or 0.0, len(launch.slots))
             if launch.is_beside_trainings:
+                may_run_again = spec.may_run_again and launch.attempt < RELEASED_ATTEMPTS
                 limits["server_memory_gib"] = size.memory_gib
+                limits["in_margin"] = not may_run_again and size.fits_margin(amount)
+            elif launch.slots and not spec.memory_gib:
+                limits["lent_memory_gib"] = limits["memory_gib"] - amount.memory_mib / 1024
         return limits
+
+    def arrange_memory(self, tasks: Mapping[str, TaskLimits], new: TaskLimits | None) -> None:
+        """Sets the trainings' limits anew. `new` is about to start, and may get `MarginInUse`."""
+        trainings = {
+            Cgroup(folder): its
+            for folder, its in tasks.items()
+            if "memory_gib" in its and not its.get("gives_way")
+        }
+        if not any("lent_memory_gib" in its for its in trainings.values()):
+            return
+        in_margin = [its for its in tasks.values() if its.get("in_margin")]
+        room_gib = max((its["server_memory_gib"] for its in in_margin), default=math.inf)
+        room_gib -= sum(its["memory_gib"] for its in in_margin)
+        seen = [_as_training(*each) for each in trainings.items()]
+        if new and new.get("in_margin") and lent_memory.use_too_much(seen, room_gib):
+            raise lent_memory.MarginInUse("trainings there use the memory that it needs")
+        for cgroup, it, gib in zip(trainings, seen, lent_memory.limits_gib(seen, room_gib), strict=True):
+            if it.lent_gib and cgroup.folder.exists():
+                with suppress(OSError):  # it may be ending
+                    _limit_memory(cgroup, gib)
 
     def arrange_cores(self, tasks: Mapping[str, TaskLimits]) -> None:
         """Gives each CPU job its cores anew. `tasks` has all the server's, by cgroup."""
@@ -112,7 +139,7 @@ def enforce(cgroup: Cgroup, limits: TaskLimits) -> None:
     if limits.get("idle_weight"):
         _make_idle(_holder_of("cpu", cgroup))
     if "memory_gib" in limits:
-        _limit_memory(cgroup, limits["memory_gib"])
+        _limit_memory(cgroup, min(limits["memory_gib"], cgroup.memory_limit_gib()))
     if "hidden" in limits:
         deny(cgroup.folder, limits["hidden"])
     if limits.get("closed_ports"):
@@ -199,9 +226,17 @@ def _make_idle(holder: Cgroup) -> None:
         holder.write(name, least[name])
 
 
+def _as_training(cgroup: Cgroup, limits: TaskLimits) -> lent_memory.Training:
+    given = limits["memory_gib"], limits.get("lent_memory_gib", 0.0)
+    return lent_memory.Training(*given, cgroup.memory_limit_gib(), sum(cgroup.memory_bytes()) / GIB)
+
+
 def _limit_memory(cgroup: Cgroup, memory_gib: float) -> None:
     """Swap is not allowed, where the kernel counts it: it would slow the server's other jobs."""
     holder, size = _holder_of("memory", cgroup), str(int(memory_gib * GIB))
+    if holder is not cgroup and memory_gib > cgroup.memory_limit_gib():
+        with suppress(FileNotFoundError):  # this limit may never be below the next
+            holder.write("memory.memsw.limit_in_bytes", size)
     holder.write("memory.max" if holder is cgroup else "memory.limit_in_bytes", size)
     for name, value in ("memory.swap.max", "0"), ("memory.memsw.limit_in_bytes", size):
         with suppress(FileNotFoundError):

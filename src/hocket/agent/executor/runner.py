@@ -46,6 +46,7 @@ from hocket.agent.core.events import (
 from hocket.agent.executor.channels import Channel
 from hocket.agent.executor.disk_calls import in_own_thread
 from hocket.agent.executor.inventory import take_inventory, unaccounted_for
+from hocket.agent.executor.lent_memory import MarginInUse
 from hocket.agent.executor.orders import Host
 from hocket.agent.executor.ports import clear_port, with_guarded_port
 from hocket.agent.executor.readiness import Readiness
@@ -357,6 +358,10 @@ class ProcessRunner:
         except OSError as error:
             await self._put_off(task, error)
             return
+        except MarginInUse as why:
+            await end_processes(task.entry)
+            await self._end(task, Exit("unstarted", detail=str(why), out_of_memory_gib=0.0))
+            return
         except Exception as error:
             if not isinstance(error, HocketError):
                 log.exception("Cannot start %s.", task.name)
@@ -407,7 +412,7 @@ class ProcessRunner:
         if self._host.limits and task.entry.cgroup:
             Cgroup(task.entry.cgroup).create()
             task.limits = orders["limits"]
-            self._arrange_cores()
+            self._arrange_limits(task.limits)
         if "closed_ports" in orders["limits"] and not launch.node_rank:
             clear_port(with_guarded_port(launch).master_port)
         task.spawned_s = orders["spawned_s"] = time.monotonic()
@@ -415,11 +420,12 @@ class ProcessRunner:
             tag, orders, timing_of(launch), errors_file, table.descriptor, listener, task.kept
         )
 
-    def _arrange_cores(self) -> None:
+    def _arrange_limits(self, new: TaskLimits | None = None) -> None:
         with self._arranging:
             live = [it for it in [*self._tasks.values()] if not it.ended]
             tasks = {it.entry.cgroup: it.limits for it in live if it.entry.cgroup and it.limits}
             if self._host.limits:
+                self._host.limits.arrange_memory(tasks, new)
                 self._host.limits.arrange_cores(tasks)
 
     async def _put_off(self, task: _Task, error: OSError) -> None:
@@ -460,7 +466,7 @@ class ProcessRunner:
         await asyncio.to_thread(remove_channel, task.entry.tag)
         if task.limits:
             with suppress(OSError):  # CPU jobs then stay where they are
-                await asyncio.to_thread(self._arrange_cores)
+                await asyncio.to_thread(self._arrange_limits)
         self._readiness.update()  # before its slots are offered again
         self._tell(TaskGone(task.name, exit))
         await self._retire(task)

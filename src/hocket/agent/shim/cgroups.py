@@ -78,12 +78,15 @@ class Cgroup:
 
     def memory_limit_gib(self) -> float:
         twin = self.twins().get("memory")
-        text = twin.read("memory.limit_in_bytes") if twin else self.read("memory.max")
-        return int(text) / (1 << 30) if text.strip().isdigit() else math.inf
+        with suppress(OSError, ValueError):
+            text = twin.read("memory.limit_in_bytes") if twin else self.read("memory.max")
+            return int(text) / (1 << 30)
+        return math.inf
 
     def reached_memory_limit_gib(self) -> float:
         """0 if it has reached none."""
-        return self.memory_limit_gib() if self.has_reached_memory_limit() else 0.0
+        limit_gib = self.memory_limit_gib()
+        return limit_gib if limit_gib < math.inf and self.has_reached_memory_limit() else 0.0
 
     def kill(self) -> bool:
         """Kills every process in it. True if there was none."""

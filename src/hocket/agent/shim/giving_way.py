@@ -2,7 +2,7 @@
 
 The kernel kills CPU jobs first. But that frees none of their shared memory, so it would go on to a
 training at once. So such a job's shim watches what all the server's tasks use, and acts while the
-system's own part of the memory is still free.
+system's own part of the memory is still free. CPU jobs that can run again go before the others.
 """
 
 import os
@@ -12,13 +12,20 @@ from contextlib import suppress
 from pathlib import Path
 
 from hocket.agent.shim.cgroups import Cgroup
-from hocket.agent.shim.orders import Orders
+from hocket.agent.shim.orders import Orders, TaskLimits
 from hocket.agent.shim.tags import SHARED_MEMORY
 from hocket.agent.timeouts import FULL_MEMORY_LOOK_S, MEMORY_LOOK_S
 
 _GIB = 1 << 30
 _HARMLESS = 1 / 4  # of its limit; so much of the whole margin fits in the system's part
 _FASTEST_BYTES_A_SECOND = 50 * _GIB  # at which trainings grow
+_FIRST_TO_GO = 1000  # in thousandths of the machine, which the kernel adds to a process's size
+_NEXT_TO_GO = 950  # no training is larger
+
+
+def oom_score(limits: TaskLimits) -> int:
+    """For the processes of a task that gives way."""
+    return _NEXT_TO_GO if limits.get("in_margin") else _FIRST_TO_GO
 
 
 class GivingWay:
@@ -40,7 +47,9 @@ class GivingWay:
         while not self._is_over.wait(min(max(pause_s, FULL_MEMORY_LOOK_S), MEMORY_LOOK_S)):
             pause_s = MEMORY_LOOK_S
             if own.memory_bytes()[1] > _HARMLESS * self._limits["memory_gib"] * _GIB:
-                tasks = map(Cgroup, own.parent.folder.glob("hocket-*"))
+                tasks = [Cgroup(folder) for folder in own.parent.folder.glob("hocket-*")]
+                if self._limits.get("in_margin"):
+                    tasks = [task for task in tasks if not _goes_first(task)]
                 used_bytes = sum(sum(task.memory_bytes()) for task in tasks)
                 if (free_bytes := self._limits["server_memory_gib"] * _GIB - used_bytes) < 0:
                     self.has_killed = True
@@ -48,6 +57,12 @@ class GivingWay:
                     _free_shared_memory()
                     return
                 pause_s = free_bytes / _FASTEST_BYTES_A_SECOND
+
+
+def _goes_first(task: Cgroup) -> bool:
+    with suppress(OSError, ValueError):
+        return int(Path(f"/proc/{min(task.pids())}/oom_score_adj").read_text()) == _FIRST_TO_GO
+    return False
 
 
 def _free_shared_memory() -> None:

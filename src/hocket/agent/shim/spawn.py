@@ -12,6 +12,7 @@ from typing import NoReturn
 
 from hocket.agent.shim.batch_folder import task_devices, with_commands
 from hocket.agent.shim.cgroups import Cgroup
+from hocket.agent.shim.giving_way import oom_score
 from hocket.agent.shim.launcher import STEP_PREFIX, apply_umask, through_launcher
 from hocket.agent.shim.node_lists import with_names
 from hocket.agent.shim.orders import CHANNEL, Json, Orders, owner_of
@@ -93,7 +94,7 @@ def _enter_limits(orders: Orders) -> None:
     if cgroup := orders["cgroup"]:
         Cgroup(cgroup).join()
     if orders["limits"].get("gives_way"):
-        Path("/proc/self/oom_score_adj").write_bytes(b"1000")
+        Path("/proc/self/oom_score_adj").write_text(str(oom_score(orders["limits"])))
         os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
 
 

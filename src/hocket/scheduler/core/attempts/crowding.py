@@ -1,4 +1,4 @@
-"""A CPU job that was killed so that trainings could have the memory. That uses no restart."""
+"""A CPU job that was killed or handed back for the trainings' memory. That uses no restart."""
 
 from hocket.scheduler.core.attempts import backoff
 from hocket.scheduler.core.state.job import Job
@@ -24,5 +24,5 @@ def excuses(state: State, job: Job) -> bool:
 def with_backoff(state: State, job: Job) -> Job:
     """Such a job waits, and avoids that server, where it would only be killed again."""
     is_excused = job.stop_cause == "failure" and excuses(state, job)
-    server = full_server(state, job) if is_excused else None
+    server = full_server(state, job) if is_excused else backoff.too_full_to_start(job)
     return job if server is None else backoff.before_restart(state, backoff.avoiding(job, server))
