@@ -7,8 +7,8 @@ its 3,072. Both were killed.
 the training.
 
 **The fix.** The shim of a CPU job with much shared memory watches what all tasks use. Above what the server offers, it kills its job and
-frees that memory, in the 5% that is left. The training goes on. The CPU job still dies, and fails if it may not run again, which stays a
-known issue.
+frees that memory, in the 5% that is left. The training goes on. The CPU job still died, which [a later fix](training-took-a-cpu-jobs-memory.md)
+deals with.
 
 **What was tried or ruled out.** Both cannot live, since they use more than there is. Lowering a training's limit by what CPU jobs hold
 would kill it beside one that uses nothing. A fixed limit of seven eighths would end the overlap, but would kill trainings that run today,

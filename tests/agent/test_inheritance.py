@@ -16,6 +16,7 @@ from hocket.agent.executor.device_filter import deny
 from hocket.agent.shim.cgroups import Cgroup, own_cgroup
 from hocket.agent.shim.workdir import make_work_folder
 from hocket.model.messages import FromAgent, Launch, Meeting, Peer
+from hocket.model.resources import SEATS
 from hocket.site.config import Site
 from hocket.site.create import local_replicas
 from tests.agent.launches import launch
@@ -297,3 +298,29 @@ def test_a_new_agent_says_where_a_job_that_it_adopts_meets(
     agent.kill()
     agent.start(scheduler)
     eventually(lambda: any(getattr(each, "meeting", None) == Meeting(7, 9300) for each in heard))
+
+
+@pytest.mark.parametrize("is_early", [False, True])
+def test_a_training_cannot_take_the_port_of_a_later_cpu_gang(server, scheduler, is_early):
+    first, go = 61_000 + os.getpid() % 3000, server.data.with_name("go")
+    server.start(scheduler, single_user=False)
+    takes = f"""import os, socket, time
+print("runs")
+while not os.path.exists("{go}"): time.sleep(0.01)
+try: held = socket.create_server(("", {first + 310})); print("took")
+except OSError: print("refused")
+time.sleep(600)"""
+    training = launch("1", command=python(takes), peers=(Peer(0, "127.0.0.1", first),))
+    peers = tuple(Peer(it, "127.0.0.1", first + SEATS[0]) for it in (0, 1))
+    places = {"accelerators": 0, "slots": (), "seat": SEATS[0], "peers": peers}
+    scheduler.desire(training)
+    if is_early:
+        go.touch()
+    eventually(lambda: ("took" if is_early else "runs") in scheduler.log("1"))
+    scheduler.desire(training, launch("2", "echo; sleep 600", gang_port=first + 310, **places))
+    if is_early:
+        assert scheduler.exit_of("2").crowded
+    else:
+        eventually(lambda: scheduler.log("2"))
+        go.touch()
+        assert eventually(lambda: scheduler.log("1").split()[1:]) == ["refused"]

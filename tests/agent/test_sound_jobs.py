@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from hocket.agent.agent import Agent
 from hocket.agent.core.events import HealthChecked, Survivor, TaskGone, TaskId
 from hocket.agent.core.state import AgentState
-from hocket.agent.executor.limits import Limits
 from hocket.agent.executor.ports import ports_of_others
 from hocket.agent.shim.launcher_watch import LauncherWatch
 from hocket.agent.shim.process_tree import read_process
@@ -25,13 +24,12 @@ from hocket.model.messages import (
     Status,
     TaskStatus,
 )
-from hocket.model.resources import SEATS, ServerSize
+from hocket.model.resources import SEATS
 from hocket.model.spec import JobSpec
 from hocket.model.steps import PORT_OFFSET
 from hocket.scheduler.core.attempts import gang_ports
 from tests.agent.launches import launch
 from tests.agent.telemetry import test_stalls
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import Driver
 from tests.waiting import eventually
 
@@ -122,10 +120,3 @@ def test_a_server_that_copies_with_cat_is_not_idle(tmp_path):
         for _ in range(2):
             watch.scan([read_process(cat.pid)])
     assert watch.idle_s == 0
-
-
-@known_bug("a training is kept only from the ports of gangs that were there before it")
-def test_a_training_cannot_take_the_port_of_a_later_cpu_gang():
-    closed = set(ports_of_others(launch(peers=(Peer(0, "here", 29_500),))))
-    with the_bug():
-        assert {29_500 + it for it in gang_ports.OFFSETS} <= closed

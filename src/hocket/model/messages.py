@@ -346,6 +346,7 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     cut_from: Natural | None = None
     # If any process of it was killed for lack of memory: its limit, or 0 if the server ran out.
     out_of_memory_gib: Annotated[float, Meta(ge=0, le=1e9)] | None = None
+    crowded: bool = False  # it is unstarted, since trainings there have its memory or its port
     requeue: bool = False  # a batch job asked to run again, by `scontrol requeue`
     cut_short: (
         Literal[  # why its work may have ended against the job's will, whatever its code

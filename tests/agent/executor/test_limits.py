@@ -276,7 +276,7 @@ def test_a_training_that_uses_the_margin_keeps_it_and_the_cpu_job_is_handed_back
     scheduler.desire(trains := training("2", FILLS))
     eventually(lambda: scheduler.log("2"))
     scheduler.desire(trains, cpu_job("1", LOADS, memory_gib=1 / 16))
-    assert ((end := scheduler.exit_of("1")).cause, end.out_of_memory_gib) == ("unstarted", 0)
+    assert ((end := scheduler.exit_of("1")).cause, end.crowded) == ("unstarted", True)
     assert not scheduler.task("2").exit
 
 

@@ -19,7 +19,7 @@ def test_a_cpu_job_uses_a_restart_only_for_its_own_lack_of_memory(site, limit_gi
 def test_one_that_is_handed_back_for_memory_waits_and_avoids_that_server(site):
     job = site.submit(JobSpec(("prepare",), accelerators=0))
     site.place(job, 0, slots=())
-    site.report(0, job, Exit("unstarted", out_of_memory_gib=0.0))
+    site.report(0, job, Exit("unstarted", crowded=True))
     seen = site.state.jobs[job]
     assert (seen.state, seen.backoff.avoid) == ("queued", (0,))
     assert seen.backoff.until_s

@@ -11,10 +11,6 @@ from typing import NamedTuple
 _ROUNDING_GIB = 1 / 64  # the scheduler counts each job in whole MiB
 
 
-class MarginInUse(Exception):
-    """A CPU job cannot be given its memory without endangering a training."""
-
-
 class Training(NamedTuple):
     share_gib: float
     lent_gib: float  # of that

@@ -39,6 +39,10 @@ GIB = 1 << 30
 log = logging.getLogger(__name__)
 
 
+class Crowded(Exception):
+    """A CPU job cannot start here, since trainings have taken what it needs."""
+
+
 @dataclass(frozen=True)
 class Limits:
     """What this server has for jobs, and which limits it cannot enforce."""
@@ -76,7 +80,7 @@ class Limits:
         return limits
 
     def arrange_memory(self, tasks: Mapping[str, TaskLimits], new: TaskLimits | None) -> None:
-        """Sets the trainings' limits anew. `new` is about to start, and may get `MarginInUse`."""
+        """Sets the trainings' limits anew. `new` is about to start, and may be `Crowded`."""
         trainings = {
             Cgroup(folder): its
             for folder, its in tasks.items()
@@ -89,8 +93,9 @@ class Limits:
         room_gib -= sum(its["memory_gib"] for its in in_margin)
         seen = [_as_training(*each) for each in trainings.items()]
         if new and new.get("in_margin") and lent_memory.use_too_much(seen, room_gib):
-            raise lent_memory.MarginInUse("trainings there use the memory that it needs")
-        for cgroup, it, gib in zip(trainings, seen, lent_memory.limits_gib(seen, room_gib), strict=True):
+            raise Crowded("trainings there use the memory that it needs")
+        limits_gib = lent_memory.limits_gib(seen, room_gib)
+        for cgroup, it, gib in zip(trainings, seen, limits_gib, strict=True):
             if it.lent_gib and cgroup.folder.exists():
                 with suppress(OSError):  # it may be ending
                     _limit_memory(cgroup, gib)

@@ -41,7 +41,7 @@ def with_free_port(launch: Launch) -> Launch:
     """Where nothing guards it. Each port that is tried still belongs to this slot alone."""
     named = launch.peers[0].port
     ports = range(named, _MOST_PORTS, GUARDED_OFFSET)[:_TRIES] if len(launch.peers) == 1 else ()
-    return _with_port(launch, next(filterfalse(_is_taken, ports), named))
+    return _with_port(launch, next(filterfalse(is_taken, ports), named))
 
 
 def _with_port(launch: Launch, port: int) -> Launch:
@@ -51,11 +51,19 @@ def _with_port(launch: Launch, port: int) -> Launch:
 
 def ports_of_others(launch: Launch) -> list[int]:
     """A gang may come to a CPU job's server at any time, so that is kept from all gangs' ports."""
-    first = launch.peers[launch.node_rank].port - min(launch.places)
+    first = _first_port(launch)
     places = [each for each in (*range(launch.size.slots), *SEATS) if each not in launch.places]
     offsets = [place + above for place in places for above in (GUARDED_OFFSET, PORT_OFFSET)]
     offsets += () if launch.slots else GANG_PORT_OFFSETS
     return sorted({*(first + each for each in offsets), *launch.taken_ports} - {launch.gang_port})
+
+
+def gang_ports(launch: Launch) -> set[int]:
+    return {_first_port(launch) + each for each in GANG_PORT_OFFSETS}
+
+
+def _first_port(launch: Launch) -> int:
+    return launch.peers[launch.node_rank].port - min(launch.places)
 
 
 def deny_ports(cgroup: Path, ports: Iterable[int]) -> None:
@@ -72,14 +80,14 @@ def clear_port(port: int) -> None:
 
     That needs `ss`, and a kernel that allows it. Otherwise they go in a minute or two.
     """
-    if _is_taken(port):
+    if is_taken(port):
         states = [word for state in _CLOSED_STATES for word in ("state", state)]
         command = ["ss", "--kill", "--tcp", "--numeric", *states, "sport", "=", f":{port}"]
         with suppress(OSError, subprocess.TimeoutExpired):
             subprocess.run(command, capture_output=True, timeout=CLEAR_PORT_S, check=False)
 
 
-def _is_taken(port: int) -> bool:
+def is_taken(port: int) -> bool:
     return any(_is_bound(port, family) for family in (socket.AF_INET, socket.AF_INET6))
 
 

@@ -46,9 +46,15 @@ from hocket.agent.core.events import (
 from hocket.agent.executor.channels import Channel
 from hocket.agent.executor.disk_calls import in_own_thread
 from hocket.agent.executor.inventory import take_inventory, unaccounted_for
-from hocket.agent.executor.lent_memory import MarginInUse
+from hocket.agent.executor.limits import Crowded
 from hocket.agent.executor.orders import Host
-from hocket.agent.executor.ports import clear_port, with_guarded_port
+from hocket.agent.executor.ports import (
+    clear_port,
+    deny_ports,
+    gang_ports,
+    is_taken,
+    with_guarded_port,
+)
 from hocket.agent.executor.readiness import Readiness
 from hocket.agent.executor.routes import Routes
 from hocket.agent.executor.shims import ShimHandle, Submission, end_processes, make_exit, spawn_shim
@@ -95,6 +101,8 @@ class _Task:
     stops: StopLink = field(default_factory=StopLink)
     kept: socket.socket | None = None  # for its shim, until it has one
     limits: TaskLimits | None = None
+    gang_port: int = 0
+    may_bind_gang_ports: bool = True  # of others, if it is a training
     ended: bool = False
     spawned_s: float | None = None  # this and the next: by the monotonic clock, if known
     ended_s: float | None = None
@@ -122,7 +130,7 @@ class ProcessRunner:
         self._group = group
         self._open_socket = open_socket
         self._unaccounted = ""
-        self._arranging = Lock()  # of cores, since tasks are started in threads
+        self._arranging = Lock()  # of limits, since tasks are started in threads
         self._tasks: dict[TaskId, _Task] = {}
         self._call_offs: dict[TaskId, asyncio.Future[None]] = {}
 
@@ -143,6 +151,7 @@ class ProcessRunner:
                 found.shim,
                 channel,
                 limits=orders.get("limits") if orders else None,
+                gang_port=meeting[1] if orders and (meeting := orders.get("meeting")) else 0,
                 spawned_s=orders.get("spawned_s") if orders and not found.exit else None,
                 ended=bool(found.exit),
                 success=found.success,
@@ -308,7 +317,7 @@ class ProcessRunner:
         if (name := TaskId(launch.job, launch.attempt)) not in self._tasks:
             tag = self._unused_tag()
             entry = LaunchEntry(*name, list(launch.places), tag, self._host.cgroup_of(name, tag))
-            self._tasks[name] = _Task(name, entry)
+            self._tasks[name] = _Task(name, entry, gang_port=launch.gang_port)
         return self._tasks[name]
 
     def _call_off(self, name: TaskId) -> asyncio.Future[None]:
@@ -358,9 +367,9 @@ class ProcessRunner:
         except OSError as error:
             await self._put_off(task, error)
             return
-        except MarginInUse as why:
+        except Crowded as why:
             await end_processes(task.entry)
-            await self._end(task, Exit("unstarted", detail=str(why), out_of_memory_gib=0.0))
+            await self._end(task, Exit("unstarted", detail=str(why), crowded=True))
             return
         except Exception as error:
             if not isinstance(error, HocketError):
@@ -409,16 +418,32 @@ class ProcessRunner:
         tag, table = task.entry.tag, self._host.table
         errors_file = self._host.disk.log_folder(task.name) / SHIM_ERRORS
         table.reserve(task.entry)
-        if self._host.limits and task.entry.cgroup:
+        if task.entry.cgroup:
             Cgroup(task.entry.cgroup).create()
+        if self._host.limits and task.entry.cgroup:
             task.limits = orders["limits"]
             self._arrange_limits(task.limits)
-        if "closed_ports" in orders["limits"] and not launch.node_rank:
-            clear_port(with_guarded_port(launch).master_port)
+        if "closed_ports" in orders["limits"]:
+            self._guard_port(launch)
         task.spawned_s = orders["spawned_s"] = time.monotonic()
         return spawn_shim(
             tag, orders, timing_of(launch), errors_file, table.descriptor, listener, task.kept
         )
+
+    def _guard_port(self, launch: Launch) -> None:
+        """Scripts choose ports at random, so a training loses the gangs' only beside a CPU gang."""
+        with self._arranging:
+            live = {it.entry.cgroup: it for it in [*self._tasks.values()] if not it.ended}
+            if any(it.gang_port and it.entry.slots[0] in SEATS for it in live.values()):
+                for folder, it in live.items():
+                    if folder and it.may_bind_gang_ports and it.entry.slots[0] not in SEATS:
+                        with suppress(FileNotFoundError):  # it has yet to start, or is ending
+                            deny_ports(Cgroup(folder).folder, gang_ports(launch) - {it.gang_port})
+                            it.may_bind_gang_ports = False
+        if not launch.node_rank:
+            clear_port(with_guarded_port(launch).master_port)
+            if launch.seat and launch.gang_port and is_taken(launch.gang_port):
+                raise Crowded(f"its port {launch.gang_port} is in use there")
 
     def _arrange_limits(self, new: TaskLimits | None = None) -> None:
         with self._arranging:

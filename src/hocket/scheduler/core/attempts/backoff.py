@@ -49,18 +49,16 @@ def before_restart(state: State, job: Job) -> Job:
 
 def renew_avoidance(state: State, job: Job) -> Job:
     """Sets how long a job that goes back to the queue avoids the servers where it failed."""
-    if job.stop_cause != "failure" and too_full_to_start(job) is None:
+    if job.stop_cause != "failure" and not was_crowded_out(job):
         job = job.with_backoff(avoid=_slow_in_its_room(state, job))
     if not job.backoff.avoid:
         return job.with_backoff(avoid_until_s=0.0)
     return job.with_backoff(avoid_until_s=state.ledger.uptime_s + job.backoff.wait_s + AVOID_S)
 
 
-def too_full_to_start(job: Job) -> int | None:
-    """A server that handed the job back, since trainings use the memory of its margin."""
-    rows = job.latest.rows if job.stop_cause == "withdrawal" else ()
-    unstarted = ((it.server, it.exit) for it in rows if it.exit and it.exit.cause == "unstarted")
-    return next((server for server, end in unstarted if end.out_of_memory_gib == 0), None)
+def was_crowded_out(job: Job) -> bool:
+    """Whether a server handed it back, and would do so again."""
+    return job.stop_cause == "withdrawal" and job.latest.outcome.avoid is not None
 
 
 def _slow_in_its_room(state: State, job: Job) -> tuple[int, ...]:

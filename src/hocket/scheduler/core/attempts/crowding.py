@@ -23,6 +23,8 @@ def excuses(state: State, job: Job) -> bool:
 
 def with_backoff(state: State, job: Job) -> Job:
     """Such a job waits, and avoids that server, where it would only be killed again."""
+    if backoff.was_crowded_out(job):
+        return backoff.before_restart(state, job)
     is_excused = job.stop_cause == "failure" and excuses(state, job)
-    server = full_server(state, job) if is_excused else backoff.too_full_to_start(job)
+    server = full_server(state, job) if is_excused else None
     return job if server is None else backoff.before_restart(state, backoff.avoiding(job, server))

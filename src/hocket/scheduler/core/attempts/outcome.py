@@ -336,6 +336,9 @@ def _unstarted(evidence: Evidence) -> Outcome | None:
         return None
     if evidence.first_to_run():
         return _failure_of(evidence, task)
+    crowded = (it for it in evidence.claiming["unstarted"] if it.exit.crowded)
+    if first := min(crowded, key=_precedence, default=None):
+        return Outcome("withdrawal", evidence.in_words(first), avoid=first.row.server)
     return Outcome("withdrawal", evidence.in_words(task))
 
 

@@ -1,0 +1,25 @@
+# A training took the memory of a CPU job that could not run again
+
+**How it showed.** In an independent test of the known issues, a CPU job without restarts used 340 of its 384 MiB, and a training 3,000 of
+3,072. After [the first fix](cpu-job-got-a-training-killed.md) the training lived, and the CPU job failed for good.
+
+**The cause.** Both were given the last eighth of the memory, though only the CPU job held it.
+
+**The fix.** The agent takes what such CPU jobs hold off the limits of trainings that name no memory, as far as idle slots do not cover it,
+and gives it back as they end. A training always keeps its seven eighths, and half of what it has not used so far. If that leaves too little,
+the CPU job is handed back unstarted, and avoids the server. CPU jobs that can run again are killed before those that cannot.
+
+**The cost.** The two jobs above cannot both live, since they use more than there is. The training now fails at a limit of its own, 2,688 MiB,
+and is told to see `--memory`. So a training that needs over seven eighths must name it, or a CPU job beside it can make it fail.
+
+**What stays open.** A training that does name over seven eighths comes first, and a CPU job that was there before it is killed if both fill
+their memory. One of them would have to wait, or run twice, and each is promised not to.
+
+| ruled out, unbuilt | why |
+| --- | --- |
+| A fixed limit of seven eighths | It kills every training that this fix can, and also those with no CPU job beside them. |
+| Killing the training only once memory really runs out | Any user could then end a large, old training by submitting a CPU job. |
+| Running the CPU job again, or holding it | It would start twice unasked, or fail under another name. |
+
+**The tests.** The last four in `tests/agent/executor/test_limits.py`, and `tests/scheduler/core/test_crowding.py`. They ran with the memory
+controller of cgroups version 1 only.
