@@ -3,15 +3,19 @@
 import asyncio
 import os
 import subprocess
+import time
 from pathlib import Path
 from unittest.mock import Mock
 
+import pytest
 from msgspec.structs import replace
 
 from hocket.agent.agent import Agent
 from hocket.agent.core.events import HealthChecked, Survivor, TaskGone, TaskId
 from hocket.agent.core.state import AgentState
+from hocket.agent.executor import inventory
 from hocket.agent.executor.ports import ports_of_others
+from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launcher_watch import LauncherWatch
 from hocket.agent.shim.process_tree import read_process
 from hocket.model.formats import AGENT_PROTOCOL
@@ -120,3 +124,19 @@ def test_a_server_that_copies_with_cat_is_not_idle(tmp_path):
         for _ in range(2):
             watch.scan([read_process(cat.pid)])
     assert watch.idle_s == 0
+
+
+def test_a_cgroup_that_is_half_removed_has_no_processes(tmp_path):
+    assert (Cgroup(tmp_path).pids(), Cgroup(tmp_path).is_empty()) == (set(), True)
+
+
+def test_an_agent_says_why_it_waits_for_an_earlier_one_s_shim(monkeypatch, caplog):
+    monkeypatch.setattr(inventory, "DISK_HUNG_S", 0)
+    table = Mock(is_settled=Mock(side_effect=[False, False, EOFError]), path="the table")
+    with pytest.raises(EOFError):
+        asyncio.run(inventory.take_inventory(Mock(table=table)))
+    assert "locks the table" in caplog.text
+
+
+def test_an_agent_says_when_its_credentials_expire(agent, scheduler):
+    assert time.time() < scheduler.machine.credentials_end_s

@@ -47,6 +47,7 @@ from hocket.model import words
 from hocket.model.errors import HocketError
 from hocket.model.resources import Limit, Machine
 from hocket.model.spec import as_line
+from hocket.site.authority import expires_s
 from hocket.site.config import Site
 from hocket.site.identity import Identity
 from hocket.site.tls import client_context
@@ -82,6 +83,7 @@ async def serve(settings: AgentSettings) -> None:
     site, identity = settings.site, Identity.server(settings.server)
     shim_code()
     tls, relays = client_context(site, identity), relay_doors(site, settings.server)
+    credentials_end_s = int(expires_s(site.credentials_file(identity)))
     check_format(settings.runtime_folder)
     disk_calls = DiskCalls()
     if await disk_calls.answers(opened := disk_calls.quick(AgentDisk(settings.data_folder).open)):
@@ -118,7 +120,11 @@ async def serve(settings: AgentSettings) -> None:
             steps=processes,
             use=UseMeter(processes, runner.progress, host.devices, use_record),
             machine=structs.replace(
-                _machine(host), ipv4=ipv4, interfaces=interfaces, board=_board()
+                _machine(host),
+                ipv4=ipv4,
+                interfaces=interfaces,
+                board=_board(),
+                credentials_end_s=credentials_end_s,
             ),
             relays=relays,
             age_s=processes.age_s,

@@ -23,21 +23,22 @@ MOST_FLOWS = 64
 _NAME = rf"\b({'|'.join(SETTINGS)})\b"
 # NAME=4, ${NAME:-4} or ${NAME:=4}. NAME=$NAME only shows it, or passes it on.
 _ASSIGNMENT = re.compile(_NAME + r"""(?::?=|:?-)(?!["']?\$\{?\1\b|\})["']?([^\s"';}]*)""")
+_LINE = re.compile(rf"^{_NAME}=[ \t]*([^\s#]*)", re.MULTILINE)  # of an nccl.conf
 _UNSETTING = re.compile(r"\bunset [\w -]*")
 _COMMENT = re.compile(r"(?<!\S)#.*")
 
 
 def assigned_in(text: str) -> dict[str, str]:
-    """The settings in a script, a command or an nccl.conf. One that is only unset is empty."""
+    """The settings in a script or a command. One that is only unset is empty."""
     code = _COMMENT.sub("", text)
     unset = re.findall(_NAME, " ".join(_UNSETTING.findall(code)))
     return dict.fromkeys(unset, "") | dict(_ASSIGNMENT.findall(code))
 
 
 def in_file(path: Path) -> dict[str, str]:
-    """NCCL, too, passes over a file that it cannot read."""
+    """As NCCL reads it: a setting's first line counts, and a file may be unreadable."""
     with suppress(OSError):
-        return assigned_in(path.read_text(encoding="latin-1"))
+        return dict(reversed(_LINE.findall(path.read_text(encoding="latin-1"))))
     return {}
 
 

@@ -211,3 +211,8 @@ def test_a_saved_workload_names_only_the_levers_that_it_has():
     full = format_cluster(replace(SITE, early_stop=True), is_live=False)
     for lever in "early_stop", "most_flows_per_pair":
         assert lever in full and lever not in plain
+
+
+def test_a_file_is_read_as_nccl_reads_it():
+    module.SITE_FILE.write_text(f"export {QUEUE_PAIRS}=4\n{QUEUE_PAIRS}=2\n{QUEUE_PAIRS}=3\n")
+    assert flow_variables(Spread(4, 4), 16)[QUEUE_PAIRS] == "8"

@@ -1,5 +1,7 @@
 """Ranks that save under a launcher, which kills them all once it is warned or one has failed."""
 
+import platform
+import re
 import select
 import subprocess
 import sys
@@ -11,7 +13,6 @@ from hocket.agent.shim import ranks
 from hocket.agent.shim.family import Member
 from hocket.agent.shim.process_tree import read_process
 from tests.agent.shim.ends import train
-from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 LAUNCHER = """import os, signal, subprocess, sys, time
@@ -48,7 +49,8 @@ def test_but_none_may_fail(start, tmp_path, code):
     assert launched(start, tmp_path, code, env={"PATIENT": "1"}).stop().save == "failed"
 
 
-def test_nor_unseen_while_its_launcher_ends_the_others_by_the_signal(start, tmp_path):
+@pytest.mark.parametrize("code", [1, 143])
+def test_nor_unseen_while_its_launcher_ends_the_others_by_the_signal(start, tmp_path, code):
     """The kernel collects the first at once, and the second is left for the shim to see."""
     launcher = """import os, signal, subprocess, sys, time
 signal.signal(signal.SIGCHLD, signal.SIG_IGN)
@@ -58,11 +60,11 @@ signal.signal(signal.SIGCHLD, signal.SIG_DFL); open("go", "w")
 os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT); time.sleep(1); sys.exit(1)"""
     waits = "os.system('until [ -e go ]; do sleep 0.01; done')"
     dies = f"({waits}, signal.signal(15, signal.SIG_DFL), signal.raise_signal(15))"
-    job = launched(start, tmp_path, f"1 if late == '0' else {dies}", launcher)
-    assert job.stop().save == "failed"
+    job = launched(start, tmp_path, f"{code} if late == '0' else {dies}", launcher)
+    end = job.stop()
+    assert end.save == "failed" or (code == 143 and end.may_be_partial)
 
 
-@known_bug("the code of a rank that its launcher has collected is unknown")
 def test_a_rank_s_143_is_seen_even_if_its_launcher_collects_it_first(monkeypatch):
     """The test is the launcher, and collects the rank just before the watcher wakes."""
     with subprocess.Popen(["sh", "-c", "read _; exit 143"], stdin=subprocess.PIPE) as rank:
@@ -72,5 +74,5 @@ def test_a_rank_s_143_is_seen_even_if_its_launcher_collects_it_first(monkeypatch
         watched = ranks.Ranks(Mock(), [Member(read_process(rank.pid), None)], bool)
         eventually(watched.have_left.is_set)
     assert (rank.returncode, len(watched.codes)) == (143, 1)
-    with the_bug():
-        assert watched.codes == [143]
+    kernel = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
+    assert watched.codes == [143] or (kernel < (6, 15) and watched.codes == [None])

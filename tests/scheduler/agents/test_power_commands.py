@@ -110,3 +110,20 @@ def test_a_large_sites_unrelated_faults_stay_within_the_limits() -> None:
     assert limits_of(Power(("any",)), 10_000) == (2, 6)
     assert limits_of(Power(("any",)), 100_000) == (10, 50)
     assert limits_of(Power(("any",), most_at_once=1, most_an_hour=3), 100_000) == (1, 3)
+
+
+def test_a_slow_word_for_off_is_kept_for_a_caller_who_seldom_asks_again():
+    async def scene():
+        inquiries = power_inquiries.PowerInquiries(Mock(create_task=asyncio.create_task))
+        answer, servers = asyncio.Future(), {"gpu1": Server()}
+        power = Mock(timeout_s=60, is_off=lambda _: answer)
+        with patch.object(power_inquiries, "POWER_STATUS_S", 0):
+            with pytest.raises(commands.Refused, match="yet to say"):
+                await inquiries.check_none_on(power, servers, "")
+            answer.set_result(True)
+            await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
+            answer = asyncio.Future()
+            with patch.object(power_inquiries, "now_s", return_value=fencing.now_s() + 60):
+                await inquiries.check_none_on(power, servers, "")
+
+    asyncio.run(scene())

@@ -7,6 +7,7 @@ site or its credentials.
 
 import asyncio
 import logging
+import time
 from collections.abc import Collection
 from contextlib import closing, suppress
 from dataclasses import dataclass
@@ -20,7 +21,7 @@ from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, LaunchTable, write_entry
 from hocket.agent.shim.orders import Orders, entry_of
 from hocket.agent.shim.tags import kill_tagged
-from hocket.agent.timeouts import INVENTORY_POLL_S, ORPHANS_WAIT_S
+from hocket.agent.timeouts import DISK_HUNG_S, INVENTORY_POLL_S, ORPHANS_WAIT_S
 from hocket.model.messages import Exit
 
 VANISHED = Exit("lost", detail="its processes vanished while no agent ran")
@@ -37,7 +38,13 @@ class FoundTask:
 
 
 async def take_inventory(host: Host) -> dict[TaskId, FoundTask]:
-    while not host.table.is_settled():  # noqa: ASYNC110 (nothing announces it)
+    said_s = time.monotonic()
+    while not host.table.is_settled():
+        if time.monotonic() > said_s + DISK_HUNG_S:
+            said_s = time.monotonic()
+            log.error(
+                "Waiting for a shim that is stuck as it starts, and locks %s.", host.table.path
+            )
         await asyncio.sleep(INVENTORY_POLL_S)
     tasks: dict[TaskId, FoundTask] = {}
     for found in await asyncio.to_thread(_sightings, host, await _records(host)):

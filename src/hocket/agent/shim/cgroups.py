@@ -8,6 +8,7 @@ Where one of our controllers is still mounted as version 1, its limits go on a *
 cgroup of the same name in that controller's hierarchy, which is joined and removed with this one.
 """
 
+import errno
 import math
 import os
 import re
@@ -114,8 +115,9 @@ class Cgroup:
     def read(self, name: str) -> str:
         try:
             return (self.folder / name).read_text()
-        except OSError:
-            if self.folder.exists():
+        except OSError as error:
+            is_going = name.startswith("cgroup.") and error.errno in (errno.ENOENT, errno.ENODEV)
+            if not is_going and self.folder.exists():
                 raise
             return ""
 

@@ -3,7 +3,7 @@
 A launcher must run while its ranks save, since they may need it. But it takes any exit other than 0
 for a crash: it kills the other ranks, and exits with a code of its own. So it is paused from the
 first such exit until the last rank has left. It may collect a rank before the shim has looked, as
-mpirun always does, and that rank's code is then unknown.
+mpirun always does, and before Linux 6.15 that rank's code is then unknown.
 """
 
 import os
@@ -27,8 +27,14 @@ class Ranks:
         self.codes: list[int | None] = []
         self.have_left = threading.Event()
         self._is_due = is_due
+        self._stack, self._left = ExitStack(), dict[int, Member]()
+        self._stack.callback(self.have_left.set)
+        for rank in ranks:
+            with suppress(OSError):
+                self._stack.callback(os.close, handle := linux.pidfd_open(rank.pid))
+                self._left[handle] = rank
         if not in_thread(self._watch):
-            self.have_left.set()
+            self._stack.close()
 
     def have_restarted(self) -> bool:
         """Whether the launcher has new ranks in their place."""
@@ -41,19 +47,19 @@ class Ranks:
         )
 
     def _watch(self) -> None:
-        with ExitStack() as stack:
-            stack.callback(self.have_left.set)
-            poll, left = select.poll(), dict[int, Member]()
-            for rank in self.members:
-                with suppress(OSError):
-                    stack.callback(os.close, handle := linux.pidfd_open(rank.pid))
-                    poll.register(handle, select.POLLIN)
-                    left[handle] = rank
+        with self._stack as stack:
+            poll, left, was_late = select.poll(), self._left, False
+            for handle in left:
+                poll.register(handle, select.POLLIN)
             while left:
                 for handle, _ in poll.poll():
                     poll.unregister(handle)
                     zombie = left.pop(handle).process.now()
-                    self.codes.append(code := zombie.exit_code() if zombie else None)
+                    code = zombie.exit_code() if zombie else linux.pidfd_exit_code(handle)
+                    # Once the launcher has seen such an exit, the signal may be its own.
+                    is_doubtful = was_late and code and code < 0 and self._is_due(code)
+                    self.codes.append(None if is_doubtful else code)
+                    was_late |= bool(code and not zombie)
                     if code and left and self._is_due(code):
                         self.launcher.process.send(signal.SIGSTOP)
                         stack.callback(self.launcher.process.send, signal.SIGCONT)

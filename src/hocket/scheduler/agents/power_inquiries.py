@@ -7,6 +7,7 @@ from contextlib import suppress
 from typing import Literal, get_args
 
 from hocket.model import words
+from hocket.scheduler.core.servers.survey import HOUR_S
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.server import Server
 from hocket.scheduler.timeouts import CONTROLLER_S, POWER_ANSWER_KEPT_S, POWER_STATUS_S, now_s
@@ -51,7 +52,7 @@ class PowerInquiries:
 
     async def check_none_outlives_its_feed(self, power: Power, names: Sequence[str]) -> None:
         """A feed that is off may be another rack's, or not the only one of these servers."""
-        if on := await self._seen_on(power, names, "feeds", CONTROLLER_S):
+        if on := _on(await self._are_off(power, names, "feeds", CONTROLLER_S)):
             raise PowerFailed(f"its feed is off, yet the power command shows {on[0]} as on")
 
     async def check_none_on(self, power: Power, servers: Mapping[str, Server], rack: str) -> None:
@@ -60,11 +61,10 @@ class PowerInquiries:
         The command may take longer than a request may, so its answer is kept briefly for the next
         try. If it fails, as when a controller has lost power too, the operator's word stands.
         """
-        since_s = now_s() - POWER_ANSWER_KEPT_S
         self._of_operators = {
             key: answer
             for key, answer in self._of_operators.items()
-            if not answer.done() or answer.result()[1] > since_s
+            if not answer.done() or answer.result()[1] > now_s()
         }
         key = tuple((name, server.silent_since_s) for name, server in servers.items())
         if key not in self._of_operators:
@@ -81,24 +81,23 @@ class PowerInquiries:
             raise Refused("conflict", f"{on[0]} is not fenced, since {why}{more}")
 
     async def _those_on(self, power: Power, names: list[str], rack: str) -> tuple[list[str], float]:
-        """With the time of the answer."""
+        """With the time until which that holds. One that was off in its silence has no job left."""
         is_dark = rack and power.of_racks and await self._status(power.of_racks, rack)
-        on = await self._seen_on(power, names, "operators", CONTROLLER_S if is_dark else None)
-        return on, now_s()
+        seen = await self._are_off(power, names, "operators", CONTROLLER_S if is_dark else None)
+        return _on(seen), now_s() + (HOUR_S if all(seen.values()) else POWER_ANSWER_KEPT_S)
 
-    async def _seen_on(
+    async def _are_off(
         self, power: Power, names: Sequence[str], queue: Queue, within_s: float | None
-    ) -> list[str]:
-        on = set[str]()
+    ) -> dict[str, bool | None]:
+        are_off: dict[str, bool | None] = dict.fromkeys(names)
 
         async def ask(name: str) -> None:
-            if await self._status(power, name, queue) is False:
-                on.add(name)
+            are_off[name] = await self._status(power, name, queue)
 
         with suppress(TimeoutError):
             async with asyncio.timeout(within_s):
                 await asyncio.gather(*map(ask, names))
-        return [name for name in names if name in on]
+        return are_off
 
     async def _status(self, power: Power, name: str, queue: Queue = "operators") -> bool | None:
         """Whether it is off. None if the command does not say."""
@@ -108,3 +107,7 @@ class PowerInquiries:
         except PowerFailed as failure:
             logger.warning("Cannot tell whether %s is on, because %s.", name, failure)
             return None
+
+
+def _on(are_off: Mapping[str, bool | None]) -> list[str]:
+    return [name for name, is_off in are_off.items() if is_off is False]

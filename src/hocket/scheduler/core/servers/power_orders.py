@@ -31,6 +31,7 @@ from hocket.scheduler.core.state.server import DEAD_REPLICA, PowerOff, PowerOrde
 from hocket.scheduler.core.state.state import State
 
 UNHEARD = "it has not been heard since the restore, and may have been moved or removed"
+_EXPIRED = "its credentials have expired, so it could not be heard in any case"
 _GROUNDS = {
     "silent": "it has long been silent",
     "off": "it is silent, and seems to be off already",
@@ -46,6 +47,8 @@ def obstacle(state: State, number: int, survey: Survey) -> str | None:
         return "it is drained, so somebody may be working on it"
     if server.incomplete:
         return f"its agent has reported this: {server.problem}"
+    if _has_expired(state, server):
+        return _EXPIRED
     if survey.are_many_servers(server.silent_since_s):
         return (
             f"more than {survey.most_at_once} fell silent at once, so the network may be at fault"
@@ -60,6 +63,10 @@ def obstacle(state: State, number: int, survey: Survey) -> str | None:
     return None
 
 
+def _has_expired(state: State, server: Server) -> bool:
+    return 0 < server.machine.credentials_end_s <= state.ledger.at_s
+
+
 def is_rack_silent(state: State, rack: int) -> bool:
     return state.counters.servers_of_rack[rack] > 1 and not state.counters.heard_of_rack[rack]
 
@@ -71,6 +78,8 @@ def obstacle_when_stalled(state: State, number: int, survey: Survey) -> str | No
         return UNHEARD
     if server.incomplete or server.orphans:
         return "it may run jobs that the scheduler does not know"
+    if _has_expired(state, server):
+        return _EXPIRED
     if survey.are_many_racks(server.silent_since_s, rack_of[number]):
         return f"servers of more than {survey.most_at_once} racks fell silent at once"
     if len(of_the_last_hour(state)) >= survey.most_an_hour and not _is_rack_counted(state, number):
