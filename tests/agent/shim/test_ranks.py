@@ -1,5 +1,6 @@
 """Ranks that save under a launcher, which kills them all once it is warned or one has failed."""
 
+import os
 import platform
 import re
 import select
@@ -49,8 +50,7 @@ def test_but_none_may_fail(start, tmp_path, code):
     assert launched(start, tmp_path, code, env={"PATIENT": "1"}).stop().save == "failed"
 
 
-@pytest.mark.parametrize("code", [1, 143])
-def test_nor_unseen_while_its_launcher_ends_the_others_by_the_signal(start, tmp_path, code):
+def test_nor_unseen_while_its_launcher_ends_the_others_by_the_signal(start, tmp_path):
     """The kernel collects the first at once, and the second is left for the shim to see."""
     launcher = """import os, signal, subprocess, sys, time
 signal.signal(signal.SIGCHLD, signal.SIG_IGN)
@@ -60,9 +60,8 @@ signal.signal(signal.SIGCHLD, signal.SIG_DFL); open("go", "w")
 os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT); time.sleep(1); sys.exit(1)"""
     waits = "os.system('until [ -e go ]; do sleep 0.01; done')"
     dies = f"({waits}, signal.signal(15, signal.SIG_DFL), signal.raise_signal(15))"
-    job = launched(start, tmp_path, f"{code} if late == '0' else {dies}", launcher)
-    end = job.stop()
-    assert end.save == "failed" or (code == 143 and end.may_be_partial)
+    job = launched(start, tmp_path, f"1 if late == '0' else {dies}", launcher)
+    assert job.stop().save == "failed"
 
 
 def test_a_rank_s_143_is_seen_even_if_its_launcher_collects_it_first(monkeypatch):
@@ -76,3 +75,12 @@ def test_a_rank_s_143_is_seen_even_if_its_launcher_collects_it_first(monkeypatch
     assert (rank.returncode, len(watched.codes)) == (143, 1)
     kernel = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
     assert watched.codes == [143] or (kernel < (6, 15) and watched.codes == [None])
+
+
+def test_a_death_by_the_signal_after_that_may_be_the_launcher_s_doing(monkeypatch):
+    monkeypatch.setattr(ranks.linux, "pidfd_open", lambda _: os.open(os.devnull, os.O_RDONLY))
+    monkeypatch.setattr(ranks.linux, "pidfd_exit_code", Mock(side_effect=[143, -15]))
+    collected = Mock(process=Mock(now=lambda: None))
+    watched = ranks.Ranks(Mock(), [collected, collected], bool)
+    eventually(watched.have_left.is_set)
+    assert watched.codes == [143, None]
