@@ -231,12 +231,12 @@ def training(number, script, **changes):
     return job(number, script, slots=(0, 1), process_per="server", **changes)
 
 
-@pytest.mark.parametrize(("restarts", "named_gib"), [(1, None), (0, 0.5)])
+@pytest.mark.parametrize(("restarts", "own_gib", "named_gib"), [(1, 0.4, None), (0, 1 / 16, 0.5)])
 def test_a_cpu_job_gives_up_its_shared_memory_before_a_training_lacks_it(
-    alone, scheduler, restarts, named_gib
+    alone, scheduler, restarts, own_gib, named_gib
 ):
     need(scheduler, "memory")
-    scheduler.desire(loader := cpu_job("1", LOADS, memory_gib=1 / 16, restarts=restarts))
+    scheduler.desire(loader := cpu_job("1", LOADS, memory_gib=own_gib, restarts=restarts))
     shim = int(eventually(lambda: scheduler.log("1")))
     batches = Path(f"/proc/{shim}/root/dev/shm/batches")
     assert batches.exists()

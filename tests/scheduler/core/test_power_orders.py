@@ -242,3 +242,14 @@ def test_a_whole_rack_is_reclaimed_from_a_dead_replica_at_once(site: Driver) -> 
     site.do(commands.AbandonPowerOrder(1, site.state.servers[1].power_orders[0]))
     owners = [[each.replica for each in server.power_orders] for server in site.state.servers]
     assert owners == [[DEAD_REPLICA], [DEAD_REPLICA], [], []]
+
+
+def test_a_cancellation_is_no_ground_to_switch_a_drained_server_off():
+    site = Driver()
+    job = site.run(JobSpec(("train",), 16), 0, 1)
+    site.do(commands.Drain(0, "firmware"))
+    site.do(commands.Detached(0, (0,)))
+    site.do(commands.Cancel(job, "ann"))
+    site.report(1, job, OK)
+    site.wait(11)
+    assert "drained" in order(site, 0, ground="stalled")

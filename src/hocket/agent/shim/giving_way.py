@@ -17,7 +17,8 @@ from hocket.agent.shim.tags import SHARED_MEMORY
 from hocket.agent.timeouts import FULL_MEMORY_LOOK_S, MEMORY_LOOK_S
 
 _GIB = 1 << 30
-_HARMLESS = 1 / 4  # of its limit; so much of the whole margin fits in the system's part
+# Of its limit. So much of the whole margin, and of all that can be lent, fits in the system's part.
+_HARMLESS_IN_MARGIN, _HARMLESS_IF_LENT = 1 / 4, 1 / 64
 _FASTEST_BYTES_A_SECOND = 50 * _GIB  # at which trainings grow
 _FIRST_TO_GO = 1000  # in thousandths of the machine, which the kernel adds to a process's size
 _NEXT_TO_GO = 950  # no training is larger
@@ -43,10 +44,11 @@ class GivingWay:
         self._is_over.set()
 
     def _watch(self, own: Cgroup) -> None:
+        harmless = _HARMLESS_IN_MARGIN if self._limits.get("in_margin") else _HARMLESS_IF_LENT
         pause_s = MEMORY_LOOK_S
         while not self._is_over.wait(min(max(pause_s, FULL_MEMORY_LOOK_S), MEMORY_LOOK_S)):
             pause_s = MEMORY_LOOK_S
-            if own.memory_bytes()[1] > _HARMLESS * self._limits["memory_gib"] * _GIB:
+            if own.memory_bytes()[1] > harmless * self._limits["memory_gib"] * _GIB:
                 tasks = [Cgroup(folder) for folder in own.parent.folder.glob("hocket-*")]
                 if self._limits.get("in_margin"):
                     tasks = [task for task in tasks if not _goes_first(task)]

@@ -23,7 +23,12 @@ from msgspec.structs import replace
 
 from hocket.model.api import Done
 from hocket.scheduler.core.servers.presence import check_still_silent
-from hocket.scheduler.core.servers.survey import AT_ONCE_S, Survey, of_the_last_hour
+from hocket.scheduler.core.servers.survey import (
+    AT_ONCE_S,
+    Survey,
+    has_ended_elsewhere,
+    of_the_last_hour,
+)
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.replaceable import replaceable
@@ -31,6 +36,7 @@ from hocket.scheduler.core.state.server import DEAD_REPLICA, PowerOff, PowerOrde
 from hocket.scheduler.core.state.state import State
 
 UNHEARD = "it has not been heard since the restore, and may have been moved or removed"
+_DRAINED = "it is drained, so somebody may be working on it"
 _EXPIRED = "its credentials have expired, so it could not be heard in any case"
 _GROUNDS = {
     "silent": "it has long been silent",
@@ -44,7 +50,7 @@ def obstacle(state: State, number: int, survey: Survey) -> str | None:
     """Why a silent server that holds jobs is left to an operator."""
     server, rack = state.servers[number], state.ledger.cluster.rack_of[number]
     if server.drained is not None:
-        return "it is drained, so somebody may be working on it"
+        return _DRAINED
     if server.incomplete:
         return f"its agent has reported this: {server.problem}"
     if _has_expired(state, server):
@@ -85,6 +91,13 @@ def obstacle_when_stalled(state: State, number: int, survey: Survey) -> str | No
     if len(of_the_last_hour(state)) >= survey.most_an_hour and not _is_rack_counted(state, number):
         return f"the limit of {survey.most_an_hour} an hour has been reached"
     for task in server.tasks:
+        job = state.jobs[task.job]
+        if (
+            server.drained is not None
+            and has_ended_elsewhere(state, job)
+            and not job.latest.lost_peers
+        ):
+            return _DRAINED
         if not survey.has_stalled_elsewhere(task.job):
             return f"job {task.job} is not known to have stalled"
     return None
