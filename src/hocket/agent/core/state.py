@@ -91,6 +91,7 @@ class _Task:
     starting: bool = False
     listed: bool = True  # in the status; a task that is starting is not, except in an inventory
     planned: bool = True  # false until this boot has applied a plan to it
+    is_known: bool = False  # to the log since this registration, which else took it for lost
     called_off: bool = False
     settled_peers: Sequence[int] = ()  # of which its shim has been told
     finished_peers: Sequence[int] = ()  # likewise
@@ -281,7 +282,7 @@ class AgentState:
             why = f"its epoch {epoch} is older than {self.epoch}"
             return [Audit("reject", self.incarnation, epoch, None, why=why), Leave(why)]
         if epoch > self.epoch and self.registered:
-            self.epoch = epoch
+            self.epoch, self.position = epoch, 0  # a restore takes the position back
             return [Audit("accept", self.incarnation, epoch, None)]
         return []
 
@@ -306,7 +307,7 @@ class AgentState:
         self._registrations += 1
         self._desired = None
         for task in self._tasks.values():
-            task.listed = True
+            task.listed, task.is_known = True, False
 
     def _judge_versions(self, desired: Desired) -> list[Instruction]:
         current = [launch for launch in desired.launches if not self._is_outdated(launch)]
@@ -333,8 +334,10 @@ class AgentState:
     def _reconcile(self, desired: Desired) -> Iterator[Instruction]:
         launches = {TaskId(launch.job, launch.attempt): launch for launch in desired.launches}
         for name, task in list(self._tasks.items()):
+            task.is_known |= name in launches or name.job in desired.spared
             if task.exit and name not in launches:
-                yield self._forget(name, task, task.exit)
+                if not self._health.holds_back(name):
+                    yield self._forget(name, task, task.exit)
             elif not task.exit and not task.starting:
                 yield from self._steer(name, task, launches.get(name), name.job in desired.spared)
             elif not (task.exit or task.called_off) and name in launches and launches[name].stop:
@@ -373,7 +376,7 @@ class AgentState:
         del self._tasks[name]
         has_finished = end.is_success and not task.stopping
         has_saved = end.save and end.cause != "lost"
-        is_kept = has_finished or has_saved
+        is_kept = task.is_known and (has_finished or has_saved)
         if is_kept:
             self.note_finished([TaskStatus(name.job, name.attempt, end)])
         self._ramp_ups[task.is_cpu_job].forget(name, task.stopping or task.called_off)
