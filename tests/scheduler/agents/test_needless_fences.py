@@ -66,7 +66,7 @@ def test_a_server_that_may_be_heard_is_not_switched_off(answers, replica_unheard
 
     async def scene():
         with patch.object(peers, "now_s", return_value=timeouts.now_s() + 30):
-            others.greeted(1, Mock())
+            others.greeted(1, Mock(date_s=0.0))
             peers.now_s.return_value += replica_unheard_s
             fencing = leader(site, power)
             fencing._may_be_heard = lambda server: Replica.may_be_heard(replica, server)

@@ -335,15 +335,14 @@ class AgentState:
         launches = {TaskId(launch.job, launch.attempt): launch for launch in desired.launches}
         for name, task in list(self._tasks.items()):
             task.is_known |= name in launches or name.job in desired.spared
-            if task.exit and name not in launches:
-                if not self._health.holds_back(name):
-                    yield self._forget(name, task, task.exit)
+            if task.exit and not (name in launches or self._health.holds_back(name)):
+                yield self._forget(name, task, task.exit)
             elif not task.exit and not task.starting:
                 yield from self._steer(name, task, launches.get(name), name.job in desired.spared)
             elif not (task.exit or task.called_off) and name in launches and launches[name].stop:
                 task.called_off = True
                 yield CallOffStart(name)
-            elif task.exit and launches[name].stop and not task.meeting:
+            elif task.exit and name in launches and launches[name].stop and not task.meeting:
                 task.stopping = True  # with no peer to end it, that may be a requeue
         for name, launch in launches.items():
             if name in self._tasks:
