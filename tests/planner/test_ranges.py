@@ -22,6 +22,7 @@ from hocket.planner.policies.baselines import StandIn
 from hocket.planner.traffic.matrix import matrix_of
 from hocket.planner.traffic.replicas import with_replicas
 from hocket.sim.expedite import ExpeditedBestFit
+from tests.known_bugs import known_bug, the_bug
 from tests.planner.driver import Driver, loop, one_spine
 from tests.planner.test_learning import seen
 from tests.planner.test_stops import HOUR_S, run, save
@@ -67,11 +68,12 @@ def test_behind_a_deep_queue_a_job_takes_what_is_idle():
     assert size(driver) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the queue's sum knows no quota")
+@known_bug("the queue's sum knows no quota")
 def test_a_job_that_its_quota_holds_back_does_not_make_the_queue_deep():
     driver, held_back = beside(600), Request("whole", 64, 1.0, tenant="speech")
     driver.tell(QuotaSet("speech", 0), JobQueued(RANGED), JobQueued(held_back))
-    assert size(driver) == 0
+    with the_bug():
+        assert size(driver) == 0
 
 
 @pytest.mark.parametrize("policy", ["hocket", "best-fit", "switches"])
@@ -172,12 +174,13 @@ def test_a_job_with_a_priority_stops_others_though_it_cannot_have_its_full_size(
     assert size(driver) == 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="idle servers are tried first")
+@known_bug("idle servers are tried first")
 def test_a_job_with_a_priority_stops_others_rather_than_start_small():
     driver = Driver(one_spine(1, 8))
     run(driver, Request("low", 32, stoppable=True, time_limit_s=500 * HOUR_S), range(4))
     driver.tell(JobQueued(replace(RANGED, priority=1)), after_s=HOUR_S)
-    assert driver.stops == [Stop("low", "priority", "ranged")]
+    with the_bug():
+        assert driver.stops == [Stop("low", "priority", "ranged")]
 
 
 def test_a_job_grows_beside_a_reservation():

@@ -9,6 +9,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.mesh import Dimension
 from hocket.model.planning import JobGone, JobQueued, ServerChanged, Waiting
+from tests.known_bugs import known_bug, the_bug
 from tests.planner.driver import Driver, loop, with_pods
 
 HOUR_S = 3600.0
@@ -82,11 +83,12 @@ def test_a_stream_of_other_jobs_does_not_put_off_the_latest_start(seed):
     assert len(promised_s) > 5
 
 
-@pytest.mark.xfail(strict=True, reason="only the order that Hocket gives keeps segments whole")
+@known_bug("only the order that Hocket gives keeps segments whole")
 def test_segments_are_whole_in_the_order_of_a_job_that_sorts_its_servers():
     names = "n8", "n9", "n10", "n11", "n1", "n2"
     cluster = replace(Cluster.regular(3, 2), server_names=names)
     driver = Driver(cluster)
     driver.tell(JobQueued(wide(6, 2, sorted_ranks=True)))
     by_name = sorted(driver.placements["wide"].servers, key=names.__getitem__)
-    assert cluster.keeps_segments(by_name, 2)
+    with the_bug():
+        assert cluster.keeps_segments(by_name, 2)

@@ -18,6 +18,7 @@ from hocket.planner.timing import affinity
 from hocket.planner.timing.payoff import FIRST_REST_LOOPS
 from hocket.sim.network.network import Network
 from hocket.sim.workload import JobSpec, Overlap
+from tests.known_bugs import known_bug, the_bug
 from tests.planner.driver import LINK_GBPS, Driver, loop, one_spine
 
 
@@ -126,19 +127,18 @@ def test_a_group_runs_free_for_a_while_when_its_turns_do_not_pay() -> None:
     assert driver.turns("0") and driver.turns("1")
 
 
-@pytest.mark.xfail(
-    strict=True, reason="free jobs are taken to meet by chance, whatever they report"
-)
+@known_bug("free jobs are taken to meet by chance, whatever they report")
 def test_jobs_that_collide_in_every_loop_are_timed() -> None:
     driver = chain(loop(500, 0.2), loop(580, 100 / 580))
     for _ in range(50):
         for job, compute_ms in ("0", 400), ("1", 480):
             report = Report(4, compute_ms, 5, 640 - compute_ms, 100, 100 * 400 * 125_000)
             driver.tell(JobMeasured(job, report))
-    assert driver.turns("0") and driver.turns("1")
+    with the_bug():
+        assert driver.turns("0") and driver.turns("1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are taken to meet by chance")
+@known_bug("they are taken to meet by chance")
 def test_equal_jobs_whose_bursts_never_meet_are_not_slowed_by_turns() -> None:
     driver = chain(*(profiles := (loop(500, 0.4, jitter=0.04),) * 2))
     driver.tell(TimingSwitched(None, on=False))
@@ -146,7 +146,8 @@ def test_equal_jobs_whose_bursts_never_meet_are_not_slowed_by_turns() -> None:
     for _ in range(50):
         driver.tell(JobMeasured("0", unhindered), JobMeasured("1", unhindered), after_s=2.0)
     driver.tell(TimingSwitched(None, on=True))
-    assert not driver.plans["0"].turns or max(simulated_losses(driver, profiles)) < 0.01
+    with the_bug():
+        assert not driver.plans["0"].turns or max(simulated_losses(driver, profiles)) < 0.01
 
 
 def test_a_new_period_leaves_the_next_turn_where_it_was() -> None:

@@ -9,10 +9,11 @@ import pytest
 from hocket.store.managed import seed
 from hocket.store.managed.disk import Life, MemberDisk
 from hocket.store.managed.seed_making import Recipe, SeedMaking
+from tests.known_bugs import known_bug, the_bug
 from tests.store.members import running_members
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one disk always replaces the others")
+@known_bug("one disk always replaces the others")
 def test_sound_disks_serve_without_waiting_for_a_copy_of_the_store(tmp_path: Path) -> None:
     """The copy takes a time that grows with the store and the load, and no deadline bounds it."""
 
@@ -23,7 +24,8 @@ def test_sound_disks_serve_without_waiting_for_a_copy_of_the_store(tmp_path: Pat
             with patch.object(seed, "seed_from_member", wraps=seed.seed_from_member) as copy:
                 await members.start(0, 1, 2)
                 await members.until_voting(0, 1, 2)
-            assert not copy.called
+            with the_bug():
+                assert not copy.called
 
     asyncio.run(story())
 

@@ -13,6 +13,7 @@ from hocket.store.managed import rules, wal
 from hocket.store.managed.process import Etcd
 from hocket.store.managed.rules import Order, Position, Seed, Stop, Stopped, decide
 from hocket.store.operator import operate
+from tests.known_bugs import known_bug, the_bug
 from tests.store.members import Members, running_members
 from tests.store.test_rules import promised, stopped, why
 from tests.store.test_sound_disks import log_of
@@ -107,14 +108,15 @@ def test_a_write_that_a_power_cut_tore_makes_nobody_wait(tmp_path: Path) -> None
     asyncio.run(story())
 
 
-@pytest.mark.xfail(strict=True, reason="log and database are just as they were before the write")
+@known_bug("log and database are just as they were before the write")
 def test_the_loss_of_the_last_pages_of_an_acknowledged_write_is_noticed(tmp_path: Path) -> None:
     async def story() -> None:
         async with running_members(tmp_path, count=1) as members:
             file, page = await write_last_without(members)
             overwrite(file, page, bytes(8 * PAGE))
             try:
-                assert disk_of(members, A).examine()[1]
+                with the_bug():
+                    assert disk_of(members, A).examine()[1]
             except Damaged:
                 return
 

@@ -4,12 +4,11 @@ import asyncio
 from contextlib import suppress
 from pathlib import Path
 
-import pytest
-
 from hocket.store.gateway import OutcomeUnknown
 from hocket.store.managed import joining
 from hocket.store.managed.joining import AddLearner, AddPlaceholder, Member, Ready, Remove
 from hocket.store.managed.membership import Membership
+from tests.known_bugs import known_bug, the_bug
 from tests.store.members import DEADLINE_S, running_members
 from tests.store.model import World
 
@@ -47,7 +46,7 @@ def test_a_late_learner_costs_no_voter_though_another_replica_has_stopped(tmp_pa
     asyncio.run(story())
 
 
-@pytest.mark.xfail(strict=True, reason="etcd cannot make the adding of a voter depend on anything")
+@known_bug("etcd cannot make the adding of a voter depend on anything")
 def test_a_late_placeholder_costs_no_quorum() -> None:
     world = World(0, 3)
     world.calm = True
@@ -56,7 +55,8 @@ def test_a_late_placeholder_costs_no_quorum() -> None:
     assert life
     world._change(life.generation, AddPlaceholder(Member(99, C, learner=True)))()
     world.run(3000)
-    assert world.serves(B)
+    with the_bug():
+        assert world.serves(B)
 
 
 def test_in_no_order_of_requests_is_a_replica_left_with_no_voter_and_no_learner() -> None:

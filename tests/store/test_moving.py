@@ -5,7 +5,6 @@ import shutil
 from collections.abc import Sequence
 from pathlib import Path
 
-import pytest
 from msgspec import structs
 
 from hocket.cli.main import run
@@ -17,6 +16,7 @@ from hocket.site.identity import Identity
 from hocket.site.stays import note_stays, read_stays
 from hocket.store.managed.rules import Running, Stopped
 from hocket.store.operator import operate
+from tests.known_bugs import known_bug, the_bug
 from tests.store.members import Members, running_members
 
 
@@ -101,7 +101,7 @@ def test_a_machine_that_comes_back_under_another_name_waits_too(tmp_path: Path) 
     asyncio.run(story())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a power cut would look the same")
+@known_bug("a power cut would look the same")
 def test_so_does_one_that_has_kept_its_site_folder(tmp_path: Path) -> None:
     seen = []
 
@@ -118,7 +118,8 @@ def test_so_does_one_that_has_kept_its_site_folder(tmp_path: Path) -> None:
             members.site = structs.replace(home, folder=kept)
             await members.start(0)
             await members.until(has_decided)
-            assert isinstance(seen[-1], Stopped)
+            with the_bug():
+                assert isinstance(seen[-1], Stopped)
 
     asyncio.run(story())
 

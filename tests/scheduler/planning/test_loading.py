@@ -22,6 +22,7 @@ from hocket.scheduler.core.state.commands import Command
 from hocket.scheduler.planning import driver, planner_process
 from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import PlannerProcess, PlannerReply, Round
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import START_S, Driver
 from tests.scheduler.invariants import loaded
 
@@ -244,7 +245,7 @@ def test_so_do_they_under_the_next_leader() -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stand-in is in that process")
+@known_bug("the stand-in is in that process")
 def test_a_job_is_placed_even_while_the_planner_s_process_is_importing() -> None:
     site = Driver()
     job = site.submit(JobSpec(("train",)))
@@ -256,4 +257,5 @@ def test_a_job_is_placed_even_while_the_planner_s_process_is_importing() -> None
         async with leading(site, never_answer):
             return await timeouts.until(lambda: site.state_of(job) == "starting", 15.0)
 
-    assert asyncio.run(is_placed())
+    with the_bug():
+        assert asyncio.run(is_placed())

@@ -13,6 +13,7 @@ from hocket.scheduler.core.state import commands
 from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import PlannerFailed
 from hocket.scheduler.timeouts import ELECTION_S, PLANNER_HUNG_S
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.simulation.world import World
 
 
@@ -90,12 +91,13 @@ def test_no_planner_is_briefed_for_an_added_rack(site, monkeypatch):
     assert site.state.jobs["1"].state == "running"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every planner is briefed anew")
+@known_bug("every planner is briefed anew")
 def test_nor_for_a_new_maximum_delay(site):
     planners = [node._planner._planner for node in site.nodes]
     site.write(commands.SetMaxDelay(60.0))
     site.wait(2.0)
-    assert [node._planner._planner for node in site.nodes] == planners
+    with the_bug():
+        assert [node._planner._planner for node in site.nodes] == planners
 
 
 def take_over_at_once(site, monkeypatch):

@@ -10,6 +10,7 @@ from hocket.model.job import Profile, Report
 from hocket.model.planning import JobMeasured, Running
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.queueing.site import DAY_S, Conduct, Site
 
 
@@ -42,9 +43,7 @@ def test_a_change_of_leader_replans_no_steady_job(seed: int) -> None:
     assert [site.state.jobs[job].plan for job in jobs] == plans
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a new planner adopts jobs as they are"
-)
+@known_bug("a new planner adopts jobs as they are")
 @pytest.mark.parametrize("change", ["a link is slowed", "timing is switched on"])
 def test_jobs_are_planned_again_though_the_leader_dies_just_as(change: str) -> None:
     site = Site(Cluster.regular(3, 2, oversubscription=2))
@@ -60,7 +59,8 @@ def test_jobs_are_planned_again_though_the_leader_dies_just_as(change: str) -> N
         site.do(commands.SwitchTiming(None, on=True))
     site.elect()
     site.run(600)
-    assert [site.state.jobs[job].plan for job in jobs] != plans
+    with the_bug():
+        assert [site.state.jobs[job].plan for job in jobs] != plans
 
 
 def test_a_job_that_is_queued_again_keeps_its_measured_loop() -> None:
@@ -79,7 +79,7 @@ def test_a_job_that_is_queued_again_keeps_its_measured_loop() -> None:
     assert learned and site.state.jobs[job].profile == learned
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loop is kept without its size")
+@known_bug("a loop is kept without its size")
 def test_but_not_if_it_starts_at_another_size() -> None:
     site = Site(Cluster.regular(4, 1))
     spec = JobSpec(("train",), 32, min_accelerators=16, resizable=True, stoppable=True)
@@ -92,4 +92,5 @@ def test_but_not_if_it_starts_at_another_size() -> None:
     )
     site.run(600)
     assert learned and site.state.jobs[job].latest.accelerators == 16
-    assert site.state.jobs[job].profile != learned
+    with the_bug():
+        assert site.state.jobs[job].profile != learned

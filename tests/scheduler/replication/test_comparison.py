@@ -12,6 +12,7 @@ from hocket.scheduler.api.jobs import summary
 from hocket.scheduler.core.state.commands import Submit
 from hocket.scheduler.replication import compaction
 from hocket.store.layout import MANIFEST_KEY, chunk_key, open_chunk, open_manifest
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.invariants import contents, loaded
 from tests.scheduler.simulation.world import World
@@ -107,11 +108,12 @@ def test_a_replica_that_is_alone_checks_itself_against_the_log(world):
     check_healed(world)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no check has run since")
+@known_bug("no check has run since")
 def test_a_record_that_changed_since_the_last_check_is_in_no_answer(world):
     replica = world.network.nodes[world.checks.truth.ledger.leader].replica
     force_setattr(job := replica.state.jobs["1"], "user", PLANTED)
-    assert summary(replica.state, job).user == "alice" or replica.failure
+    with the_bug():
+        assert summary(replica.state, job).user == "alice" or replica.failure
 
 
 def test_one_that_keeps_diverging_stays_out(world):

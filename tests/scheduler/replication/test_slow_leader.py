@@ -8,9 +8,10 @@ import pytest
 from hocket.scheduler.replication.leadership import Leadership
 from hocket.scheduler.replication.peers import Greeting, Peers
 from hocket.scheduler.timeouts import now_s
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import FOUR_SERVERS, Driver
 
-GREETS_ALIKE = pytest.mark.xfail(strict=True, reason="for 5 s its greeting is that of a slow one")
+GREETS_ALIKE = known_bug("for 5 s its greeting is that of a slow one")
 
 
 @pytest.mark.parametrize(
@@ -34,4 +35,6 @@ def test_when_a_follower_stands(
             peers.greeted(0, Greeting(1, (1, 2), (1, 2), {}, ready=leader != "restarted"))
         return Leadership(FOUR_SERVERS, Mock(), follower, peers, Mock())._reason_to_stand()
 
-    assert bool(asyncio.run(reason())) == stands
+    found = asyncio.run(reason())
+    with the_bug():
+        assert bool(found) == stands
