@@ -11,6 +11,7 @@ from hocket.model.plan import Placement, Plan
 from hocket.model.planning import (
     JobAdopted,
     JobGone,
+    JobMeasured,
     JobQueued,
     JobStopping,
     RoomKept,
@@ -20,7 +21,7 @@ from hocket.model.planning import (
     StoppableChanged,
 )
 from tests.planner.driver import Driver, loop, one_spine
-from tests.planner.test_learning import seen
+from tests.planner.test_learning import REPORT, seen
 
 HOUR_S = 3600.0
 SLOTS = tuple(range(8))
@@ -207,6 +208,25 @@ def test_a_job_that_turned_out_to_be_a_grid_is_moved_into_columns() -> None:
     assert all(servers[rank] // 8 == servers[rank + 8] // 8 for rank in range(8))
     driver.tell(seen("grid", servers, "grid", 2), after_s=HOUR_S)
     assert len(driver.stops) == 1
+
+
+@pytest.mark.parametrize("routing", ["sprayed", "hashed", "pinned"])
+def test_a_job_that_sorts_its_servers_is_not_moved_onto_the_same_ones(routing) -> None:
+    driver = Driver(Cluster.regular(2, 8, routing=routing))
+    request = Request("grid", 128, declared=loop(500), stoppable=True, sorted_ranks=True)
+    run(driver, request, range(16))
+    slow = JobMeasured("grid", replace(REPORT, burst_ms=4725.0))
+    driver.tell(seen("grid", range(16), "grid", 2), slow, after_s=HOUR_S)
+    assert driver.stops == []
+
+
+def test_nor_is_one_whose_slowness_its_paths_do_not_explain() -> None:
+    driver = Driver(Cluster.regular(2, 2, routing="sprayed"))
+    request = Request("ring", 32, declared=loop(500), time_limit_s=24 * HOUR_S, stoppable=True)
+    run(driver, request, range(4))
+    slow = JobMeasured("ring", replace(REPORT, burst_ms=4725.0))
+    driver.tell(seen("ring", range(4)), slow, after_s=HOUR_S)
+    assert driver.stops == []
 
 
 def test_a_job_that_no_move_helps_is_soon_left_alone() -> None:
