@@ -335,6 +335,14 @@ def test_a_request_has_one_deadline_however_many_steps_it_takes(
     assert request(alice, "POST", routes.CANCEL.path.format(job=job))[0] == 504
 
 
+def test_a_request_whose_body_a_cut_delays_may_be_sent_again(
+    served: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(api_server, "REQUEST_S", 0.0)
+    (alice := served.http(ALICE)).request("POST", "/v1/jobs", headers={"Content-Length": "100"})
+    assert b'"unavailable"' in alice.getresponse().read()
+
+
 def test_one_users_stuck_requests_leave_room_for_others(
     served: Served, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -256,7 +256,9 @@ async def _decode(route: Route[Takes, Any], request: web.Request) -> Takes:
         raise Refused("malformed", in_words(error)[:500]) from None
     except web.HTTPRequestEntityTooLarge:
         raise Refused("too_large", f"a request may have {MAX_BODY_BYTES} bytes at most") from None
-    except (OSError, web.RequestPayloadError, HttpProcessingError):
+    except OSError:  # as when a cut delays it, which is no fault of the request's
+        raise Refused("unavailable", "the request did not arrive in time") from None
+    except (web.RequestPayloadError, HttpProcessingError):
         raise Refused("malformed", "the body did not arrive whole") from None
 
 
