@@ -8,4 +8,5 @@ On the same servers only the order of ranks can change. So such a move may now w
 if the job sorts its servers. Forbidding it altogether would lose the move that turns a grid's rows into columns, and the one that draws new
 spines where flows are unseen.
 
-Two tests in `tests/planner/test_stops.py` show it, from `test_a_job_that_sorts_its_servers_is_not_moved_onto_the_same_ones`.
+`test_a_slow_job_is_not_stopped_for_the_place_that_it_has` in `tests/planner/test_stops.py` shows it. Its first scenes, with far slower bursts,
+passed without the fix too. Of 384 scenes on a full site, 292 had a stop before, and 84 have now: grids, and jobs whose flows are unseen.

@@ -211,21 +211,15 @@ def test_a_job_that_turned_out_to_be_a_grid_is_moved_into_columns() -> None:
 
 
 @pytest.mark.parametrize("routing", ["sprayed", "hashed", "pinned"])
-def test_a_job_that_sorts_its_servers_is_not_moved_onto_the_same_ones(routing) -> None:
-    driver = Driver(Cluster.regular(2, 8, routing=routing))
-    request = Request("grid", 128, declared=loop(500), stoppable=True, sorted_ranks=True)
-    run(driver, request, range(16))
-    slow = JobMeasured("grid", replace(REPORT, burst_ms=4725.0))
-    driver.tell(seen("grid", range(16), "grid", 2), slow, after_s=HOUR_S)
-    assert driver.stops == []
-
-
-def test_nor_is_one_whose_slowness_its_paths_do_not_explain() -> None:
-    driver = Driver(Cluster.regular(2, 2, routing="sprayed"))
+@pytest.mark.parametrize(
+    "sorts", [False, True], ids=["its paths are known", "it sorts its servers"]
+)
+def test_a_slow_job_is_not_stopped_for_the_place_that_it_has(routing, sorts) -> None:
+    driver = Driver(Cluster.regular(2, 2, spines=1, oversubscription=1, routing=routing))
     request = Request("ring", 32, declared=loop(500), time_limit_s=24 * HOUR_S, stoppable=True)
-    run(driver, request, range(4))
-    slow = JobMeasured("ring", replace(REPORT, burst_ms=4725.0))
-    driver.tell(seen("ring", range(4)), slow, after_s=HOUR_S)
+    run(driver, replace(request, sorted_ranks=sorts), range(4))
+    flows = [] if sorts else [seen("ring", range(4))]
+    driver.tell(*flows, JobMeasured("ring", replace(REPORT, burst_ms=280.0)), after_s=HOUR_S)
     assert driver.stops == []
 
 
