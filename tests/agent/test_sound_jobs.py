@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from hocket.agent.agent import Agent
 from hocket.agent.core.events import HealthChecked, Survivor, TaskGone, TaskId
 from hocket.agent.core.state import AgentState
-from hocket.agent.executor import inventory
+from hocket.agent.executor import inventory, lent_memory
 from hocket.agent.executor.ports import ports_of_others
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launcher_watch import LauncherWatch
@@ -34,6 +34,7 @@ from hocket.model.steps import PORT_OFFSET
 from hocket.scheduler.core.attempts import gang_ports
 from tests.agent.launches import launch
 from tests.agent.telemetry import test_stalls
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import Driver
 from tests.waiting import eventually
 
@@ -140,3 +141,21 @@ def test_an_agent_says_why_it_waits_for_an_earlier_one_s_shim(monkeypatch, caplo
 
 def test_an_agent_says_when_its_credentials_expire(agent, scheduler):
     assert time.time() < scheduler.machine.credentials_end_s
+
+
+@known_bug("the training was promised that memory, and may not be kept waiting")
+def test_a_training_that_names_all_memory_leaves_a_cpu_job_its_own():
+    [limit_gib] = lent_memory.limits_gib([lent_memory.Training(8, 0, 8, 0)], room_gib=7)
+    with the_bug():
+        assert limit_gib <= 7
+
+
+@known_bug("the others may only be evaluating or uploading")
+def test_a_job_that_stalls_after_one_task_has_finished_is_hung():
+    site = Driver()
+    job = site.run(JobSpec(("train",), accelerators=16), 0, 1)
+    site.report(0, job, Exit("exited", 0))
+    site.say(1, job, stalled_s=3600.0)
+    assert site.state.jobs[job].latest.rows[1].stalled
+    with the_bug():
+        assert site.state.jobs[job].is_hung

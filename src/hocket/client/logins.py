@@ -14,11 +14,9 @@ from hocket.model.flow_settings import (
     FILED_VARIABLE,
     GIVEN_VARIABLE,
     INTERFACES,
-    SOCKETS,
-    THREADS,
     assigned_in,
-    factor_of,
     in_file,
+    job_factor,
 )
 from hocket.model.launchers import SEPARATE_VARIABLE, SORTED_VARIABLE, STARTS_VARIABLE
 from hocket.model.spec import JobSpec
@@ -72,7 +70,8 @@ def from_here(spec: JobSpec) -> JobSpec:
     spec = replace(spec, login_env=login, login_digest=_digest(spec, login))
     if filed := sorted(_in_nccl_conf(spec).keys() - {INTERFACES}):
         spec = replace(spec, login_env=login | {FILED_VARIABLE: " ".join(filed)})
-    return replace(spec, flow_factor=spec.flow_factor or _own_flow_factor(spec))
+    factor = spec.flow_factor or job_factor(spec.whole_env, spec.code, _in_nccl_conf(spec))
+    return replace(spec, flow_factor=factor)
 
 
 def absolute_workdir(workdir: str | None) -> str:
@@ -83,15 +82,6 @@ def absolute_workdir(workdir: str | None) -> str:
 def _with_home(path: str) -> str:
     """As a shell does, this leaves `~name` alone if there is no such user."""
     return os.path.expanduser(path)  # noqa: PTH111
-
-
-def _own_flow_factor(spec: JobSpec) -> int:
-    """A variable from the agent would prevail over the user's nccl.conf, so that counts too.
-
-    Variables for sockets do not, since many jobs that send by RDMA have them.
-    """
-    own = spec.whole_env | assigned_in(spec.code)
-    return factor_of(_in_nccl_conf(spec) | {n: own[n] for n in own.keys() - {THREADS, SOCKETS}})
 
 
 def _in_nccl_conf(spec: JobSpec) -> dict[str, str]:

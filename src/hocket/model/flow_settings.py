@@ -25,6 +25,7 @@ _NAME = rf"\b({'|'.join(SETTINGS)})\b"
 _ASSIGNMENT = re.compile(_NAME + r"""(?::?=|:?-)(?!["']?\$\{?\1\b|\})["']?([^\s"';}]*)""")
 _LINE = re.compile(rf"^{_NAME}=[ \t]*([^\s#]*)", re.MULTILINE)  # of an nccl.conf
 _UNSETTING = re.compile(r"\bunset [\w -]*")
+_REMOTE_SHELL = re.compile(r"(?<![\w.])(?:p?ssh|pdsh|clush)\s")
 _COMMENT = re.compile(r"(?<!\S)#.*")
 
 
@@ -60,3 +61,14 @@ def factor_of(settings: Mapping[str, str]) -> int:
         return 0
     sockets = count_in(settings, THREADS) * count_in(settings, SOCKETS)
     return min(MOST_FLOWS, max(sockets, interfaces))
+
+
+def job_factor(variables: Mapping[str, str], code: str, filed: Mapping[str, str]) -> int:
+    """A variable from the agent would prevail over the user's nccl.conf, so that counts too.
+
+    Variables for sockets do not, since many jobs that send by RDMA have them. Ranks that ssh starts
+    would get none from the agent, and hang with those that do. So such a job keeps the usual flows.
+    """
+    own = {**variables, **assigned_in(code)}
+    factor = factor_of({**filed, **{name: own[name] for name in own.keys() - {THREADS, SOCKETS}}})
+    return factor or int(bool(_REMOTE_SHELL.search(_COMMENT.sub("", code))))

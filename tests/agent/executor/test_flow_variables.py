@@ -1,7 +1,8 @@
 """How the planner's number of flows reaches a job's library, and when a user's own prevails."""
 
 import asyncio
-import os
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -20,9 +21,11 @@ from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Start
 from hocket.model.resources import Machine
 from hocket.model.spec import JobSpec
+from hocket.scheduler.api import jobs
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
 from hocket.site.cluster_file import format_cluster, load_cluster, load_one_pool
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import WHOLE, Driver
 
 SITE = replace(Cluster.regular(2, 1, spines=2, flows_per_pair=2), most_flows_per_pair=16)
@@ -131,12 +134,24 @@ def test_no_rank_is_given_interfaces_if_the_script_may_name_its_own(script):
         assert INTERFACES not in given and given[QUEUE_PAIRS] == "4"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ssh passes on no variables")
-def test_a_rank_that_ssh_starts_has_as_many_queue_pairs_as_the_first():
-    (launch,) = desired(started(8).state, 0).launches
-    spec = JobSpec(("sh", "-c", "ssh host1 train & train"), 16, process_per="job")
-    given = default_variables(replace(launch, spec=spec))
-    assert given.get(QUEUE_PAIRS) == os.environ.get(QUEUE_PAIRS)
+def as_submitted(spec):
+    """By plain HTTP."""
+    with patch.object(jobs.recall, "submit", AsyncMock()) as submit:
+        asyncio.run(jobs.submit(Mock(input=SimpleNamespace(key="key", spec=spec))))
+    return submit.call_args.args[-1].spec
+
+
+@pytest.mark.parametrize(
+    ("script", "factor"),
+    [
+        ("ssh host1 train & train", 1),
+        ("for it in $hosts; do /usr/bin/ssh -n $it train & done; train", 1),
+        ("pdsh -w $others train & train", 1),
+        ("# never ssh there\ngit clone ssh://host/code; ls ~/.ssh .; srun train", 0),
+    ],
+)
+def test_a_job_whose_ranks_ssh_may_start_keeps_the_usual_flows(script, factor):
+    assert as_submitted(JobSpec(("job.sh",), 16, batch=Batch(script))).flow_factor == factor
 
 
 @pytest.mark.parametrize(
@@ -167,11 +182,8 @@ def test_so_is_one_inside_the_program(tmp_path):
     assert from_here(JobSpec(("python", "train.py"), workdir=str(tmp_path))).flow_factor == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the client looks for it")
 def test_and_one_that_comes_by_plain_http():
-    site = Driver(SITE)
-    job = site.submit(JobSpec(("train",), 16, env={QUEUE_PAIRS: "4"}))
-    assert site.state.jobs[job].request.flow_factor == 4
+    assert as_submitted(JobSpec(("train",), 16, env={QUEUE_PAIRS: "4"})).flow_factor == 4
 
 
 @pytest.mark.parametrize("name", [THREADS, SOCKETS])
@@ -216,3 +228,11 @@ def test_a_saved_workload_names_only_the_levers_that_it_has():
 def test_a_file_is_read_as_nccl_reads_it():
     module.SITE_FILE.write_text(f"export {QUEUE_PAIRS}=4\n{QUEUE_PAIRS}=2\n{QUEUE_PAIRS}=3\n")
     assert flow_variables(Spread(4, 4), 16)[QUEUE_PAIRS] == "8"
+
+
+@known_bug("only the job's own script and command are read")
+def test_ssh_in_a_script_that_the_job_calls_counts_too(tmp_path):
+    (tmp_path / "start.sh").write_text("ssh host1 train & train")
+    spec = from_here(JobSpec(("sh", "start.sh"), 16, process_per="job", workdir=str(tmp_path)))
+    with the_bug():
+        assert spec.flow_factor == 1

@@ -8,6 +8,7 @@ from msgspec.structs import asdict, replace
 from hocket.model import api, routes
 from hocket.model.arrays import split_id
 from hocket.model.batch import LOST_SCRIPT
+from hocket.model.flow_settings import job_factor
 from hocket.model.flows import describe_outflows
 from hocket.model.job_control import (
     Cancellation,
@@ -46,6 +47,8 @@ async def submit(call: Call[api.Submission]) -> api.Acknowledgement:
     if spec.exclude:  # read here first, where the time counts against its user's share
         spec = replace(spec, exclude=pools.by_server_names(call.replica.state, spec.exclude))
     _check_checkpoint(spec)
+    if spec.accelerators and not spec.flow_factor:
+        spec = replace(spec, flow_factor=job_factor(spec.whole_env, spec.code, {}))
     limited, issued_ms = not call.is_operator, call.credential.issued_ms
     command = commands.Submit(call.caller.name, key, spec, limited, recipe_of(spec), issued_ms)
     return await recall.submit(call.replica.history, call.replica.write, command)
