@@ -174,6 +174,7 @@ class Launch(Struct, frozen=True, gc=False):
     ungated: bool = False  # only traffic has shown its loops, so they are expected only in that
     finished_peers: tuple[int, ...] = ()  # node ranks, if its shims would await their farewell
     bulky_spec: int = 0  # only on a connection: the number of the `BulkySpec` that is its spec
+    borrows: bool = False  # it is a CPU job that a training may end
 
     @property
     def places(self) -> tuple[int, ...]:

@@ -10,6 +10,7 @@ import psutil
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from hocket.agent.executor import lent_memory
 from hocket.agent.executor.limits import Limits
@@ -101,7 +102,7 @@ def test_a_cpu_job_opens_no_gpu_gives_way_and_has_a_memory_limit(
     script = f"""cd {server.data.with_name("dev")}; echo "[${{CUDA_VISIBLE_DEVICES-unset}}]"
         for file in gpu* /dev/urandom; do (: <$file) 2>&- && echo $file; done
         cat /proc/self/oom_score_adj; cut -d' ' -f41 /proc/self/stat; {hog(40)}"""
-    scheduler.desire(cpu_job("1", script, memory_gib=1 / 32, restarts=1))
+    scheduler.desire(replace(cpu_job("1", script, memory_gib=1 / 32), borrows=True))
     assert scheduler.exit_of("1").out_of_memory_gib == 1 / 32
     assert scheduler.log("1").split()[:4] == ["[]", "/dev/urandom", "1000", str(os.SCHED_IDLE)]
 
@@ -236,7 +237,9 @@ def test_a_cpu_job_gives_up_its_shared_memory_before_a_training_lacks_it(
     alone, scheduler, restarts, own_gib, named_gib
 ):
     need(scheduler, "memory")
-    scheduler.desire(loader := cpu_job("1", LOADS, memory_gib=own_gib, restarts=restarts))
+    scheduler.desire(
+        loader := replace(cpu_job("1", LOADS, memory_gib=own_gib), borrows=bool(restarts))
+    )
     shim = int(eventually(lambda: scheduler.log("1")))
     batches = Path(f"/proc/{shim}/root/dev/shm/batches")
     assert batches.exists()

@@ -210,3 +210,12 @@ def test_each_hours_reading_has_the_cores_of_running_jobs(site):
     site.wait(3600)
     *_, reading = site.state.ledger.history.readings.values()
     assert reading.spent["alice"]["default"].core_s == 4 * 3600
+
+
+def test_a_checkpoint_alone_does_not_let_a_training_end_it():
+    site, saves = Driver(CLUSTER), {"stoppable": True, "checkpoint": "/run"}
+    job = start(site, cpu(96, **saves), 0)
+    site.place(site.submit(training()), 0)
+    assert site.state_of(job) != "stopping"
+    large = JobSpec(("prepare",), 0, memory_gib=400, **saves)
+    assert "--restarts" in site.do(commands.Submit("alice", "large", large)).message

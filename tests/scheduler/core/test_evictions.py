@@ -52,7 +52,7 @@ def test_a_stoppable_job_has_its_save_limit(site, evicted):
 
 
 def test_so_it_has_if_it_was_already_saving(site):
-    job = start(site, cpu(96, stoppable=True, checkpoint="/run"), 0)
+    job = start(site, cpu(96, stoppable=True, checkpoint="/run", restarts=1), 0)
     site.do(commands.Requeue(job, "alice"))
     site.place(site.submit(training()), 0)
     assert desired(site.state, 0).launches[0].save
@@ -67,7 +67,7 @@ def test_a_job_that_had_reached_its_time_limit_gets_no_new_one(site):
 
 @pytest.mark.parametrize(("end", "left_s"), [(SAVED, 900), (replace(TOLD, save="failed"), 3600)])
 def test_a_job_that_could_not_decline_gets_a_new_limit_unless_it_saved(site, end, left_s):
-    job = start(site, cpu(96, stoppable=True, checkpoint="/run", time_limit_s=3600), 0)
+    job = start(site, cpu(96, stoppable=True, checkpoint="/run", restarts=1, time_limit_s=3600), 0)
     site.wait(3000)
     site.place(site.submit(training()), 0)
     site.report(0, job, end)

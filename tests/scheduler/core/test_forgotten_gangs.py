@@ -67,7 +67,8 @@ def test_the_loss_of_an_earlier_attempt_ends_no_later_one(site):
     assert desired(site.state, 0).spared == ("999",)
 
 
-def test_its_user_can_cancel_it_also_where_it_is_heard_of_later(site: Driver) -> None:
+@pytest.mark.parametrize("job", ["999", "999_0"])
+def test_its_user_can_cancel_it_also_where_it_is_heard_of_later(site: Driver, job: str) -> None:
     def cancel(user, only=None):
         call = SimpleNamespace(path={"job": "999"}, input=Cancellation(only), is_operator=False)
         call.replica = SimpleNamespace(state=site.state, write=AsyncMock(side_effect=site.do))
@@ -75,10 +76,10 @@ def test_its_user_can_cancel_it_also_where_it_is_heard_of_later(site: Driver) ->
         return asyncio.run(forgotten_jobs.cancel(call))
 
     site.do(commands.Restored(RESTORED_S))
-    register(site, 0, TaskStatus("999", 1), holdings=(Holding("999", "default", "alice", 8),))
+    register(site, 0, TaskStatus(job, 1), holdings=(Holding(job, "default", "alice", 8),))
     with pytest.raises(commands.Refused, match="another user's"):
         cancel("bob")
     assert not cancel("alice", "pending").cancelled and desired(site.state, 0).spared
     assert cancel("alice").cancelled and 0 in site.state.changes.servers
-    register(site, 1, TaskStatus("999", 1), TaskStatus("998", 1))
+    register(site, 1, TaskStatus(job, 1), TaskStatus("998", 1))
     assert [desired(site.state, server).spared for server in (0, 1)] == [(), ("998",)]

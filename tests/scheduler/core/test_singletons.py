@@ -7,6 +7,7 @@ from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Holding, Status, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
+from tests.scheduler.core.test_restores import RESTORED_S, register
 
 
 @pytest.mark.parametrize(
@@ -59,3 +60,21 @@ def test_an_element_that_has_a_name_of_its_own_is_a_namesake(site):
     assert site.state_of(job) == "queued"
     site.submit(JobSpec(("train",), 8, name="sweep", dependency="singleton"))
     assert rename("1_2", "c") is None  # its array is awaited all the same
+
+
+@pytest.mark.parametrize("running", ["2", "2_0", "999"])
+def test_none_is_released_while_a_later_namesake_may_run(site, running):
+    spec = JobSpec(("train",), 8, dependency="singleton")
+    first, _ = (
+        site.submit(spec),
+        site.submit(replace(spec, array="0-1" if "_" in running else None)),
+    )
+    his = site.submit(spec, user="bob")
+    site.do(commands.Restored(RESTORED_S))
+    register(site, 0, TaskStatus(running, 1), holdings=(Holding(running, "default", "alice", 8),))
+    for server in 1, 2, 3:
+        register(site, server)
+    assert site.refusal(commands.Release(his, "root")) is None
+    assert site.refusal(commands.Release(first, "root")) == "conflict"
+    register(site, 0)
+    assert site.refusal(commands.Release(first, "root")) is None

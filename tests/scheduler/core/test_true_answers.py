@@ -12,7 +12,7 @@ from hocket.model.planning import RoomKept
 from hocket.model.resources import Machine
 from hocket.scheduler.api.jobs import detail
 from hocket.scheduler.core.state import elements
-from hocket.scheduler.core.state.commands import Cancel, Drain, Requeue, Update
+from hocket.scheduler.core.state.commands import Cancel, Drain, MoveJobs, Requeue, Update
 from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core import driver
 from tests.scheduler.core.storing import store
@@ -138,3 +138,9 @@ def test_an_update_changes_no_element_that_has_ended(site):
     assert site.refusal(Update(array, "alice", JobUpdate(name="new"))) is None
     names = [elements.shown(site.state, f"{array}_{index}").spec.name for index in (0, 1, 499)]
     assert names == ["new", "old", "old"]
+
+
+def test_a_drain_does_not_say_that_a_job_will_leave_because_one_task_has_finished(site):
+    site.report(1, job := site.run(spec(accelerators=16), 0, 1), Exit("exited", 0))
+    site.do(Drain(0, "a fan"))
+    assert site.do(MoveJobs(0)).message.startswith(f"0 jobs will leave server0, but not {job},")

@@ -30,7 +30,7 @@ from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.orders import TaskLimits
 from hocket.model import hostlist, words
 from hocket.model.errors import HocketError
-from hocket.model.messages import RELEASED_ATTEMPTS, Launch
+from hocket.model.messages import Launch
 from hocket.model.resources import Limit
 
 JOBS_SHARE_OF_MEMORY = 0.95  # the rest is for the system, the agent and the shims
@@ -72,9 +72,8 @@ class Limits:
             limits["memory_gib"] = size.memory_of(spec, len(launch.slots))
             amount = size.held(spec.cores or 0, spec.memory_gib or 0.0, len(launch.slots))
             if launch.is_beside_trainings:
-                may_run_again = spec.may_run_again and launch.attempt < RELEASED_ATTEMPTS
                 limits["server_memory_gib"] = size.memory_gib
-                limits["in_margin"] = not may_run_again and size.fits_margin(amount)
+                limits["in_margin"] = not launch.borrows and size.fits_margin(amount)
             elif launch.slots and not spec.memory_gib:
                 limits["lent_memory_gib"] = limits["memory_gib"] - amount.memory_mib / 1024
         return limits

@@ -6,6 +6,7 @@ from hocket.model.api import JobSummary
 from hocket.model.job_control import Cancellation
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api.calls import Call
+from hocket.scheduler.core.attempts.forgotten_jobs import names_of, servers_of
 from hocket.scheduler.core.state.commands import Cancel, Refused
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.history import summaries
@@ -14,8 +15,8 @@ from hocket.scheduler.history import summaries
 async def cancel(call: Call[Cancellation]) -> JobSummary | None:
     """None if no agent has it. The answer has only what they have told of it."""
     name, state = call.path["job"], call.replica.state
-    servers = sorted(state.orphaned_on(name))
-    tasks = [each for n in servers for each in state.servers[n].holdings if each.job == name]
+    servers = sorted(servers_of(state, name))
+    tasks = [it for n in servers for it in state.servers[n].holdings if name in names_of(it.job)]
     if not tasks:
         return None
     pool, held = state.ledger.cluster.pool_of(servers[0]), sum(each.accelerators for each in tasks)

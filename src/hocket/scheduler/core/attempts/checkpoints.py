@@ -204,7 +204,7 @@ def charge(state: State, job: Job, counts_s: list[float]) -> Job:
         _set_failed_save(state, job, has_failed=True)
     if outcome == "saved":
         _set_failed_save(state, job, has_failed=False)
-    ran_s = min([attempt.lasted_s, *counts_s])
+    ran_s = min([attempt.lasted_s + attempt.unseen_run_s, *counts_s])
     if outcome == "saved" or (outcome == "unconfirmed" and counts_s):
         job = with_work_saved(job, ran_s)
     elif job.stop_cause != "checkpoint" or outcome == "finished":

@@ -15,7 +15,7 @@ def full_server(state: State, job: Job) -> int | None:
 @replaceable
 def excuses(state: State, job: Job) -> bool:
     """Whether the job runs again after its failed attempt without using a restart."""
-    if job.placement.slots or not (job.borrows and job.may_run_again):
+    if job.placement.slots or not job.may_run_again:
         return False
     pool = state.ledger.cluster.pool(job.spec.pool)
     return bool(pool.accelerators_per_server) and full_server(state, job) is not None

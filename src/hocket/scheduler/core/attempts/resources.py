@@ -50,7 +50,7 @@ def spare_slots(state: State, spec: JobSpec) -> int:
 
 def check_margin(state: State, spec: JobSpec) -> str:
     """Refuses a CPU job that any training could make fail. Says so if one could slow it."""
-    if spec.accelerators or spec.may_run_again:
+    if spec.accelerators or (spec.may_run_again and not keeps_to_margin(state, spec)):
         return ""
     size = smallest(state, state.ledger.cluster.pool(spec.pool))
     held, margin = size.held(spec.cores or 0, spec.memory_gib or 0.0, 0), size.margin
@@ -65,6 +65,12 @@ def check_margin(state: State, spec: JobSpec) -> str:
     return f"It has no GPU, so beside a training it is sure of only {kept}." * (
         held.cores > margin.cores
     )
+
+
+@replaceable
+def keeps_to_margin(state: State, spec: JobSpec) -> bool:
+    """A checkpoint lets a CPU job outlive a fault, but only restarts let a training end it."""
+    return spec.may_run_again and not (spec.accelerators or spec.restarts)
 
 
 def exceeds_margin(state: State, spec: JobSpec) -> bool:

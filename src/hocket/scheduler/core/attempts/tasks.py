@@ -38,12 +38,21 @@ def started(state: State, task: Task) -> None:
         state.changes.servers.add(attempt.rows[0].server)
     if attempt.all_started:
         job = replace(job, standing=None)  # until then it may be withdrawn
+        job = job.with_attempt(early_outage_s=outage_s(state, job))
     if job.state == "starting" and attempt.all_started:
         job = move(state, outages.note_running(state, job), "run", "is running")
         if job.latest.late_launch_s and not attempt.partly_released:
             state.changes.facts += reintroduce(job, state.ledger)
     else:
         orders.put_job(state, job)
+
+
+@replaceable
+def outage_s(state: State, job: Job) -> float:
+    """For how long the uptime has stood still since it was placed, going by the dates."""
+    ledger, attempt = state.ledger, job.latest
+    lag_s = ledger.at_s - attempt.placed_s - (ledger.uptime_s - attempt.placed_uptime_s)
+    return lag_s if lag_s >= LEAST_UNSEEN_S else 0.0
 
 
 @replaceable
@@ -78,7 +87,10 @@ def aged(state: State, task: Task, age_s: float) -> None:
         job = state.jobs[task.job]
         held = job.held_accelerators or job.held_cores
         state.ledger.fair_share.add(state.holder_of(job), held * more_s)
-        state.put_job(job.with_attempt(unseen_s=job.latest.unseen_s + more_s))
+        attempt, unseen_s = job.latest, job.latest.unseen_s + more_s
+        waited_s = attempt.early_outage_s * (attempt.width > 1)  # a shim's age includes that
+        run_s = max(0.0, unseen_s - waited_s) * attempt.all_started
+        state.put_job(job.with_attempt(unseen_s=unseen_s, unseen_run_s=run_s))
 
 
 def held(state: State, task: Task) -> None:

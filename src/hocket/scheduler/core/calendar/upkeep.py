@@ -26,6 +26,16 @@ def advance(state: State, has_clock_moved: bool) -> None:
     if entries and (has_clock_moved or any(each.end_s <= now_s for each in ledger.calendar)):
         ledger.past_calendar = tuple(it for it in entries if it.end_s <= now_s)[-MOST_RESERVATIONS:]
         changes.put(state, (each for each in entries if now_s < each.end_s))
+    if has_clock_moved and ledger.calendar:
+        call_off_late_launches(state)
+
+
+@replaceable
+def call_off_late_launches(state: State) -> None:
+    """After an outage, the agents would have their orders before the leader's next look."""
+    for _, job in sorted(state.by_state["starting"].items()):
+        if _is_too_late(state, job):
+            make_way(state, MakeWay(job.id, job.attempt))
 
 
 def due(state: State, agreed_s: float = math.inf) -> Iterator[Command]:
@@ -82,8 +92,14 @@ def _is_too_late(state: State, job: Job) -> bool:
     attempt = job.latest
     if job.state != "starting" or job.restored or attempt.too_late:
         return False
-    is_delayed = state.ledger.uptime_s + LOOK_S > attempt.placed_uptime_s + LAUNCH_SLACK_S
+    is_delayed = delay_s(state, job) + LOOK_S > LAUNCH_SLACK_S
     return is_delayed and calendar.objection(state, job, job.placement) is not None
+
+
+@replaceable
+def delay_s(state: State, job: Job) -> float:
+    ledger, attempt = state.ledger, job.latest
+    return max(ledger.uptime_s - attempt.placed_uptime_s, ledger.at_s - attempt.placed_s)
 
 
 @replaceable

@@ -102,6 +102,8 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     for_its_name = dependencies.may_have_a_forgotten_namesake(state, job)
     job = replace(job, may_repeat=for_its_key or for_its_name, login=shared.login)
     job = _with_a_time_limit(state, job)
+    if resources.keeps_to_margin(state, spec):
+        job = job.with_backoff(keeps_to_margin=True)
     state.logins.pieces.update(shared.pieces)
     if text:
         state.scripts.texts.setdefault(script, text)

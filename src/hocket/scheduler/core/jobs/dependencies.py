@@ -51,6 +51,19 @@ def may_have_a_forgotten_namesake(state: State, job: Job) -> bool:
 
 
 @replaceable
+def why_a_namesake_may_run(state: State, job: Job) -> str | None:
+    """For a singleton's release. It awaits earlier jobs anyway, but a later one may have begun."""
+    for number in sorted(state.orphans) if _is_singleton(job.spec) else ():
+        for task in state.servers[number].holdings:
+            other = state.jobs.get(task.job, job)  # a forgotten one may have any name
+            is_another = split_id(task.job)[0] != split_id(job.id)[0]
+            if is_another and (task.user, other.spec.name) == (job.user, job.spec.name):
+                where = state.server_name(number)
+                return f"it is a singleton, and job {task.job} on {where} may have its name"
+    return None
+
+
+@replaceable
 def check_renaming(state: State, job: Job, name: str, by: str) -> None:
     """A singleton's namesakes are found as it is submitted, and must stay the same."""
     names = {name} ^ {job.spec.name}

@@ -152,7 +152,7 @@ def _objection(state: State, job: Job, accelerators: int | None) -> str | None:
     doubt = state.why_it_may_run(job.id)
     if job.may_repeat and not doubt and (other := forgotten_keys.why_one_may_run(state)):
         doubt = f"{other}, and may have the same key"
-    if doubt:
+    if doubt := doubt or dependencies.why_a_namesake_may_run(state, job):
         return f"job {job.id} cannot be released yet, because {doubt}"
     return forgotten_sizes.objection(state, job, accelerators)
 

@@ -17,6 +17,7 @@ from msgspec.structs import asdict, replace
 
 from hocket.model import words
 from hocket.model.api import PENDING, STATES_NAMED, Done
+from hocket.model.calendar import Reservation
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import AGENT_SILENT_S
 from hocket.model.planning import LimitChanged
@@ -90,7 +91,7 @@ def _at_its_size(job: Job, change: JobUpdate) -> str:
 def limit_spent_s(state: State, job: Job) -> float:
     """As far as the log knows. Only its shims can say whether a new limit has come in time."""
     attempt = job.latest
-    return (attempt.held_s(state.ledger.uptime_s) - attempt.late_launch_s) * attempt.all_started
+    return (state.ledger.uptime_s - attempt.launched_uptime_s) * attempt.all_started
 
 
 @replaceable
@@ -117,10 +118,23 @@ def _check_running(state: State, job: Job, limit_s: float, by_user: bool) -> Non
         raise Refused(
             "conflict", f"job {job.id} is too near its limit for its agents to hear in time"
         )
-    stays_longer = calendar.free_s(state, changed) > calendar.free_s(state, job)
-    if stays_longer and (hit := calendar.ahead_of(state, changed)):
+    if hit := entry_in_the_way(state, job, changed):
         into = f"{calendar.title(hit)}, {calendar.period(hit)}"
         raise Refused("conflict", f"job {job.id} would run into {into}")
+
+
+@replaceable
+def entry_in_the_way(state: State, job: Job, changed: Job) -> Reservation | None:
+    """If it would stay longer than the log has it, whatever limit a restore may have forgotten."""
+    changed = _with_a_new_version(state, changed)
+    logged_s = state.ledger.date_of(job.killed_s(job.latest.launched_uptime_s))
+    stays_longer = calendar.free_s(state, changed) > min(calendar.free_s(state, job), logged_s)
+    return calendar.ahead_of(state, changed) if stays_longer else None
+
+
+def _with_a_new_version(state: State, job: Job) -> Job:
+    version = max(job.latest.limit_version + 1, state.ledger.first_version)
+    return job.with_attempt(limit_version=version)
 
 
 def _reached(state: State, command: Update) -> tuple[Job, list[Job]]:
@@ -174,8 +188,7 @@ def _change_running(
     state: State, job: Job, old: JobSpec, is_limit_new: bool, event: str | None
 ) -> None:
     if is_limit_new:
-        version = max(job.latest.limit_version + 1, state.ledger.first_version)
-        job = job.with_attempt(limit_version=version)
+        job = _with_a_new_version(state, job)
         limit_s = job.request.at_size(job.accelerators).time_limit_s
         state.changes.facts.append(LimitChanged(job.id, limit_s))
         if job.latest.partly_released:

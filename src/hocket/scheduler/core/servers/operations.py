@@ -10,11 +10,13 @@ from hocket.model import words
 from hocket.model.api import Done
 from hocket.model.planning import ClusterGrew, LinkChanged, TimingSwitched
 from hocket.scheduler.core.attempts import bad_links, bad_servers, gang_ports, stop_proposals
+from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.scheduler.core.calendar.changes import follow_servers
 from hocket.scheduler.core.servers import layout, power_orders
 from hocket.scheduler.core.servers.presence import account_for, disowned
 from hocket.scheduler.core.state import commands, elements, pools
 from hocket.scheduler.core.state.commands import Refused
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import FORGOTTEN_REPLICA, Server
 from hocket.scheduler.core.state.state import State
@@ -58,13 +60,19 @@ def move_jobs(state: State, command: commands.MoveJobs) -> Done:
             stop_proposals.propose(state, job, f"{name} is being drained")
         elif proposal := job.latest.proposal:
             state.put_job(job.with_attempt(proposal=replace(proposal, by_planner=False)))
-    staying = [job.id for job in jobs if not state.jobs[job.id].is_ending]
+    staying = [job.id for job in jobs if not is_leaving(state, state.jobs[job.id])]
     leaving = words.count(len(jobs) - len(staying), "job")
     staying += server.forgotten
     rest = f", but not {words.listing(staying)}, which cannot be stopped" if staying else ""
     is_asked = any(state.jobs[job.id].latest.proposal for job in jobs)
     caveat = " A job that declines to stop stays, and `hocket status` says why." * is_asked
     return Done(f"{leaving} will leave {name}{rest}.{caveat}")
+
+
+@replaceable
+def is_leaving(state: State, job: Job) -> bool:
+    """Once one task has finished it is too late for a stop, but the others may stay for hours."""
+    return job.must_end or finished_command(job) is not None
 
 
 def add_server(state: State, command: commands.AddServer) -> Done:

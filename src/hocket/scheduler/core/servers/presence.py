@@ -60,7 +60,7 @@ def _may_finish(state: State, server: Server, job_id: str) -> bool:
     was_released = job and job.attempt >= 1000 * state.ledger.restored_s
     if not server.restored or was_released or (job and job.cancelled):
         return False
-    if job_id in state.ledger.cancelled_orphans or job_id in state.ledger.bereaved_orphans:
+    if forgotten_jobs.must_end(state, job_id):
         return False
     meeting = server.meeting_of(job_id)
     if not (meeting and meeting.follows and meeting.server < len(state.servers)):
@@ -113,6 +113,7 @@ def _launch(state: State, task: Task) -> Launch:
         spec=spec,
         slots=task.slots,
         seat=task.seat,
+        borrows=job.borrows,
         peers=attempt.peers,
         gang_port=attempt.gang_port,
         taken_ports=gang_ports.of_others(state, job, row.server),

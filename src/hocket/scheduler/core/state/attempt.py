@@ -222,6 +222,8 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     placed_uptime_s: float = 0.0
     late_launch_s: float = 0.0  # by so much at most, a lost connection put off a task's start
     unseen_s: float = 0.0  # it ran so long, by its agents' count, while the uptime stood still
+    early_outage_s: float = 0.0  # it stood still for so long before the last start was heard of
+    unseen_run_s: float = 0.0  # the rest of `unseen_s`, which has surely used up its time limit
     leaves_by_s: float = 0.0  # the start of the first entry in its way, if placed on loan
     too_late: bool = False  # for the calendar or its credentials, so no further task may begin
     limit_version: int = 0  # rises with each new time limit; 0 if its shims cannot take one
@@ -301,7 +303,7 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def launched_uptime_s(self) -> float:
         """From when its time limit is counted. Agents count from the start of its processes."""
-        return self.placed_uptime_s + self.late_launch_s
+        return self.placed_uptime_s + self.late_launch_s - self.unseen_run_s
 
     @property
     def lasted_s(self) -> float:

@@ -41,6 +41,7 @@ class Backoff(Struct, frozen=True, omit_defaults=True, gc=False):
     soon_faults: int = 0  # of the hardware, in a row; see `hardware`
     is_owed_time: bool = False  # its time limit has run on across such a fault
     must_borrow: bool = False  # it was released after a restore, and is too large for the margin
+    keeps_to_margin: bool = False  # it is a CPU job that may run again only for its checkpoint
 
 
 NO_BACKOFF = Backoff()
@@ -227,8 +228,12 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def is_ending(self) -> bool:
         """Whether its attempt has begun to end, or has been asked to."""
-        attempt = self.latest
-        return bool(self.stop_cause or attempt.proposal or attempt.rows.gone or attempt.rows.held)
+        return self.must_end or bool(self.latest.rows.gone)
+
+    @property
+    def must_end(self) -> bool:
+        """Whether all its tasks are to go, unless it declines."""
+        return bool(self.stop_cause or self.latest.proposal or self.latest.rows.held)
 
     @property
     def next_stop(self) -> int:
@@ -320,7 +325,8 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def borrows(self) -> bool:
         """Whether it is a CPU job that may leave the margin, and that a training may end."""
-        return not self.spec.accelerators and (self.may_run_again or self.backoff.must_borrow)
+        may_be_ended = self.may_run_again or self.backoff.must_borrow
+        return may_be_ended and not (self.spec.accelerators or self.backoff.keeps_to_margin)
 
     def mesh(self, cluster: Cluster) -> Mesh:
         """Its declared mesh. Empty if that no longer fits, because servers have changed in size."""

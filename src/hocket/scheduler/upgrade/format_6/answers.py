@@ -2,9 +2,11 @@
 
 from hocket.scheduler.core.attempts import lifecycle, resources, rooms, transitions
 from hocket.scheduler.core.jobs import arrays, history
+from hocket.scheduler.core.servers import operations
 from hocket.scheduler.core.state.replaceable import Rules
 
 RULES: Rules = {
+    operations.is_leaving: lambda state, job: job.is_ending,
     resources.counted_sizes: lambda state, pool: state.counters.of_pool[pool.name].by_size,
     resources.with_server_size: lambda state, job: job,
     resources.note_former_sizes: lambda state: None,

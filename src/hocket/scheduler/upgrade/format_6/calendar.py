@@ -8,6 +8,7 @@ from hocket.model.calendar import Reservation
 from hocket.model.job import LEAVING_SLACK_S, Request
 from hocket.scheduler.core.attempts import stop_proposals, transitions, validator
 from hocket.scheduler.core.calendar import changes, upkeep
+from hocket.scheduler.core.jobs import updates
 from hocket.scheduler.core.state import calendar
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import Rules, unreplaced
@@ -45,7 +46,15 @@ def _send_away(state: State, job: Job, reason: str) -> None:
         transitions.evict(state, job, reason)
 
 
+def _entry_in_the_way(state: State, job: Job, extended: Job) -> Reservation | None:
+    stays_longer = _free_s(state, extended) > _free_s(state, job)
+    return calendar.ahead_of(state, extended) if stays_longer else None
+
+
 RULES: Rules = {
+    updates.entry_in_the_way: _entry_in_the_way,
+    upkeep.call_off_late_launches: lambda state: None,
+    upkeep.delay_s: lambda state, job: state.ledger.uptime_s - job.latest.placed_uptime_s,
     validator.needs_a_loan: lambda state, job: True,
     calendar.request_of: _request_of,
     calendar.free_s: _free_s,

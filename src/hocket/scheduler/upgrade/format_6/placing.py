@@ -1,6 +1,6 @@
 """Format 6's rules for when a job starts, and with what."""
 
-from hocket.scheduler.core.attempts import cpu_jobs, holds, lifecycle, tasks
+from hocket.scheduler.core.attempts import cpu_jobs, holds, lifecycle, resources, tasks
 from hocket.scheduler.core.jobs import dependencies, revocations
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import Rules
@@ -14,6 +14,9 @@ def _call_off(state: State, job: Job) -> bool:
 
 
 RULES: Rules = {
+    resources.keeps_to_margin: lambda state, spec: False,
+    tasks.outage_s: lambda state, job: 0.0,
+    dependencies.why_a_namesake_may_run: lambda state, job: None,
     revocations.call_off: _call_off,
     dependencies.renamed_elements: lambda state, user: (),
     cpu_jobs.is_counted: lambda state, job: job.state != "stopping",

@@ -1,0 +1,53 @@
+"""The uptime stands still while all replicas are down, but time limits and the calendar go on."""
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.messages import Exit
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.calendar.changes import in_the_way
+from hocket.scheduler.core.servers.presence import desired
+from tests.scheduler.core.driver import OK
+from tests.scheduler.core.test_calendar import maintenance
+
+TRAIN = JobSpec(("train",), 8, time_limit_s=10_000)
+SAVED = replace(OK, save="in_time", checkpoint_changed=True, ran_s=6000)
+
+
+def outage(site, seconds):
+    site.clock_error_s += seconds
+    site.wait(0)
+
+
+@pytest.mark.parametrize(("seconds", "is_called_off"), [(1000, False), (20_010, True)])
+def test_a_launch_that_is_now_too_late_is_called_off_in_the_first_entry(
+    site, seconds, is_called_off
+):
+    site.do(maintenance(20_000))
+    site.place(site.submit(TRAIN), 0)
+    outage(site, seconds)
+    [launch] = desired(site.state, 0).launches
+    assert launch.stop == is_called_off and not launch.must_end
+
+
+@pytest.mark.parametrize("end", [SAVED, Exit("lost")])
+def test_it_counts_towards_a_limit_that_runs_on_in_the_next_attempt(site, end):
+    job = site.run(replace(TRAIN, stoppable=True, checkpoint="/run", save_limit_s=10), 0)
+    outage(site, 6000)
+    site.say(0, job, age_s=6000)
+    if end.save:
+        site.requeue(job)
+    site.report(0, job, end)
+    assert (site.state_of(job), site.state.jobs[job].time_left_s) == ("queued", 4010)
+
+
+@pytest.mark.parametrize("had_begun", [True, False])
+def test_the_calendar_counts_it_unless_the_job_still_awaited_a_server(site, had_begun):
+    site.place(job := site.submit(replace(TRAIN, accelerators=16)), 0, 1)
+    for server in range(1 + had_begun):
+        site.report(server, job)
+    outage(site, 6000)
+    site.say(1, job)
+    site.say(0, job, age_s=6000)
+    site.do(maintenance(12_000))
+    assert in_the_way(site.state, site.state.ledger.calendar[0]) == [job] * (not had_begun)
