@@ -5,6 +5,8 @@
 **The cause.** Usage was counted in uptime.
 
 **The fix.** What a task's age shows beyond that is added, to fair share too. Dates alone would invent usage whenever a clock is
-stepped, so they only bound it. A task that ended while its agent was down as well has no age, and still loses that time.
+stepped, so they only bound it. A task that ended while its agent was down as well gets its age from the
+date of its shim's record.
 
-**The test.** `test_an_outage_counts_towards_the_limit_and_the_usage` in `tests/scheduler/core/test_extensions.py`.
+**The test.** `test_an_outage_counts_towards_the_limit_and_the_usage` in `tests/scheduler/core/test_extensions.py`, and
+`tests/agent/test_remembered_ends.py`.

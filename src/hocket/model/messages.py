@@ -423,7 +423,7 @@ class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     ready: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_TASKS)] = ()  # of those on standby
     meeting: Meeting | None = None  # of a live task, until it is registered; a backup may lack it
     holdings: Annotated[tuple[Holding, ...], Meta(max_length=MAX_TASKS)] = ()  # likewise
-    # Likewise: tasks that ended well or to save, though the log has them running after a restore.
+    # Likewise: tasks that have ended, though the log has them running after a restore.
     finished: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_FINISHED)] = ()
     # The totals of the tasks that have ended, by job and attempt.
     consumed: Annotated[tuple[tuple[Name, Natural, Consumed], ...], Meta(max_length=MAX_TASKS)] = ()

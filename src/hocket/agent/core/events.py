@@ -28,6 +28,7 @@ class Survivor(Struct, frozen=True):
     stalled_s: float = 0.0  # as the last agent reported it
     meeting: Meeting | None = None
     holding: Holding | None = None
+    age_s: int = 0  # as in `TaskStatus`
 
 
 class Disconnected(Struct, frozen=True):
@@ -102,6 +103,7 @@ class TaskGone(Struct, frozen=True):
 
     task: TaskId
     exit: Exit
+    age_s: int = 0  # as in `TaskStatus`
 
 
 class Unready(Struct, frozen=True):

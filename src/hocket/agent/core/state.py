@@ -110,6 +110,7 @@ class _Task:
     taken_limit: int = 0  # the version that its shim is known to have
     save_stall_s: float = 0.0
     objection: str | None = None
+    age_s: int = 0  # at its end
 
     @property
     def is_cpu_job(self) -> bool:
@@ -177,6 +178,7 @@ class AgentState:
                 planned=False,
                 adopted=True,
                 stalled_s=found.stalled_s,
+                age_s=found.age_s,
             )
             if found.exit and found.exit.cause != "lost":
                 self._health.hear(TaskGone(found.task, found.exit))
@@ -190,7 +192,7 @@ class AgentState:
                 self._untold_attempt = max(self._untold_attempt, self._released.pop(0).attempt)
 
     def note_finished(self, tasks: Iterable[TaskStatus]) -> None:
-        """Remembers tasks that ended well or to save: a backup may have them running."""
+        """Remembers tasks that finished, saved or crashed alone: a backup may have them running."""
         self._finished += tasks
 
     def _forget_finished(self, name: TaskId) -> None:
@@ -274,7 +276,8 @@ class AgentState:
                 self._tasks[name].taken_limit = version
             case TaskObjects(name, why):
                 self._tasks[name].objection = why
-            case TaskGone(name, exit):
+            case TaskGone(name, exit, age_s):
+                self._tasks[name].age_s = age_s
                 self._tasks[name].exit, self._tasks[name].listed = exit, True
 
     def _hear_epoch(self, epoch: int) -> list[Instruction]:
@@ -375,9 +378,12 @@ class AgentState:
         del self._tasks[name]
         has_finished = end.is_success and not task.stopping
         has_saved = end.save and end.cause != "lost"
-        is_kept = task.is_known and (has_finished or has_saved)
+        has_crashed = end.cause == "exited" and end.code and not (task.stopping or end.cut_short)
+        is_kept = task.is_known and (
+            has_finished or has_saved or (has_crashed and not task.meeting)
+        )
         if is_kept:
-            self.note_finished([TaskStatus(name.job, name.attempt, end)])
+            self.note_finished([TaskStatus(name.job, name.attempt, end, age_s=task.age_s)])
         self._ramp_ups[task.is_cpu_job].forget(name, task.stopping or task.called_off)
         return ForgetTask(name, end if is_kept else None)
 

@@ -158,9 +158,9 @@ class AgentDisk:
             with suppress(OSError):
                 _remove_as_root(home / _name(task))
 
-    def keep_success(self, task: TaskId, end: Exit) -> None:
+    def keep_success(self, task: TaskId, end: Exit, age_s: int) -> None:
         with suppress(OSError):
-            record = msgspec.json.encode(TaskStatus(task.job, task.attempt, end))
+            record = msgspec.json.encode(TaskStatus(task.job, task.attempt, end, age_s=age_s))
             (self.log_folder(task) / _SUCCESS).write_bytes(record)
 
     def successes(self) -> list[TaskStatus]:

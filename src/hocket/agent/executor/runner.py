@@ -111,6 +111,13 @@ class _Task:
     all_held: asyncio.Event = field(default_factory=asyncio.Event)  # or this one has ended
     forgotten: asyncio.Event = field(default_factory=asyncio.Event)
 
+    @property
+    def age_s(self) -> int:
+        """One that has ended has at least 1, since 0 means that it is not known."""
+        if self.spawned_s is None:
+            return 0
+        return max(int(self.ended), int((self.ended_s or time.monotonic()) - self.spawned_s))
+
 
 class ProcessRunner:
     def __init__(
@@ -152,7 +159,8 @@ class ProcessRunner:
                 channel,
                 limits=orders.get("limits") if orders else None,
                 gang_port=meeting[1] if orders and (meeting := orders.get("meeting")) else 0,
-                spawned_s=orders.get("spawned_s") if orders and not found.exit else None,
+                spawned_s=orders.get("spawned_s") if orders else None,
+                ended_s=found.shim.recorded_s() if found.shim and found.exit else None,
                 ended=bool(found.exit),
                 success=found.success,
             )
@@ -235,9 +243,7 @@ class ProcessRunner:
 
     def age_s(self, name: TaskId) -> int:
         """How long the task has run, or ran. 0 if that is not known."""
-        if not (task := self._tasks.get(name)) or task.spawned_s is None:
-            return 0
-        return max(0, int((task.ended_s or time.monotonic()) - task.spawned_s))
+        return task.age_s if (task := self._tasks.get(name)) else 0
 
     def ended_cpu_s(self, name: TaskId) -> float:
         shim = self._tasks[name].shim
@@ -294,7 +300,8 @@ class ProcessRunner:
         stalled_s = note.stalled_s if note else 0.0
         meeting = task.shim.meeting() if task.shim else None
         holding = task.shim.holding() if task.shim else None
-        return Survivor(name, tuple(task.entry.slots), version, exit, stalled_s, meeting, holding)
+        slots = tuple(task.entry.slots)
+        return Survivor(name, slots, version, exit, stalled_s, meeting, holding, task.age_s)
 
     def _is_live(self, tag: int) -> bool:
         return any(task.entry.tag == tag and not task.ended for task in [*self._tasks.values()])
@@ -493,13 +500,15 @@ class ProcessRunner:
             with suppress(OSError):  # CPU jobs then stay where they are
                 await asyncio.to_thread(self._arrange_limits)
         self._readiness.update()  # before its slots are offered again
-        self._tell(TaskGone(task.name, exit))
+        self._tell(TaskGone(task.name, exit, task.age_s))
         await self._retire(task)
 
     async def _retire(self, task: _Task) -> None:
         await task.forgotten.wait()
         if success := task.success_to_keep:
-            await in_own_thread(partial(self._host.disk.keep_success, task.name, success))
+            await in_own_thread(
+                partial(self._host.disk.keep_success, task.name, success, task.age_s)
+            )
         if shim := task.shim:
             await in_own_thread(partial(self._host.disk.claim_log, task.name, shim.submission))
             await _dismiss(shim)
