@@ -75,8 +75,8 @@ def test_sacct_selects_by_the_states_that_a_job_had_in_the_period(lines, period,
 @pytest.mark.parametrize(
     ("fields", "shown"),
     [
-        ({"reason": "it ran out of memory on n1, where it may use 1 GiB"}, "OUT_OF_MEMORY|0:125"),
-        ({"reason": "n1 as a whole ran out of memory, and killed one"}, "OUT_OF_MEMORY|0:125"),
+        ({"out_of_memory": True}, "OUT_OF_MEMORY|0:125"),
+        ({"exit_code": None, "out_of_time": True}, "TIMEOUT|0:0"),
         ({"exit_code": None, "lost_server": True}, "NODE_FAIL|0:0"),
     ],
 )

@@ -78,6 +78,7 @@ GANG_PORT_OFFSETS = range(300, 428)
 
 RELEASED_ATTEMPTS = 10**12  # a job that is released after a restore has attempts above this
 
+CheckState = Literal["awaited", "failed"]  # of a health check; only an agent's first is awaited
 StepVerb = Literal["start", "read", "write", "signal", "end"]
 Natural = Annotated[int, Meta(ge=0, le=2**62)]
 Objection = Annotated[str, Meta(max_length=MAX_OBJECTION_LETTERS)]  # to a stop: "cause; cure"
@@ -427,6 +428,7 @@ class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     finished: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_FINISHED)] = ()
     # The totals of the tasks that have ended, by job and attempt.
     consumed: Annotated[tuple[tuple[Name, Natural, Consumed], ...], Meta(max_length=MAX_TASKS)] = ()
+    check: CheckState | None = None  # if that is its `problem`
 
 
 class Ping(Struct, frozen=True, tag=True):

@@ -171,6 +171,7 @@ class Scheduler:
         status = Status(
             agent, server.incarnation, "simulated", 1, problem=problem, sick=not is_healthy
         )
+        status = replace(status, check=None if is_healthy else "failed")
         presence.report(self.state, Reported(number, 0, status))
 
     def leave_sick_servers(self) -> None:

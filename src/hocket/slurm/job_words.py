@@ -42,8 +42,7 @@ _REASONS = {
     "NODE_FAIL": "NodeDown",
     "OUT_OF_MEMORY": "OutOfMemory",
 }
-# The history has these facts only in the words of a job's reason.
-_OUT_OF_MEMORY = re.compile(r"(it|\S+ as a whole) ran out of memory")
+# Shims tell this only in words.
 _SIGNALLED = re.compile(r" ended by signal [0-9]")
 
 
@@ -57,9 +56,9 @@ def state(job: JobSummary) -> str:
         return _STATES[job.state]
     if job.lost_server:
         return "NODE_FAIL"
-    if _OUT_OF_MEMORY.match(job.reason):
+    if job.out_of_memory:
         return "OUT_OF_MEMORY"
-    return "TIMEOUT" if job.reason.startswith("it reached its time limit") else "FAILED"
+    return "TIMEOUT" if job.out_of_time else "FAILED"
 
 
 def exit_code(job: JobSummary) -> str:

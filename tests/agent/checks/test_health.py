@@ -28,9 +28,12 @@ def state() -> AgentState:
 
 def test_nothing_starts_until_the_first_check_has_passed(state: AgentState) -> None:
     first = replace(desired(1, launch()), accelerators=8)
-    assert feed(state, first) == [CheckHealth(8), replace(status(), problem=NOT_CHECKED_YET)]
+    assert feed(state, first) == [
+        CheckHealth(8),
+        replace(status(), problem=NOT_CHECKED_YET, check="awaited"),
+    ]
     assert feed(state, HealthChecked("no fan")) == [
-        replace(status(), problem="health check: no fan")
+        replace(status(), problem="health check: no fan", check="failed")
     ]
     assert feed(state, HealthCheckDue()) == [CheckHealth(8)]
     assert feed(state, HealthCheckDue()) == []
@@ -44,7 +47,7 @@ def test_a_server_is_sick_from_its_second_failure_in_a_row(state: AgentState) ->
         seen.append(health.is_sick)
     assert seen == [False, False, False, True, False]
     feed(state, desired(1), HealthChecked("hot"), HealthCheckDue())
-    assert replace(status(), problem="health check: hot", sick=True) in feed(
+    assert replace(status(), problem="health check: hot", check="failed", sick=True) in feed(
         state, HealthChecked("hot")
     )
 
@@ -57,4 +60,6 @@ def test_an_exit_is_reported_with_the_result_of_a_check_that_began_after_it(
     assert feed(state, TaskGone(ONE, crash)) == []
     assert feed(state, PASSED) == [CheckHealth(0)]
     gone = status(TaskStatus("1", 1, replace(crash, unhealthy=True)))
-    assert feed(state, HealthChecked("ECC")) == [replace(gone, problem="health check: ECC")]
+    assert feed(state, HealthChecked("ECC")) == [
+        replace(gone, problem="health check: ECC", check="failed")
+    ]

@@ -2,6 +2,8 @@
 
 import itertools
 
+from msgspec.structs import replace
+
 from hocket.model.api import Acknowledgement, Problem
 from hocket.model.cluster import Cluster
 from hocket.model.formats import STATE
@@ -14,6 +16,7 @@ from hocket.scheduler.core.state import commands, elements
 from hocket.scheduler.core.state.commands import Command, Entry, Proposal, Result
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.log import decode_entry
+from hocket.scheduler.upgrade.sentences import check_in
 from tests.scheduler.invariants import validate
 
 START_S = 1_800_000_000.0
@@ -110,6 +113,7 @@ class Driver:
     ) -> None:
         tasks = (TaskStatus(job, attempt, end),) if job else ()
         status = Status(boot, replaces, f"host{server}", 9000, tasks, problem=problem)
+        status = replace(status, check=check_in(problem))
         self.do(commands.Reported(server, 0, status))
 
     def ready(self, job: str, *servers: int) -> None:

@@ -52,12 +52,11 @@ def test_a_dependency_on_a_forgotten_job_is_refused_with_the_reason(site):
     assert answer.code == "not_found" and "restore" in answer.message
 
 
-def test_a_requeue_does_not_promise_the_queue_to_a_script_that_will_be_held(site):
+def test_a_script_that_would_be_held_is_not_requeued(site):
     job = site.run(replace(ONE, batch=Batch("train")), 0)
     restore(site, job)
     answer = site.do(commands.Requeue(job, "alice"))
-    site.say(0, job, exit=OK)
-    assert site.state_of(job) == "held" and "held" in answer.message
+    assert site.state_of(job) == "running" and "backup" in answer.message
 
 
 def test_a_retry_is_told_too_that_its_job_is_held_for_its_key(site):

@@ -25,6 +25,7 @@ from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands as c
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.history import records
+from hocket.scheduler.upgrade.sentences import check_in
 from tests.scheduler.core.driver import OK, dated_key
 from tests.scheduler.generated.specs import random_spec
 from tests.scheduler.stored_logs import ENDS
@@ -208,6 +209,7 @@ class Makers:
             9000,
             one(*[tasks] * 30, ()),
             problem=problem,
+            check=check_in(problem),
             sick=bool(problem) and one(False, True),
             incomplete=bool(problem) and one(False, False, False, True),
             machine=Machine(64, one(*[512.0] * 30, 256.0)),

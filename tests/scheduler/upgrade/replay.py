@@ -104,5 +104,6 @@ def _of_job(job: Job) -> dict[str, object]:
     facts["stopped_uptime_s"] = outcome.cause and attempt.stopped_uptime_s
     facts["open_stop"] = notes(job).open_stop
     if not job.is_placed:
+        outcome = replace(outcome, out_of_memory=outcome.out_of_memory and job.state == "failed")
         facts |= {"orders": (), "outcome": replace(outcome, reason="", suspect=None)}
     return facts | dict.fromkeys(["latest", "ran", "witnesses", "lost_peers"])

@@ -7,7 +7,7 @@ once, since no check can change it, and stands if the server dies meanwhile.
 """
 
 from hocket.agent.core.events import Event, HealthCheckDue, HealthChecked, TaskGone, TaskId
-from hocket.model.messages import FAILED_CHECK, NOT_CHECKED_YET, Exit
+from hocket.model.messages import FAILED_CHECK, NOT_CHECKED_YET, CheckState, Exit
 
 _NEVER_RAN = "spawn_failed", "unstarted"
 
@@ -32,6 +32,10 @@ class Health:
                 self.problem = failure and FAILED_CHECK + failure
                 self.is_sick, self.has_failed = self.has_failed and bool(failure), bool(failure)
                 self._for_current = None
+
+    @property
+    def check(self) -> CheckState | None:
+        return "failed" if self.has_failed else "awaited" if self.problem else None
 
     def begin_check(self) -> bool:
         """Whether a run is to begin now."""

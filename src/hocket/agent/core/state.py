@@ -470,6 +470,7 @@ class AgentState:
             tasks,
             launch_table=self._launch_table,
             problem=as_line(self._unaccounted or self._unready or self._health.problem),
+            check=None if self._unaccounted or self._unready else self._health.check,
             sick=self._health.is_sick,
             incomplete=bool(self._unaccounted),
             released=() if self.registered else tuple(self._released),

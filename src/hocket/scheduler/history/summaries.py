@@ -56,6 +56,8 @@ def bare(job: Job) -> JobSummary:
         used=JobTotals.of(latest.consumed) if latest.consumed else None,
         accelerator_s=latest.charged_s,
         lost_server=latest.outcome.lost is not None,
+        out_of_time=job.stop_cause == "time_limit",
+        out_of_memory=latest.outcome.out_of_memory,
         allocated_cores=latest.width * size.cores_of(spec, len(latest.placement.slots)),
     )
 

@@ -7,6 +7,7 @@
     exits       the longest of them: how an attempt's outcome followed from one exit after another
     stops       and how a stop was recorded
     attempts    what those two noted on an attempt
+    sentences   causes that were stored only in words
 
 Nothing here runs once a site has a snapshot of the present format.
 """

@@ -8,6 +8,7 @@ from hocket.model.api import JobStop, StopOutcome
 from hocket.scheduler.core.attempts.outcome import AT_TIME_LIMIT
 from hocket.scheduler.core.state.attempt import Attempt, StopCause, StopOrder
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.upgrade.sentences import with_its_cause
 
 
 class OldAttempt(Attempt, frozen=True):
@@ -52,4 +53,5 @@ def stopping(job: Job, cause: StopCause, reason: str) -> Job:
     orders = [StopOrder(cause, reason)]
     if (stop := notes(job).open_stop) and stop.reason != AT_TIME_LIMIT and cause != "checkpoint":
         orders.insert(0, StopOrder("checkpoint", stop.reason))
-    return noting(replace(job, reason=reason), cause=cause, reason=reason, orders=tuple(orders))
+    job = noting(replace(job, reason=reason), cause=cause, reason=reason, orders=tuple(orders))
+    return with_its_cause(job)

@@ -18,6 +18,7 @@ from hocket.model.spec import as_line
 from hocket.scheduler.core.state.attempt import TASK_PROGRESS, Phase, Row, Rows
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.snapshot import Jobs, Loader, Part
+from hocket.scheduler.upgrade import sentences
 from hocket.scheduler.upgrade.attempts import OldAttempt, notes, noting, stopping, without_notes
 from hocket.scheduler.upgrade.exits import with_command_noted
 from hocket.scheduler.upgrade.specs import Record, migrate_spec
@@ -79,6 +80,14 @@ class _MigratingDecoder(Decoder[Part]):
         self._tasks: dict[str, dict[int, _Task]] = {}  # by job and node rank
 
     def decode(self, data: bytes, /) -> Part:
+        part = self._with_todays_records(data)
+        if data[0] <= 6 and isinstance(part, Jobs):
+            part.jobs = list(map(sentences.with_its_cause, part.jobs))
+        elif data[0] <= 6 and hasattr(part, "servers"):
+            part.servers = list(map(sentences.with_its_check, part.servers))
+        return part
+
+    def _with_todays_records(self, data: bytes) -> Part:
         if data[0] not in (1, 5):  # format 6 lacks only fields that have defaults
             return super().decode(data)
         part = msgpack.decode(data[1:])

@@ -120,17 +120,21 @@ def _run_again(state: State, job: Job, batch: Batch, by: str) -> Done:
     """Slurm's requeue. The script has saved what it needs to, and gets only its grace period."""
     if not batch.requeue:
         raise Refused("conflict", f"job {job.id} was submitted with --no-requeue")
+    if job.is_placed and would_be_held(state, job):
+        raise Refused(
+            "conflict", f"job {job.id} cannot be requeued, because it comes from a backup"
+        )
     if not (job.is_placed and may_stop(job, "requeue")):
         raise Refused(
             "conflict", f"job {job.id} {words.in_state(job.state)}, and so cannot be requeued"
         )
     stop(state, job, "requeue", f"{by} requeued it")
-    return Done(f"Job {job.id} is being stopped, and will then be {what_follows(state, job)}.")
+    return Done(f"Job {job.id} is being stopped, and will then be queued with a new time limit.")
 
 
 @replaceable
-def what_follows(state: State, job: Job) -> str:
-    return "held, since it comes from a backup" if job.restored else "queued with a new time limit"
+def would_be_held(state: State, job: Job) -> bool:
+    return job.restored
 
 
 def end_attempt(state: State, job: Job) -> None:

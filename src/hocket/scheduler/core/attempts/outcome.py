@@ -278,7 +278,7 @@ def _out_of_memory(evidence: Evidence) -> Outcome | None:
         limit = f"where it may use {words.size(limit_gib)} (see --memory)"
         reason = f"it ran out of memory on {name}, {limit}"
     failed = task if task.code else crash
-    return Outcome("failure", reason, failed.code, failed.exit.rank)
+    return Outcome("failure", reason, failed.code, failed.exit.rank, out_of_memory=True)
 
 
 def _lost(evidence: Evidence) -> Outcome | None:

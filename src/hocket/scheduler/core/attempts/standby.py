@@ -11,7 +11,7 @@ last, when every other server can take its steps. Those wait for it as long as i
 other job, each shim starts its processes only once all the shims are there: see `agent.shim.peers`.
 """
 
-from hocket.model.messages import NOT_CHECKED_YET, Status
+from hocket.model.messages import Status
 from hocket.scheduler.core.attempts import holds, orders, tasks
 from hocket.scheduler.core.state.commands import AbortGang
 from hocket.scheduler.core.state.credentials import is_revoked
@@ -84,4 +84,4 @@ def launch_obstacle(state: State, job: Job) -> str | None:
 
 
 def _is_coming_back(server: Server) -> bool:
-    return server.incomplete or server.problem == NOT_CHECKED_YET
+    return server.incomplete or server.check == "awaited"

@@ -8,7 +8,7 @@ from bisect import insort
 
 from msgspec.structs import replace
 
-from hocket.model.messages import FAILED_CHECK, Exit
+from hocket.model.messages import Exit
 from hocket.model.planning import CpuTaskGone, StopCalledOff, TaskLeft
 from hocket.model.use import Consumed
 from hocket.scheduler.core.attempts import lifecycle, orders, outages
@@ -110,7 +110,7 @@ def gone(
         job = lifecycle.stop_billing(state, job, tasks=1)
     now_s, silence = state.ledger.uptime_s, _silence(state, job, number)
     job = job.with_row(task.node_rank, phase="gone", exit=end, gone_s=now_s, silence=silence)
-    if end.unhealthy or server.problem.startswith(FAILED_CHECK):
+    if end.unhealthy or server.check == "failed":
         job = job.with_row(task.node_rank, unhealthy=True)
     job = job.with_attempt(loss=loss) if loss else job
     if consumed:

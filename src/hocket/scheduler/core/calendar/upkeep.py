@@ -6,7 +6,6 @@ from collections.abc import Iterator
 from hocket.model import words
 from hocket.model.calendar import MOST_RESERVATIONS, Reservation, numbers_in
 from hocket.model.job import LAUNCH_SLACK_S, LEAVING_SLACK_S
-from hocket.model.messages import NOT_CHECKED_YET
 from hocket.scheduler.core.attempts import orders, stop_proposals, transitions
 from hocket.scheduler.core.calendar import changes, choosing
 from hocket.scheduler.core.state import calendar
@@ -150,4 +149,4 @@ def _is_free_by(state: State, number: int, date_s: float) -> bool:
 def _is_broken(state: State, number: int) -> bool:
     server = state.servers[number]
     is_away = number in state.silent and state.ledger.uptime_s < server.silent_since_s + SILENCE_S
-    return not (server.usable or is_away or server.problem == NOT_CHECKED_YET)
+    return not (server.usable or is_away or server.check == "awaited")

@@ -8,7 +8,15 @@ from msgspec.structs import replace
 from hocket.model import size_range, words
 from hocket.model.api import Done
 from hocket.model.arrays import split_id
-from hocket.model.messages import MAX_LOST_PEERS, Desired, Exit, Launch, Status, TaskStatus
+from hocket.model.messages import (
+    MAX_LOST_PEERS,
+    CheckState,
+    Desired,
+    Exit,
+    Launch,
+    Status,
+    TaskStatus,
+)
 from hocket.model.relays import holder_name
 from hocket.model.resources import ServerSize
 from hocket.scheduler.core.attempts import (
@@ -196,6 +204,7 @@ def report(state: State, command: Reported) -> None:
     if status.problem and status.problem != server.problem:
         state.changes.notes.append(f"{state.server_name(number)} takes no jobs: {status.problem}.")
     server = replace(server, problem=status.problem, sick=status.sick, incomplete=status.incomplete)
+    server = replace(server, check=check_of(state, status))
     if status.incomplete:
         state.put_server(number, server)
         standby.note_readiness(state, number, None)
@@ -229,6 +238,11 @@ def report(state: State, command: Reported) -> None:
         elif booted and (state.row_of(task).started or not lists_all_begun):
             tasks.not_found(state, task, was_unheard)
     standby.note_readiness(state, number, status)
+
+
+@replaceable
+def check_of(state: State, status: Status) -> CheckState | None:
+    return status.check
 
 
 @replaceable
@@ -328,6 +342,7 @@ def _register(state: State, number: int, status: Status) -> Server:
         launch_table=status.launch_table,
         machine=status.machine,
         problem=status.problem,
+        check=check_of(state, status),
         sick=status.sick,
         incomplete=False,
         orphans=tuple(sorted(orphans)),

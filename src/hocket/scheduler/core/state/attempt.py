@@ -165,6 +165,7 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     suspect: int | None = None  # that process's server; see `bad_servers`
     avoid: int | None = None  # a server that the next attempt should keep off
     lost: int | None = None  # a server that was lost or cut off, if that is why it failed
+    out_of_memory: bool = False  # likewise
 
 
 class Outage(Struct, frozen=True, array_like=True, gc=False):

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from hocket.model.api import ServerState
-from hocket.model.messages import Holding, Meeting
+from hocket.model.messages import CheckState, Holding, Meeting
 from hocket.model.resources import UNMEASURED, Machine
 
 
@@ -74,6 +74,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     launch_table: str = ""  # the id of its agent's record of the tasks that have begun
     machine: Machine = UNMEASURED
     problem: str = ""  # why its agent wants no new jobs
+    check: CheckState | None = None  # if that is the problem
     sick: bool = False  # its health check keeps failing, so its jobs should leave
     undersized: bool = False  # it has far less than most of its pool; see `resources`
     incomplete: bool = False  # its agent last said that it cannot account for some processes

@@ -7,5 +7,5 @@ from hocket.scheduler.core.state.state import State
 RULES: Rules = {
     State.awaits_a_server: lambda state: bool(state.unheard or state.ledger.unlisted),
     forgotten_jobs.note_losses: lambda state, number, jobs: None,
-    lifecycle.what_follows: lambda state, job: "queued with a new time limit",
+    lifecycle.would_be_held: lambda state, job: False,
 }

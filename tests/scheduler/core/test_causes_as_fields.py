@@ -1,0 +1,62 @@
+"""No rule reads a cause from a sentence, but for those that open what an earlier release stored."""
+
+import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from hocket.model.formats import STATE
+from hocket.model.messages import Exit, Status, TaskStatus
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.state import commands, snapshot
+from hocket.scheduler.history.summaries import bare
+from hocket.scheduler.upgrade import snapshots
+from hocket.slurm import job_words
+from tests.scheduler.core.test_true_answers import CRASH, under_0_3
+
+JOB = JobSpec(("train",), 8, time_limit_s=60)
+OLD_PROBLEMS = {
+    "health check: Xid 79": "failed",
+    "its health check has not finished yet": "awaited",
+    "its disk is full": None,
+}
+
+
+def report(site, *tasks, **health):
+    site.do(commands.Reported(0, 0, Status("boot", "", "host0", 9000, tasks, **health)))
+
+
+@pytest.mark.parametrize(
+    ("health", "used"),
+    [({"problem": "Xid 79", "check": "failed"}, 0), ({"problem": "health check: is slow"}, 1)],
+)
+def test_only_a_failed_check_excuses_a_crash(site, health, used):
+    job = site.run(replace(JOB, restarts=1), 0)
+    report(site, TaskStatus(job, 1, CRASH), **health)
+    assert site.state.jobs[job].restarts_used == used
+
+
+@pytest.mark.parametrize(("problem", "check"), OLD_PROBLEMS.items())
+def test_a_check_of_0_3_is_known_from_its_log_and_its_snapshot(site, problem, check):
+    with under_0_3():
+        report(site, problem=problem)
+    part = {"type": "_Servers", "servers": [{"problem": problem}]}
+    [stored] = snapshots._MigratingDecoder().decode(b"\x06" + msgpack.encode(part)).servers
+    assert site.state.servers[0].check == stored.check == check
+
+
+@pytest.mark.parametrize(
+    ("end", "word"),
+    [
+        (Exit("time_limit", 143), "TIMEOUT"),
+        (replace(CRASH, out_of_memory_gib=1.0), "OUT_OF_MEMORY"),
+        (replace(CRASH, out_of_memory_gib=0.0), "OUT_OF_MEMORY"),
+        (replace(CRASH, detail="it reached its time limit"), "FAILED"),
+    ],
+)
+def test_slurm_s_states_rest_on_no_wording_and_old_records_keep_theirs(site, end, word):
+    site.report(0, name := site.run(JOB, 0), end)
+    job = site.state.jobs[name]
+    assert job_words.state(bare(job)) == job_words.state(bare(replace(job, reason="?"))) == word
+    record = msgpack.decode(STATE.encode(snapshot.Jobs([job]))[1:])
+    record["jobs"][0]["latest"]["outcome"].pop("out_of_memory", None)
+    assert job_words.state(bare(snapshots.finished_job(b"\x06" + msgpack.encode(record)))) == word
