@@ -61,7 +61,7 @@ def measure(model, data, folder):
     trainer = transformers.Trainer(model, arguments, train_dataset=data)
     trainer.create_optimizer_and_scheduler(1)
     loader, times = trainer.get_train_dataloader(), [time.perf_counter()]
-    watch = TrainerWatch(Names((), (), ()), trainer, loader, {})
+    watch = TrainerWatch(Names((), ()), trainer, loader, {})
     watch.begin({})
     times.append(time.perf_counter())
     assert not (objections := watch.objections()), objections

@@ -58,7 +58,6 @@ class TrainerWatch(Watch):
         if has_persistent_workers(loader):
             why = "keeps state that no checkpoint holds; turn it off"
             self.lasting["dataloader_persistent_workers"] = why
-        self.note_epoch_hooks(it.on_epoch_begin for it in callbacks.values())
         for name, each in callbacks.items():
             self.guard_first_hook(name, each, "on_train_begin", self._in_checkpoint)
 

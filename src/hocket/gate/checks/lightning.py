@@ -50,7 +50,6 @@ class LightningWatch(Watch):
         for name, each in {"model": model, **self._callbacks}.items():
             for hook in "on_fit_start", "on_train_start":
                 self.guard_first_hook(name, each, hook, self._in_checkpoint)
-        self.note_epoch_hooks(it.on_train_epoch_start for it in (model, *trainer.callbacks))
         self._validation = trainer.fit_loop.epoch_loop.val_loop
 
     def set_up_training(self, set_up_data: Callable[[], None]) -> None:

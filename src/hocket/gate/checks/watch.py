@@ -32,7 +32,6 @@ begun_by_0_2: set[str] = set()  # likewise, since later trainings must draw as t
 
 @dataclass(frozen=True)
 class Names:
-    trusted: Collection[str]
     keep: Collection[str]
     harmless: Collection[str]
 
@@ -45,7 +44,7 @@ class Names:
 class Watch:
     def __init__(self, names: Names, model: Any, checkpoint: str, saved: dict[str, Any]) -> None:
         """`saved` is the `state` in the checkpoint that this attempt has loaded, or empty."""
-        self.harmless = {*names.harmless, *names.trusted}
+        self.harmless = set(names.harmless)
         if os.environ.get("HOCKET_RESIZABLE") and "world_size" not in self.harmless:
             raise ValueError(
                 "SaveOnSignal finds its place in the data only at the size at which it saved. "
@@ -219,13 +218,6 @@ class Watch:
 
     def remove_guards(self) -> None:
         self._guards.close()
-
-    def note_epoch_hooks(self, hooks: Iterable[Any]) -> None:
-        if self._names.trusted and not all(map(is_of_library, hooks)):
-            why = (
-                "relied on an epoch's start being repeated; move its names to `keep` or `harmless`"
-            )
-            self.lasting["trusted"] = why
 
 
 def for_more_training(saved: dict[str, Any]) -> dict[str, Any]:
