@@ -342,22 +342,3 @@ callbacks.append(holder := Holder(data))
 def after(model): return holder.sources[0] is data
 """
     assert judge(tmp_path, script("habits", "Lightning", habit), [[3]], ranks=2) == EXACT
-
-
-@known_bug("a rank saves its own values, but not its own objects")
-def test_each_rank_gets_back_its_own_list_of_objects(tmp_path):
-    habit = """
-import os, types, lightning
-options = dict(strategy="ddp", devices=2)
-class Holder(lightning.Callback):
-    def __init__(self): self.shards = [types.SimpleNamespace(rank=os.environ["RANK"])]
-    def state_dict(self): return {"shards": [vars(it) for it in self.shards]}
-    def load_state_dict(self, saved):
-        self.shards = [types.SimpleNamespace(**it) for it in saved["shards"]]
-callbacks.append(holder := Holder())
-def after(model): return holder.shards[0].rank == os.environ["RANK"]
-"""
-    job = run(tmp_path, script("habits", "Lightning", habit), [3], ranks=2)
-    assert (job.error, job.attempts) == ("", 2) and job.results[0].endswith("True)")
-    with the_bug():
-        assert job.results[1].endswith("True)")

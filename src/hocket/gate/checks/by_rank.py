@@ -1,30 +1,48 @@
 """What the script saves by itself, where a rank's differs from the first's.
 
 The frameworks write only the first rank's, and every rank loads that.
+
+Others may share an object, and it may be vast. So only an attribute's outline is saved. The objects
+in it stay those that the script has made, and their attributes are put right in the same way.
 """
 
-import io
+import math
 import pickle
 import sys
 import zlib
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
-from enum import Enum
-from inspect import isroutine
-from random import Random
-from types import ModuleType
-from typing import Any
+from dataclasses import is_dataclass
+from types import SimpleNamespace
+from typing import Any, NamedTuple
 
-import torch
 from torch import distributed
-from torch.utils.data import DataLoader, Dataset
 
 from hocket.gate.checks.kept import fill, of_first_rank
-from hocket.gate.checks.parts import checksum
+from hocket.gate.checks.outlines import (
+    dump_copies,
+    dump_outline,
+    has_state,
+    is_data,
+    is_frozen,
+    is_object,
+    load_outline,
+    summarize,
+)
 from hocket.gate.checks.snapshot import bookkeeping_of
 
-_VALUES = torch.Tensor, dict, list, tuple, set, Random, Enum
+_FEW_ITEMS = 1000
 _MOST_DEPTH = 4
+
+
+class _Saved(NamedTuple):
+    outline: bytes
+    kinds: list[str]  # of the objects in it
+    copies: bytes  # of those, if the first rank has other kinds and they can be copied
+    first_sum: int | None
+
+    def load(self, objects: list[Any]) -> Any:
+        return load_outline(self.outline, objects or (self.kinds and pickle.loads(self.copies)))
 
 
 class ByRank:
@@ -35,71 +53,159 @@ class ByRank:
         """`words` are the attributes that its save and its load name, at any depth."""
         self._owners.append((name, owner, set(words) - bookkeeping_of(type(owner))))
 
-    def state(self, restored: Iterable[Any]) -> dict[str, bytes]:
-        """Every rank calls it. It leaves alone whatever refers to an object that is `restored`."""
+    def state(self, restored: Iterable[Any], watched: Iterable[Any]) -> dict[str, Any]:
+        """Every rank calls it. It leaves alone the objects that are `restored`.
+
+        What is large and `watched` for changes is data. It is saved only if the hooks name it.
+        """
         if not distributed.is_initialized() or distributed.get_world_size() == 1:
             return {}
-        shared, values, sums = set(map(id, restored)), {}, {}
-        for name, owner, key in self._places(shared):
-            with suppress(Exception):  # only the script knows how to save it
-                values[name] = it.state_dict() if _has_state(it := vars(owner)[key]) else it
-                sums[name] = zlib.crc32(_Summary(shared).dumps(values[name]))
+        places, state = dict(self._places(restored, watched)), {}
+        sums = {name: (it.sum, _sum(it.kinds)) for name, it in places.items()}
         first = of_first_rank(sums)
-        own = (name for name in sums if sums[name] != first.get(name))
-        return {name: pickle.dumps(values[name]) for name in own}
+        for name, place in places.items():
+            first_sum, first_kinds = first.get(name, (None, None))
+            if place.sum != first_sum and (place.is_named or name in first):
+                with suppress(Exception):  # only the script knows how to save it
+                    state[name] = tuple(place.save(first_sum, first_kinds != sums[name][1]))
+        return state
 
-    def restore(self, state: dict[str, bytes]) -> None:
-        for name, owner, key in list(self._places(())) if state else ():
-            if name in state:
-                vars(owner)[key] = _merged(vars(owner)[key], pickle.loads(state[name]))
+    def restore(
+        self, state: dict[str, Any], restored: Iterable[Any], watched: Iterable[Any]
+    ) -> None:
+        for name, place in self._places(restored, watched) if state else ():
+            if name in state and not place.restore(_Saved(*state[name])):
+                print(
+                    f"hocket: this rank now has the first rank's {name}, and not its own. "
+                    "Have the script gather and save those of all ranks",
+                    file=sys.stderr,
+                )
         for name, owner, words in self._owners:  # those that only training makes
             for key in words - vars(owner).keys():
                 if f"{name}.{key}" in state:
-                    vars(owner)[key] = pickle.loads(state[f"{name}.{key}"])
+                    saved = _Saved(*state[f"{name}.{key}"])
+                    if saved.copies or not saved.kinds:
+                        vars(owner)[key] = saved.load([])
 
-    def _places(self, shared: Collection[int]) -> Iterator[tuple[str, Any, str]]:
-        """Of values, and never of a whole object, which others may share or which may be vast."""
+    def _places(
+        self, restored: Iterable[Any], watched: Iterable[Any]
+    ) -> Iterator[tuple[str, "_Place"]]:
+        """The caller may restore each, and then gets those in the objects that it has now."""
+        shared = set(map(id, restored))
+        uncopied = shared | {id(it) for it in watched if _is_large(it)}
+        seen = {(id(owner), id(words)) for _, owner, words in self._owners}
         due = [(name, owner, words, words, 0) for name, owner, words in self._owners]
-        for name, owner, keys, words, depth in due:
+        for above, owner, keys, words, depth in due:
             for key in sorted(keys & vars(owner).keys()):
-                if id(it := vars(owner)[key]) in shared:
-                    continue
-                if _has_state(it) or isinstance(it, _VALUES) or not hasattr(it, "__dict__"):
-                    yield f"{name}.{key}", owner, key
-                elif depth < _MOST_DEPTH and not isinstance(it, (type, ModuleType)):
-                    may_be_whole = not (depth or isinstance(it, (Dataset, DataLoader)))
-                    inner = words & vars(it).keys() or set(vars(it) if may_be_whole else ())
-                    due.append((f"{name}.{key}", it, inner, words, depth + 1))
+                place = _Place(vars(owner), key, words, shared, uncopied)
+                if place.read():
+                    yield f"{above}.{key}", place
+                for at, it in enumerate(place.objects):
+                    name = f"{above}.{key}.{at}"
+                    if id(it) in uncopied or (id(it), id(words)) in seen:
+                        continue
+                    seen.add((id(it), id(words)))
+                    if has_state(it):
+                        if (inner := _OwnState(it, shared)).read():
+                            yield name, inner
+                    elif depth < _MOST_DEPTH and hasattr(it, "__dict__"):
+                        is_near = not depth or is_dataclass(it) or type(it) is SimpleNamespace
+                        is_whole = is_near and _is_saved_whole(it, words)
+                        inner_keys = set(vars(it)) if is_whole else words
+                        due.append((name, it, inner_keys, words, depth + 1))
+
+
+class _Place:
+    def __init__(
+        self,
+        attributes: dict[str, Any],
+        key: str,
+        words: set[str],
+        shared: Collection[int],
+        uncopied: Collection[int],
+    ) -> None:
+        self._attributes, self._key, self._words, self._uncopied = attributes, key, words, uncopied
+        self.is_named = key in words  # or else it may be one that each attempt makes for itself
+        self._shared = shared if self.is_named else uncopied
+        self.objects: list[Any] = []
+
+    @property
+    def kinds(self) -> list[str]:
+        return [type(it).__qualname__ for it in self.objects]
+
+    def read(self) -> bool:
+        """False if it cannot be pickled."""
+        with suppress(Exception):
+            self._value = self._get()
+            self.sum, self.objects = summarize(self._value, self._is_apart)
+            return True
+        return False
+
+    def save(self, first_sum: int | None, needs_copies: bool) -> _Saved:
+        copies = b""
+        if needs_copies and all(_is_saved_whole(it, self._words) for it in self.objects):
+            with suppress(Exception):
+                copies = dump_copies(self.objects, self._uncopied)
+        return _Saved(dump_outline(self._value, self.objects), self.kinds, copies, first_sum)
+
+    def restore(self, saved: _Saved) -> bool:
+        """False if it stays the first rank's."""
+        is_first_ranks, has_objects = self.sum == saved.first_sum, self.kinds == saved.kinds
+        if not (is_first_ranks or (self.is_named and has_objects)):
+            return True
+        if not (has_objects or saved.copies or not saved.kinds):
+            return False
+        self._put(saved.load(self.objects if has_objects else []))
+        return self.read()
+
+    def _is_apart(self, it: Any) -> bool:
+        return id(it) in self._shared or is_object(it)
+
+    def _get(self) -> Any:
+        return self._attributes[self._key]
+
+    def _put(self, value: Any) -> None:
+        self._attributes[self._key] = _merged(self._value, value)
+
+
+class _OwnState(_Place):
+    """What an object's `state_dict` gives, which is meant to be copied."""
+
+    def __init__(self, owner: Any, shared: Collection[int]) -> None:
+        super().__init__({}, "state_dict", {"state_dict"}, shared, shared)
+        self._owner = owner
+
+    def _is_apart(self, it: Any) -> bool:
+        return id(it) in self._shared or is_data(it)
+
+    def _get(self) -> Any:
+        return self._owner.state_dict()
+
+    def _put(self, value: Any) -> None:
+        self._owner.load_state_dict(value)
 
 
 def _merged(old: Any, new: Any) -> Any:
     """In place as far as it can be, since others may refer to its parts."""
+    if old is new or is_object(old) or is_frozen(new):
+        return new
     if isinstance(old, dict) and isinstance(new, dict):
         new.update({key: _merged(old[key], new[key]) for key in old.keys() & new.keys()})
-    if isinstance(new, sys.modules["numpy"].generic):  # which cannot be changed
-        return new
     forms = {(type(it), getattr(it, "shape", 0), getattr(it, "dtype", 0)) for it in (old, new)}
-    return old if (_has_state(old) or len(forms) == 1) and fill(old, new) else new
+    return old if len(forms) == 1 and fill(old, new) else new
 
 
-class _Summary(pickle.Pickler):
-    """Alike for equal values, which a tensor's own pickle is not."""
-
-    def __init__(self, shared: Collection[int]) -> None:
-        self._shared, self._buffer = shared, io.BytesIO()
-        super().__init__(self._buffer)
-
-    def dumps(self, value: Any) -> bytes:
-        self.dump(value)
-        return self._buffer.getvalue()
-
-    def persistent_id(self, it: Any) -> Any:
-        if id(it) in self._shared or isinstance(it, Dataset) or type(it).__name__ == "memmap":
-            raise TypeError("it refers to data, or to what the framework restores")
-        if hasattr(it, "__dict__") and not isinstance(it, (*_VALUES, type)) and not isroutine(it):
-            raise TypeError("it holds an object that others may share")
-        return (tuple(it.shape), checksum(it)) if isinstance(it, torch.Tensor) else None
+def _sum(kinds: list[str]) -> int:
+    return zlib.crc32(" ".join(kinds).encode())
 
 
-def _has_state(value: Any) -> bool:
-    return hasattr(type(value), "load_state_dict")
+def _is_saved_whole(it: Any, words: set[str]) -> bool:
+    """As the script must, if its hooks name none of its attributes."""
+    return not is_data(it) and words.isdisjoint(getattr(it, "__dict__", ()))
+
+
+def _is_large(it: Any) -> bool:
+    if type(it) in (torch.Tensor, sys.modules["numpy"].ndarray):
+        return bool(math.prod(it.shape) > _FEW_ITEMS)
+    is_sized = type(it) in (list, tuple, dict) or type(it).__name__ == "DataFrame"
+    return is_sized and len(it) > _FEW_ITEMS

@@ -93,20 +93,13 @@ class Watch:
 
     def state(self, objections: Objections) -> dict[str, Any]:
         """Every rank calls it. It holds only plain values, which `weights_only` can load."""
-        model = self.model
-        restored = (
-            *self.snapshot.left_out(),
-            *model.modules(),
-            *model.parameters(),
-            *self.optimizers,
-        )
         return {
             "unsaved": objections,
             "kept": self.kept.state_if_any(),
             "adopted": self._adopted,
             "begun_by_0_2": bool(begun_by_0_2),
             "tensors": own_tensors(self.model, self.is_left_out),
-            "by_rank": self._by_rank.state(restored),
+            "by_rank": self._by_rank.state(self._restored(), self.snapshot.things()),
             "has_own_precision": has_own_precision(self.optimizers),
             "files": files.sizes(self.snapshot.things()),
             "clocks": self._ages,
@@ -114,13 +107,18 @@ class Watch:
             "hardware": hardware(),
         }
 
+    def _restored(self) -> list[Any]:
+        """By the framework or the callback."""
+        model = self.model
+        return [*self.snapshot.left_out(), *model.modules(), *model.parameters(), *self.optimizers]
+
     def begin(self, saved: dict[str, Any]) -> None:
         """Call it when the first hooks have run. It raises if this attempt must not go on."""
         self.kept = Kept(self._names.keep, self.snapshot.places, self.model)
         first_hooks = [name for name, why in self.lasting.items() if why == FIRST_HOOK]
         hooks = first_hooks if saved and "attributes" not in saved else []
         self.refuse([*saved.get("unsaved", ()), *hooks])
-        self._by_rank.restore(saved.get("by_rank", {}))
+        self._by_rank.restore(saved.get("by_rank", {}), self._restored(), self.snapshot.things())
         self.kept.restore(saved.get("kept", {}))
         restore_tensors(self.model, saved.get("tensors", {}))
         files.compare(saved.get("files", {}), self.harmless)

@@ -1,0 +1,88 @@
+"""Splits a value into its *outline*, of plain values and containers, and the objects in that."""
+
+import io
+import pickle
+import sys
+import zlib
+from collections.abc import Callable, Collection
+from enum import Enum
+from inspect import isroutine
+from random import Random
+from types import ModuleType
+from typing import Any
+
+import torch
+from torch.utils.data import DataLoader, Dataset
+
+from hocket.gate.checks.parts import checksum
+
+_VALUES = torch.Tensor, dict, list, tuple, set, Random, Enum, type
+
+
+def summarize(value: Any, is_apart: Callable[[Any], bool]) -> tuple[int, list[Any]]:
+    """The outline's checksum, which unlike a pickle is alike for equal values, and the objects."""
+    objects = []
+
+    def stand_in(it: Any) -> Any:
+        if is_apart(it):
+            objects.append(it)
+            return type(it).__qualname__
+        if isinstance(it, (set, frozenset)):
+            members = [summarize(each, is_apart) for each in it]
+            if any(inner for _, inner in members):
+                raise TypeError("the objects in a set have no order by which to find them again")
+            return sorted(total for total, _ in members)
+        return (tuple(it.shape), checksum(it)) if isinstance(it, torch.Tensor) else None
+
+    return zlib.crc32(_dumps(value, stand_in, by_value=True)), objects
+
+
+def dump_outline(value: Any, objects: list[Any]) -> bytes:
+    numbers = {id(it): at for at, it in enumerate(objects)}
+    return _dumps(value, lambda it: numbers.get(id(it)))
+
+
+def load_outline(outline: bytes, objects: list[Any]) -> Any:
+    class Unpickler(pickle.Unpickler):
+        def persistent_load(self, at: int) -> Any:
+            return objects[at]
+
+    return Unpickler(io.BytesIO(outline)).load()
+
+
+def dump_copies(objects: list[Any], shared: Collection[int]) -> bytes:
+    def refuse(it: Any) -> None:
+        if id(it) in shared or is_data(it):
+            raise TypeError("it refers to data, or to what the framework restores")
+
+    return _dumps(objects, refuse)
+
+
+def is_object(it: Any) -> bool:
+    is_value = not hasattr(it, "__dict__") or isinstance(it, _VALUES) or isroutine(it)
+    return has_state(it) or is_data(it) or not (is_value or is_frozen(it))
+
+
+def is_frozen(it: Any) -> bool:
+    is_number = isinstance(it, sys.modules["numpy"].generic)
+    return is_number or getattr(getattr(type(it), "__dataclass_params__", None), "frozen", False)
+
+
+def is_data(it: Any) -> bool:
+    is_mapped = type(it).__name__ == "memmap" or type(it).__module__.startswith("pyarrow")
+    return is_mapped or isinstance(it, (Dataset, DataLoader, ModuleType))
+
+
+def has_state(it: Any) -> bool:
+    return hasattr(type(it), "load_state_dict")
+
+
+def _dumps(value: Any, stand_in: Callable[[Any], Any], by_value: bool = False) -> bytes:
+    class Pickler(pickle.Pickler):
+        def persistent_id(self, it: Any) -> Any:
+            return stand_in(it)
+
+    pickler = Pickler(buffer := io.BytesIO())
+    pickler.fast = by_value
+    pickler.dump(value)
+    return buffer.getvalue()

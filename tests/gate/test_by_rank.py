@@ -1,0 +1,129 @@
+"""Each rank gets back its own objects, however the script's hooks save and load them."""
+
+import pytest
+
+from tests.gate.attempts import judge, run
+from tests.gate.corpus import script
+from tests.installed import needs
+from tests.known_bugs import known_bug, the_bug
+
+pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
+
+HOLDER = """
+import collections, dataclasses, os, lightning
+from types import SimpleNamespace as Shard
+options, rank = dict(strategy="ddp", devices=2), int(os.environ["RANK"])
+class Reader:
+    def __init__(self): self.place, self.pid = 0, os.getpid()
+    def tell(self): return self.place
+    def seek(self, place): self.place = place
+class Meter(Reader):
+    state_dict, load_state_dict = Reader.tell, Reader.seek
+@dataclasses.dataclass(frozen=True)
+class Key:
+    number: int
+class Holder(lightning.Callback):
+    def __init__(self): self.parts = {first}
+    def state_dict(self): return dict(parts={save})
+    def load_state_dict(self, state):
+        saved = state["parts"]
+        {load}
+callbacks.append(holder := Holder())
+def in_step(model):
+    {step}
+    return 0
+def after(model): return {result}
+"""
+WHOLE = {"save": "self.parts", "load": "self.parts = saved", "result": "holder.parts"}
+IN_PLACE = {
+    "first": "[Reader(), Reader()]",
+    "save": "[it.place for it in self.parts]",
+    "load": "for it, place in zip(self.parts, saved): it.place = place",
+    "step": "for it in holder.parts: it.place += 1 + rank",
+    "result": "[(it.place, it.pid == os.getpid()) for it in holder.parts]",
+}
+CASES = {
+    "made anew": WHOLE
+    | {
+        "first": "[Shard(rank=rank, seen={'a', 'b', 'c'})]",
+        "save": "[vars(it) for it in self.parts]",
+        "load": "self.parts = [Shard(**it) for it in saved]",
+        "step": "holder.parts[0].seen.add(str(rank))",
+    },
+    "of other lengths": WHOLE
+    | {
+        "first": "collections.deque(maxlen=20)",
+        "step": "holder.parts.extend(Shard(at=torch.tensor(at)) for at in range(rank))",
+    },
+    "nested in a dictionary": WHOLE
+    | {
+        "first": "dict(rank=rank, shard=Shard(cursor=Shard(place=0)))",
+        "step": "holder.parts['shard'].cursor.place += 1 + rank",
+    },
+    "frozen": WHOLE | {"first": "{}", "step": "holder.parts[Key(rank)] = 0"},
+    "one that the first rank lacks": WHOLE
+    | {"first": "None", "step": "holder.parts = Shard(last=holder.parts) if rank else None"},
+    "loaded in place": IN_PLACE | {"first": "[Reader() for _ in range(1 + rank)]"},
+    "by their methods": IN_PLACE
+    | {
+        "save": "[it.tell() for it in self.parts]",
+        "load": "for it, place in zip(self.parts, saved): it.seek(place)",
+    },
+    "with a state of their own": IN_PLACE
+    | {
+        "first": "(Meter(), Meter())",
+        "save": "[it.state_dict() for it in self.parts]",
+        "load": "for it, place in zip(self.parts, saved): it.load_state_dict(place)",
+    },
+    "shared, beside a number": {
+        "first": "[(data, rank)]",
+        "save": "self.parts[0][1]",
+        "load": "self.parts = [(data, saved)]",
+        "step": "pass",
+        "result": "holder.parts[0][0] is data, holder.parts[0][1]",
+    },
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_each_rank_gets_back_its_own_objects(tmp_path, case):
+    text = script("habits", "Lightning", HOLDER.format(**CASES[case]))
+    assert judge(tmp_path, text, [[3, 5]], ranks=2) == ("exact", "")
+
+
+def test_the_log_names_those_that_only_the_script_could_make(tmp_path):
+    case = {
+        "first": "[]",
+        "save": "len(self.parts)",
+        "load": "self.parts = [data] * saved",
+        "step": "holder.parts += [data] * (1 + rank)",
+        "result": "0",
+    }
+    job = run(tmp_path, script("habits", "Lightning", HOLDER.format(**case)), [3], ranks=2)
+    assert not job.error
+    assert "has the first rank's Holder.parts" in (tmp_path / "output").read_text()
+
+
+def test_a_listed_source_s_rows_are_not_copied_into_the_checkpoint(tmp_path):
+    case = {"first": "[data.source]", "save": "len(self.parts)", "load": "self.parts"}
+    habit = HOLDER.format(**case, step="pass", result="0")
+    rows = "import os\ndata.source = Noise()\ndata.source.rows = numpy.full(1 << 18, os.environ['RANK'])"
+    job = run(tmp_path, script("habits", "Lightning", rows + habit), [3], ranks=2)
+    assert (job.error, job.attempts) == ("", 2) and (tmp_path / "last").stat().st_size < 1 << 18
+
+
+@known_bug("it looks like a list of objects that were made anew")
+def test_a_rank_gets_back_its_own_pick_among_lasting_objects(tmp_path):
+    case = {
+        "first": "[SHARDS[rank]]",
+        "save": "[it.number for it in self.parts]",
+        "load": "self.parts = [SHARDS[it] for it in saved]",
+    }
+    habit = HOLDER.format(**case, step="pass", result="holder.parts[0] is SHARDS[rank]")
+    habit = habit.replace(
+        "class Reader", "SHARDS = [Shard(number=0), Shard(number=1)]\nclass Reader"
+    )
+    verdict, why = judge(tmp_path, script("habits", "Lightning", habit), [[3]], ranks=2)
+    assert verdict in ("exact", "wrong"), why
+    with the_bug():
+        assert verdict == "exact"
