@@ -107,7 +107,8 @@ def test_the_log_names_those_that_only_the_script_could_make(tmp_path):
 def test_a_listed_source_s_rows_are_not_copied_into_the_checkpoint(tmp_path):
     case = {"first": "[data.source]", "save": "len(self.parts)", "load": "self.parts"}
     habit = HOLDER.format(**case, step="pass", result="0")
-    rows = "import os\ndata.source = Noise()\ndata.source.rows = numpy.full(1 << 18, os.environ['RANK'])"
+    rows = "import os\ndata.source = Noise()\n"
+    rows += "data.source.rows = numpy.full(1 << 18, os.environ['RANK'])"
     job = run(tmp_path, script("habits", "Lightning", rows + habit), [3], ranks=2)
     assert (job.error, job.attempts) == ("", 2) and (tmp_path / "last").stat().st_size < 1 << 18
 

@@ -226,10 +226,9 @@ def at_epoch_end(model): helper
     assert judge(tmp_path, script("habits", "Lightning", habit), [[4]]) == ("exact", "")
 
 
-def test_a_file_that_the_replayed_step_would_add_to_twice_declines_the_stop(tmp_path):
+def test_a_file_that_the_replayed_step_would_add_to_twice_is_added_to_once(tmp_path):
     text = script("habits", "Lightning", SCRATCH.replace('write_text("")', "touch()"))
-    verdict, why = judge(tmp_path, text, [[4]])
-    assert verdict == "declined" and "scratch is read and changed" in why
+    assert judge(tmp_path, text, [[4]]) == ("exact", "")
 
 
 @known_bug("only running to the end shows it")

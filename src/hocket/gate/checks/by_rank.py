@@ -16,6 +16,7 @@ from dataclasses import is_dataclass
 from types import SimpleNamespace
 from typing import Any, NamedTuple
 
+import torch
 from torch import distributed
 
 from hocket.gate.checks.kept import fill, of_first_rank

@@ -44,8 +44,11 @@ class Replay:
             if (record := json.loads(file.read_text()))["token"] == token:
                 self.expected = record
 
-    def begin(self, batch: Any, is_first_rank: bool, is_repeatable: bool) -> None:
-        """Only the first rank's buffers are saved. Data may be random beyond any seed."""
+    def begin(self, batch: Any, is_first_rank: bool, is_repeatable: bool, may_vary: bool) -> bool:
+        """Whether the step's results may be compared.
+
+        Only the first rank's buffers are saved. Data may be random beyond any seed.
+        """
         model, groups = self._model, [it for each in self._optimizers for it in each.param_groups]
         buffers = saved_buffers(model) if is_first_rank else []
         self._found["inputs"] = {
@@ -53,20 +56,22 @@ class Replay:
             "random generators": fingerprint(_generators(self._model)),
             "learning rates": fingerprint([[it.get("lr", 0)] for it in groups]),
         } | ({"data": fingerprint(batch)} if is_repeatable else {})
-        self._found["is_repeatable"] = is_repeatable
+        is_plain = all(
+            it.is_cpu and it.element_size() >= 4 and type(it.data) is torch.Tensor
+            for it in model.parameters()
+        )
+        self._found["is_repeatable"] = may_compare = is_repeatable and is_plain and not may_vary
         for owner, name in _SOURCES_OF_CHANGE:
             self._watch(owner, name)
         files.listeners.append(self._files.note)
         self._watching.callback(files.listeners.remove, self._files.note)
+        return may_compare
 
-    def end(self, may_vary: bool) -> bool:
+    def end(self, was_taken: bool) -> bool:
         """Whether the results of this rank's step can be compared."""
         self._watching.close()
         found, weights = self._found, list(self._model.parameters())
-        is_plain = all(
-            it.is_cpu and it.element_size() >= 4 and type(it.data) is torch.Tensor for it in weights
-        )
-        if is_plain and not may_vary and found.get("is_repeatable"):
+        if was_taken and found.get("is_repeatable"):
             groups = (group for each in self._optimizers for group in each.param_groups)
             trained = (it for group in groups for it in group["params"])
             gradients = [it.grad.to_dense() for it in trained if it.grad is not None]
