@@ -263,12 +263,12 @@ def test_a_file_that_one_rank_first_rewrites_after_the_save_gets_that_once(tmp_p
 import os
 (log := folder / "log").touch()
 def in_step(model):
-    is_due = (getattr(trainer, "global_step", 0) or getattr(trainer.state, "global_step", 0)) == 7
+    is_due = (getattr(trainer, "global_step", 0) or getattr(trainer.state, "global_step", 0)) == 4
     return os.environ["RANK"] == "1" and is_due and log.write_text(log.read_text() + ".")
 def after(model): return log.read_text()
 """
     habit += "options = dict(strategy='ddp', devices=2)" * (framework == "Lightning")
-    assert judge(tmp_path, script("habits", framework, habit), [[7]], ranks=2) == EXACT
+    assert judge(tmp_path, script("habits", framework, habit), [[4]], ranks=2) == EXACT
     assert (tmp_path / "0/log").read_text() == "."
 
 

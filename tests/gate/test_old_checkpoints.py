@@ -15,6 +15,7 @@ from tests.gate.attempts import run
 from tests.gate.corpus import read, script
 from tests.gate.test_checked_stops import COUNT
 from tests.installed import needs
+from tests.known_bugs import known_bug, the_bug
 
 pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
 
@@ -87,10 +88,11 @@ def test_a_generator_that_it_seeded_for_each_batch_is_refused_by_name(tmp_path):
     assert not resume(*given, more="harmless.append('train_dataset.rng')\n")[0].error
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checkpoint has no trace of it")
+@known_bug("the checkpoint has no trace of it")
 def test_state_that_it_never_noticed_is_not_silently_lost(tmp_path):
     job, result = resume(tmp_path, "Lightning-queue", "a queue")
-    assert job.error or ends_with(job, result)
+    with the_bug():
+        assert job.error or ends_with(job, result)
 
 
 def test_the_log_says_what_its_checkpoint_may_lack(tmp_path):

@@ -14,6 +14,7 @@ import pytest
 from hocket.gate.saving import SaveSignal
 from hocket.gate.stops import Stops
 from tests.gate.fake_shim import FakeShim
+from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 TRAINER = """
@@ -193,11 +194,7 @@ def test_several_processes_must_say_how_they_agree(monkeypatch):
         Stops()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the others wait at a barrier that the library cannot see",
-)
+@known_bug("the others wait at a barrier that the library cannot see")
 def test_they_train_on_though_a_save_raises_before_a_barrier_of_its_own(shim):
     agreeing, own_barrier, flags = threading.Barrier(2), threading.Barrier(2), {}
 
@@ -223,7 +220,8 @@ def test_they_train_on_though_a_save_raises_before_a_barrier_of_its_own(shim):
 
     with ThreadPoolExecutor(2) as threads:
         list(threads.map(rank, range(2)))
-    assert not own_barrier.broken
+    with the_bug():
+        assert not own_barrier.broken
 
 
 @pytest.mark.parametrize("is_asked", [False, True])

@@ -35,8 +35,8 @@ class SaveTimer:
     def is_due(self) -> bool:
         return time.monotonic() >= self._due_s
 
-    def restart(self) -> None:
-        self._due_s = time.monotonic() + self._every_s
+    def restart(self, within_s: float = math.inf) -> None:
+        self._due_s = time.monotonic() + min(self._every_s, within_s)
 
     def note_stall(self, stall_s: float) -> None:
         self._stalls_s.append(stall_s)

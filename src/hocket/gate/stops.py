@@ -111,6 +111,10 @@ class Stops:
         """Every process calls this after a save of the job's own, which puts the next off."""
         self._timer.restart()
 
+    def put_off(self, most_s: float) -> None:
+        """Every process calls this if it does not make the advised save now."""
+        self._timer.restart(most_s)
+
     @contextmanager
     def saving(self) -> Iterator[None]:
         """Times a save after which training goes on, and keeps it from being taken for a hang."""

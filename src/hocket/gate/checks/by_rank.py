@@ -39,7 +39,7 @@ _MOST_DEPTH = 4
 class _Saved(NamedTuple):
     outline: bytes
     kinds: list[str]  # of the objects in it
-    copies: bytes  # of those, if the first rank has other kinds and they can be copied
+    copies: bytes | None  # of those, if the first rank has other kinds and they can be copied
     first_sum: int | None
 
     def load(self, objects: list[Any]) -> Any:
@@ -143,7 +143,7 @@ class _Place:
         return False
 
     def save(self, first_sum: int | None, needs_copies: bool) -> _Saved:
-        copies = b""
+        copies = None
         if needs_copies and all(_is_saved_whole(it, self._words) for it in self.objects):
             with suppress(Exception):
                 copies = dump_copies(self.objects, self._uncopied)

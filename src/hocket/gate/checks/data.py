@@ -11,13 +11,15 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import torch
 from torch.utils.data import IterableDataset
 
+from hocket.gate.checks import files
 from hocket.gate.checks.fingerprints import Fingerprint, fingerprint
 from hocket.gate.checks.snapshot import Snapshot
-from hocket.gate.draws import DataDraws
+from hocket.gate.draws import DataDraws, get_draws
 
 _ROWS = 12
 _LONGEST_S = 60.0
@@ -95,11 +97,26 @@ def repeated_rows(dataset: Any, collate: Any) -> Fingerprint | None:
     with suppress(Exception):  # its indices may not be numbers
         for _ in range(2):
             DataDraws("rows").swap()
-            rows = [dataset[at * len(dataset) // _ROWS] for at in range(_ROWS)]
+            rows = [_load(dataset, at * len(dataset) // _ROWS) for at in range(_ROWS)]
             found.append(fingerprint([str(len(dataset)), rows]))
             with suppress(Exception):
                 found[-1] += fingerprint(collate(rows))
     return found[0] if len(found) == 2 and found[0] == found[1] else None
+
+
+def _load(dataset: Any, at: int) -> Any:
+    """Raises if it draws and then writes a file, or a cache would keep the check's draws."""
+
+    def draws() -> Any:
+        return get_draws([]), torch.get_rng_state().tolist()
+
+    def refuse(name: str, flags: int) -> None:
+        if flags & os.O_ACCMODE and not flags & os.O_APPEND and draws() != before:
+            raise PermissionError(name)
+
+    before = draws()
+    with patch.object(files, "listeners", [refuse]):
+        return dataset[at]
 
 
 def _detach_files(kept: int) -> None:

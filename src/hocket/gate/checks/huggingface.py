@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 from hocket.gate.checks.data import sample_rows
+from hocket.gate.checks.fingerprints import fingerprint, hardware, is_alike
 from hocket.gate.checks.parts import Parts
 from hocket.gate.checks.snapshot import Snapshot, bookkeeping_of
 from hocket.gate.checks.watch import Names, Objections, Watch, by_class
@@ -86,6 +87,31 @@ class TrainerWatch(Watch):
         if self._of_loading is None or self._names.keep or self._adopted:
             self._of_loading = self.sample_data()
         return self.state(self.objections() | self._of_loading)
+
+    def state(self, objections: Objections) -> dict[str, Any]:
+        return super().state(objections) | {"frozen": self._frozen()}
+
+    def begin(self, saved: dict[str, Any]) -> None:
+        """No step is recorded after the Trainer's own saves, so no replay would show this."""
+        super().begin(saved)
+        if "replay" in self.harmless or not (before := saved.get("frozen")):
+            return
+        is_same = saved["hardware"] == hardware()
+        others = (
+            name
+            for name, it in self._frozen().items()
+            if not is_alike(before.get(name, it), it, is_same)
+        )
+        if names := list(self._without_harmless(dict.fromkeys(others, ""))):
+            raise ValueError(
+                f"{names[0]} is frozen, so {self.loaded} lacks it, and it is not what it was. Seed "
+                "before making the model and start again, or go on by passing harmless=['replay']"
+            )
+
+    def _frozen(self) -> dict[str, Any]:
+        has_adapters = hasattr(self.model, "peft_config")
+        named = self.model.named_parameters(prefix="model") if has_adapters else ()
+        return {name: fingerprint(it) for name, it in named if not it.requires_grad}
 
     def _options(self) -> Parts:
         trainer = self._trainer

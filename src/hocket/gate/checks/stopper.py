@@ -81,7 +81,7 @@ class Stopper:
         if self._ask:
             self._answer(self._ask, is_between_epochs, save)
         elif is_due and as_advised:
-            self._save_as_advised(as_advised)
+            self._save_as_advised(as_advised, is_between_epochs)
         elif self._is_check_due(is_between_epochs):
             objections = self._check()
             if is_between_epochs:
@@ -125,8 +125,8 @@ class Stopper:
         elif names:
             raise ValueError(
                 f"the step after the checkpoint has other {' and '.join(names)} than before the "
-                "stop, so some state was lost. Name it in SaveOnSignal's `keep` and start again. "
-                "If you changed the script on purpose, pass harmless=['replay']"
+                "stop. If some state was lost, name it in SaveOnSignal's `keep` and start again. "
+                "If the script or a file that it reads has changed, pass harmless=['replay']"
             )
 
     def end_epoch(self) -> None:
@@ -173,14 +173,19 @@ class Stopper:
         if not self._is_saved:
             self._park(failure)
 
-    def _save_as_advised(self, save: Save) -> None:
+    def _save_as_advised(self, save: Save, is_between_epochs: bool) -> None:
         """Never a checkpoint that the next attempt would refuse: it would replace a sound one."""
+        began_s, next_check_s = time.monotonic(), self._next_check_s
         objections = self._check() or self._watch.sample_data()
         had_owed, self._owes_a_save = self._owes_a_save, any_rank(bool(objections))
         if self._owes_a_save:
             if objections and not had_owed:
                 print(f"hocket: an advised save is put off: {explain(objections)}", file=sys.stderr)
-            self._stops.note_saved()
+            may_pass = not is_between_epochs and set(objections.values()) == {CHANGED}
+            pause_s = (time.monotonic() - began_s) / _SHARE_FOR_CHECKS
+            self._stops.put_off(pause_s if may_pass else math.inf)
+            if not is_between_epochs:  # or these tries would crowd out that at the epoch's end
+                self._next_check_s = next_check_s
             return
         kept, generators = self._watch.kept, [torch.default_generator]
         draws, before = get_draws(generators), kept.state_if_any()

@@ -276,4 +276,4 @@ def _settings() -> Parts:
 
 def of_another_size(first: dict[str, Any]) -> dict[str, Any]:
     """After a change in the number of ranks, each takes the first's state, and compares no data."""
-    return first | {"token": None, "rows": {}, "is_of_another_size": True}
+    return first | {"token": None, "rows": {}, "frozen": {}, "is_of_another_size": True}

@@ -1,0 +1,95 @@
+"""Saves that no replay follows, that are cut short or put off, or that a search makes."""
+
+import pytest
+
+from tests.gate.attempts import judge, run
+from tests.gate.corpus import script
+from tests.gate.test_checked_stops import both
+from tests.gate.test_exact_resumes import EXACT, language_model
+from tests.installed import needs
+
+pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
+
+
+def test_renamed_weights_come_back_after_a_stop_in_the_last_step(tmp_path):
+    assert judge(tmp_path, language_model("kind = 'mixtral'"), [[12]]) == EXACT
+
+
+UNSEEDED_BASE = """
+import peft
+torch.seed(), torch.nn.init.normal_(model.lm_head.weight), torch.manual_seed(0)
+model = peft.get_peft_model(model, peft.LoraConfig(task_type="CAUSAL_LM"))
+arguments ="""
+
+
+@needs("peft")
+@pytest.mark.parametrize(
+    ("habit", "stops_at"), [("crash_at, options = 5, dict(save_steps=4)", []), ("", [12])]
+)
+def test_adapters_are_refused_on_other_frozen_weights(tmp_path, habit, stops_at):
+    text = language_model(habit).replace("\narguments =", UNSEEDED_BASE)
+    error = run(tmp_path, text, stops_at).error
+    assert "lm_head.weight" in error and "harmless=['replay']" in error
+    assert not run(tmp_path, "harmless.append('replay')" + text).error
+
+
+def test_a_stop_s_save_that_is_cut_short_does_not_become_the_best_model(tmp_path):
+    habit = """
+options = dict(
+    eval_strategy="steps", eval_steps=1, save_steps=4, load_best_model_at_end=True,
+    greater_is_better=True,
+)
+def cut_short(self, *unused, usual=transformers.Trainer._save_rng_state):
+    self.state.global_step == 1 and crash(), usual(self, *unused)
+transformers.Trainer._save_rng_state = cut_short
+"""
+    text = language_model(habit).replace("=rows,", "=rows, eval_dataset=rows,")
+    job = run(tmp_path / "cut", text, [1])
+    assert (job.attempts, job.results) == (2, run(tmp_path / "whole", text).results)
+
+
+def test_a_trial_of_a_search_declines_stops_and_saves_in_its_own_folder(tmp_path):
+    trial = """
+import types
+trainer._hp_search_setup = trainer._report_to_hp_search = lambda *unused: None
+trainer._get_output_dir = lambda trial: "run/run-0" if trial else "run"
+transformers.integrations.hp_params = lambda trial: {}
+trainer.train(trial={"number": 0})"""
+    old = '\ntrainer.train(resume_from_checkpoint=last_checkpoint("run"))'
+    job = run(tmp_path, language_model("").replace(old, trial), [3])
+    assert (job.error, job.attempts) == ("", 1) and "hyperparameter_search" in job.declines[0]
+    assert [it.name for it in (tmp_path / "run").iterdir()] == ["run-0"]
+
+
+@both
+def test_an_advised_save_that_is_put_off_is_tried_again_within_the_epoch(tmp_path, framework):
+    habit = """
+import os
+from hocket.gate.checks import stopper
+from hocket.gate.save_timer import SaveTimer
+def due_once(timer, usual=SaveTimer.__init__):
+    usual(timer)
+    timer._due_s = 0
+SaveTimer.__init__, stopper._SHARE_FOR_CHECKS = due_once, 1e9
+Data.__len__, data.order, losses = lambda _: 9, numpy.arange(9), []
+def in_step(model):
+    done = getattr(trainer, "global_step", 0) or getattr(trainer.state, "global_step", 0)
+    done == 6 and os.environ["HOCKET_ATTEMPT"] == "1" and crash()
+    losses.clear() if done % 4 == 3 else losses.append(1)
+    return 0
+"""
+    job = run(tmp_path, script("habits", framework, habit))
+    assert (job.error, job.steps) == ("", 27 + 3)
+
+
+@both
+def test_the_rows_that_a_check_draws_get_into_no_cache(tmp_path, framework):
+    habit = """
+def cached(self, at, usual=Data.__getitem__):
+    if not (file := folder / f"row-{at}").exists():
+        file.write_text(str(usual(self, at)["x"].item()))
+    return {"x": torch.tensor([float(file.read_text())]), "labels": 0.0}
+Data.__len__, Data.__getitem__, data.order = lambda _: 6, cached, numpy.arange(6)
+"""
+    job = run(tmp_path / "asked", text := script("habits", framework, habit), [1], calls_off=True)
+    assert (job.declines, job.results) == ([], run(tmp_path / "whole", text).results)
