@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.faults.disks import why_no_lossy_disks
 from tests.installed import needs
 
 ROOT = Path(__file__).parents[2]
@@ -27,6 +28,7 @@ SLOW = {
     "maintenance",
     "mesh",
     "pods",
+    "recipes",
     "scale",
     "shims",
     "steps",
@@ -56,6 +58,7 @@ PACKAGES = {
     "flows": ["torch"],
     "mesh": ["torch"],
     "pods": ["torch"],
+    "recipes": ["torch"],
     "torch": ["torch"],
     "gpu": ["torch", "torchvision"],
 }
@@ -94,6 +97,8 @@ def test_a_tiny_run_ends_with_its_figures(words: str, request: pytest.FixtureReq
     name, *options = words.split()
     if name in IN_NAMESPACES:
         request.getfixturevalue("nftables" if name == "ecmp" else "namespaces")
+    if name == "recipes" and (why := why_no_lossy_disks()):
+        pytest.skip(why)
     command = [sys.executable, "-m", f"bench.{name}", "--tiny", *options]
     done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr

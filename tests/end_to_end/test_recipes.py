@@ -1,7 +1,6 @@
 """The recipes in the manual, with the real frameworks, stopped at random moments."""
 
 import random
-import re
 import shlex
 import shutil
 from collections.abc import Iterator
@@ -11,6 +10,7 @@ import pytest
 
 from hocket.client import Client, JobSpec
 from hocket.model.api import FINISHED
+from tests.end_to_end.manual import program
 from tests.end_to_end.terminal import Terminal
 from tests.end_to_end.test_frameworks import CLUSTER, SCRIPTS, logs
 from tests.installed import needs
@@ -18,7 +18,6 @@ from tests.waiting import eventually
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(900)]
 
-PAGES = [Path(__file__).parents[2] / "docs" / name for name in ("frameworks.md", "stops.md")]
 TOY = Path(__file__).with_name("toy_training.py")
 TORCHRUN = f"bash -c '{SCRIPTS}/torchrun train.py 2>&1 | tee -a log'"
 PYTHON = f"{SCRIPTS}/python train.py"
@@ -37,15 +36,10 @@ def client(namespaces: None, tmp_path: Path) -> Iterator[Client]:
 
 
 def submit(client: Client, folder: Path, recipe: str, command: str, moments: list[str]) -> str:
-    section = "".join(page.read_text() for page in PAGES).partition(f"### {recipe}\n")[2]
-    code = re.findall(r"```python\n(.*?)```", section, re.DOTALL)[0]
-    model = "lightning_model()" if recipe == "Lightning" else "Model()"
     folder.mkdir()
     shutil.copy(TOY, folder)
     (folder / "moments").write_text(" ".join(moments))
-    (folder / "train.py").write_text(
-        f"from toy_training import *\nmodel = {model}\n{code}finish(model)\n"
-    )
+    (folder / "train.py").write_text(program(recipe, TOY.stem))
     spec = JobSpec(
         tuple(shlex.split(command)),
         accelerators=4,
