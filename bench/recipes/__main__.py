@@ -23,6 +23,7 @@ from hocket.lab.lab import Lab, lab_cluster
 from tests.end_to_end.test_frameworks import logs
 from tests.faults.disks import LossyDisk, why_no_lossy_disks
 
+SOUND = {"saved", "declined", "finished"}
 # Its mounts go with its namespace, however it ends.
 APART = "unshare", "--mount", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"
 
@@ -35,16 +36,22 @@ def try_seed(lab: Lab, whole: Training, recipe: str, seed: int, faults: list[str
     (folder / "slowly").touch()
     disk = LossyDisk(folder / "run")
     training = Training(whole.client, folder, recipe, random.choice([0, 0.2, 0.5, 2]))
+    story, spoilt = [], ""
     for fault, step in plan:
+        before = len(training.status().stops)
         counts[fault if Faults(lab, disk, training, random).strike(fault, step) else "late"] += 1
+        outcomes = [it.outcome for it in training.status().stops[before:]]
+        counts.update(outcomes)
+        story.append(" ".join([f"{fault} at {step}", *outcomes]))
+        if fault not in ("crash", "power_cut") and set(outcomes) - SOUND:
+            spoilt = f"its {fault} spoilt a save"
     (folder / "slowly").unlink()
     status = whole.client.wait(training.job, 600)
-    outcomes = [it.outcome for it in status.stops]
-    difference = training.difference(whole)
-    print(f"{recipe}, seed {seed}: {difference or 'exact'}, after {plan}, {outcomes}", flush=True)
+    difference = training.difference(whole) or spoilt
+    print(f"{recipe}, seed {seed}: {difference or 'exact'} ({', '.join(story)})", flush=True)
     if difference:
         print(*status.stops, logs(whole.client, training.job)[-3000:], sep="\n", flush=True)
-    return counts + Counter(outcomes, wrong=bool(difference))
+    return counts + Counter(wrong=bool(difference))
 
 
 def try_recipe(recipe: str, options: argparse.Namespace) -> Counter:
