@@ -43,7 +43,9 @@ class _Saved(NamedTuple):
     first_sum: int | None
 
     def load(self, objects: list[Any]) -> Any:
-        return load_outline(self.outline, objects or (self.kinds and pickle.loads(self.copies)))
+        if self.copies and not objects:
+            objects = pickle.loads(self.copies)
+        return load_outline(self.outline, objects)
 
 
 class ByRank:
