@@ -6,6 +6,7 @@ conda-forge's is such a build. So they are made through the C library under ever
 import ctypes
 import fcntl
 import os
+import stat
 import struct
 from contextlib import suppress
 
@@ -14,6 +15,8 @@ P_PIDFD = 3  # for `os.waitid`
 
 _PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434  # on every processor
 _MFD_CLOEXEC = 1
+_AT_STATX_DONT_SYNC, _STATX_TYPE_AND_INO = 0x4000, 0x101
+_STATX = struct.Struct("28xH2xQ216x")  # its mode and inode
 _PIDFD_GET_INFO, _PIDFD_INFO_EXIT = 0xC040FF0B, 8
 _PIDFD_INFO = struct.Struct("Q52xi")  # what is asked for or given, and the status of its exit
 
@@ -22,6 +25,14 @@ _libc = ctypes.CDLL(None, use_errno=True)
 
 def memfd_create(name: str) -> int:
     return _checked(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))
+
+
+def inode_of_pipe(path: str) -> int | None:
+    """None for any other file. Unlike `stat`, it never waits for a file server."""
+    found = ctypes.create_string_buffer(_STATX.size)
+    _checked(_libc.statx(-1, os.fsencode(path), _AT_STATX_DONT_SYNC, _STATX_TYPE_AND_INO, found))
+    mode, inode = _STATX.unpack(found.raw)
+    return int(inode) if stat.S_ISFIFO(mode) else None
 
 
 def pidfd_open(pid: int) -> int:

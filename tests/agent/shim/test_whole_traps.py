@@ -124,8 +124,9 @@ def test_a_trainer_outlives_the_reader_of_its_output(start, stoppable):
     assert start(f"{prints} | awk 1", stoppable=stoppable).saves("cancel")
 
 
-def test_a_stop_is_declined_while_a_trap_waits_for_the_trainer(start, stoppable):
-    job = start(f"trap ': >begun; wait; publish' USR1; {TRAIN} & {NOTICE}")
+@pytest.mark.parametrize("shield", ["", 'trap "" TERM;'])
+def test_a_stop_is_declined_while_a_trap_waits_for_the_trainer(start, shield, stoppable):
+    job = start(f"trap '{shield} : >begun; wait; publish' USR1; {TRAIN} & {NOTICE}")
     eventually(lambda: job.has("begun"))
     assert "already waits" in job.propose()
     job.finish()

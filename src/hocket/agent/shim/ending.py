@@ -33,6 +33,7 @@ from hocket.agent.shim.unread_output import log_end
 from hocket.agent.shim.waiting import Waiting
 from hocket.agent.shim.winding_up import WindingUp
 from hocket.agent.timeouts import (
+    CHECKPOINT_SCAN_S,
     CHECKPOINT_SYNC_S,
     FILTERS_S,
     FIRST_SURVEY_S,
@@ -49,6 +50,7 @@ _NOT_PARKED = (
     "its trainer did not come to a step at which it can save; try again, or raise --save-limit"
 )
 _STRANDED = "a trainer lost one of its peers during a stop's save"
+_SRUN_IN_TRAP = "a trap's srun was refused, since the job was ending; set that trap in its tasks"
 _NOT_TOLD = "another server was silent, so its trainer got no signal; use save_if_asked"
 
 
@@ -72,6 +74,7 @@ class Ending:
         self.held: Survey | None = None
         self._ask_fault = self._hold_fault = ""
         self._checkpoint: CheckpointPath | None = None
+        self._is_left_to_traps = False  # to change the checkpoint
         self._say_held_at_s = math.inf
         self._is_between_steps = False  # its srun has ended since the save was forced
 
@@ -153,6 +156,7 @@ class Ending:
             self._steps.warn_visitors(self._orders["warning_signal"])
         self._dismiss_parked()
         last_steps = WindingUp(self._orders, survey, children, self._freezer, waiting)
+        last_steps.before_traps = lambda: self._before_traps(must_save)
         if survey.asked or (self._is_stoppable and not has_ended_well):
             saved = self._stop_trainers(survey, last_steps, unsafe)
         else:
@@ -160,8 +164,10 @@ class Ending:
             saved = Saved(fault=_NOT_TOLD * bool(unsafe))
         if last_steps.fault and not unsafe:
             saved = Saved(save="failed", fault=last_steps.fault)
-        self.loss = last_steps.loss
+        if not saved.get("fault") and (doubt := self._doubt_of_traps(last_steps)):
+            saved.update({"fault": doubt, "may_be_partial": True})
         last_steps.await_filters()
+        self.loss = last_steps.loss
         waiting.until(lambda: not self._steps.visitors(), FILTERS_S if must_save else math.inf)
         if must_save:
             return self._with_evidence(saved, survey)
@@ -307,8 +313,9 @@ class Ending:
             wait_s = PEERS_WAIT_S if survey.trainers or survey.clients else PEER_AGREES_S
         waiting.leave_at_least(left_s + wait_s * is_extra)
         waiting.until(lambda: not peers.unheld, wait_s)
-        if left_s and not must_save:
-            self._await_silent_servers(wrapped, self._orders["silent_peer_s"] - wait_s, left_s)
+        more_s = min(self._orders["silent_peer_s"] - wait_s, self._stop_orders.limit.left_s)
+        if left_s and more_s > 0 and not must_save:
+            self._await_silent_servers(wrapped, more_s, left_s)
         waiting.end_within(left_s)
         if orders_so_far() - {SAVE}:
             waiting.leave_at_least(min(left_s, grace_s))
@@ -324,7 +331,7 @@ class Ending:
             is_in_vain = is_shutting_down() or has_given_up()
             return is_in_vain or not (self._peers.unheld and any(map(Member.is_alive, wrapped)))
 
-        self.waiting.until(is_over, min(most_s, self._stop_orders.limit.left_s))
+        self.waiting.until(is_over, most_s)
 
     def _keep_in_touch(self, must_save: bool) -> None:
         """Shims that cannot reach each other take the scheduler's word that all are held.
@@ -360,6 +367,8 @@ class Ending:
             self._steps.have_saved = bool(survey.trainers)
             last_steps.tell_services(survey.services)
         have_traps_ended = last_steps.end_the_rest()
+        if self._is_left_to_traps and have_left and not (fault or unsafe):
+            last_steps.await_jobs_of_traps()
         if unsafe or not have_left or fault == _NOT_PARKED:
             return Saved(
                 save="too_late", fault=_NOT_TOLD if unsafe else fault or survey.objection()
@@ -373,6 +382,19 @@ class Ending:
         return Saved(
             save="in_time" if survey.trainers else "no_trainer", fault=survey.trap_left_out()
         )
+
+    def _before_traps(self, must_save: bool) -> None:
+        news = self._steps.news
+        if must_save and self._checkpoint and self._orders["checkpoint"] and not news.runs_traps:
+            limit_s = min(self.waiting.left_s / 10, CHECKPOINT_SCAN_S)
+            self._is_left_to_traps = not self._checkpoint.has_changed(limit_s)
+        news.runs_traps = True
+
+    def _doubt_of_traps(self, last_steps: WindingUp) -> str:
+        """Many a trap that only tidies up ends with `exit 1`."""
+        if self._steps.news.has_refused_a_trap:
+            return _SRUN_IN_TRAP
+        return last_steps.failed_trap * self._is_left_to_traps
 
     def _with_evidence(self, saved: Saved, survey: Survey) -> Saved:
         needs_none = self._steps.news.is_bad or self._is_between_steps

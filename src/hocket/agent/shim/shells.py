@@ -22,7 +22,7 @@ from hocket.agent.shim.freezer import Freezer
 from hocket.agent.shim.orders import Orders
 from hocket.agent.shim.process_tree import status_of
 from hocket.agent.shim.survey import Survey
-from hocket.agent.shim.traps import FINISH_TRAP, arm_traps, remind
+from hocket.agent.shim.traps import FINISH_TRAP, KEEP_GUARDS, arm_traps, remind
 from hocket.agent.shim.waiting import Waiting
 from hocket.agent.timeouts import BEGINNING_TRAPS_S
 
@@ -45,6 +45,7 @@ class Shells:
         self._freezer, self._waiting = freezer, waiting
         self._savers = {*survey.trainers, *survey.services, *survey.clients}
         ended = [] if asks_for_requeue(orders["batch"]) else survey.awaiting_a_save()
+        ended = [it for it in ended if not it.process.ignores(orders["warning_signal"])]
         self._begun = {shell: it for shell, it in survey.begun.items() if shell not in ended}
         self._commands = {shell: list(trap.commands) for shell, trap in self._begun.items()}
         self._bystanders: dict[Member, list[Member]] = {}
@@ -99,6 +100,11 @@ class Shells:
 
     def _run_traps(self, shell: Member) -> None:
         limit_s = max(self._waiting.left_s, BEGINNING_TRAPS_S * bool(self._orders["grace_s"]))
+        savers = {*self._survey.trainers, *self._survey.clients}
+        commands = [it for it in shell.children if not savers.isdisjoint(_trees([it]))]
+        is_in_front = commands and not any(it.process.is_background for it in commands)
+        if is_in_front and shell.process.catches(KEEP_GUARDS):
+            shell.process.send(KEEP_GUARDS)
         if arm_traps(shell, lambda it: ask(self._orders, it, limit_s)):
             self._freezer.thaw([shell.process])
             if shell.process.is_paused:

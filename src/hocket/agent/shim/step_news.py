@@ -26,6 +26,7 @@ class StepNews:
         self.has_finished = False  # its command has ended well, by its own will
         self.holds_back = True  # until the job has been signalled
         self.is_held = False  # for good, so that each server answers for its own steps
+        self.runs_traps = self.has_refused_a_trap = False
         self._lock = threading.Lock()
         self._open: set[str] = set()
         self._has_overflowed = self._was_refused = False
@@ -60,7 +61,9 @@ class StepNews:
                 else:
                     self._has_overflowed = True
                 return False
-            if what != "lost":
+            if what != "lost" and self.runs_traps:
+                self.has_refused_a_trap = True
+            elif what != "lost":
                 self._was_refused = True
             elif self._lost_peer is None and not self.is_held:
                 self._lost_peer = node_rank

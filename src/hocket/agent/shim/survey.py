@@ -118,7 +118,7 @@ class Survey:
         return next((f"a trap of {it.name} {why}" for it, why in self.unsafe_traps.items()), "")
 
     def awaiting_a_save(self) -> list[Member]:
-        """The shells whose begun trap only waits for what may save, and would die of the warning.
+        """The shells whose begun trap only waits for what may save.
 
         Such a trap often submits the job's successor next.
         """
@@ -127,7 +127,6 @@ class Survey:
             shell
             for shell, trap in self.begun.items()
             if trap.number != ON_EXIT
-            and not shell.process.ignores(self._facts.signal)
             and (not savers.isdisjoint(shell.below()) or _has_only_earlier_work(shell, trap))
             and all(it.name == "sleep" for it in trap.commands)
         ]

@@ -7,6 +7,9 @@ see a `$?` of 143. No other shell can be made to do that.
 A bash that is already inside a trap gets `FINISH_TRAP` instead, which puts all that off until the
 trap has returned. BASH_COMMAND shows when, since it does not change during a trap. In a subshell it
 does, so that pauses itself until the shim has looked: see `shells`.
+
+A script's *guards* are `set -e` and its trap on ERR. Its trap on the signal may expect a trainer in
+the background to be alive, so that has them only after `KEEP_GUARDS`. Its trap on EXIT always does.
 """
 
 import os
@@ -25,25 +28,28 @@ from hocket.agent.shim.family import Member
 PRELUDE_VARIABLE = "HOCKET_PRELUDE"
 OWN_VARIABLE = "HOCKET_BASH_ENV"  # the job's own BASH_ENV, which the prelude reads next
 FINISH_TRAP = signal.SIGRTMAX - 1
+KEEP_GUARDS = signal.SIGRTMAX - 2
 
 _BEGINNING = r"""# Hocket ends this script by SIGRTMAX, so that only its traps run.
 { _hocket_last=$_ _hocket_options=$-; set +a; } 2>/dev/null  # `bash -x` shows none of this file
 # The trap has a second line, with which bash goes on if an error cuts this function short.
 _hocket_end() {
     trap '' RTMAX  # a reminder may come late
-    trap - CHLD ERR DEBUG RETURN  # bash misreads a $(...) during which another trap comes
-    _hocket_options=$-; set +e  # a trap on the signal expects a living trainer
-    ulimit -Sn hard
-    wait() { if (($#)); then builtin wait "$@"; else _hocket_wait $(jobs -p); fi; }
+    trap - CHLD DEBUG RETURN  # bash misreads a $(...) during which another trap comes
+    set +e; ulimit -Sn hard
+    eval "_hocket_on_error=(`trap -p ERR`)"; trap - ERR
+    [[ $_hocket_options == *E* ]] || set +E
+    wait() { local IFS=$'\n'; if (($#)); then builtin wait "$@"; else _hocket_wait $(jobs -p); fi; }
     local _hocket_own _hocket_exit _hocket_signal=${HOCKET_SIGNAL:-SIGTERM}
     eval "_hocket_own=(`trap -p "$_hocket_signal" "${_hocket_signal/INT/TERM}"`)"
     eval "_hocket_exit=(`trap -p EXIT`)"
     [[ ${_hocket_own[2]-} != "${_hocket_exit[2]-}" ]] || _hocket_own=()
-    if [[ $_hocket_options == *e* ]]; then  # the trap on EXIT may rest on that
-        _hocket_exit[2]="_hocket_errexit \$? && :; ${_hocket_exit[2]-}"
-        trap "${_hocket_exit[2]}" EXIT
+    if [[ $_hocket_options == *e* || ${_hocket_on_error[2]-} ]]; then
+        trap "_hocket_guard \$? && :; ${_hocket_exit[2]-}" EXIT
+        _hocket_own[2]="${_hocket_keeps_guards+_hocket_guard \$? && :; }${_hocket_own[2]-}"
     fi
-    trap '' "$_hocket_signal" TERM
+    trap : "$_hocket_signal" TERM  # what a trap starts would inherit an ignored signal
+    _hocket_forgive_kill
     jobs >/dev/null  # so that `jobs -p` lists only the living
     _hocket_run_trap "$@"
     # `exit` would not run that trap if a signal that came with ours has just begun it.
@@ -53,19 +59,32 @@ _hocket_end() {
 }
 _hocket_finish_trap() {
     _hocket_command=$BASH_COMMAND; set -T
-    [[ $- != *e* ]] || _hocket_errexit 0
+    [[ $- != *e* ]] || _hocket_forgive_kill
     trap '{ [[ $BASH_COMMAND == "$_hocket_command" ]]; } 2>/dev/null || _hocket_go_on "$@"' DEBUG
 }
 _hocket_go_on() {
     if ((BASHPID != $$)); then _hocket_go_on() { :; }; builtin kill -STOP $BASHPID; return; fi
-    _hocket_end "$@"
+    _hocket_options=$-; set -E; _hocket_end "$@"
 }
-_hocket_run_trap() { (exit 143); eval "${_hocket_own[2]-}"; }  # a `return` in it leaves only this
-_hocket_errexit() {
-    kill() { builtin kill "$@" || [[ $1 != -0 ]]; }  # the shim has killed its background jobs
-    set -e; return "$1"
+# A `return` in it leaves only this, and its last status is no error.
+_hocket_run_trap() { (exit 143) && :; eval "${_hocket_own[2]-}"$'\n\n:'; }
+_hocket_guard() {
+    _hocket_forgive_kill
+    [[ $_hocket_options != *e* ]] || set -e
+    [[ ! ${_hocket_on_error[2]-} ]] || trap "${_hocket_on_error[2]}" ERR
+    return "$1"
 }
-_hocket_set_traps() { trap $'_hocket_end "$@"\nexit 143' RTMAX; trap _hocket_finish_trap RTMAX-1; }
+_hocket_forgive_kill() {  # its background jobs have left; only once, so that a loop ends
+    _hocket_forgiven=
+    kill() {
+        builtin kill "$@" && return 0
+        [[ ${1-} != -0 && $_hocket_forgiven != *"<$*>"* ]] && _hocket_forgiven+="<$*>"
+    }
+}
+_hocket_set_traps() {  # without -E, no function sees the trap on ERR
+    trap $'_hocket_options=$-; set -E; _hocket_end "$@"\nexit 143' RTMAX
+    trap _hocket_finish_trap RTMAX-1; trap _hocket_keeps_guards= RTMAX-2
+}
 _hocket_wait() { ((!$#)) || builtin wait "$@" || :; }  # a bare wait would hang on `> >(tee log)`
 {"""
 _END = r"""
@@ -128,7 +147,7 @@ class BegunTrap(NamedTuple):
 def begun_trap(shell: Member) -> BegunTrap | None:
     if shell.program != "bash" or shell.process.is_fork or not shell.process.catches(FINISH_TRAP):
         return None
-    if (state := state_of(shell.pid)).trap is None:
+    if _traps_everything(shell) or (state := state_of(shell.pid)).trap is None:
         return None
     in_front = takewhile(
         lambda it: not (it.process.is_background or it.pid == state.last_background_pid),
@@ -145,9 +164,11 @@ def why_traps_cannot_run(shell: Member) -> str:
         return f'is in a bash that has not read BASH_ENV; begin with `. "${PRELUDE_VARIABLE}"`'
     if shell.program != "bash":
         return "cannot be run safely, since that is not bash; use bash"
+    if _traps_everything(shell):
+        return "cannot be run, since it traps Hocket's signals too; leave out the real-time ones"
     own = {end.pipe for end in shell.pipe_ends if not end.reads}  # as make's, to count its jobs
     written = {end.pipe for it in shell.below() for end in it.pipe_ends if not end.reads} - own
-    if any(end.pipe in written for end in shell.pipe_ends):
+    if any(end.pipe in written - {shell.input} for end in shell.pipe_ends):
         return "cannot be run during a `$(...)`; send that command's output to a file"
     return ""
 
@@ -166,6 +187,10 @@ def remind(shell: Member) -> None:
     """A bash in `read` sleeps on if SIGCHLD came together with the signal. Call it often."""
     if (now := shell.process.now()) and now.state == "S" and _is_armed(shell):
         shell.process.send(signal.SIGRTMAX)
+
+
+def _traps_everything(shell: Member) -> bool:
+    return shell.process.catches(KEEP_GUARDS - 1)
 
 
 def _is_armed(shell: Member) -> bool:

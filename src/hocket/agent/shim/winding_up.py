@@ -38,6 +38,8 @@ class WindingUp:
         self._fault = ""
         self.doubt = ""  # why a save that shows no fault may not be whole
         self.loss = LostOutput()
+        self.before_traps: Callable[[], None] = lambda: None
+        self.failed_trap = ""
 
     @property
     def fault(self) -> str:
@@ -91,6 +93,10 @@ class WindingUp:
         clients = self._survey.clients
         return self._end(clients, lambda it: it not in clients) or not self._survey.trapped
 
+    def await_jobs_of_traps(self) -> None:
+        if not self._waiting.until(partial(self._has_only_kept, lambda: None)):
+            self.failed_trap = "what a trap had started with & did not end in time"
+
     def warn_all(self, unwarned: Collection[Member]) -> None:
         """In place of all the above, if the job is not stoppable. It spares only the shells."""
         doomed = self._not_to_be_warned().union(unwarned, *(it.below() for it in unwarned))
@@ -125,9 +131,19 @@ class WindingUp:
         self._waiting.until(partial(self._has_only_kept, warn))
 
     def await_filters(self) -> None:
-        if not _have_left(self._filters):
-            self._waiting.leave_at_least(FILTERS_S)
-            self._waiting.until(partial(_have_left, self._filters), OUTPUT_FLUSH_S)
+        """For as long as any is at work. One that is idle may never end, as `tail -f` does not."""
+        waiting, filters = self._waiting, self._filters
+        if not _have_left(filters):
+            waiting.leave_at_least(FILTERS_S)
+        while before := {it: now.busy_ticks for it in filters if (now := it.process.now())}:
+            waiting.until(partial(_have_left, filters), OUTPUT_FLUSH_S)
+            if not (busy := [it for it in before if _is_at_work(it, before[it])]):
+                return
+            if waiting.left_s < FILTERS_S:
+                why = f"{busy[0].name} was killed before it had written its last output"
+                has_ended = waiting.until(partial(_have_left, busy))
+                self.loss = self.loss if has_ended else LostOutput(lost_output=why)
+                return
 
     def _launchers_of_savers(self, doomed: set[Member]) -> set[Member]:
         """A warning would have them kill their ranks, which mpirun starts by steps."""
@@ -194,10 +210,12 @@ class WindingUp:
             meanwhile()
             self._shells.tend()
             busy = _above_the_living([*awaited, *trapped])
+            self._note_failed_traps(trapped)
             due = [it for it in reversed(left) if it not in busy]
             killed.extend(self._kill(it for it in due if it not in trapped))
             dying = _above_the_living(killed)
             for shell in (it for it in due if it in trapped and it not in dying):
+                self.before_traps()
                 self._shells.wake(shell)
             left[:] = [it for it in left if it in busy or (it in trapped and it in dying)]
             return not left and _have_left([*awaited, *trapped])
@@ -207,8 +225,15 @@ class WindingUp:
             self._kill(reversed(awaited))
             self._leave_time_for_traps(lambda: advance() or not left)
         has_ended = self._waiting.until(advance)
+        self._note_failed_traps(trapped)
         self._kill(reversed([*left, *spared, *awaited]))
         return was_in_time and has_ended
+
+    def _note_failed_traps(self, shells: list[Member]) -> None:
+        """Before their parents collect them."""
+        for shell in shells:
+            if 0 < (code := self._code_of(shell) or 0) < 128:
+                self.failed_trap = f"a trap of {shell.name} exited with code {code}"
 
     def _leave_time_for_traps(self, have_begun: Callable[[], bool]) -> None:
         """Their least time counts from when they begin, which on a busy server takes a while."""
@@ -281,6 +306,11 @@ class WindingUp:
 
 def _have_left(members: Iterable[Member]) -> bool:
     return not any(map(Member.is_alive, members))
+
+
+def _is_at_work(member: Member, busy_ticks: int) -> bool:
+    now = member.process.now()
+    return bool(now and not now.is_ending and (now.state != "S" or now.busy_ticks > busy_ticks))
 
 
 def _above_the_living(members: Iterable[Member]) -> set[Member]:

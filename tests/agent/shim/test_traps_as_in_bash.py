@@ -1,0 +1,107 @@
+"""A trap that the shim runs behaves as it would without, and what it fails to do is shown."""
+
+import pytest
+
+from hocket.agent.timeouts import OUTPUT_FLUSH_S
+from tests.agent.shim.ends import COPY, LOUD, TRAIN, short
+from tests.known_bugs import known_bug, the_bug
+
+LOSES = "cp -r saves no/such; rm -r saves"
+ON_ERROR = "trap 'exit 1' ERR"
+
+
+def written_out(script):
+    return script.replace("TRAIN", TRAIN).replace("COPY", COPY).replace("LOSES", LOSES)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "set -e; trap 'set +e; kill $!; wait $!; set -e' TERM; trap 'COPY' EXIT; TRAIN & wait",
+        "IFS=,; trap 'sleep 0.3 & (sleep 0.3; COPY) & wait; rm -r saves' EXIT; TRAIN",
+        "trap 'sleep 600 & sleep 0.1; kill $!; wait $!; COPY' EXIT; TRAIN",
+        "set -e; trap 'jobs -p | xargs kill; COPY' TERM; TRAIN & wait",
+        "trap 'publish' ERR; trap 'COPY; [ -e no ] && :' EXIT; trap 'false && :' TERM; TRAIN",
+        "set -eE; trap 'publish' ERR; trap 'kill $!; COPY' EXIT; TRAIN & wait",
+        "shopt -s lastpipe; trap 'COPY' EXIT; TRAIN | tee log; publish",
+        "trap 'COPY' EXIT; { TRAIN & while read; do :; done; } < <(sleep 600); publish",
+        "trap 'if kill $!; then wait $!; COPY; fi' TERM; TRAIN & wait",
+        "set -e; trap 'while kill -s 0 $!; do sleep 0.1; done; COPY' EXIT; TRAIN & wait",
+        "set -e; trap 'kill $!' TERM; trap 'kill $!; COPY' EXIT; TRAIN & wait",
+    ],
+)
+def test_it_keeps_the_checkpoint(start, script):
+    (job := start(written_out(script), grace_s=20)).cancel()
+    assert job.has("kept/weights"), job.log
+
+
+@pytest.mark.parametrize("on", ["TERM", "EXIT", "EXIT; trap exit TERM"])
+@pytest.mark.parametrize(
+    ("guard", "parks"),
+    [("set -e", False), ("set -e", True), (ON_ERROR, False), (f"set -E; {ON_ERROR}", False)],
+)
+def test_it_stops_at_an_error_if_its_script_would(start, guard, on):
+    job = start(written_out(f"{guard}; trap 'LOSES' {on}; sleep 600 & TRAIN"))
+    assert job.saves("cancel") and "cp: " in job.log
+
+
+@known_bug("it may expect a living trainer, so `set -e` is off")
+def test_also_one_on_the_signal_whose_trainer_is_in_the_background(start):
+    (job := start(written_out("set -e; trap 'wait; LOSES' TERM; TRAIN & wait"))).cancel()
+    with the_bug():
+        assert job.has("saves")
+
+
+@known_bug("traps run after the save")
+def test_a_trap_that_first_asks_whether_its_trainer_lives_keeps_the_checkpoint(start):
+    (job := start(written_out("trap 'kill -0 $! && wait && COPY' TERM; TRAIN & wait"))).cancel()
+    with the_bug():
+        assert job.has("kept")
+
+
+def test_a_script_that_traps_every_signal_is_not_thawed(start):
+    job = start(f"trap : TERM {{34..64}}; trap '{COPY}' EXIT; {TRAIN}; echo went on")
+    assert "real-time" in job.propose()
+    assert "real-time" in job.cancel().fault and "went on" not in job.log
+
+
+@pytest.mark.parametrize(
+    ("script", "checkpoint", "is_doubted"),
+    [
+        ("set -e; trap 'COPY; cp no/such kept' EXIT; TRAIN", "kept", True),
+        ("trap : EXIT; bash -c \"trap 'COPY; false || exit 2' TERM; TRAIN\"", "kept", True),
+        ("set -e; trap 'COPY; [ -e no ] && :' EXIT; TRAIN", "kept", False),
+        ("trap 'COPY; exit 0' TERM; TRAIN", "kept", False),
+        ("trap '(sleep 1; COPY) &' EXIT; TRAIN", "kept", False),
+        ("trap 'sleep 600 &' EXIT; TRAIN", "saves", False),
+        ("trap 'exit 1' TERM; TRAIN", "saves", False),
+    ],
+    ids=short,
+)
+def test_a_save_is_doubted_if_the_trap_that_made_it_failed(start, script, checkpoint, is_doubted):
+    end = start(written_out(script), checkpoint=checkpoint).stop()
+    assert (end.save, end.checkpoint_changed, end.may_be_partial) == ("in_time", True, is_doubted)
+
+
+def test_a_filter_behind_a_named_pipe_gets_all_output(start, tmp_path):
+    assert start(f"mkfifo pipe; tee log <pipe >/dev/null & {LOUD} >pipe", save_limit_s=20).saves()
+    assert (tmp_path / "log").stat().st_size > 300_000
+
+
+@pytest.mark.parametrize("grace_s", [3, 600])
+def test_a_busy_filter_has_the_grace_or_its_loss_is_shown(start, tmp_path, grace_s):
+    (tmp_path / "xz").write_text(
+        f"import sys, time\nopen('ready-xz', 'w'); sys.stdin.read(); since_s = time.time()\n"
+        f"while time.time() < since_s + {OUTPUT_FLUSH_S + 1} or {grace_s} < 9: pass\n"
+        "open('packed', 'w')"
+    )
+    job = start(f"{TRAIN} | {TRAIN.replace('train.py', 'xz')}", trainers=2, grace_s=grace_s)
+    assert bool(job.cancel().lost_output) != job.has("packed") == (grace_s > 9)
+
+
+@known_bug("bash reports any child that a signal has ended, before it runs a trap")
+@pytest.mark.parametrize("parks", [True])
+def test_bash_does_not_call_a_parked_trainer_killed(start):
+    assert (job := start(f"trap : EXIT; {TRAIN}")).saves()
+    with the_bug():
+        assert "Killed" not in job.log
