@@ -7,6 +7,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from hocket.agent.timeouts import CUT_COUNTS_S
 from hocket.client.timeouts import STEP_UNREACHED_S
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.slurm.batch import batch_job
@@ -69,6 +70,19 @@ def test_it_runs_again_after_a_brief_cut_that_the_scheduler_never_saw(lab, tmp_p
         time.sleep(BRIEF_S)
         (tmp_path / "crash").touch()
         subprocess.check_call([*rule, "del", "blackhole", "prio", "0"])
+        ended = client.wait(job, DEADLINE_S)
+    assert (ended.state, ended.attempt) == ("succeeded", 2), ended.reason
+
+
+def test_also_if_it_has_stood_still_for_long_since(lab, tmp_path):
+    rule = [*lab.fabric.enter("rack0"), "ip", "rule"]
+    with lab.client() as client:
+        job = begin(client, tmp_path)
+        subprocess.check_call([*rule, "add", "blackhole", "prio", "0"])
+        time.sleep(BRIEF_S)
+        subprocess.check_call([*rule, "del", "blackhole", "prio", "0"])
+        time.sleep(CUT_COUNTS_S + 2 * BRIEF_S)  # until its collective times out
+        (tmp_path / "crash").touch()
         ended = client.wait(job, DEADLINE_S)
     assert (ended.state, ended.attempt) == ("succeeded", 2), ended.reason
 

@@ -10,7 +10,13 @@ import struct
 import time
 from collections.abc import Callable
 
-from hocket.client.timeouts import STEP_CUT_POLL_S, STEP_LATE_S
+from hocket.client.timeouts import (
+    STEP_CUT_POLL_S,
+    STEP_HANGS_S,
+    STEP_LAST_WORDS_S,
+    STEP_LATE_S,
+    STEP_SETTLES_S,
+)
 
 _TCP_INFO = struct.Struct("2xBB96xI")  # unanswered retransmissions and probes; all retransmissions
 _PROBING = {"TCP_KEEPIDLE": 1, "TCP_KEEPINTVL": 1, "TCP_KEEPCNT": 127}  # so it ends no connection
@@ -48,6 +54,24 @@ class CutWatch:
         if self._was_cut:
             self._was_cut = False
             self._tell()
+
+
+class Standstill:
+    """A cut may hang a collective, which fails much later. Output shows that the work went on."""
+
+    def __init__(self, node_rank: int, cut_s: float) -> None:
+        self.node_rank = node_rank
+        self._since_s = cut_s + STEP_SETTLES_S
+        self._until_s = 0.0
+
+    def note_output(self, now_s: float) -> None:
+        if now_s > self._since_s:
+            self._until_s = self._until_s or now_s
+
+    def explains_failure(self, now_s: float) -> bool:
+        until_s = self._until_s or now_s
+        quiet_s = until_s - self._since_s
+        return quiet_s < STEP_HANGS_S and now_s - until_s <= min(quiet_s, STEP_LAST_WORDS_S)
 
 
 def _counts(connection: socket.socket) -> tuple[int, ...]:

@@ -18,6 +18,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
+from hocket.client.cuts import Standstill
 from hocket.client.errors import OutcomeUnknown, Refused, Unavailable
 from hocket.client.steps import Ask, Step, WaitsOn
 from hocket.client.timeouts import STEP_CUT_NEWS_S, STEP_NEWS_S, STEP_UNREACHED_S
@@ -36,6 +37,7 @@ class Teller:
         self._open: set[str] = set()
         self._name = ""
         self._told_of_cut_s = -math.inf
+        self._standstill: Standstill | None = None
         self.unreached: set[int] = set()  # node ranks, since it last said `over`
 
     def opening(self, step: str) -> None:
@@ -52,10 +54,24 @@ class Teller:
             was_last = self._open == {step}
             self._open.discard(step)
             if was_last:
+                self._standstill = None
                 unreached, self.unreached = self.unreached, set()
                 self._tell(steps.News("over", unreached=tuple(sorted(unreached))[:_MOST_UNREACHED]))
 
     def cut_from(self, node_rank: int) -> None:
+        self._standstill = Standstill(node_rank, time.monotonic())
+        self._tell_of_cut(node_rank)
+
+    def note_events(self, events: list[steps.Output | steps.Ended]) -> None:
+        """A cut is told again with each failure that it explains."""
+        if standstill := self._standstill:
+            for event in events:
+                if isinstance(event, steps.Output):
+                    standstill.note_output(time.monotonic())
+                elif event.code and standstill.explains_failure(time.monotonic()):
+                    self._tell_of_cut(standstill.node_rank)
+
+    def _tell_of_cut(self, node_rank: int) -> None:
         """It is an `over` in nobody's name, which a shim from before an upgrade passes over."""
         with self._lock, suppress(Refused, OutcomeUnknown):
             if time.monotonic() >= self._told_of_cut_s + STEP_CUT_NEWS_S:
@@ -105,6 +121,8 @@ class OwnStep(Step):
             self._teller.unreached.add(self.node_rank)
         if route is routes.READ_STEP:
             self._unanswered_since_s = math.inf
+        if isinstance(answer, steps.StepEvents):
+            self._teller.note_events(answer.events)
         if route is routes.END_STEP or (isinstance(answer, steps.StepEvents) and answer.complete):
             self._teller.over(step)
         return answer

@@ -191,19 +191,6 @@ def test_a_crash_just_before_a_peer_reaches_its_time_limit_uses_a_restart(crashe
         assert site.state_of(job) == state
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its own failure would look the same")
-def test_a_script_runs_again_if_a_cut_made_it_crash_long_after(site: Driver) -> None:
-    script = Batch("#!/bin/sh\n", only_if_lost=True)
-    job = site.run(JobSpec(("script",), 16, process_per="job", batch=script, restarts=3), 0, 1)
-    site.do(commands.Detached(0, (1,)))
-    site.wait(10)
-    site.report(1, job)
-    site.wait(60)
-    site.report(0, job, replace(CRASH, unreached=()))
-    site.report(1, job, TOLD)
-    assert site.state_of(job) == "queued"
-
-
 @pytest.mark.parametrize(("cut_from", "state"), [(1, "queued"), (None, "failed")])
 def test_a_script_runs_again_if_only_its_srun_saw_the_cut(site: Driver, cut_from, state) -> None:
     """A shim that is merely slow is `unreached` too."""
