@@ -16,6 +16,7 @@ from hocket.agent.core.state import AgentState
 from hocket.agent.executor import inventory, lent_memory
 from hocket.agent.executor.ports import ports_of_others
 from hocket.agent.shim.cgroups import Cgroup
+from hocket.agent.shim.launcher import through_launcher
 from hocket.agent.shim.launcher_watch import LauncherWatch
 from hocket.agent.shim.process_tree import read_process
 from hocket.model.formats import AGENT_PROTOCOL
@@ -159,3 +160,9 @@ def test_a_job_that_stalls_after_one_task_has_finished_is_hung():
     assert site.state.jobs[job].latest.rows[1].stalled
     with the_bug():
         assert site.state.jobs[job].is_hung
+
+
+def test_a_launcher_passes_on_a_variable_that_no_shell_can_name():
+    command, held = through_launcher(["env"], ["env"], "/", {"model.size": "a b", "x-y": "'"})
+    seen = subprocess.check_output(command, env=held | {"PATH": os.defpath}, text=True)
+    assert {"model.size=a b", "x-y='"} <= set(seen.splitlines())

@@ -34,14 +34,21 @@ class GivingWay:
         self.has_killed = False
         self._limits = orders["limits"]
         self._is_over = threading.Event()
-        self._cgroup = orders["private_shm"] and orders["cgroup"]
+        folder = orders["private_shm"] and "server_memory_gib" in self._limits and orders["cgroup"]
+        self._own = Cgroup(folder) if folder else None
 
     def __enter__(self) -> None:
-        if self._cgroup and "server_memory_gib" in self._limits:
-            threading.Thread(target=self._watch, args=[Cgroup(self._cgroup)], daemon=True).start()
+        if self._own:
+            threading.Thread(target=self._watch, args=[self._own], daemon=True).start()
 
     def __exit__(self, *_: object) -> None:
+        """Version 1 cannot tell whose lack of memory a kill was for, so what is left decides."""
         self._is_over.set()
+        if own := self._own:
+            if "memory" in own.twins() and own.has_run_out_of_memory():
+                own_bytes = self._limits["memory_gib"] * _GIB - sum(own.memory_bytes())
+                self.has_killed |= self._free_bytes(own) < own_bytes
+            _free_shared_memory()
 
     def _watch(self, own: Cgroup) -> None:
         harmless = _HARMLESS_IN_MARGIN if self._limits.get("in_margin") else _HARMLESS_IF_LENT
@@ -49,16 +56,20 @@ class GivingWay:
         while not self._is_over.wait(min(max(pause_s, FULL_MEMORY_LOOK_S), MEMORY_LOOK_S)):
             pause_s = MEMORY_LOOK_S
             if own.memory_bytes()[1] > harmless * self._limits["memory_gib"] * _GIB:
-                tasks = [Cgroup(folder) for folder in own.parent.folder.glob("hocket-*")]
-                if self._limits.get("in_margin"):
-                    tasks = [task for task in tasks if not _goes_first(task)]
-                used_bytes = sum(sum(task.memory_bytes()) for task in tasks)
-                if (free_bytes := self._limits["server_memory_gib"] * _GIB - used_bytes) < 0:
+                if (free_bytes := self._free_bytes(own)) < 0:
                     self.has_killed = True
                     own.kill()
                     _free_shared_memory()
                     return
                 pause_s = free_bytes / _FASTEST_BYTES_A_SECOND
+
+    def _free_bytes(self, own: Cgroup) -> float:
+        tasks = [Cgroup(folder) for folder in own.parent.folder.glob("hocket-*")]
+        if self._limits.get("in_margin"):
+            tasks = [task for task in tasks if not _goes_first(task)]
+        return self._limits["server_memory_gib"] * _GIB - sum(
+            sum(it.memory_bytes()) for it in tasks
+        )
 
 
 def _goes_first(task: Cgroup) -> bool:

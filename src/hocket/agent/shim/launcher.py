@@ -27,10 +27,10 @@ _UMASK = re.compile(r"0?[0-7]{1,3}")
 _RESTORE = '[ "${{{held}+set}}" ] && command export "{name}=${held}"; unset {held}\n'
 _RUN = 'cd -- "$1" && shift && exec "$@"'
 
-# No shell can set the name of an exported bash function, but `env -S` can, from another variable.
+# No shell can set the name of an exported bash function, or one with a dot. But `env -S` can.
 # `nice` keeps it from taking a program with = in its name for one more. An image may lack either.
-_FUNCTION = re.compile(r"BASH_FUNC_[A-Za-z0-9_:.+-]+(%%|\(\))")
-_WITH_FUNCTIONS = """\
+_FOR_ENV = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_:.+/@-]*(%%|\(\))?")
+_THROUGH_ENV = """\
 if /usr/bin/env -S '/usr/bin/nice -n 0 /bin/sh -c :' 2>/dev/null; then
     cd -- "$1" && shift && exec /usr/bin/env -S '{unset} {set} /usr/bin/nice -n 0 --' "$@"; exit
 fi
@@ -49,11 +49,12 @@ def through_launcher(
     script = "".join(_RESTORE.format(name=name, held=prefix + name) for name in names)
     script += umask_command(variables) + ulimit_commands(variables)
     held = {prefix + name: variables[name] for name in names}
-    if functions := dict(enumerate(filter(_FUNCTION.fullmatch, variables))):
-        held |= {f"{prefix}0_{n}": variables[name] for n, name in functions.items()}
-        script += _WITH_FUNCTIONS.format(
-            unset=" ".join(f"-u {prefix}0_{n}" for n in functions),
-            set=" ".join(f"{name}=${{{prefix}0_{n}}}" for n, name in functions.items()),
+    others = (name for name in variables if _FOR_ENV.fullmatch(name) and not is_shell_name(name))
+    if odd := dict(enumerate(others)):
+        held |= {f"{prefix}0_{n}": variables[name] for n, name in odd.items()}
+        script += _THROUGH_ENV.format(
+            unset=" ".join(f"-u {prefix}0_{n}" for n in odd),
+            set=" ".join(f"{name}=${{{prefix}0_{n}}}" for n, name in odd.items()),
         )
     script += _RUN
     folder = str(Path("/", workdir)) if workdir else "."
