@@ -254,7 +254,7 @@ def test_a_training_is_not_given_the_memory_of_a_cpu_job_that_cannot_run_again(a
     scheduler.desire(loader := cpu_job("1", LOADS, memory_gib=1 / 16))
     eventually(lambda: scheduler.log("1"))
     scheduler.desire(loader, training("2", hog(480)))
-    assert scheduler.exit_of("2").out_of_memory_gib == 7 / 16
+    assert 7 / 16 < scheduler.exit_of("2").out_of_memory_gib <= (512 - 50) / 1024
     scheduler.desire(loader, training("3", hog(420)))
     assert scheduler.exit_of("3").is_success
     assert not scheduler.task("1").exit
@@ -265,9 +265,13 @@ def test_it_has_its_whole_share_again_afterwards_though_under_another_agent(serv
     scheduler.desire(trains := training("2", "echo; exec sleep 600"))
     eventually(lambda: scheduler.log("2"))
     [cgroup] = server.job_cgroups()
-    scheduler.desire(trains, cpu_job("1", "echo; exec sleep 600", memory_gib=1 / 32))
+    go = server.data.with_name("go")
+    script = f"echo; until [ -e {go} ]; do sleep 0.1; done; {LOADS}"
+    scheduler.desire(trains, cpu_job("1", script, memory_gib=1 / 16))
     eventually(lambda: scheduler.log("1"))
-    assert cgroup.memory_limit_gib() == 15 / 32
+    assert cgroup.memory_limit_gib() > 500 / 1024, "an idle job takes next to nothing"
+    go.touch()
+    eventually(lambda: cgroup.memory_limit_gib() <= (512 - 50) / 1024)
     server.kill()
     server.start(scheduler, devices_option(server), single_user=False)
     scheduler.desire(trains)

@@ -1,8 +1,8 @@
 """How much of the memory that trainings do not hold they give back, for CPU jobs in the margin.
 
-Those jobs cannot run again, so their limits and the trainings' must fit the server together. A
-training gives up at most half of what it does not use, since one that is near its limit may need
-it all. If that leaves too little, the CPU job starts elsewhere. No I/O.
+Those jobs cannot run again, so no training may grow into memory that they use. A training gives up
+at most half of what it does not use, since one that is near its limit may need it all. If that
+would leave a new CPU job less than its limit, it starts elsewhere. No I/O.
 """
 
 from collections.abc import Sequence

@@ -4,7 +4,7 @@ They follow from the task's slots alone. So no two trainings' limits overlap, an
 to know nothing of what an earlier one gave out. A CPU job has no slots, and gets `spare_cores`. On
 a server with accelerators it *gives way*: it runs only on a core that no training wants just then,
 and is the first that the kernel kills if the whole machine lacks memory. One that cannot run again
-has its memory taken off the trainings' limits, as `lent_memory` says.
+has what it uses taken off the trainings' limits, as `lent_memory` says.
 
 A task's shim works for its job, so it runs on the job's cores, though outside its cgroup. With the
 cpu controller the whole job counts there as one rival, so no number of threads can starve the shim.
@@ -87,13 +87,14 @@ class Limits:
         }
         if not any("lent_memory_gib" in its for its in trainings.values()):
             return
-        in_margin = [its for its in tasks.values() if its.get("in_margin")]
-        room_gib = max((its["server_memory_gib"] for its in in_margin), default=math.inf)
-        room_gib -= sum(its["memory_gib"] for its in in_margin)
+        in_margin = {Cgroup(folder): its for folder, its in tasks.items() if its.get("in_margin")}
+        whole_gib = max((its["server_memory_gib"] for its in in_margin.values()), default=math.inf)
+        held_gib = sum(its["memory_gib"] for its in in_margin.values())
+        used_gib = sum(sum(cgroup.memory_bytes()) for cgroup in in_margin) / GIB
         seen = [_as_training(*each) for each in trainings.items()]
-        if new and new.get("in_margin") and lent_memory.use_too_much(seen, room_gib):
+        if new and new.get("in_margin") and lent_memory.use_too_much(seen, whole_gib - held_gib):
             raise Crowded("trainings there use the memory that it needs")
-        limits_gib = lent_memory.limits_gib(seen, room_gib)
+        limits_gib = lent_memory.limits_gib(seen, whole_gib - used_gib)
         for cgroup, it, gib in zip(trainings, seen, limits_gib, strict=True):
             if it.lent_gib and cgroup.folder.exists():
                 with suppress(OSError):  # it may be ending

@@ -70,7 +70,7 @@ from hocket.agent.shim.stop_orders import NEWS
 from hocket.agent.shim.tags import remove_channel, remove_channels
 from hocket.agent.telemetry.loops import LoopReader, summarise, timing_of
 from hocket.agent.telemetry.processes import cpu_of_children_s
-from hocket.agent.timeouts import ACCOUNT_AGAIN_S, PRUNE_LOGS_EVERY_S, PUT_OFF_S
+from hocket.agent.timeouts import ACCOUNT_AGAIN_S, MEMORY_LOOK_S, PRUNE_LOGS_EVERY_S, PUT_OFF_S
 from hocket.model.errors import HocketError
 from hocket.model.messages import (
     MAX_LOG_CHUNK_BYTES,
@@ -173,6 +173,7 @@ class ProcessRunner:
             log.info("Adopted %s, which %s.", name, "has ended" if found.exit else "still runs")
         self._group.create_task(asyncio.to_thread(remove_channels, self._host.tags, self._is_live))
         self._group.create_task(self._prune_logs())
+        self._group.create_task(self._follow_the_margin())
         self._group.create_task(self._readiness.run())
         return survivors
 
@@ -452,13 +453,20 @@ class ProcessRunner:
             if launch.seat and launch.gang_port and is_taken(launch.gang_port):
                 raise Crowded(f"its port {launch.gang_port} is in use there")
 
-    def _arrange_limits(self, new: TaskLimits | None = None) -> None:
+    def _arrange_limits(self, new: TaskLimits | None = None, cores_too: bool = True) -> None:
         with self._arranging:
             live = [it for it in [*self._tasks.values()] if not it.ended]
             tasks = {it.entry.cgroup: it.limits for it in live if it.entry.cgroup and it.limits}
             if self._host.limits:
                 self._host.limits.arrange_memory(tasks, new)
+            if self._host.limits and cores_too:
                 self._host.limits.arrange_cores(tasks)
+
+    async def _follow_the_margin(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(MEMORY_LOOK_S)
+            if any(it.limits and it.limits.get("in_margin") for it in self._tasks.values()):
+                await asyncio.to_thread(self._arrange_limits, cores_too=False)
 
     async def _put_off(self, task: _Task, error: OSError) -> None:
         """Postpones a task that the server cannot start just now.
