@@ -196,3 +196,7 @@ def test_a_job_that_waits_for_room_is_told_of_servers_that_take_no_jobs() -> Non
     assert "Some servers take no jobs: 3 unready and 1 silent." in waiting(Waiting("slots"), up=2)
     assert "unready" not in waiting(Waiting("quota"), up=2)
     assert "hocket servers" not in told("queued", Waiting("slots"))
+
+
+def test_a_job_that_was_handed_back_is_not_said_to_have_failed():
+    assert "could not be started" in told("queued", None, backoff_s=3.2)

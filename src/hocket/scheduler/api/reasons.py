@@ -122,7 +122,7 @@ def _size(job: JobDetail) -> Iterator[str]:
 
 def _backoff(job: JobDetail) -> str:
     left = words.duration(math.ceil(job.backoff_s))
-    if not job.earlier_runs:
+    if not (job.earlier_runs or job.restarts_used):
         return f"Job {job.job} could not be started, and waits {left} more before the next try."
     return f"Job {job.job} failed, and waits {left} more before it runs again."
 
