@@ -261,7 +261,9 @@ class Planner(ABC):
         if not self.calendar.entries:
             return jobs
         jobs.sort(key=lambda each: not each.reserved)
-        return list(contenders(jobs, slots, self._promises, self.calendar, now_s))
+        return list(
+            contenders(jobs, slots, self._promises, self.calendar, self.within_quota, now_s)
+        )
 
     def _in_time(self, request: Request) -> Request:
         """Smaller sizes take longer, so the calendar may leave room only for the larger."""

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.batch import Batch
-from hocket.model.messages import TaskStatus
+from hocket.model.messages import Status, TaskStatus
 from hocket.scheduler.api import waits
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import OK, START_S
@@ -72,3 +72,26 @@ def test_no_release_is_advised_that_would_be_refused(site):
     register(site, 0, released=(TaskStatus(job, 1000 * RESTORED_S - 5),))
     advice = " ".join(waits.of_job(status(site, job)))
     assert "hocket cancel" in advice and "hocket release" not in advice
+
+
+@pytest.mark.parametrize(
+    ("restarts", "table", "field", "fate"),
+    [
+        (1, "rebooted", "tasks", "held"),
+        (1, "first", "tasks", "succeeded"),
+        (1, "rebooted", "finished", "succeeded"),
+        (0, "rebooted", "tasks", "succeeded"),
+    ],
+)
+def test_an_end_that_nobody_heard_before_a_reboot_may_not_be_the_last(
+    site, restarts, table, field, fate
+):
+    """The server may have been fenced, and the job be running again on another."""
+    register(site, 0, launch_table="first")
+    site.place(job := site.submit(replace(ONE, restarts=restarts)), 0)
+    site.say(0, job)
+    for at_s in RESTORED_S, RESTORED_S + 60:
+        site.do(commands.Restored(at_s))
+    told = Status("new", site.state.servers[0].incarnation, "host0", 9000, launch_table=table)
+    site.do(commands.Reported(0, 0, replace(told, **{field: (TaskStatus(job, 1, OK),)})))
+    assert site.state_of(job) == fate

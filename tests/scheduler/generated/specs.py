@@ -68,6 +68,7 @@ TOGETHER = [  # what would seldom meet by chance
     {"accelerators": 24, "min_accelerators": 8, "resizable": True},
     {"accelerators": 32, "min_accelerators": 16, "exclude": "server[0-1]"},
     {"accelerators": 100_000, "min_accelerators": 8},
+    {"accelerators": 1_000_000, "min_accelerators": 8, "time_limit_s": LONGEST_LIMIT_S},
     {"accelerators": 32, "segment": 2},
     {"accelerators": 0, "servers": 2},
     {"stoppable": True, "checkpoint": "/saved", "requeue_at_limit": True},

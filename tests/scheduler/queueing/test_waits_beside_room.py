@@ -1,6 +1,7 @@
 """Jobs that wait though they should not."""
 
 import pytest
+from msgspec.structs import replace
 
 from hocket.model.calendar_api import NewReservation
 from hocket.model.cluster import Cluster
@@ -202,3 +203,19 @@ def test_a_cpu_gang_is_placed_on_racks_that_reach_each_other(has_election):
     site.do(*(commands.SetLink(link, None) for link in links))
     site.run(1)
     assert too_wide in site.started_s
+
+
+def test_jobs_that_a_quota_holds_back_keep_nobody_from_their_reservation():
+    site, job = (
+        with_a_true_clock(Site(Cluster.regular(1, 2))),
+        JobSpec(("train",), 8, tenant="vision"),
+    )
+    site.do(commands.SetQuota("vision", 8))
+    site.submit(job, Conduct(DAY_S))
+    site.run(1)
+    reserve(site, count=1)
+    inside = replace(job, reservation="paper", time_limit_s=HOUR_S)
+    waiting = {site.submit(inside, Conduct(10)) for _ in range(2)}
+    other = site.submit(replace(inside, tenant="default"), Conduct(10))
+    site.run(60)
+    assert other in site.started_s and waiting.isdisjoint(site.started_s)

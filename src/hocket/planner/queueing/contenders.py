@@ -9,7 +9,7 @@ passes one that lacks room only if it will be gone before that has it.
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from hocket.model.job import Request
 from hocket.planner.queueing.calendar import Calendar
@@ -18,7 +18,12 @@ from hocket.planner.slots import Slots
 
 
 def contenders(
-    jobs: Iterable[Request], slots: Slots, promises: Promises, calendar: Calendar, now_s: float
+    jobs: Iterable[Request],
+    slots: Slots,
+    promises: Promises,
+    calendar: Calendar,
+    within_quota: Callable[[Request], bool],
+    now_s: float,
 ) -> Iterator[Request]:
     """Of these, which are in order."""
     has_first, hopeless_s = False, dict[object, float]()  # by kind, a lead that is too long
@@ -33,7 +38,7 @@ def contenders(
             if not promises.is_let_in_soon(job, now_s):
                 hopeless_s[kind] = lead_s
                 continue
-        elif job.reserved:
+        elif job.reserved and within_quota(job):
             if job.reservation in sure_s:
                 if job.killed_s(now_s) > sure_s[job.reservation] or job.time_limit_s is None:
                     continue

@@ -24,7 +24,7 @@ from hocket.scheduler.core.servers import replaced_machines
 from hocket.scheduler.core.servers.presence import disowned
 from hocket.scheduler.core.state.commands import Restored, Unlisted
 from hocket.scheduler.core.state.replaceable import replaceable
-from hocket.scheduler.core.state.server import FORGOTTEN_REPLICA, PowerOrder
+from hocket.scheduler.core.state.server import FORGOTTEN_REPLICA, PowerOrder, Server
 from hocket.scheduler.core.state.state import State
 
 FORGOTTEN_CALL_S = 3600.0  # an unknown agent that first calls later is taken for a new server's
@@ -43,6 +43,7 @@ def begin_again(state: State, command: Restored) -> None:
     state.changes.notes.append("The store was restored, so every agent must register again.")
     for number, server in enumerate(state.servers):
         silent = replace(disowned(state, server), silent_since_s=ledger.uptime_s)
+        silent = replace(silent, backup_table=table_to_compare(state, server))
         orders = server.power_orders + forgotten
         state.put_server(number, replace(silent, restored=True, power_orders=orders))
     for array in list(state.arrays):
@@ -56,6 +57,11 @@ def begin_again(state: State, command: Restored) -> None:
     for job in list(state.placed()):
         job = without_proposal(state, job).with_attempt(standby=False)
         state.put_job(replace(job, restored=True, version=beyond))
+
+
+@replaceable
+def table_to_compare(state: State, server: Server) -> str:
+    return server.launch_table or server.backup_table
 
 
 def note_unlisted(state: State, command: Unlisted) -> None:

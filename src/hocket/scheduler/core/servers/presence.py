@@ -212,7 +212,7 @@ def report(state: State, command: Reported) -> None:
     booted = status.incarnation != server.incarnation  # the agent is new; the machine may not be
     # With the same launch table as before, a task that is not listed never began, and still may.
     lists_all_begun = status.launch_table == server.launch_table != ""
-    was_unheard = server.unheard
+    was_unheard, in_doubt = server.unheard, _ends_in_doubt(state, server, status)
     if booted:
         lost = (task.job for task in status.tasks if task.exit and task.exit.cause == "lost")
         forgotten_jobs.note_losses(state, number, lost)
@@ -231,9 +231,9 @@ def report(state: State, command: Reported) -> None:
         state, number, replace(server, replica=command.replica, orphans=orphans, restored=restored)
     )
     for task, seen in _pair(server, status):
-        if seen and seen.exit and was_unheard:
-            state.put_job(state.jobs[task.job].with_row(task.node_rank, age_s=seen.age_s))
-        if seen:
+        if seen and task not in in_doubt:
+            if seen.exit and was_unheard:
+                state.put_job(state.jobs[task.job].with_row(task.node_rank, age_s=seen.age_s))
             _note_progress(state, task, seen, command)
         elif booted and (state.row_of(task).started or not lists_all_begun):
             tasks.not_found(state, task, was_unheard)
@@ -266,6 +266,17 @@ def _revoke_older_credentials(state: State, command: Reported) -> None:
     name, known = f"server-{command.server}", state.ledger.revoked_ms
     if is_newer:
         state.ledger.revoked_ms = known | {name: max(command.issued_ms - 1, known.get(name, -1))}
+
+
+def _ends_in_doubt(state: State, server: Server, status: Status) -> list[Task]:
+    """The backup's tasks whose ends nobody heard before a reboot, and whose jobs may run again.
+
+    The restore may have forgotten a fence, after which they did. So those ends count as lost.
+    """
+    if server.backup_table in ("", status.launch_table):
+        return []
+    ended = ((it, state.jobs[it.job]) for it, seen in _pair(server, status) if seen and seen.exit)
+    return [task for task, job in ended if job.may_run_again or job.has_restarts_left]
 
 
 def _with_finished(server: Server, status: Status) -> Status:
@@ -340,6 +351,7 @@ def _register(state: State, number: int, status: Status) -> Server:
         address=status.address,
         first_port=status.first_port,
         launch_table=status.launch_table,
+        backup_table="",
         machine=status.machine,
         problem=status.problem,
         check=check_of(state, status),

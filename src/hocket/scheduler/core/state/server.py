@@ -72,6 +72,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     address: str = ""
     first_port: int = 0
     launch_table: str = ""  # the id of its agent's record of the tasks that have begun
+    backup_table: str = ""  # that of a restored backup, until it reports
     machine: Machine = UNMEASURED
     problem: str = ""  # why its agent wants no new jobs
     check: CheckState | None = None  # if that is the problem
