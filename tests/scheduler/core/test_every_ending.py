@@ -1,4 +1,4 @@
-"""Every cause of an end against every kind of job. A new cause fails until it has its rows."""
+"""Every cause of an end against every kind of job. A new cause or kind needs its cells."""
 
 from typing import get_args
 
@@ -25,41 +25,56 @@ KINDS = {
     "script": replace(PLAIN, restarts=3, batch=Batch("srun a", requeue=True, only_if_lost=True)),
     "once": replace(PLAIN, batch=Batch("srun a", requeue=False)),
     "cpu": replace(PLAIN, accelerators=0, servers=2, restarts=1),
+    "range": replace(SAVING, accelerators=32, min_accelerators=16),
+    "element": replace(PLAIN, restarts=1, array="0-1"),
+    "released": replace(PLAIN, restarts=1),  # after an earlier restore
 }
 
 # `free` and `restart` are queued again, and the second has used a restart. A dash cannot happen.
 USUALLY = """
-                  plain     restarts  saving    renewed   script    once      cpu
-    cancellation  cancelled cancelled cancelled cancelled cancelled cancelled cancelled
-    time_limit    failed    failed    failed    free      failed    failed    failed
-    withdrawal    free      free      free      free      free      free      free
-    hang          failed    restart   failed    failed    restart   failed    -
-    failure       failed    restart   failed    failed    failed    failed    restart
-    checkpoint    -         -         free      free      -         -         -
-    requeue       -         -         -         -         free      -         -
-    eviction      -         free      -         -         free      -         free
+             plain   restarts saving  renewed script  once    cpu     range   element released
+cancellation gone    gone     gone    gone    gone    gone    gone    gone    gone    gone
+time_limit   failed  failed   failed  free    failed  failed  failed  failed  failed  failed
+withdrawal   free    free     free    free    free    free    free    free    free    free
+hang         failed  restart  failed  failed  restart failed  -       failed  restart failed
+failure      failed  restart  failed  failed  failed  failed  restart failed  restart failed
+checkpoint   -       -        free    free    -       -       -       free    -       -
+requeue      -       -        -       -       free    -       -       -       -       -
+eviction     -       free     -       -       free    -       free    -       free    -
+lost         failed  free     free    free    free    failed  free    free    free    failed
+unhealthy    failed  free     free    free    free    failed  free    free    free    failed
+memory       failed  restart  failed  failed  failed  failed  restart failed  restart failed
 """
 AFTER_A_RESTORE = """
-                  plain     restarts  saving    renewed   script    once      cpu
-    cancellation  cancelled cancelled cancelled cancelled cancelled cancelled cancelled
-    time_limit    failed    failed    failed    held      failed    failed    failed
-    withdrawal    held      held      held      held      held      held      held
-    hang          failed    held      held      held      held      failed    -
-    failure       failed    held      held      held      held      failed    held
-    checkpoint    -         -         held      held      -         -         -
-    requeue       -         -         -         -         held      -         -
-    eviction      -         held      -         -         held      -         held
+             plain   restarts saving  renewed script  once    cpu     range   element released
+cancellation gone    gone     gone    gone    gone    gone    gone    gone    gone    gone
+time_limit   failed  failed   failed  held    failed  failed  failed  failed  failed  failed
+withdrawal   held    held     held    held    held    held    held    held    held    held
+hang         failed  held     held    held    held    failed  -       held    held    failed
+failure      failed  held     held    held    held    failed  held    held    held    failed
+checkpoint   -       -        held    held    -       -       -       held    -       -
+requeue      -       -        -       -       held    -       -       -       -       -
+eviction     -       held     -       -       held    -       held    -       held    -
+lost         failed  held     held    held    held    failed  held    held    held    failed
+unhealthy    failed  held     held    held    held    failed  held    held    held    failed
+memory       failed  held     held    held    held    failed  held    held    held    failed
 """
-# The others are ordered by the scheduler or a person.
-BY_AN_EXIT = {
-    "time_limit": Exit("time_limit", 143),
-    "failure": Exit("exited", 1, rank=0, unreached=()),
+CRASH = Exit("exited", 1, rank=0, unreached=())
+OTHER_FAILURES = {
+    "lost": Exit("lost"),
+    "unhealthy": replace(CRASH, unhealthy=True),
+    "memory": replace(CRASH, out_of_memory_gib=1.0),
 }
+# The others are ordered by the scheduler or a person.
+BY_AN_EXIT = {"time_limit": Exit("time_limit", 143), "failure": CRASH, **OTHER_FAILURES}
 
 
 def cells(table):
     kinds, *rows = map(str.split, table.strip().splitlines())
-    assert (kinds, [row[0] for row in rows]) == (list(KINDS), list(get_args(StopCause)))
+    assert (kinds, [row[0] for row in rows]) == (
+        list(KINDS),
+        [*get_args(StopCause), *OTHER_FAILURES],
+    )
     every = ((row[0], *cell) for row in rows for cell in zip(kinds, row[1:], strict=True))
     return [cell for cell in every if cell[2] != "-"]
 
@@ -73,12 +88,20 @@ def exit_for(cause, spec):
 def fate(cause, kind, finished=(), is_silent=False, is_restored=False):
     """`finished` are the servers whose tasks had ended well by themselves, unheard."""
     site, spec = Driver(CLUSTER), KINDS[kind]
-    site.place(job := site.submit(spec), 0, 1, slots=WHOLE if spec.accelerators else ())
-    site.ready(job, 0, 1)
 
     def report(server, *task):
-        site.report(server, *task, replaces=site.state.servers[server].incarnation)
+        last, attempt = site.state.servers[server].incarnation, site.state.jobs[job].attempt
+        site.report(server, *task, replaces=last, attempt=attempt)
 
+    job = site.submit(spec) + "_0" * bool(spec.array)
+    if kind == "released":
+        site.do(commands.Restored(int(site.now_s) - 60))
+        for server in range(4):
+            report(server)
+        site.do(commands.Release(job, "admin"))
+    site.place(job, 0, 1, slots=WHOLE if spec.accelerators else ())
+    site.ready(job, 0, 1)
+    used = site.state.jobs[job].restarts_used
     for server in () if cause == "withdrawal" else (0, 1):
         report(server, job)
     if cause not in BY_AN_EXIT:
@@ -94,7 +117,8 @@ def fate(cause, kind, finished=(), is_silent=False, is_restored=False):
     for server in 0, 1:
         report(server, job, OK if server in finished else exit_for(cause, spec))
     seen = site.state.jobs[job]
-    return ("free", "restart")[seen.restarts_used] if seen.state == "queued" else seen.state
+    words = {"queued": ("free", "restart")[seen.restarts_used - used], "cancelled": "gone"}
+    return words.get(seen.state, seen.state)
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
