@@ -31,8 +31,8 @@ _RUN = 'cd -- "$1" && shift && exec "$@"'
 # `nice` keeps it from taking a program with = in its name for one more. An image may lack either.
 _FOR_ENV = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_:.+/@-]*(%%|\(\))?")
 _THROUGH_ENV = """\
-if /usr/bin/env -S '/usr/bin/nice -n 0 /bin/sh -c :' 2>/dev/null; then
-    cd -- "$1" && shift && exec /usr/bin/env -S '{unset} {set} /usr/bin/nice -n 0 --' "$@"; exit
+if /usr/bin/env -S '{nice} /bin/sh -c :' 2>/dev/null; then
+    cd -- "$1" && shift && exec /usr/bin/env -S '{unset} {set} {nice}' "$@"; exit
 fi
 """
 
@@ -53,6 +53,7 @@ def through_launcher(
     if odd := dict(enumerate(others)):
         held |= {f"{prefix}0_{n}": variables[name] for n, name in odd.items()}
         script += _THROUGH_ENV.format(
+            nice="/usr/bin/nice -n 0 --" * ("=" in command[0]),
             unset=" ".join(f"-u {prefix}0_{n}" for n in odd),
             set=" ".join(f"{name}=${{{prefix}0_{n}}}" for n, name in odd.items()),
         )
