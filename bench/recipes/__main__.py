@@ -28,9 +28,12 @@ SOUND = {"saved", "declined", "finished"}
 APART = "unshare", "--mount", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"
 
 
-def try_seed(lab: Lab, whole: Training, recipe: str, seed: int, faults: list[str]) -> Counter:
+def try_seed(
+    lab: Lab, whole: Training, recipe: str, seed: int, options: argparse.Namespace
+) -> Counter:
     random, counts = Random(f"{recipe} {seed}"), Counter(jobs=1)
-    steps = sorted(random.sample(range(len(whole.steps())), len(faults)))
+    faults, moments = options.faults, range(len(whole.steps()) + 1)[-options.last_steps :]
+    steps = sorted(random.choices(moments, k=len(faults)))
     plan = list(zip(random.sample(faults, len(faults)), steps, strict=True))
     (folder := whole.folder.with_name(str(seed))).mkdir()
     (folder / "slowly").touch()
@@ -63,7 +66,7 @@ def try_recipe(recipe: str, options: argparse.Namespace) -> Counter:
         if client.wait(whole.job, 600).state != "succeeded":
             raise RuntimeError(f"the unbroken run has failed: {logs(client, whole.job)}")
         seeds = range(options.first_seed, options.first_seed + options.seeds)
-        return sum((try_seed(lab, whole, recipe, it, options.faults) for it in seeds), Counter())
+        return sum((try_seed(lab, whole, recipe, it, options) for it in seeds), Counter())
 
 
 def main() -> None:
@@ -72,6 +75,7 @@ def main() -> None:
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
     parser.add_argument("--seeds", type=int, default=10, help="jobs for each recipe")
     parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--last-steps", type=int, default=0, help="strike only in so many")
     parser.add_argument("--at-once", type=int, default=3, help="recipes side by side")
     parser.add_argument("--within", type=Path, help=argparse.SUPPRESS)
     add_tiny(parser, recipes=["torchrun"], faults=["stop", "power_cut"], seeds=1)

@@ -56,6 +56,8 @@ def size(model: Model) -> float:
 
 
 def finish(model: Model) -> None:
+    if Path("slowly").exists():
+        select([], [], [], 10 * STEP_S)
     Path(f"weights-{RANK}").write_text(str([it.tolist() for it in model.parameters()]))
 
 
