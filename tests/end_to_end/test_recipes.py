@@ -98,3 +98,13 @@ def test_a_stopped_job_ends_like_one_that_was_never_stopped(
         assert seen == expected and len(seen.splitlines()) == STEPS
         weights, wanted = (torch.load(run / f"weights-{rank}") for run in (stopped, whole))
         torch.testing.assert_close(weights, wanted, rtol=0, atol=1e-7)
+
+
+@needs("torch")
+def test_megatron_s_way_is_no_trainer_once_it_has_said_that_all_is_saved(
+    client: Client, tmp_path: Path
+) -> None:
+    """Or a signal would get no save, and at a time limit the finished job would fail."""
+    job = submit(client, folder := tmp_path / "job", "Megatron's way", TORCHRUN, ["end"])
+    eventually(lambda: len(list(folder.glob("weights-*"))) == 4)
+    stop_at(client, job, folder / "weights-0", "declined")

@@ -75,6 +75,9 @@ def validate(model: Model) -> None:
 
 def finish(model: Model) -> None:
     torch.save(model.state_dict(), f"weights-{RANK}")
+    while "end" in Path("moments").read_text().split():
+        if signal.SIGTERM in os.read(_signals, 1):
+            break
 
 
 def _reach(moment: str) -> None:
