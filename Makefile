@@ -58,22 +58,27 @@ openmpi:
 podman:
 	$(call debian,podman runc newuidmap busybox,podman runc uidmap busybox-static,the tests of --image)
 
-# Slurm's options are compared with a real Slurm. It is only unpacked, so no sbatch gets on the PATH.
-SLURM_PACKAGES := slurmctld slurmd slurm-client munge
+# $(call unpack,PACKAGES): unpacks them in the folder $@.new, with all that they need and this machine lacks.
+unpack = rm -rf $@.new && mkdir $@.new && cd $@.new && { apt-cache show slurmd || apt-get update -qq; } && \
+	apt-get download -qq $$(apt-get install --simulate --reinstall --no-install-recommends $1 | awk '/^Inst/ {print $$2}') && \
+	for package in *.deb; do dpkg --extract $$package . && rm $$package || exit; done
+
+# Slurm's commands are compared with a real Slurm. It is only unpacked, so no sbatch gets on the PATH.
 .venv/slurm: | .venv/ready
-	@( rm -rf $@.new && mkdir $@.new && cd $@.new && \
-		{ apt-cache show slurmd || apt-get update -qq; } && \
-		apt-get download -qq $$(apt-get install --simulate --reinstall --no-install-recommends $(SLURM_PACKAGES) | awk '/^Inst/ {print $$2}') && \
-		for package in *.deb; do dpkg --extract $$package . && rm $$package || exit; done && \
+	@( $(call unpack,slurmctld slurmd slurm-client munge) && \
 		for name in slurmctld slurmd slurmstepd; do [ -e usr/sbin/$$name ] || ln -s $$name-wlm usr/sbin/$$name; done \
 	) >/dev/null 2>&1 && mv $@.new $@ || echo "apt-get has no Slurm, so the comparison with it is skipped"
+
+.venv/slurmdbd: | .venv/slurm
+	@( $(call unpack,slurmdbd mariadb-server-core) ) >/dev/null 2>&1 && mv $@.new $@ || \
+		echo "apt-get has no database for Slurm, so the comparison of its commands is skipped"
 
 # Debian has no Apptainer, and conda-forge has.
 .venv/apptainer: | .venv/ready
 	@micromamba create --quiet --yes --prefix $(CURDIR)/$@ --channel conda-forge apptainer >/dev/null || \
 		{ rm -rf $@; echo "micromamba could not install Apptainer, so its tests are skipped"; }
 
-test-tools: setup .venv/torch .venv/submitit .venv/slurm .venv/apptainer browser network-tools fence-agents podman openmpi
+test-tools: setup .venv/torch .venv/submitit .venv/slurm .venv/slurmdbd .venv/apptainer browser network-tools fence-agents podman openmpi
 
 # Many tests start a cluster or a training framework, so there are three workers to four cores.
 MARKS := not slow

@@ -23,6 +23,7 @@ PROGRAMS = (
 )
 APPTAINER = Path(sys.prefix, "apptainer/bin/apptainer")
 SLURM = Path(sys.prefix, "slurm")  # Debian's packages, unpacked
+SLURM_DATABASE = Path(sys.prefix, "slurmdbd")  # likewise
 
 
 def needs(*packages: str) -> pytest.MarkDecorator:
@@ -33,7 +34,7 @@ def needs(*packages: str) -> pytest.MarkDecorator:
 def all_missing() -> list[str]:
     path = os.pathsep.join([*os.get_exec_path(), "/usr/sbin", "/sbin"])
     missing = [name for name in PACKAGES if not find_spec(name)]
-    missing += [] if SLURM.exists() else ["slurm"]
+    missing += [it.name for it in (SLURM, SLURM_DATABASE) if not it.exists()]
     missing += [] if APPTAINER.exists() or not shutil.which("micromamba") else ["apptainer"]
     return missing + [name for name in PROGRAMS if not shutil.which(name, path=path)]
 

@@ -222,6 +222,13 @@ def test_accounts_in_a_spreadsheets_numbers_are_refused(tmp_path: Path, times: s
         read_log(written(tmp_path / "log", text))
 
 
+def test_limits_that_no_job_comes_near_are_pointed_out(tmp_path: Path) -> None:
+    text = "submit,duration,gpus,time_limit\n0,7000,8,7200000\n5,3000,8,3600000"
+    assert "time_limit (ms)" in read_log(written(tmp_path / "log", text)).columns
+    log = read_log(written(tmp_path / "log", text.replace("limit", "limit (ms)")))
+    assert [job.time_limit_s for job in log.jobs] == [7200, 3600] and "units" not in log.columns
+
+
 def test_limits_that_cannot_be_seconds_need_a_unit(tmp_path: Path) -> None:
     text = "submit,duration,gpus,time_limit\n0,7000,8,120\n5,3000,8,60\n9,20,8,60"
     with pytest.raises(BadFile, match=r"time_limit \(min\)"):

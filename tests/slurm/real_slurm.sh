@@ -1,13 +1,14 @@
 #!/bin/bash
-# real_slurm.sh PACKAGES: runs every *.sbatch of this folder under a real Slurm, whose Debian packages
-# are unpacked in PACKAGES. NAME.sbatch leaves NAME.out, or else NAME.refused.
+# real_slurm.sh PACKAGES [DATABASE]: runs every *.sbatch of this folder under a real Slurm, whose Debian packages
+# are unpacked in PACKAGES. NAME.sbatch leaves NAME.out, or else NAME.refused. With the packages of a
+# DATABASE it keeps accounts, and runs only login.sh, as on a login node.
 # `real_slurm.py` starts this in new namespaces, so it changes nothing on the machine.
 set -eu
 [ $$ = 1 ] || { echo "this must run in namespaces of its own" >&2; exit 1; }
 ip link set lo up
 ip address add 127.0.0.2/8 dev lo # Slurm resolves no name while 127.0.0.1 is the only address
 hostname login
-mount -t overlay overlay -o "lowerdir=$1/usr:/usr" /usr
+mount -t overlay overlay -o "lowerdir=$1/usr:${2:+$2/usr:}/usr" /usr
 mount -t tmpfs tmpfs /run
 mkdir /run/{munge,slurm} /run/slurm/{state,n1,n2,n3,n4}
 echo 127.0.0.1 localhost login >/run/hosts
@@ -36,14 +37,34 @@ SchedulerParameters=batch_sched_delay=0,sched_interval=1,sched_min_interval=0,bf
 NodeName=n[1-4] NodeHostname=login NodeAddr=127.0.0.1 Port=[7001-7004] Sockets=1 CoresPerSocket=96 RealMemory=983040 Gres=gpu:8
 PartitionName=gpu Nodes=ALL Default=YES
 END
+await() {
+    local deadline=$((SECONDS + 120))
+    until "$@"; do
+        [ $SECONDS -lt $deadline ] || { cat /run/*.log /run/slurm/log >&2; exit 1; }
+        sleep 0.1
+    done
+}
+listens() { [ "$(ss --no-header --listening --tcp "sport = $1")" ]; }
+all_are_idle() { [ "$(sinfo --noheader --states=idle --format=%D)" = 4 ]; }
+
 mungekey --create --keyfile /run/munge/key
 munged --force --origin=127.0.0.1 --key-file=/run/munge/key --log-file=/run/munge/log --seed-file=/run/munge/seed
+if [ $# = 2 ]; then
+    mkdir /run/database
+    mariadbd --no-defaults --user=root --datadir=/run/database --tmpdir=/run --socket=/run/database.sock \
+        --skip-grant-tables --innodb-use-native-aio=0 --innodb-log-file-size=8M &>/run/database.log &
+    await listens 3306
+    printf '%s\n' DbdHost=login SlurmUser=root PidFile=/run/slurmdbd.pid LogFile=/run/slurmdbd.log \
+        StorageType=accounting_storage/mysql StorageHost=127.0.0.1 >/run/slurm/slurmdbd.conf
+    chmod 600 /run/slurm/slurmdbd.conf
+    printf 'AccountingStorage%s\n' Type=accounting_storage/slurmdbd TRES=gres/gpu >>$SLURM_CONF
+    slurmdbd
+    await listens 6819
+fi
 slurmctld
 for node in n{1..4}; do slurmd -N $node; done
-until [ "$(sinfo --noheader --states=idle --format=%D)" = 4 ]; do
-    [ $SECONDS -lt 60 ] || { cat /run/slurm/log >&2; exit 1; }
-    sleep 0.1
-done
+await all_are_idle
+[ $# = 1 ] || { bash login.sh; exit; }
 
 for script in *.sbatch; do # one at a time, so that each finds the nodes empty
     name=${script%.sbatch}

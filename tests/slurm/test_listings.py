@@ -135,3 +135,25 @@ def test_sinfo_cuts_no_name_unasked(lines, site):
     site.calendar.return_value = []
     assert lines("sinfo -hN")[0].split() == [server.address, "1", f"{pool.name}*", "idle"]
     assert lines("sinfo -h", SINFO_PARTITION="cpu") == lines("sinfo -h --states=") == []
+
+
+def test_squeue_joins_only_the_waiting_elements_that_look_alike(lines, site):
+    waiting = replace(RUNNING, state="queued", started_s=None, time_limit_s=60)
+    site.all_jobs.return_value = [
+        replace(waiting, job="3_1"),
+        replace(waiting, job="3_2", state="held", holds=("user",)),
+        replace(waiting, job="3_3"),
+        replace(waiting, job="3_4", time_limit_s=120),
+    ]
+    assert lines("squeue -h -o %i|%r|%l") == [
+        "3_[1,3]|Priority|1:00",
+        "3_2|JobHeldUser|1:00",
+        "3_4|Priority|2:00",
+    ]
+
+
+def test_squeue_fails_for_one_job_that_ended_long_ago(lines, site):
+    site.status.return_value = replace(JOB, finished_s=time.time())
+    assert lines("squeue -h -j 1") == []
+    site.status.return_value = JOB
+    assert "Invalid job id specified" in lines("squeue -h -j 1", 1)[0]

@@ -113,3 +113,30 @@ def test_a_login_script_of_sh_is_read_by_its_shell_as_a_file(client, commands):
     *interpreter, _ = Path("arguments").read_text().splitlines()
     assert interpreter == ["/bin/sh", "-l"]
     assert Path("loaded").exists() and Path("copy").read_text() == script
+
+
+@pytest.mark.parametrize(
+    ("line", "state"),
+    [
+        ("PATH=/usr/bin; srun true; seq 99999", "failed"),
+        ("srun true; PATH=/usr/bin; srun true; true", "failed"),
+        ("PATH=/usr/bin; timeout 9 srun true; true", "failed"),
+        ("echo old.sh: 3: srun: not found; srun true", "succeeded"),
+        ("echo old.sh: 3: srun: not found # as srun did", "succeeded"),
+    ],
+)
+def test_a_script_that_found_no_srun_has_failed(client, commands, line, state):
+    output(client, job := printed(f"sbatch --parsable --wrap '{line}'"), state)
+    assert ("found no srun" in client.status(job).reason) == (state == "failed")
+
+
+def test_a_standard_stream_as_an_output_file_doubles_nothing(client, commands):
+    line = "sbatch --parsable --wait --wrap 'echo out; echo error >&2'"
+    for options in "-o /dev/stdout", "-o /dev/stdout -e /dev/stderr", "-o file -e /dev/stdout":
+        assert printed(f"hocket logs $({line} {options})").split() == ["out", "error"]
+    assert Path("file").read_text().split() == ["out", "error"]
+
+
+def test_srun_does_not_take_another_job_s_number_for_its_own(client):
+    job = submit("\n#SBATCH -n1\nSLURM_JOB_ID=999 srun touch trained")
+    assert "SLURM_JOB_ID=999" in output(client, job, "failed")[0]

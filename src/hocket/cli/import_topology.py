@@ -59,12 +59,13 @@ def import_topology(
     routing: Routing = "hashed",
 ) -> None:
     """Print a cluster file made from Slurm's topology, or from Kubernetes' node labels."""
-    has_labels = rack_label or pod_label or file.suffix == ".json"
-    if topology and (has_labels or file.suffix not in YAML_SUFFIXES):
+    suffix = file.suffix.lower()
+    has_labels = rack_label or pod_label or suffix == ".json"
+    if topology and (has_labels or suffix not in YAML_SUFFIXES):
         raise HocketError("--topology is for a topology.yaml, whose name must end in .yaml")
     if has_labels:
         tree = kubernetes.read_nodes(file, rack_label, pod_label, accelerators_per_server)
-    elif file.suffix in YAML_SUFFIXES:
+    elif suffix in YAML_SUFFIXES:
         tree = slurm.read_topologies(file, topology or ())
     else:
         tree = slurm.read_conf(file)

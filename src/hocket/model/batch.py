@@ -5,6 +5,8 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from hocket.model.arrays import HIGHEST_INDEX, split_id
+
 MOST_SCRIPT_LETTERS = 65_536
 CLUSTER_NAME = "hocket"
 KILL_WAIT_S = 30.0  # from SIGTERM to SIGKILL, for a job or a step, as in Slurm
@@ -18,7 +20,21 @@ GPUS_VARIABLE = "HOCKET_GPUS_PER_NODE"  # how many the job sees on each node, as
 EXPORTED_VARIABLE = "HOCKET_EXPORTED"  # the names of the variables that were submitted
 TORCHRUN_VARIABLE = "HOCKET_TORCHRUN_NAMES"  # those of torchrun's that Hocket gave this process
 
+# Scripts do sums with SLURM_JOB_ID, and Lightning takes its port from the last four digits. So an
+# array's element gets a number, whose end depends on both its array and its index.
+_FIRST_ELEMENT_NUMBER = 10**12
+_ARRAY_STRIDE = HIGHEST_INDEX + 1010
+_MOST_ARRAYS = 10**11  # a restore gives numbers of 13 digits, and a shell's sums have 63 bits
+
 WarningSignal = Literal["SIGTERM", "SIGINT", "SIGHUP", "SIGUSR1", "SIGUSR2"]
+
+
+def slurm_number(job: str) -> str:
+    """Its SLURM_JOB_ID."""
+    array, index = split_id(job)
+    if index is None:
+        return job
+    return str(_FIRST_ELEMENT_NUMBER + int(array) % _MOST_ARRAYS * _ARRAY_STRIDE + index)
 
 
 def through_env(options: Iterable[str], command: Sequence[str]) -> list[str]:

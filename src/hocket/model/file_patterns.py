@@ -38,7 +38,12 @@ def values_of(
 
 
 def expand(pattern: str, values: Mapping[str, object]) -> str:
-    """A number after the % pads a number with zeros, as in %4a."""
+    """A number after the % pads a number with zeros, as in %4a.
+
+    As in Slurm, a name with a backslash is no pattern, and loses that.
+    """
+    if "\\" in pattern:
+        return re.sub(r"\\(.?)", r"\1", pattern)
 
     def fill(field: re.Match[str]) -> str:
         text = str(values[field[2]])

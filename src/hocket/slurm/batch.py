@@ -5,6 +5,7 @@ client.submit(spec)
 """
 
 import math
+import os
 import re
 import socket
 from collections.abc import Callable, Mapping, Sequence
@@ -31,7 +32,6 @@ RESTARTS = 3  # what --requeue allows, after servers are lost
 _AS_THEY_ARE = {
     "account": "tenant",
     "array": "array",
-    "error": "error",
     "exclude": "exclude",
     "reservation": "reservation",
 }
@@ -120,7 +120,14 @@ def job_fields(
         "notice": _notice(options["signal"]) if "signal" in options else None,
     }
     usual_output = "slurm-%A_%a.out" if "array" in options else "slurm-%j.out"
-    return fields | {"batch": batch, "output": options.get("output", usual_output)}
+    files = {"output": _file_pattern(options.get("output", usual_output))}
+    if options.get("error"):
+        files["error"] = _file_pattern(options["error"])
+    return fields | files | {"batch": batch}
+
+
+def _file_pattern(text: str) -> str:
+    return os.devnull if text.lower() == "none" else text
 
 
 def tell_if_no_gpu(accelerators: int, options: Options, pools: Sequence[Pool], tell: Tell) -> None:

@@ -19,7 +19,8 @@ from hocket.model.errors import HocketError
 from hocket.slurm.binding import hosts_in
 from hocket.slurm.changes import change
 from hocket.slurm.job_words import array_id
-from hocket.slurm.options import Options, Syntax, cannot_honour
+from hocket.slurm.options import Options, cannot_honour
+from hocket.slurm.other_tables import SCANCEL, SCONTROL
 from hocket.slurm.selection import (
     FILTERS,
     JOBS_A_PAGE,
@@ -32,29 +33,12 @@ from hocket.slurm.selection import (
 from hocket.slurm.show import CONFIG, RECORDS, show
 from hocket.slurm.whole_arrays import change_all_of
 
-_SCANCEL = Syntax(
-    "Q,quiet v,verbose f,full me u,user= n,name= p,partition= A,account= t,states= M,clusters=",
-    synonyms={"jobname": "name", "state": "states"},
-)
-_SCANCEL_VARIABLES = {  # SCANCEL_VERBOSE, _FULL, _CTLD and _HURRY are harmless
-    "SCANCEL_ACCOUNT": "account",
-    "SCANCEL_NAME": "name",
-    "SCANCEL_PARTITION": "partition",
-    "SCANCEL_STATE": "states",
-    "SCANCEL_USER": "user",
-    "SLURM_CLUSTERS": "clusters",
-}
-_REFUSED_FILTERS = "SCANCEL_QOS", "SCANCEL_WCKEY"
-_REFUSED_SWITCHES = "SCANCEL_BATCH", "SCANCEL_CRON", "SCANCEL_INTERACTIVE"
-_SCONTROL = Syntax("o,oneliner d,details a,all Q,quiet v,verbose")
-
 
 def scancel(arguments: Sequence[str]) -> int:
-    options, words = _SCANCEL.parse(arguments, mixed=True)
-    if not words and options.keys().isdisjoint([*FILTERS, "me"]):  # as in `scancel $UNSET`
+    options, words = SCANCEL.parse(arguments)
+    given = SCANCEL.syntax.parse(arguments, mixed=True)[0]  # variables only narrow what it names
+    if not words and given.keys().isdisjoint([*FILTERS, "me"]):  # as in `scancel $UNSET`
         raise HocketError("name a job")
-    options = _from_variables(options) | options
-    check_cluster(options)
     with Client.for_site() as client:
         _check_user(client, options.get("user"))
         only: StateFilter = (
@@ -64,15 +48,6 @@ def scancel(arguments: Sequence[str]) -> int:
         jobs = _chosen(client, options, words, only) if is_filtered else _named(client, words)
         list(cancel_each(client, jobs, None if only == "active" else only))
     return 0
-
-
-def _from_variables(given: Options) -> Options:
-    for variable in *_REFUSED_FILTERS, *_REFUSED_SWITCHES:
-        off = ("", "f", "false") if variable in _REFUSED_SWITCHES else ("",)
-        if os.environ.get(variable, "").lower() not in off:
-            raise cannot_honour(variable, "unset it")
-    found = {name: os.environ[it] for it, name in _SCANCEL_VARIABLES.items() if it in os.environ}
-    return {name: it for name, it in found.items() if not (name == "user" and "me" in given)}
 
 
 def _check_user(client: Client, user: str | None) -> None:
@@ -116,15 +91,13 @@ def _chosen(client: Client, options: Options, words: Sequence[str], only: StateF
 
 
 def scontrol(arguments: Sequence[str]) -> int:
-    options, arguments = _SCONTROL.parse(arguments, mixed=True)
+    options, arguments = SCONTROL.parse(arguments)
     check_cluster({"clusters": os.environ.get("SLURM_CLUSTERS") or "all"})
     match _scontrol_words(arguments):
         case ["show", what, *name] if (kind := _kind(what)) and len(name) < 2:
             show(kind, name[0] if name else None, "oneliner" in options)
         case ["show", "hostname" | "hostnames", *lists]:
-            for each in lists or [os.environ.get("SLURM_JOB_NODELIST", "")]:
-                # The variable is left out if it is too long.
-                print(*(hosts_in(each) if each else listed("HOCKET_ADDRESSES")), sep="\n")
+            print("".join(f"{host}\n" for host in _hosts(lists)), end="")
         case ["show", "config"]:
             print(*(f"{name:<23} = {it}" for name, it in CONFIG.items()), sep="\n")
         case ["show", "hostlist", hosts]:
@@ -151,6 +124,13 @@ def scontrol(arguments: Sequence[str]) -> int:
             can += "requeue, hold, release, create, update and delete"
             raise HocketError(f"Hocket cannot honour `{' '.join(arguments[:2])}`; it has {can}")
     return 0
+
+
+def _hosts(lists: Sequence[str]) -> list[str]:
+    own = os.environ.get("SLURM_JOB_NODELIST", "")
+    if not (own or any(lists)):  # that variable is left out if it is too long
+        return [host for host in listed("HOCKET_ADDRESSES") if host]
+    return [host for each in lists or [own] if each for host in hosts_in(each)]
 
 
 def _scontrol_words(arguments: list[str]) -> list[str]:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from hocket.agent.shim.launcher import UMASK_VARIABLE
 from hocket.client.logins import NOT_TEXT, SITE_VARIABLES
+from hocket.model.batch import slurm_number
 from hocket.model.errors import HocketError
 
 _ITEM = re.compile(r"""(?:"[^"]*"|'[^']*'|[^,"'])+""")
@@ -38,7 +39,8 @@ def umask_variable() -> dict[str, str]:
 
 def job_named(word: str) -> str:
     """In an array's element, $SLURM_JOB_ID stands for that element."""
-    return os.environ.get("HOCKET_JOB", word) if word == os.environ.get("SLURM_JOB_ID") else word
+    own = os.environ.get("HOCKET_JOB")
+    return own if own and word == slurm_number(own) else word
 
 
 def _items(export: str) -> list[str]:

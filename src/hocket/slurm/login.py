@@ -23,6 +23,7 @@ from hocket.agent.shim.steps import NO_ROOM
 from hocket.client import Client
 from hocket.client.attach import attach, await_start, own_window, why_it_ended
 from hocket.client.errors import Refused, naming_the_key, submitted
+from hocket.client.logins import login_variables
 from hocket.client.steps import Output, Step, StepLost, StepSpec, Window
 from hocket.model.batch import KILL_WAIT_S, STEPS_VARIABLE, through_env
 from hocket.model.errors import HocketError
@@ -33,6 +34,7 @@ from hocket.slurm.commands import SBATCH, SRUN, check_one_component, overridden
 from hocket.slurm.deputy import OF_A_NODE, Caller, this_caller
 from hocket.slurm.environment import exported
 from hocket.slurm.options import Options, cannot_honour, time_limit_s
+from hocket.slurm.other_tables import REFUSED_BY_SALLOC
 from hocket.slurm.shape import GPU_OPTIONS
 from hocket.slurm.streams import relaying_lines
 
@@ -40,7 +42,6 @@ ASK_AGAIN_S = 2.0
 
 _OF_THE_STEP = {"output", "error", "input", "open-mode", "wait", "propagate", "parsable"}
 _NEEDS_A_SCRIPT = {"array", "wrap", "requeue", "signal", "container-image", *_OF_THE_STEP}
-_REFUSED_BY_SALLOC = "SALLOC_IMMEDIATE", "SALLOC_KILL_CMD", "SLURM_CLUSTERS"
 _DEPUTY = f"""
 [ "${STEPS_VARIABLE}" ] || {{ echo "srun: error: use hocket exec for that job" >&2; exit 1; }}
 exec "${{{STEPS_VARIABLE}%/*}}/{COMMANDS_FOLDER}/srun" "$@"
@@ -180,7 +181,7 @@ def salloc(arguments: Sequence[str]) -> int:
     check_one_component(command)
     for name in sorted(given.keys() & _NEEDS_A_SCRIPT):
         raise cannot_honour(f"--{name}", "that is for sbatch")
-    for name in filter(os.environ.get, _REFUSED_BY_SALLOC):
+    for name in filter(os.environ.get, REFUSED_BY_SALLOC):
         raise cannot_honour(name)
     as_sbatch_s = {f"SBATCH_{k[7:]}": it for k, it in os.environ.items() if k.startswith("SALLOC_")}
     options = overridden(SBATCH.from_variables(as_sbatch_s, given), given)
@@ -256,9 +257,18 @@ def _variables_of(job: str, holder: Step) -> dict[str, str]:
     raise HocketError(f"job {job} ended before it could be used")
 
 
+def _outside_any_job() -> dict[str, str]:
+    """The caller's variables, but for those by which Slurm's commands would find its own job."""
+    if "HOCKET_JOB" not in os.environ:
+        return dict(os.environ)
+    of_job = {name for name in os.environ if name.startswith("SLURM_")} - login_variables().keys()
+    of_job |= {"HOCKET_JOB", STEPS_VARIABLE}
+    return {name: value for name, value in os.environ.items() if name not in of_job}
+
+
 def _run_here(command: list[str], variables: dict[str, str], folder: str | None) -> int:
     """The terminal's signals reach the command by themselves, and others are passed on."""
-    with subprocess.Popen(command, env=os.environ | variables, cwd=folder) as process:
+    with subprocess.Popen(command, env=_outside_any_job() | variables, cwd=folder) as process:
         for number in signal.SIGINT, signal.SIGQUIT:
             signal.signal(number, signal.SIG_IGN)
         for number in signal.SIGHUP, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2:

@@ -1,5 +1,6 @@
 """The entry point of Slurm's commands. Each is a link to `hocket`, which sees its name."""
 
+import os
 import signal
 from collections.abc import Callable, Sequence
 from importlib import import_module
@@ -42,4 +43,5 @@ def run(name: str, arguments: Sequence[str]) -> int:
     except KeyboardInterrupt:
         return 128 + signal.SIGINT
     complain(f"{name}: error: {message}")
-    return exit_code
+    own = os.environ.get("SLURM_EXIT_ERROR", "") if name in ("sbatch", "salloc", "srun") else ""
+    return (int(own) % 256 or 1) if exit_code == 1 and own.isdecimal() else exit_code

@@ -12,8 +12,8 @@ from hocket.model.dates import parse_period
 from hocket.model.errors import HocketError
 from hocket.model.words import printable
 from hocket.slurm import job_words as words
-from hocket.slurm.listing_options import SACCT
 from hocket.slurm.options import Options, cannot_honour
+from hocket.slurm.other_tables import SACCT
 from hocket.slurm.selection import selected, states_named
 
 USUAL_FIELDS = "JobID,JobName,Partition,Account,AllocCPUS,State,ExitCode"
@@ -87,6 +87,8 @@ def _print_table(columns: list[tuple[str, int]], rows: list[list[str]], has_head
         needed = max([abs(usual), *(len(row[place]) for row in rows)])
         widths.append(width or (needed if usual > 0 else -needed))
     dashes = [["-" * abs(width) for width in widths]] * has_header
+    if has_header:
+        rows[0] = [title[: abs(width)] for title, width in zip(rows[0], widths, strict=True)]
     for row in rows[:1] + dashes + rows[1:]:
         print(*map(_cell, row, widths), "")
 

@@ -92,15 +92,15 @@ def selected(
 
 
 def with_waiting_elements_joined(jobs: list[JobSummary]) -> Iterator[JobSummary]:
-    """An array's waiting elements are one row, such as 12_[3-9]."""
+    """Those of an array's waiting elements that look alike are one row, such as 12_[3-9]."""
     for array, group in groupby(jobs, job_words.array_id):
         own = list(group)
-        waiting = [job for job in own if job.state in PENDING]
-        if len(waiting) < 2:
-            yield from own
-            continue
-        indices = hostlist.compress(f"_{split_id(job.job)[1]}" for job in waiting)
-        yield replace(waiting[0], job=array + indices)
+        rows: dict[tuple[object, ...], list[JobSummary]] = {}
+        for job in (job for job in own if job.state in PENDING):
+            rows.setdefault((job.holds, job.name, job.time_limit_s, job.priority), []).append(job)
+        for row in rows.values():
+            indices = (f"_{split_id(job.job)[1]}" for job in row)
+            yield replace(row[0], job=array + hostlist.compress(indices)) if row[1:] else row[0]
         yield from (job for job in own if job.state not in PENDING)
 
 

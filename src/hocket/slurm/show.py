@@ -28,6 +28,8 @@ Record = Sequence[dict[str, object]]
 
 
 def show(kind: str, name: str | None, on_one_line: bool) -> None:
+    if name == "":  # as from a variable that is not set
+        raise HocketError(f"the name of that {kind} is empty")
     with Client.for_site() as client:
         records = list(RECORDS[kind](client, name))
     if name and not records:

@@ -9,9 +9,9 @@ from hocket.model.errors import HocketError
 from hocket.slurm.binding import hosts_in
 from hocket.slurm.columns import Field, Layout
 from hocket.slurm.job_words import clock
-from hocket.slurm.listing_options import SINFO
 from hocket.slurm.nodes import SHORT_STATES, Node, nodes_of
 from hocket.slurm.options import Options
+from hocket.slurm.other_tables import SINFO
 
 Nodes = Sequence[Node]
 

@@ -13,8 +13,8 @@ from hocket.model.errors import HocketError
 from hocket.slurm import job_words as words
 from hocket.slurm.binding import hosts_in
 from hocket.slurm.columns import Field, Layout
-from hocket.slurm.listing_options import SQUEUE
 from hocket.slurm.options import Options
+from hocket.slurm.other_tables import SQUEUE
 from hocket.slurm.selection import (
     RECENT_S,
     job_ids,
@@ -73,7 +73,9 @@ def _jobs(client: Client, options: Options, with_nodes: bool) -> list[JobSummary
     else:
         jobs = selected(client, options, replace(query, since_s=since_s))
     if not jobs and "jobs" in options and len(ids := job_ids([options["jobs"]])) == 1:
-        client.status(ids[0])  # as in Slurm, one job that is not known is an error
+        finished_s = client.status(ids[0]).finished_s
+        if finished_s and finished_s < since_s:  # scripts poll until Slurm has forgotten their job
+            raise HocketError(f"Invalid job id specified: job {ids[0]} has ended, so ask sacct")
     hosts = set(hosts_in(options["nodelist"])) if "nodelist" in options else None
     if hosts is None:
         return jobs

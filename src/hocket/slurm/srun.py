@@ -38,7 +38,7 @@ from hocket.model.steps import NO_CONTAINER, StepContainer, StepSignal
 from hocket.slurm import pyxis
 from hocket.slurm.commands import SRUN, check_one_component
 from hocket.slurm.deputy import become_caller
-from hocket.slurm.environment import exported, umask_variable
+from hocket.slurm.environment import exported, job_named, umask_variable
 from hocket.slurm.layout import Task, lay_out, with_variables
 from hocket.slurm.options import Options, cannot_honour, number, time_limit_s
 from hocket.slurm.shares import LOOK_AGAIN_S
@@ -110,6 +110,8 @@ def _read(arguments: Sequence[str]) -> tuple[Options, list[str]]:
         raise HocketError("say what to run")
     if given.get("jobid", own := os.environ.get("SLURM_JOB_ID")) != own:
         raise cannot_honour(f"--jobid={given['jobid']}", "use `hocket exec` for another job")
+    if own and job_named(own) != os.environ.get("HOCKET_JOB", own):
+        raise cannot_honour(f"SLURM_JOB_ID={own}", "use `hocket exec` for another job")
     options = with_variables(given)
     number(options, "wait", 0)
     time_limit_s(options.get("time", "0"))

@@ -23,7 +23,7 @@ from hocket.agent.shim.batch_folder import (
 from hocket.agent.shim.orders import UnixAccount
 from hocket.gate.job_servers import fits
 from hocket.model import hostlist
-from hocket.model.arrays import HIGHEST_INDEX, parse_array, split_id
+from hocket.model.arrays import parse_array, split_id
 from hocket.model.batch import (
     CLUSTER_NAME,
     EXPORTED_VARIABLE,
@@ -32,6 +32,7 @@ from hocket.model.batch import (
     STEPS_VARIABLE,
     TORCHRUN_VARIABLE,
     Batch,
+    slurm_number,
     through_env,
 )
 from hocket.model.messages import Launch
@@ -47,12 +48,6 @@ _FIRST_LINE_LETTERS = 255  # the kernel reads no more
 _LOGIN_LINE = re.compile(r"#!\s*\S{4,}/(da|z|k)?sh\s+(-[a-z]*l[a-z]*|--login)\s*")
 _HOOK_VARIABLE = "HKT_"  # so that the hook is no longer than the shortest such line
 _HOOK = f'eval "${_HOOK_VARIABLE}"'
-
-# Scripts do sums with SLURM_JOB_ID, and Lightning takes its port from the last four digits. So an
-# array's element gets a number, whose end depends on both its array and its index.
-_FIRST_ELEMENT_NUMBER = 10**12
-_ARRAY_STRIDE = HIGHEST_INDEX + 1010
-_MOST_ARRAYS = 10**11  # a restore gives numbers of 13 digits, and a shell's sums have 63 bits
 
 
 def batch_orders(batch: Batch, folder: Path) -> BatchOrders:
@@ -127,9 +122,6 @@ def batch_variables(
     devices = usual["CUDA_VISIBLE_DEVICES"].replace(",", " ").split()[: batch.gpus]
     spec, hosts = launch.spec, hostlist.compress(peer.address for peer in launch.peers)
     array, index = split_id(launch.job)
-    number = launch.job
-    if index is not None:
-        number = str(_FIRST_ELEMENT_NUMBER + int(array) % _MOST_ARRAYS * _ARRAY_STRIDE + index)
     cores = launch.size.cores_of(spec, len(launch.slots)) or len(os.sched_getaffinity(0))
     nodes = f"(x{len(launch.peers)})" if len(launch.peers) > 1 else ""
     defaults = {
@@ -147,7 +139,7 @@ def batch_variables(
         REQUEUE_VARIABLE: folder / REQUEUE_FILE if batch.requeue else None,
         EXPORTED_VARIABLE: ",".join(spec.whole_env),
         "CUDA_VISIBLE_DEVICES": ",".join(devices),
-        **dict.fromkeys(["SLURM_JOB_ID", "SLURM_JOBID"], number),
+        **dict.fromkeys(["SLURM_JOB_ID", "SLURM_JOBID"], slurm_number(launch.job)),
         **{name: hosts for name in ("SLURM_JOB_NODELIST", "SLURM_NODELIST") if fits(name, hosts)},
         **dict.fromkeys(["SLURM_JOB_NUM_NODES", "SLURM_NNODES"], len(launch.peers)),
         **dict.fromkeys(["SLURM_PROCID", "SLURM_LOCALID", "SLURM_GTIDS"], 0),

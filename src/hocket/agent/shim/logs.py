@@ -10,7 +10,7 @@ log that a crash or an old disk has cut short has no seal.
 import os
 import selectors
 import threading
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -129,7 +129,12 @@ def add_to_log(folder: Path, data: bytes) -> LostOutput:
         return _loss_of([log], log.sync())
 
 
-def copy_to_logs(pipes: Mapping[int, int], folder: Path, tails: dict[int, bytes]) -> LostOutput:
+def copy_to_logs(
+    pipes: Mapping[int, int],
+    folder: Path,
+    tails: dict[int, bytes],
+    hear: Callable[[bytes], None] = lambda _: None,
+) -> LostOutput:
     """Drains the ranks' pipes until all have closed. `tails` gets their ends, and needs no disk."""
     whole = Log(folder)
     own = {rank: [Log(folder, rank)] if len(pipes) > 1 else [] for rank in pipes}
@@ -140,6 +145,7 @@ def copy_to_logs(pipes: Mapping[int, int], folder: Path, tails: dict[int, bytes]
             for ready, _ in open_pipes.select():
                 if data := os.read(ready.fd, 1 << 16):
                     tails[ready.data] = (tails.get(ready.data, b"") + data)[-_TAIL_BYTES:]
+                    hear(data)
                     for log in whole, *own[ready.data]:
                         log.append(data)
                 else:

@@ -24,6 +24,7 @@ _OPEN = 'PATH=/usr/bin:/bin; mkdir -p -- "${{1%/*}}/" && : {redirection} "$1"'
 _COPY = """PATH=/usr/bin:/bin; tee -a -- "$1" 2>&1 || exit
 [ -f "$1" ] && command -v sync >/dev/null || exit 0
 sync -- "${1%/*}/" 2>/dev/null; sync -- "$1" 2>&1 || [ ! -f "$1" ]"""
+_STREAMS = {"/dev/stdout": 1, "/dev/stderr": 2}
 _WRITE_FAILED = 1  # tee's code, which has then gone on copying to the log
 
 
@@ -65,6 +66,10 @@ def copy_output_to(
     is_shared: bool,
 ) -> None:
     """For the job's process, before its exec. Raises OSError if the file cannot be opened."""
+    if stream := _STREAMS.get(file["path"]):  # a `tee` would write all to it twice
+        for descriptor in file["descriptors"]:
+            os.dup2(stream, descriptor)
+        return
     umask = umask_command(variables, PREFIX)
 
     def shell(script: str) -> list[str]:

@@ -15,6 +15,7 @@ from hocket.site.files import BadFile
 
 DELIMITERS = ",;\t|"
 MOST_OVERRUN_SHARE = 0.25  # with more, limits and durations are likelier to differ in their units
+LEAST_USE_OF_A_LIMIT = 0.02  # likewise if no job uses more, though a site may allow a year
 # The usual headers for each field, best first, without case, punctuation or a unit.
 CSV_COLUMNS = {
     "submit_s": ("submit", "submittime", "submissiontime"),
@@ -108,13 +109,20 @@ def read_csv(path: Path, lines: Sequence[str], header: Header) -> Log:
         title = header.titles[header.places["submit_s"]]
         cure = f'write ISO dates, or put the unit in the header, as in "{title} (days)" or "(s)"'
         refuse_dates(log.jobs, f"{path}:{header.line}: {title}", cure)
-    if "time_limit_s" in header.places and header.unit_s("time_limit_s") is None:
-        _check_limits(path, header, log.jobs)
-    understood = (
+    understood = [
         f"{field} is {header.titles[place]}" + f" times {units_s[field]:g}" * (units_s[field] != 1)
         for field, place in header.places.items()
         if header.titles[place] != field
-    )
+    ]
+    if "time_limit_s" in header.places and header.unit_s("time_limit_s") is None:
+        _check_limits(path, header, log.jobs)
+    if None in map(header.unit_s, header.places.keys() & {"time_limit_s", "run_s"}):
+        shares = [job.run_s / job.time_limit_s for job in log.jobs if job.time_limit_s]
+        if max(shares, default=1) < LEAST_USE_OF_A_LIMIT:
+            understood.append(
+                f"no job ran for {LEAST_USE_OF_A_LIMIT:.0%} of its limit, so if these are not"
+                ' seconds, put the units in the header, as in "time_limit (ms)"'
+            )
     return log._replace(columns=", ".join(understood))
 
 

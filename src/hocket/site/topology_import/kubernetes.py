@@ -48,7 +48,7 @@ def read_nodes(
     path: Path, rack_label: str | None, pod_label: str | None, accelerators: int | None
 ) -> Tree:
     """Takes the nodes with so many accelerators. By default that is the commonest number."""
-    nodes = (read_yaml if path.suffix in YAML_SUFFIXES else read_json)(path, _Nodes).items
+    nodes = (read_yaml if path.suffix.lower() in YAML_SUFFIXES else read_json)(path, _Nodes).items
     if rack_label is None:
         raise BadFile(f"{path}: name a --rack-label, and a --pod-label{_likely_labels(nodes)}")
     notes = []

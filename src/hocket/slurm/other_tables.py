@@ -1,11 +1,15 @@
-"""Every option and input variable of `sacct`, `squeue` and `sinfo` in Slurm 22.05.
+"""Every option and input variable of Slurm 22.05's commands other than `sbatch` and `srun`.
 
 Each is honoured, harmless or refused by name. A command's fields are listed in its own module, and
-any other field is refused. `job_words.date` honours SLURM_TIME_FORMAT for all of them.
+any other field is refused. `job_words.date` honours SLURM_TIME_FORMAT, and `main` SLURM_EXIT_ERROR.
+`salloc` has the options of `sbatch`, and its variables with SALLOC_ for SBATCH_. `scontrol` takes
+SLURM_CLUSTERS if that names this cluster.
 
-These variables are harmless, since Hocket has one cluster, hides no pool and puts a job in only
-one: SLURM_CONF, SLURM_DEBUG_FLAGS, SLURM_BITSTR_LEN, SQUEUE_PRIORITY, SQUEUE_SIBLING, and those
-that end in _ALL, _LOCAL or _FEDERATION.
+These variables are harmless, since Hocket has one cluster, hides no pool, puts a job in only one,
+and refuses what they would tune: SLURM_CONF, SLURM_CONF_OUT, SLURM_DEBUG_FLAGS, SLURM_BITSTR_LEN,
+SLURM_TOPO_LEN, SLURM_EXIT_IMMEDIATE, SQUEUE_PRIORITY, SQUEUE_SIBLING, SCONTROL_FUTURE,
+SCONTROL_SIBLING, and those that end in _ALL, _LOCAL or _FEDERATION. So are SALLOC_BELL,
+SALLOC_NO_BELL, SCANCEL_VERBOSE, SCANCEL_FULL, SCANCEL_CTLD and SCANCEL_HURRY.
 """
 
 import os
@@ -17,33 +21,43 @@ from hocket.slurm.selection import FILTERS, check_cluster
 
 _LAYOUTS = {"format", "Format", "brief", "long", "start", "summarize", "Node", "list-reasons"}
 _RIVALS = _LAYOUTS, {"user", "me"}
+_OFF = "", "f", "false"
 
 
-class Listing(NamedTuple):
+class Table(NamedTuple):
     honoured: str  # this and the next two: as `Syntax` reads them
     harmless: str
     refused: str
     variables: Mapping[str, str]  # the option that each stands for
-    repeatable: Sequence[str]
-    synonyms: Mapping[str, str]
+    repeatable: Sequence[str] = ()  # of any other option, the last counts
+    synonyms: Mapping[str, str] = {}
+    reads_empty_variables: bool = False  # as empty filters, which are refused
+
+    @property
+    def syntax(self) -> Syntax:
+        forms = f"{self.honoured} {self.harmless} {self.refused}"
+        return Syntax(forms, self.repeatable, self.synonyms)
 
     def parse(self, words: Sequence[str]) -> tuple[Options, list[str]]:
         """The options, which override the variables, and the other words."""
-        forms = f"{self.honoured} {self.harmless} {self.refused}"
-        given, others = Syntax(forms, self.repeatable, self.synonyms).parse(words, mixed=True)
+        given, others = (syntax := self.syntax).parse(words, mixed=True)
+        refused = [option_of(form).name for form in self.refused.split()]
         options, sources = dict(given), {name: f"--{name}" for name in given}
         for variable, name in self.variables.items():
             rivals = next((names for names in _RIVALS if name in names), {name})
-            if rivals.isdisjoint(options) and (value := os.environ.get(variable)):
+            if not rivals.isdisjoint(options) or (value := os.environ.get(variable)) is None:
+                continue
+            if name in refused and syntax.by_name[name].value == "none" and value.lower() in _OFF:
+                continue
+            if value or (self.reads_empty_variables and name not in refused):
                 options[name], sources[name] = value, variable
-        for form in self.refused.split():
-            if source := sources.get(option_of(form).name):
-                raise cannot_honour(source)
+        for source in filter(None, map(sources.get, refused)):
+            raise cannot_honour(source)
         check_cluster(options)
         return options, others
 
 
-SACCT = Listing(
+SACCT = Table(
     honoured="j,jobs= u,user= name= r,partition= A,account= s,states= S,starttime= E,endtime= "
     "o,format= b,brief P,parsable2 p,parsable delimiter= n,noheader M,clusters=",
     harmless="a,allusers X,allocations L,allclusters noconvert",
@@ -55,7 +69,7 @@ SACCT = Listing(
     repeatable=[*FILTERS, "format"],
     synonyms={"accounts": "account", "fields": "format", "state": "states"},
 )
-SQUEUE = Listing(
+SQUEUE = Table(
     honoured="j,jobs[=] u,user= me n,name= p,partition= A,account= t,states= w,nodelist= "
     "o,format= O,Format= S,sort= h,noheader l,long r,array R,reservation= start",
     harmless="a,all local noconvert",
@@ -75,7 +89,6 @@ SQUEUE = Listing(
         "SQUEUE_STATES": "states",
         "SQUEUE_USERS": "user",
     },
-    repeatable=FILTERS,
     synonyms={
         "users": "user",
         "partitions": "partition",
@@ -83,7 +96,7 @@ SQUEUE = Listing(
         "nodes": "nodelist",
     },
 )
-SINFO = Listing(
+SINFO = Table(
     honoured="p,partition= n,nodes= t,states= o,format= O,Format= h,noheader N,Node s,summarize "
     "l,long R,list-reasons r,responding d,dead",
     harmless="e,exact a,all local noconvert",
@@ -95,6 +108,32 @@ SINFO = Listing(
         "SINFO_SORT": "sort",
         "SLURM_CLUSTERS": "clusters",
     },
-    repeatable=["partition", "nodes", "states"],
-    synonyms={},
 )
+SCANCEL = Table(
+    honoured="me u,user= n,name= p,partition= A,account= t,states= M,clusters=",
+    harmless="Q,quiet v,verbose f,full",
+    refused="b,batch cron ctld help H,hurry i,interactive w,nodelist= q,qos= R,reservation= "
+    "sibling= s,signal= usage V,version wckey=",
+    variables={
+        "SCANCEL_ACCOUNT": "account",
+        "SCANCEL_BATCH": "batch",
+        "SCANCEL_CRON": "cron",
+        "SCANCEL_INTERACTIVE": "interactive",
+        "SCANCEL_NAME": "name",
+        "SCANCEL_PARTITION": "partition",
+        "SCANCEL_QOS": "qos",
+        "SCANCEL_STATE": "states",
+        "SCANCEL_USER": "user",
+        "SCANCEL_WCKEY": "wckey",
+        "SLURM_CLUSTERS": "clusters",
+    },
+    synonyms={"jobname": "name", "state": "states"},
+    reads_empty_variables=True,
+)
+SCONTROL = Table(
+    honoured="o,oneliner",
+    harmless="d,details a,all Q,quiet v,verbose",
+    refused="M,clusters= federation F,future h,help hide local sibling u,uid= V,version",
+    variables={},
+)
+REFUSED_BY_SALLOC = "SALLOC_IMMEDIATE", "SALLOC_KILL_CMD", "SLURM_CLUSTERS"
