@@ -34,7 +34,14 @@ shorter ones fail the job only if it did nothing else. An independent check then
 | `srun accelerate launch` with one process each | succeeded | Accelerate's lone worker is a world of one. |
 | torch 2.1 meeting at `localhost` | hung | It does not change its process's title, so a TCP socket also marks the start of a rendezvous. |
 
-Copies that differ by a random number still look like shards, and are missed.
+Copies that differ by a random number still look like shards, and are missed. Workers that take their shards from a queue look like copies, and fail
+unless they export `HOCKET_SEPARATE_WORLDS=1`. Three ways to spare them were weighed, and none was built:
+
+| way | what is wrong with it |
+| --- | --- |
+| Only warn | True copies then succeed with a wrong model, and their dependents start. A failure that names its cure costs less. |
+| Judge only at the end | The sound job still fails, and true copies hold their servers for days. |
+| Judge only programs with `init_process_group` | Lightning and the Trainer call it in their own code, so most copies would pass. |
 
 A torchrun that waits is no fault either, since another server may be copying data. It is one only when every
 server has started its own, or runs nothing. The limit of 50 s lies above the 30 s of an elastic rendezvous.

@@ -8,6 +8,10 @@ option needs something to launch too. A word with no arguments, or before `pytho
 The first try dropped too much: see `launcher-in-a-variable-is-missed.md`.
 
 Not mended: a launcher in a branch that is not taken still counts. Text cannot show the branch, and refusing every script
-with both `torchrun train.py` and `python train.py` would break many sound ones.
+with both `torchrun train.py` and `python train.py` would break many sound ones. So does `NAME="deepspeed $DATE"`, which reads as `CMD="deepspeed $OPTIONS"` does.
+`hocket submit` now names the launcher that it has found in a script.
+
+A second test of the clients found `mpirun --version`, `conda list deepspeed >file` and `python $SCRIPT --dist deepspeed "$@"`.
+A launcher that gets only a question or redirections no longer counts, nor does a bare name among a Python program's options.
 
 `tests/client/test_scripts.py`: `test_a_script_that_only_names_a_launcher_runs_for_each_accelerator`.

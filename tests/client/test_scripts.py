@@ -5,7 +5,7 @@ from typing import Any
 import pytest
 
 from hocket.client import JobSpec, Refused
-from hocket.client.scripts import fit_to_launchers
+from hocket.client.scripts import fit_to_launchers, launcher_notice
 from hocket.model.batch import Batch
 from tests.known_bugs import known_bug, the_bug
 
@@ -252,3 +252,35 @@ def test_a_script_that_passes_its_launcher_by_runs_for_each_accelerator(tmp_path
 def test_a_launcher_of_any_program_is_found_after_a_wrapper_s_switch(tmp_path, line, each):
     (tmp_path / "run.sh").write_text(line)
     assert fitted(tmp_path, "bash run.sh").one_process_for_each() == each
+
+
+@pytest.mark.parametrize(
+    ("script", "each"),
+    [
+        ('echo "run #1"\nmpirun -np 4 ./train', "job"),
+        ("echo 'run #1' \\# $# # it's one\nmpirun ./train", "job"),
+        ("cat >notes <<-'END'\n\tit's one\n\tEND\nmpirun ./train", "job"),
+        ("mpirun ./train <<END\nit's one\nEND", "job"),
+        ("bash <<END\n# it's one\ntorchrun 'train.py'\nEND", "server"),
+        ("cat <<END\ntorchrun train.py isn't used\nEND\npython train.py", "accelerator"),
+        ("echo $((1 << N)) # it's one\ntorchrun train.py", "server"),
+        ("mpirun --version | head -1; python train.py", "accelerator"),
+        ("torchrun --help >/dev/null; mpirun ./train", "job"),
+        ("conda list deepspeed >packages; python train.py", "accelerator"),
+        ("mpirun 2>errors -np 4 ./train", "job"),
+        ('python $SCRIPT --dist deepspeed "$@"', "accelerator"),
+        ("python $OPTIONS -u /env/bin/deepspeed train.py", "server"),
+    ],
+)
+def test_only_a_launcher_that_the_shell_gives_a_program_counts(tmp_path, script, each):
+    (tmp_path / "run.sh").write_text(script)
+    assert fitted(tmp_path, "bash run.sh").one_process_for_each() == each
+
+
+def test_the_submitter_is_told_of_a_launcher_that_only_a_script_names(folder):
+    def notice(*command, **more):
+        return launcher_notice(JobSpec(command, 16, workdir=str(folder), **more))
+
+    assert "torchrun" in notice("bash", "run.sh")
+    assert not notice("bash", "run.sh", process_per="server")
+    assert not notice("torchrun", "train.py") and not notice("bash", "talks.sh")

@@ -39,21 +39,7 @@ _USES_LIGHTNING = re.compile(r"^\s*(from|import) (pytorch_)?lightning\b", re.M)
 
 def fit_to_launchers(spec: JobSpec, accelerators_per_server: Callable[[], int]) -> JobSpec:
     """Raises `Refused` if a launcher's own options would split the job."""
-
-    @cache
-    def read(name: str) -> str:
-        with suppress(OSError):
-            if (path := Path(spec.workdir or "", name)).is_file():
-                with path.open("rb") as file:
-                    return file.read(MOST_SCRIPT_BYTES).decode(errors="replace")
-        return ""
-
-    def read_shell_script(name: str) -> str:
-        text = read(name)
-        return (
-            "" if name.endswith(".py") or "\0" in text or _OTHER_INTERPRETER.match(text) else text
-        )
-
+    read, read_shell_script = _readers(spec)
     if size_range.has_range(spec) and spec.whole_env.get(SEPARATE_VARIABLE) != "1":
         _check_range(spec, _launchers(spec, read_shell_script), accelerators_per_server())
     if _sorts_its_servers(spec, read_shell_script):
@@ -75,6 +61,39 @@ def fit_to_launchers(spec: JobSpec, accelerators_per_server: Callable[[], int]) 
             return spec
     # Without LOCAL_RANK, Accelerate and the Hugging Face Trainer take themselves to be alone.
     return replace(spec, process_per="server", env={"LOCAL_RANK": "0"} | spec.env)
+
+
+def launcher_notice(spec: JobSpec) -> str:
+    """Says so if a script's text takes processes from its job, since that rests on a guess."""
+    if spec.process_per != "auto" or spec.runs_once or spec.accelerators < 2:
+        return ""
+    launchers = find_launchers(spec.command, _readers(spec)[1])
+    if not launchers or launchers[0].is_direct:
+        return ""
+    return (
+        f"Its script has {launchers[0].kind}, which is to start a process for each accelerator. "
+        "If that will not run, give --process-per accelerator."
+    )
+
+
+def _readers(spec: JobSpec) -> tuple[ReadScript, ReadScript]:
+    """Of any file, and of shell scripts alone."""
+
+    @cache
+    def read(name: str) -> str:
+        with suppress(OSError):
+            if (path := Path(spec.workdir or "", name)).is_file():
+                with path.open("rb") as file:
+                    return file.read(MOST_SCRIPT_BYTES).decode(errors="replace")
+        return ""
+
+    def read_shell_script(name: str) -> str:
+        text = read(name)
+        return (
+            "" if name.endswith(".py") or "\0" in text or _OTHER_INTERPRETER.match(text) else text
+        )
+
+    return read, read_shell_script
 
 
 def _launchers(spec: JobSpec, read_shell_script: ReadScript) -> Sequence[Launcher]:
