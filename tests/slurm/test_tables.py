@@ -100,4 +100,5 @@ def test_scontrol_refuses_its_other_words_by_name(error):
     has = {"jobid", "jobname", "name", "priority", "timelimit"}
     for key in entries("scontrol", "JOBS - SPECIFICATIONS FOR UPDATE COMMAND", r"(\w+)", 50):
         if key.lower() not in has:
-            assert f"honour {key.lower()}=1;" in error("scontrol", "update", "JobId=1", f"{key}=1")
+            said = error("scontrol", "update", "JobId=1", f"{key}=1")
+            assert re.search(f"cannot honour {key.lower()}s?=1;", said)

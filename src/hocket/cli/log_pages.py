@@ -20,9 +20,17 @@ FAILURE_BYTES = 8192
 def print_log(pages: Iterable[LogPage], as_json: bool, offset: int = 0) -> None:
     """Prints a log, with a note for each part that is missing. As JSON, each page is one line."""
     decoder = codecs.getincrementaldecoder("utf-8")("replace")
-    attempt = None
+    attempt: int | None = None
+
+    def show(data: bytes, at: int, is_last: bool = False) -> None:
+        if as_json and ((text := decoder.decode(data, is_last)) or data):
+            data = msgspec.json.encode({"attempt": attempt, "offset": at, "text": text}) + b"\n"
+        sys.stdout.buffer.write(data)
+        sys.stdout.buffer.flush()
+
     for page in pages:
         if attempt not in (None, page.attempt):
+            show(b"", offset, is_last=True)
             note(f"The job was restarted. This is attempt {page.attempt}.")
             offset = 0
         if page.offset > offset:
@@ -31,12 +39,9 @@ def print_log(pages: Iterable[LogPage], as_json: bool, offset: int = 0) -> None:
             note(f"Whatever else attempt {page.attempt} printed is missing, or out of reach.")
         elif page.may_be_short:
             note(f"The log of attempt {page.attempt} was never closed, so its end may be missing.")
-        attempt, offset, data = page.attempt, page.next_offset, page.data
-        if as_json and data:
-            part = {"attempt": attempt, "offset": page.offset, "text": decoder.decode(data)}
-            data = msgspec.json.encode(part) + b"\n"
-        sys.stdout.buffer.write(data)
-        sys.stdout.buffer.flush()
+        attempt, offset = page.attempt, page.next_offset
+        show(page.data, page.offset)
+    show(b"", offset, is_last=True)
 
 
 def print_failure(client: Client, job: JobDetail, was_followed: bool) -> None:
