@@ -91,9 +91,10 @@ def test_a_job_that_is_gone_spares_no_other(client: Client, command: str) -> Non
 
 
 def test_jobs_that_an_outage_left_alone_are_named(capsys: pytest.CaptureFixture[str]) -> None:
+    jobs = [printed("hocket submit --hold -- true") for _ in range(3)]
     with patch.object(Client, "release", side_effect=[None, Unavailable("unavailable", "away")]):
-        assert main.run("scontrol", ["release", "11,12,13"]) == 75
-    assert "job 12: away; not tried: 13; done for 11" in capsys.readouterr().err
+        assert main.run("scontrol", ["release", ",".join(jobs)]) == 75
+    assert "job {1}: away; not tried: {2}; done for {0}".format(*jobs) in capsys.readouterr().err
 
 
 def test_a_shell_whose_submission_is_unknown_gives_its_key(

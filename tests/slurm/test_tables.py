@@ -9,6 +9,7 @@ import re
 import pytest
 
 from hocket.slurm import other_tables
+from hocket.slurm.changes import _SYNONYMS
 from hocket.slurm.commands import SBATCH
 from hocket.slurm.main import run
 from hocket.slurm.options import option_of
@@ -101,4 +102,4 @@ def test_scontrol_refuses_its_other_words_by_name(error):
     for key in entries("scontrol", "JOBS - SPECIFICATIONS FOR UPDATE COMMAND", r"(\w+)", 50):
         if key.lower() not in has:
             said = error("scontrol", "update", "JobId=1", f"{key}=1")
-            assert re.search(f"cannot honour {key.lower()}s?=1;", said)
+            assert f"cannot honour {_SYNONYMS.get(key.lower(), key.lower())}=1;" in said
