@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from hocket.cli.main import run
 from hocket.model import api, routes
 from hocket.model.errors import HocketError
-from hocket.scheduler.api import history_pages
+from hocket.scheduler.api import history_pages, restored_history
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.history_marks import Link, Reading
 from hocket.scheduler.history import backup_file, copying, database, disk, keeper, records
@@ -135,3 +135,12 @@ def test_a_backup_that_meets_a_gap_keeps_the_records_after_it(site, monkeypatch,
 def test_a_backup_onto_a_folder_is_refused_at_once(tmp_path, capsys):
     assert run(["store", "backup", str(tmp_path), f"--site={tmp_path}"]) == 1
     assert "is a folder" in capsys.readouterr().err
+
+
+def test_a_damaged_copy_of_a_restored_backup_ends_no_replica(tmp_path, caplog):
+    (backup := tmp_path / "backup").write_bytes(bytes(4096 + 32))
+    with backup_file.appending(backup) as pages:
+        pages.add(b"page")
+    overwrite(backup, 4096, b"\xff")
+    asyncio.run(restored_history._take(Mock(), backup))
+    assert "restore-history" in caplog.text

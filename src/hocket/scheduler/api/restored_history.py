@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 from typing import NoReturn
 
+from hocket.model.errors import HocketError
 from hocket.scheduler.api import history_pages
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.history import backup_file
@@ -35,6 +36,11 @@ async def take_restored_history(replica: Replica, store_folder: Path) -> NoRetur
 
 
 async def _take(replica: Replica, backup: Path) -> None:
+    try:
+        await asyncio.to_thread(backup_file.check, backup)
+    except HocketError as error:
+        logger.warning("%s. If records are lacking, run `hocket store restore-history`.", error)
+        return
     history = await asyncio.to_thread(backup_file.extent, backup)
     pages = backup_file.pages(backup, history or range(0))
     while page := await asyncio.to_thread(next, pages, b""):
