@@ -9,7 +9,7 @@ which is less than an ordinary cut, or than an automatic fence takes.
 | --- | --- |
 | Wait until the server is back or fenced, up to the save limit. | Built. It ends sooner at the time limit, in a shutdown, for an orphan, and once no such trainer lives. A held task no longer delays its rack's fence. |
 | A shim that is cut off pauses its scripts. | Built, for the shells around trainers. It asks its peers only while its agent has no scheduler, so a sound job sends nothing. It takes about 8 s. |
-| Then warn, trusting that pause. | No. With the other shim paused, `train && publish` then publishes. |
+| Then warn, trusting that pause. | Tried. With the other shim paused, `train && publish` published half a model. |
 | Wait without end. | No. One dead server would keep all of a cancelled job's others, and a time limit would bound nothing. |
 
 What stays open cannot be had. Take two jobs whose other server is silent. In one it is off. In the other its shim cannot run, and `train && publish` does. They look

@@ -199,7 +199,7 @@ class _Shim:
     ) -> Answer:
         job, key = os.environ["HOCKET_JOB"], os.environ["HOCKET_KEY"]
         body, for_visitor = Raw(json.encode(given)), steps.VISITOR_VARIABLE in os.environ
-        own_rank = int(os.environ.get("HOCKET_SHIM_RANK", 0))
+        own_rank = int(os.environ.get("HOCKET_SHIM_NODE", 0))
         request = steps.ShimRequest(verb, step, body, job, key, "", for_visitor, own_rank)
         if len(line := json.encode(request) + b"\n") > steps.MAX_REQUEST_BYTES:
             raise Refused(

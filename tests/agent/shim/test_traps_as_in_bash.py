@@ -59,6 +59,12 @@ def test_a_trap_that_first_asks_whether_its_trainer_lives_keeps_the_checkpoint(s
         assert job.has("kept")
 
 
+def test_a_trap_that_polls_for_a_frozen_job_s_end_does_not_wait_for_half_its_grace(start):
+    trap = "trap ': >done; while kill -0 $!; do sleep 0.3; done; COPY' EXIT"
+    job = start(written_out(f"{trap}; (until [ -e done ]; do sleep 1; done; publish) & TRAIN"))
+    assert job.saves("cancel") and job.has("kept/weights")
+
+
 def test_a_script_that_traps_every_signal_is_not_thawed(start):
     job = start(f"trap : TERM {{34..64}}; trap '{COPY}' EXIT; {TRAIN}; echo went on")
     assert "real-time" in job.propose()
@@ -97,6 +103,13 @@ def test_a_busy_filter_has_the_grace_or_its_loss_is_shown(start, tmp_path, grace
     )
     job = start(f"{TRAIN} | {TRAIN.replace('train.py', 'xz')}", trainers=2, grace_s=grace_s)
     assert bool(job.cancel().lost_output) != job.has("packed") == (grace_s > 9)
+
+
+@known_bug("it goes to the log, past the frozen reader and the file's copier")
+def test_a_cancelled_save_s_output_reaches_the_output_file_past_any_reader(start, tmp_path):
+    start(f"{LOUD} | awk 1", output=str(tmp_path / "out")).cancel()
+    with the_bug():
+        assert "xxx" in (tmp_path / "out").read_text()
 
 
 @known_bug("bash reports any child that a signal has ended, before it runs a trap")

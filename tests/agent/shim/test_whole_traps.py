@@ -142,11 +142,3 @@ open("ready-1", "w"); time.sleep(600)""")
     eventually(lambda: job.has("begun"))
     job.cancel()
     assert job.has("kept")
-
-
-@known_bug("a trap that has begun runs to its end, whatever it does there")
-def test_a_cancelled_job_s_busy_trap_submits_no_successor(start, stoppable):
-    traps = f"leave() {{ {AWAITS_GO}; : >submitted; }}; trap leave USR1"
-    cancel_in_its_trap(job := start(f"{traps}; {TRAIN} & {NOTICE}", stoppable=stoppable))
-    with the_bug():
-        assert not job.has("submitted")

@@ -9,6 +9,7 @@ file would never let go of it, and is ended first.
 import os
 import signal
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from itertools import islice
@@ -28,6 +29,7 @@ from hocket.agent.timeouts import BEGINNING_TRAPS_S
 
 _OF_FREEZING = sum(1 << it - 1 for it in (signal.SIGCHLD, signal.SIGSTOP, signal.SIGCONT))
 _MOST_DESCRIPTORS = 1024
+_SLEEPS_OF_A_POLL = 3
 _UNITS_S = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
 
 
@@ -61,6 +63,7 @@ class Shells:
         self.spared = self.at_work.union(*map(_trees, self._bystanders.values()))
         self._woken_with_s: dict[Member, float] = {}  # left until the deadline
         self._finishing: set[Member] = set()
+        self._sleeps = defaultdict[Member, set[int]](set)
         self._slept_at: dict[Member, str | None] = {}
 
     def wake(self, shell: Member) -> None:
@@ -80,7 +83,7 @@ class Shells:
             if shell in self._finishing:
                 self._see_to_its_end(shell)
             if jobs := self._bystanders.get(shell):
-                is_done = not shell.is_alive() or self._only_waits(shell)
+                is_done = not shell.is_alive() or self._only_waits(shell) or self._polls(shell)
                 is_late = self._waiting.left_s < had_s / 2  # it may await them in another way
                 due = [it for it in jobs if is_done or is_late or _is_signalled(it)]
                 self._kill(it for it in _trees(due) if it not in self._survey.running)
@@ -136,6 +139,11 @@ class Shells:
         """What its trap runs now."""
         others = {it.pid for it in self._survey.members if it not in self.at_work}
         return [it for it in family_of([shell.pid]) if it.pid not in others]
+
+    def _polls(self, shell: Member) -> bool:
+        in_front = (it for it in self._started_by(shell) if not it.process.is_background)
+        self._sleeps[shell].update(it.pid for it in in_front if it.name == "sleep")
+        return len(self._sleeps[shell]) >= _SLEEPS_OF_A_POLL
 
     def _only_waits(self, shell: Member) -> bool:
         """Whether it has slept since the last look, though no command of its trap runs."""

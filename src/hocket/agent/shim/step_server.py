@@ -48,7 +48,7 @@ def serving(steps: Steps, orders: Orders) -> Iterator[None]:
         )
     if orders["starts_steps"]:
         orders["environment"]["HOCKET_SHIM_PID"] = str(os.getpid())
-        orders["environment"]["HOCKET_SHIM_RANK"] = str(orders["node_rank"])
+        orders["environment"]["HOCKET_SHIM_NODE"] = str(orders["node_rank"])
     with _keeping(orders["kept_port"]):
         yield
     for server in servers:

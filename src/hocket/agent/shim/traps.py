@@ -36,7 +36,7 @@ _BEGINNING = r"""# Hocket ends this script by SIGRTMAX, so that only its traps r
 _hocket_end() {
     trap '' RTMAX  # a reminder may come late
     trap - CHLD DEBUG RETURN  # bash misreads a $(...) during which another trap comes
-    set +e; ulimit -Sn hard
+    set +e; ulimit -Sn hard; unset HOCKET_IN_BEGUN_TRAP
     eval "_hocket_on_error=(`trap -p ERR`)"; trap - ERR
     [[ $_hocket_options == *E* ]] || set +E
     wait() { local IFS=$'\n'; if (($#)); then builtin wait "$@"; else _hocket_wait $(jobs -p); fi; }
@@ -59,6 +59,7 @@ _hocket_end() {
 }
 _hocket_finish_trap() {
     _hocket_command=$BASH_COMMAND; set -T
+    export HOCKET_IN_BEGUN_TRAP=1  # for `Client.submit`
     [[ $- != *e* ]] || _hocket_forgive_kill
     trap '{ [[ $BASH_COMMAND == "$_hocket_command" ]]; } 2>/dev/null || _hocket_go_on "$@"' DEBUG
 }
