@@ -103,13 +103,12 @@ def test_nor_does_it_ask_a_job_too_late(site):
     assert any("tuesday needs its servers" in it.what for it in site.state.jobs["1"].history)
 
 
-def test_greetings_that_waited_through_a_pause_do_not_set_the_date_back(monkeypatch):
+def test_greetings_that_waited_through_a_pause_do_not_set_the_date_back():
     def hear(at_s, *dates_s):
-        monkeypatch.setattr(clocks, "now_s", lambda: at_s)
         for date_s in dates_s:
-            known.note(1, date_s)
-            known.note(2, date_s)
-        return known.corrected_s(1000 + at_s, (1, 2))
+            known.note(1, date_s, at_s)
+            known.note(2, date_s, at_s)
+        return known.corrected_s(1000 + at_s, (1, 2), at_s)
 
     known = clocks.Clocks(3)
     assert [hear(0, 1000), hear(60, 1001, 1002), hear(61, 1003, 1061)] == [1000, 1060, 1061]

@@ -7,6 +7,7 @@ from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.calendar.changes import in_the_way
 from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.core.state.commands import Detached
 from tests.scheduler.core.driver import OK
 from tests.scheduler.core.test_calendar import maintenance
 
@@ -51,3 +52,15 @@ def test_the_calendar_counts_it_unless_the_job_still_awaited_a_server(site, had_
     site.say(0, job, age_s=6000)
     site.do(maintenance(12_000))
     assert in_the_way(site.state, site.state.ledger.calendar[0]) == [job] * (not had_begun)
+
+
+@pytest.mark.parametrize("seconds", [0.0, 0.5, 1.9])
+@pytest.mark.parametrize("end", [OK, None])
+def test_even_a_brief_one_is_charged_by_any_report_that_is_made_anyway(site, seconds, end):
+    job = site.run(TRAIN, 0)
+    site.do(Detached(0, (0,)))
+    site.wait(10)
+    outage(site, seconds)
+    site.say(0, job, exit=end, age_s=12)
+    site.fence(0)
+    assert site.state.jobs[job].latest.charged_s == pytest.approx(8 * (10 + seconds))

@@ -1,18 +1,22 @@
 """What the state says of jobs stays true as pools change, and as jobs are cancelled."""
 
-from unittest.mock import Mock, patch
+import asyncio
+from functools import partial
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 from msgspec.structs import replace
 
 from hocket.model.formats import STATE
-from hocket.model.job_control import JobUpdate
+from hocket.model.job_control import Cancellation, JobUpdate
 from hocket.model.messages import Exit
 from hocket.model.planning import RoomKept
 from hocket.model.resources import Machine
-from hocket.scheduler.api.jobs import detail
+from hocket.scheduler.api.jobs import cancel, detail
+from hocket.scheduler.core.jobs import job_control
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import Cancel, Drain, MoveJobs, Requeue, Update
+from hocket.scheduler.history import recall
 from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core import driver
 from tests.scheduler.core.storing import store
@@ -144,3 +148,25 @@ def test_a_drain_does_not_say_that_a_job_will_leave_because_one_task_has_finishe
     site.report(1, job := site.run(spec(accelerators=16), 0, 1), Exit("exited", 0))
     site.do(Drain(0, "a fan"))
     assert site.do(MoveJobs(0)).message.startswith(f"0 jobs will leave server0, but not {job},")
+
+
+def test_an_addition_to_an_array_s_limit_shortens_no_element_s(site):
+    array = site.submit(spec(accelerators=8, array="0-1", time_limit_s=100))
+    longer = Update(array, "alice", JobUpdate(), longer_by_s=50)
+    assert site.refusal(longer) is None
+    site.do(Update(f"{array}_0", "alice", JobUpdate(time_limit_s=1000)))
+    assert site.refusal(longer) == "conflict"
+    assert [site.state.jobs[f"{array}_{n}"].spec.time_limit_s for n in (0, 1)] == [1000, 150]
+
+
+def test_a_job_that_leaves_for_the_history_as_it_is_cancelled_is_still_found(site):
+    name = site.run(spec(accelerators=8), 0)
+    running = site.state.jobs[name]
+    site.report(0, name, Exit("exited", 0))
+    ended = site.state.jobs[name]
+    store(site)
+    replica = Mock(state=site.state, restored_s=0)
+    replica.write = AsyncMock(side_effect=partial(job_control.cancel, site.state))
+    call = Mock(replica=replica, job=AsyncMock(return_value=running), input=Cancellation())
+    with patch.object(recall, "find", AsyncMock(return_value=ended)):
+        assert asyncio.run(cancel(call)).state == "succeeded"

@@ -17,6 +17,7 @@ from hocket.scheduler.core.state.commands import SERVERS_A_COMMAND, in_groups
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.leadership import ENTRY_BYTES, Leadership
 from hocket.scheduler.replication.log import decode_entry
+from hocket.scheduler.replication.peers import Peers
 from tests.scheduler.invariants import loaded
 from tests.scheduler.simulation.world import World
 
@@ -61,7 +62,9 @@ def after_an_election(state, cluster, restored_s):
     follower = Mock(state=state, position=state.ledger.position, applied_s=0.0)
 
     async def stand():
-        await Leadership(cluster, log, follower, Mock(me=0), lambda: 0.0, True)._stand("of a test")
+        await Leadership(cluster, log, follower, Peers(0, 1, Mock()), lambda: 0.0, True)._stand(
+            "of a test"
+        )
 
     asyncio.run(stand())
     return state

@@ -35,7 +35,8 @@ def check_amounts(state):
             by_cores = min(own_cores, 1 / 8 if pool.accelerators_per_server else 1)
             own_memory = (spec.memory_gib or 0) / pool.memory_gib or usual or by_cores
             margin = 1 / 8 if pool.accelerators_per_server else 1
-            if stays := not (task.slots or job.may_run_again) and own_memory <= margin:
+            borrows = spec.restarts and job.may_run_again
+            if stays := not (task.slots or borrows) and own_memory <= margin:
                 in_margin.append((min(own_cores, margin) / margin, own_memory / margin))
             is_overtaken = any(it.slots for it in server.tasks[server.tasks.index(task) :])
             if task.slots or not (is_overtaken and (stays or job.state == "stopping")):
@@ -64,13 +65,15 @@ class CpuChecks(Checks):
         self._harmed |= overtaken
         self._unheard |= overtaken
         jobs = (self.truth.jobs[name] for name, _ in overtaken)
-        staying = {job.id: job.state for job in jobs if not job.spec.may_run_again}
+        staying = {
+            job.id: job.state for job in jobs if not (job.spec.restarts and job.spec.may_run_again)
+        }
         super()._apply(entry)
         for name, state in staying.items() if len(entry.proposals) == 1 else ():
             assert self.truth.jobs[name].state == state, "P3: a training ended it for good"
         for name, attempt in overtaken:
             if (job := self.truth.jobs[name]).stop_cause == "eviction":
-                assert job.spec.restarts or job.spec.checkpoint, "P2: it may not run twice"
+                assert job.spec.restarts, "P2: it may not run twice"
                 self._sent_back.add((name, attempt))
         check_amounts(self.truth)
         notes = self.truth.changes.notes

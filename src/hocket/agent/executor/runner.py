@@ -6,6 +6,7 @@ any file that a job can reach. So it delays that job, and never the agent's conn
 
 import asyncio
 import logging
+import math
 import os
 import secrets
 import select
@@ -113,10 +114,10 @@ class _Task:
 
     @property
     def age_s(self) -> int:
-        """One that has ended has at least 1, since 0 means that it is not known."""
+        """Rounded up, since the scheduler bounds it by its own dates."""
         if self.spawned_s is None:
             return 0
-        return max(int(self.ended), int((self.ended_s or time.monotonic()) - self.spawned_s))
+        return max(1, math.ceil((self.ended_s or time.monotonic()) - self.spawned_s))
 
 
 class ProcessRunner:

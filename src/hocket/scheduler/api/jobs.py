@@ -120,7 +120,11 @@ async def _write_cancellation(call: Call[Cancellation] | Call[Cancellations], jo
     if _is_from_a_backup(call.replica, job):
         check_agents_have_called(call.replica)
     command = commands.Cancel(job.id, call.caller.name, call.input.state)
-    await call.replica.write(call.once(command, job.id) if command.only else command)
+    try:
+        await call.replica.write(call.once(command, job.id) if command.only else command)
+    except Refused as refusal:
+        if refusal.problem.code != "not_found":  # or it has just left for the history
+            raise
 
 
 def _is_from_a_backup(replica: Replica, job: Job) -> bool:

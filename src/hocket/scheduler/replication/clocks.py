@@ -8,7 +8,7 @@ replica that was paused reads only old ones at first.
 from collections import defaultdict, deque
 from collections.abc import Iterable
 
-from hocket.scheduler.timeouts import CLOCKS_AGREE_S, CLOCKS_KEPT_S, now_s
+from hocket.scheduler.timeouts import CLOCKS_AGREE_S, CLOCKS_KEPT_S
 
 
 class Clocks:
@@ -17,15 +17,15 @@ class Clocks:
         # By replica: when each greeting came, and how far its date was ahead of that.
         self._heard = defaultdict[int, deque[tuple[float, float]]](deque)
 
-    def note(self, peer: int, date_s: float) -> None:
-        heard, at_s = self._heard[peer], now_s()
+    def note(self, peer: int, date_s: float, at_s: float) -> None:
+        heard = self._heard[peer]
         heard.append((at_s, date_s - at_s))
         while len(heard) > 1 and heard[1][0] < at_s - CLOCKS_KEPT_S:
             heard.popleft()
 
-    def corrected_s(self, own_s: float, peers: Iterable[int]) -> float:
+    def corrected_s(self, own_s: float, peers: Iterable[int], at_s: float) -> float:
         """This replica's date, unless most replicas say that it is later, or most earlier."""
-        told_s = (now_s() + max(ahead_s for _, ahead_s in self._heard[peer]) for peer in peers)
+        told_s = (at_s + max(ahead_s for _, ahead_s in self._heard[peer]) for peer in peers)
         if len(dates_s := sorted((own_s, *told_s))) <= self._majority:
             return own_s
         nearest_s = min(max(own_s, dates_s[-self._majority]), dates_s[self._majority - 1])

@@ -191,7 +191,7 @@ class Peers:
     def greeted(self, peer: int, greeting: Greeting) -> None:
         self.greetings[peer] = greeting
         self._heard_s[peer] = now_s()
-        self._clocks.note(peer, greeting.date_s)
+        self._clocks.note(peer, greeting.date_s, now_s())
         self._hung_up_s.pop(peer, None)
 
     def hung_up(self, peer: int) -> None:
@@ -250,7 +250,7 @@ class Peers:
         return sorted((self.date_s, *told), reverse=True)[: self.replicas // 2 + 1][-1]
 
     def corrected_s(self, date_s: float) -> float:
-        return self._clocks.corrected_s(date_s, filter(self.reaches, self.others))
+        return self._clocks.corrected_s(date_s, filter(self.reaches, self.others), now_s())
 
     def listening(self) -> set[int]:
         """The others that would now hear a report, and know what it is about."""

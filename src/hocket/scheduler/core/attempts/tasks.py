@@ -21,7 +21,8 @@ from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
 
 SHORT_LOGS_KEPT = 64
-LEAST_UNSEEN_S = 2.0  # less is not worth an entry
+LEAST_UNSEEN_S = 2.0  # less is not worth an entry of its own
+DRIFT_S = 0.01  # dates and uptimes may differ by so much with no outage
 
 _NOT_FOUND = Exit("lost", detail="its agent came back without it")
 
@@ -79,7 +80,7 @@ def newly_unseen_s(state: State, task: Task, age_s: float) -> float:
     """
     ledger, attempt = state.ledger, state.jobs[task.job].latest
     more_s = min(age_s, ledger.at_s - attempt.placed_s) - attempt.held_s(ledger.uptime_s)
-    return more_s if more_s >= LEAST_UNSEEN_S else 0.0
+    return more_s if more_s >= DRIFT_S else 0.0
 
 
 def aged(state: State, task: Task, age_s: float) -> None:

@@ -75,6 +75,10 @@ def _with_whole_limit(state: State, command: Update) -> JobUpdate:
     job = elements.shown(state, command.job)
     if (old_s := change.time_limit_s or job.spec.time_limit_s) is None:
         raise Refused("conflict", f"job {job.id} has no time limit to make longer or shorter")
+    if job.id in state.arrays:
+        for each in _reached(state, replace(command, change=JobUpdate(time_limit_s=old_s)))[1]:
+            if each.spec.time_limit_s != job.spec.time_limit_s:
+                raise Refused("conflict", f"job {each.id} has its own time limit; give a whole one")
     if not 1 <= (limit_s := old_s + command.longer_by_s) <= LONGEST_LIMIT_S:
         most = words.duration(LONGEST_LIMIT_S)
         raise Refused("conflict", f"job {job.id}'s time limit must stay between 1s and {most}")

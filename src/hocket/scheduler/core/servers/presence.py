@@ -184,7 +184,8 @@ def _differs(state: State, task: Task, seen: TaskStatus) -> bool:
     if stop_proposals.has_news(*report) or save_advice.has_news(*report):
         return True
     row = state.row_of(task)
-    if seen.limit_version > row.limit_version or tasks.newly_unseen_s(state, task, seen.age_s):
+    unseen_s = tasks.newly_unseen_s(state, task, seen.age_s)
+    if seen.limit_version > row.limit_version or unseen_s >= tasks.LEAST_UNSEEN_S:
         return True
     if seen.success and not row.success:
         return True
