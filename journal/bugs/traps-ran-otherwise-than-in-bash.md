@@ -13,7 +13,8 @@ An independent comparison with Slurm found these.
 | `while read` from `< <(tail -f log)`, or `lastpipe`, cost the traps. | It looked like `$(train)`. | That pipe is never the shell's input. |
 
 **Still open.** Under Slurm, the trap of `train & wait` finds its trainer alive. Here that has left, so `jobs -p | xargs kill` or `pkill` fails, and `set -e`
-would skip the copy in every stop. So that one trap still runs unguarded. A trap on ERR guards nothing once a parked trainer's kill has begun it, as after any crash.
+would skip the copy in every stop. The first fix guarded all other traps. An independent test showed that `wait $monitor; cp` then lost its copy, since the shim
+had killed the monitor. So the guards stay only in a task with nothing in the background. A trap on ERR guards nothing once a parked trainer's kill has begun it, as after any crash.
 `kill -0` says that the trainer has left, so `kill -0 $! && wait && cp` copies nothing. A lie there would cost `kill -0 $! || cp` its copy instead.
 Any `$(...)` that is under way still costs the traps, since bash would finish its command with half a value. The status says so.
 

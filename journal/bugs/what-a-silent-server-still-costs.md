@@ -8,7 +8,7 @@ which is less than an ordinary cut, or than an automatic fence takes.
 | option | verdict |
 | --- | --- |
 | Wait until the server is back or fenced, up to the save limit. | Built. It ends sooner at the time limit, in a shutdown, for an orphan, and once no such trainer lives. A held task no longer delays its rack's fence. |
-| A shim that is cut off pauses its scripts. | Built, for the shells around trainers. It asks its peers only while its agent has no scheduler, so a sound job sends nothing. It takes about 8 s. |
+| A shim that is cut off pauses its scripts. | Built, for the shells around trainers. It asks its peers only while its agent has no scheduler, so a sound job sends nothing. It takes about 8 s. A notice, a signal or a trainer's exit with 0 ends the pause. Without that, an independent test saw sound jobs miss their `--signal`, their next rendezvous or their time limit. |
 | Then warn, trusting that pause. | Tried. With the other shim paused, `train && publish` published half a model. |
 | Wait without end. | No. One dead server would keep all of a cancelled job's others, and a time limit would bound nothing. |
 
@@ -18,7 +18,7 @@ If the script is `train; publish`, even the kill lets it go on. Only a tracer ho
 A program other than a shell is not paused in a cut, since its trainers may need it.
 
 The cost: beside a dead server that nobody fences, such a job keeps its other servers for five minutes. In a cut from both the scheduler and a peer, a script
-waits after its trainer. The tests are in `tests/end_to_end/test_silent_peers.py`.
+waits after its trainer has failed. The tests are in `tests/end_to_end/test_silent_peers.py`.
 
 **A shutdown without `hocket-jobs.service`** signals a trainer before any shim knows. Under systemd the agent refuses to start without the unit. Refusing
 elsewhere too would stop labs and containers, and an operator's flag would prove nothing.

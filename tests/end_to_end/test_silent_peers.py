@@ -1,5 +1,6 @@
 """A forced end beside a server that is silent, seen from both sides."""
 
+import signal
 import subprocess
 import time
 from contextlib import contextmanager
@@ -96,11 +97,34 @@ def test_its_trainer_goes_on_and_so_does_it_once_a_peer_answers(lab, client, tmp
     assert job.end().state == "succeeded"
 
 
-def test_or_once_the_scheduler_does_if_its_peers_have_finished(lab, client, tmp_path):
+def test_a_signal_to_it_still_runs_its_trap(lab, client, tmp_path):
+    script = f"trap 'sleep 3; : >told' USR1; {TRAIN} & wait; wait"
+    (job := Pair(lab, client, tmp_path, script)).await_training()
+    shell = job.script(0)
+    with cut_off(lab, job):
+        eventually(lambda: is_frozen(shell))
+        shell.send_signal(signal.SIGUSR1)
+        eventually((tmp_path / "told").exists)
+    (tmp_path / "go").touch()
+    assert job.end().state == "succeeded"
+
+
+def test_it_goes_on_in_the_cut_if_its_trainer_ends_well(lab, client, tmp_path):
     (job := Pair(lab, client, tmp_path, WRAPPED)).await_training()
     shell = job.script(0)
     with cut_off(lab, job):
         eventually(lambda: is_frozen(shell))
         (tmp_path / "go").touch()
-        eventually(lambda: not job.agents[1].children())
+        eventually(lambda: not is_alive(shell))
     assert job.end().state == "succeeded" and (tmp_path / "published").read_text() == "66"
+
+
+def test_and_after_it_if_its_trainer_has_failed_by_itself(lab, client, tmp_path):
+    (job := Pair(lab, client, tmp_path, f"{TRAIN}; exit 7", grace_s=1.0)).await_training()
+    shell = job.script(0)
+    with cut_off(lab, job) as heal:
+        eventually(lambda: is_frozen(shell))
+        shell.children()[0].kill()
+        heal()
+        eventually(lambda: not is_alive(shell))
+    assert job.end().exit_code == 7

@@ -24,6 +24,10 @@ def written_out(script):
         "trap 'publish' ERR; trap 'COPY; [ -e no ] && :' EXIT; trap 'false && :' TERM; TRAIN",
         "set -eE; trap 'publish' ERR; trap 'kill $!; COPY' EXIT; TRAIN & wait",
         "shopt -s lastpipe; trap 'COPY' EXIT; TRAIN | tee log; publish",
+        "set -e; trap 'wait $!; COPY' TERM; sleep 600 & TRAIN",
+        "trap 'exit 1' ERR; trap 'wait $!; COPY' EXIT; sleep 600 & TRAIN",
+        "mkfifo pipe; exec 3<>pipe 4>pipe; trap 'COPY' EXIT; exec 4>&-; TRAIN 5>pipe",
+        "trap 'kill -s 0 $! || COPY' EXIT; TRAIN & wait",
         "trap 'COPY' EXIT; { TRAIN & while read; do :; done; } < <(sleep 600); publish",
         "trap 'if kill $!; then wait $!; COPY; fi' TERM; TRAIN & wait",
         "set -e; trap 'while kill -s 0 $!; do sleep 0.1; done; COPY' EXIT; TRAIN & wait",
@@ -41,7 +45,7 @@ def test_it_keeps_the_checkpoint(start, script):
     [("set -e", False), ("set -e", True), (ON_ERROR, False), (f"set -E; {ON_ERROR}", False)],
 )
 def test_it_stops_at_an_error_if_its_script_would(start, guard, on):
-    job = start(written_out(f"{guard}; trap 'LOSES' {on}; sleep 600 & TRAIN"))
+    job = start(written_out(f"{guard}; trap 'LOSES' {on}; TRAIN"))
     assert job.saves("cancel") and "cp: " in job.log
 
 
@@ -80,6 +84,8 @@ def test_a_script_that_traps_every_signal_is_not_thawed(start):
         ("trap 'COPY; exit 0' TERM; TRAIN", "kept", False),
         ("trap '(sleep 1; COPY) &' EXIT; TRAIN", "kept", False),
         ("trap 'sleep 600 &' EXIT; TRAIN", "saves", False),
+        ("trap 'COPY; exit 255' TERM; TRAIN", "kept", True),
+        ("set -e; trap 'COPY; wait $!; :' EXIT; sleep 600 & TRAIN", "kept", True),
         ("trap 'exit 1' TERM; TRAIN", "saves", False),
     ],
     ids=short,

@@ -20,6 +20,7 @@ from pathlib import Path
 from hocket.agent.shim.batch_folder import asks_for_requeue
 from hocket.agent.shim.checkpoint_path import CheckpointPath
 from hocket.agent.shim.children import Children
+from hocket.agent.shim.cut_off_scripts import CutOffScripts
 from hocket.agent.shim.family import Member, processes
 from hocket.agent.shim.freezer import Freezer
 from hocket.agent.shim.orders import Orders
@@ -62,7 +63,7 @@ class Ending:
         self._steps, self._trainers = steps, trainers
         self._peers, self._stop_orders = steps.peers, steps.stop_orders
         self._freezer = Freezer(children.cgroup)
-        self._cut_off, self._has_paused_scripts = CutOff(orders, self._peers), False
+        self._cut_off, self._scripts = CutOff(orders, self._peers), CutOffScripts(self._freezer)
         self.waiting = Waiting(orders, children, self._freezer)
         self.began_at = 0  # the offset in its log
         self.loss = LostOutput()
@@ -97,15 +98,13 @@ class Ending:
             self.survey_at_s = time.monotonic() + wait_s
 
     def pause_scripts_if_cut_off(self) -> None:
-        """Their trainers go on, but may be ended with their peers at any time. Call it often."""
-        if self._cut_off.is_time_to_ask() and self._survey().waiting_shells():
+        """Call it often. A job that has had its notice may need them to save."""
+        if self._cut_off.is_time_to_ask() and (self._cut_off or self._survey().waiting_shells()):
             self._cut_off.ask()
-        if self._cut_off:
-            self._has_paused_scripts = True
-            self._freezer.freeze(processes(self._survey().waiting_shells()))
-        elif self._has_paused_scripts and not self._is_told_to_end():
-            self._has_paused_scripts = False
-            self._freezer.thaw_all()
+        if self._cut_off and not self._stop_orders.limit.has_given_notice:
+            self._scripts.pause(self._survey())
+        elif not self._is_told_to_end():
+            self._scripts.let_go()
 
     def stranded_fault(self) -> str:
         """Why the job cannot go on after a stop that was called off, if it cannot."""

@@ -85,7 +85,7 @@ class Shells:
             if jobs := self._bystanders.get(shell):
                 is_done = not shell.is_alive() or self._only_waits(shell) or self._polls(shell)
                 is_late = self._waiting.left_s < had_s / 2  # it may await them in another way
-                due = [it for it in jobs if is_done or is_late or _is_signalled(it)]
+                due = [it for it in jobs if is_done or is_late or is_signalled(it)]
                 self._kill(it for it in _trees(due) if it not in self._survey.running)
                 self._bystanders[shell] = [it for it in jobs if it not in due]
 
@@ -103,10 +103,9 @@ class Shells:
 
     def _run_traps(self, shell: Member) -> None:
         limit_s = max(self._waiting.left_s, BEGINNING_TRAPS_S * bool(self._orders["grace_s"]))
-        savers = {*self._survey.trainers, *self._survey.clients}
-        commands = [it for it in shell.children if not savers.isdisjoint(_trees([it]))]
-        is_in_front = commands and not any(it.process.is_background for it in commands)
-        if is_in_front and shell.process.catches(KEEP_GUARDS):
+        others = (it for it in self._survey.members if it.role != "shell" or it.process.is_fork)
+        had_jobs = any(it.process.is_background for it in others)  # as any bash seems to be
+        if not had_jobs and shell.process.catches(KEEP_GUARDS):
             shell.process.send(KEEP_GUARDS)
         if arm_traps(shell, lambda it: ask(self._orders, it, limit_s)):
             self._freezer.thaw([shell.process])
@@ -164,7 +163,7 @@ def _has_lock(member: Member) -> bool:
     return False
 
 
-def _is_signalled(member: Member) -> bool:
+def is_signalled(member: Member) -> bool:
     pending = int(status_of(member.pid).get("ShdPnd", "0"), 16)
     return bool(pending & ~_OF_FREEZING) or not member.is_alive()
 

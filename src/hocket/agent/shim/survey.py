@@ -136,13 +136,17 @@ class Survey:
         unread = self._output_of((*self.trainers, *self.services, *self.clients, *self.trapped))
         return [it for it in self.frozen if it.input in unread]
 
-    def waiting_shells(self) -> list[Member]:
-        """Those that would go on if a trainer ended, and that no running process needs."""
-        trainers = [
+    def likely_trainers(self) -> list[Member]:
+        """Also those that cannot save."""
+        return [
             it
             for it in self.members
             if it in self.trainers or it.role == "launcher" or it.process.has_accelerator_open()
         ]
+
+    def waiting_shells(self) -> list[Member]:
+        """Those that would go on if a trainer ended, and that no running process needs."""
+        trainers = self.likely_trainers()
         printed = {end.pipe for it in trainers for end in it.outputs}
         readers = [it for it in self.members if it.input in printed]
         above = {each for it in (*trainers, *readers) for each in it.above()}

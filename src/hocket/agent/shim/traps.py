@@ -8,8 +8,8 @@ A bash that is already inside a trap gets `FINISH_TRAP` instead, which puts all 
 trap has returned. BASH_COMMAND shows when, since it does not change during a trap. In a subshell it
 does, so that pauses itself until the shim has looked: see `shells`.
 
-A script's *guards* are `set -e` and its trap on ERR. Its trap on the signal may expect a trainer in
-the background to be alive, so that has them only after `KEEP_GUARDS`. Its trap on EXIT always does.
+A script's *guards* are `set -e` and its trap on ERR. Its traps may expect its background jobs to be
+alive, so they have those only after `KEEP_GUARDS`. Its trap on EXIT always has `set -e`.
 """
 
 import os
@@ -39,6 +39,7 @@ _hocket_end() {
     set +e; ulimit -Sn hard; unset HOCKET_IN_BEGUN_TRAP
     eval "_hocket_on_error=(`trap -p ERR`)"; trap - ERR
     [[ $_hocket_options == *E* ]] || set +E
+    [[ ${_hocket_keeps_guards+so} ]] || _hocket_on_error=()
     wait() { local IFS=$'\n'; if (($#)); then builtin wait "$@"; else _hocket_wait $(jobs -p); fi; }
     local _hocket_own _hocket_exit _hocket_signal=${HOCKET_SIGNAL:-SIGTERM}
     eval "_hocket_own=(`trap -p "$_hocket_signal" "${_hocket_signal/INT/TERM}"`)"
@@ -79,7 +80,8 @@ _hocket_forgive_kill() {  # its background jobs have left; only once, so that a 
     _hocket_forgiven=
     kill() {
         builtin kill "$@" && return 0
-        [[ ${1-} != -0 && $_hocket_forgiven != *"<$*>"* ]] && _hocket_forgiven+="<$*>"
+        case ${1-}${2-} in -0* | -[sn]0*) return 1; esac
+        [[ $_hocket_forgiven != *"<$*>"* ]] && _hocket_forgiven+="<$*>"
     }
 }
 _hocket_set_traps() {  # without -E, no function sees the trap on ERR
@@ -169,7 +171,7 @@ def why_traps_cannot_run(shell: Member) -> str:
         return "cannot be run, since it traps Hocket's signals too; leave out the real-time ones"
     own = {end.pipe for end in shell.pipe_ends if not end.reads}  # as make's, to count its jobs
     written = {end.pipe for it in shell.below() for end in it.pipe_ends if not end.reads} - own
-    if any(end.pipe in written - {shell.input} for end in shell.pipe_ends):
+    if any(end.pipe in written - {shell.input} for end in shell.pipe_ends if not end.is_named):
         return "cannot be run during a `$(...)`; send that command's output to a file"
     return ""
 

@@ -232,7 +232,8 @@ class WindingUp:
     def _note_failed_traps(self, shells: list[Member]) -> None:
         """Before their parents collect them."""
         for shell in shells:
-            if 0 < (code := self._code_of(shell) or 0) < 128:
+            code = self._code_of(shell) or 0
+            if code > 0 and code - 128 not in (signal.SIGTERM, self._number):
                 self.failed_trap = f"a trap of {shell.name} exited with code {code}"
 
     def _leave_time_for_traps(self, have_begun: Callable[[], bool]) -> None:
