@@ -10,6 +10,7 @@ from hocket.scheduler.telemetry.links import LinkWatch
 from hocket.scheduler.telemetry.loops import LoopTelemetry
 from hocket.scheduler.telemetry.trends import TrendRecorder
 from hocket.scheduler.telemetry.uses import JobUses
+from hocket.site.containment import contained
 from tests.scheduler.planning.test_warm_followers import Site
 from tests.scheduler.simulation.world import World
 
@@ -19,7 +20,7 @@ def fail(*_):
 
 
 @pytest.mark.parametrize("kind", [MeasuredFlows, LinkWatch, LoopTelemetry, TrendRecorder, JobUses])
-def test_a_job_runs_and_ends_though_every_call_raises(kind, monkeypatch, caplog):
+def test_a_job_runs_and_ends_though_every_call_raises(kind, monkeypatch):
     for name, method in vars(kind).items():
         if callable(method) and not name.startswith("_"):
             monkeypatch.setattr(kind, name, fail)
@@ -33,4 +34,9 @@ def test_a_job_runs_and_ends_though_every_call_raises(kind, monkeypatch, caplog)
         site.wait(20.0)
         assert not list(site.state.placed())
         assert site.state.ledger.epoch == epoch
-    assert 0 < caplog.text.count("KeyError: 'planted'") < 30
+
+
+def test_a_fault_that_lasts_is_logged_ever_more_rarely(caplog):
+    for _ in range(100):
+        contained("pass this test")(fail)()
+    assert caplog.text.count("KeyError: 'planted'") == len([1, 2, 4, 8, 16, 32, 64])
