@@ -13,5 +13,6 @@ with both `torchrun train.py` and `python train.py` would break many sound ones.
 
 A second test of the clients found `mpirun --version`, `conda list deepspeed >file` and `python $SCRIPT --dist deepspeed "$@"`.
 A launcher that gets only a question or redirections no longer counts, nor does a bare name among a Python program's options.
+That rule at first took `uv run --python $PYTHON` for such a program.
 
 `tests/client/test_scripts.py`: `test_a_script_that_only_names_a_launcher_runs_for_each_accelerator`.

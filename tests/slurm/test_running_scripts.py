@@ -123,6 +123,7 @@ def test_a_login_script_of_sh_is_read_by_its_shell_as_a_file(client, commands):
         ("PATH=/usr/bin; timeout 9 srun true; true", "failed"),
         ("echo old.sh: 3: srun: not found; srun true", "succeeded"),
         ("echo old.sh: 3: srun: not found # as srun did", "succeeded"),
+        ("echo old.sh: 3: srun: not found | grep srun -", "succeeded"),
     ],
 )
 def test_a_script_that_found_no_srun_has_failed(client, commands, line, state):
@@ -140,3 +141,8 @@ def test_a_standard_stream_as_an_output_file_doubles_nothing(client, commands):
 def test_srun_does_not_take_another_job_s_number_for_its_own(client):
     job = submit("\n#SBATCH -n1\nSLURM_JOB_ID=999 srun touch trained")
     assert "SLURM_JOB_ID=999" in output(client, job, "failed")[0]
+
+
+def test_an_element_s_srun_takes_its_array_s_number(client, commands):
+    printed("sbatch --wait -a 1 --wrap 'SLURM_JOB_ID=$SLURM_ARRAY_JOB_ID srun touch trained'")
+    assert Path("trained").exists()

@@ -110,7 +110,8 @@ def _read(arguments: Sequence[str]) -> tuple[Options, list[str]]:
         raise HocketError("say what to run")
     if given.get("jobid", own := os.environ.get("SLURM_JOB_ID")) != own:
         raise cannot_honour(f"--jobid={given['jobid']}", "use `hocket exec` for another job")
-    if own and job_named(own) != os.environ.get("HOCKET_JOB", own):
+    job = os.environ.get("HOCKET_JOB")
+    if own and job and job_named(own) not in (job, job.partition("_")[0]):
         raise cannot_honour(f"SLURM_JOB_ID={own}", "use `hocket exec` for another job")
     options = with_variables(given)
     number(options, "wait", 0)

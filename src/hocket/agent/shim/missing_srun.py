@@ -12,6 +12,11 @@ from hocket.agent.shim.batch_folder import SCRIPT_FILE, STEPS_FILE, BatchOrders
 
 NO_SRUN = "its script set the PATH anew, and so found no srun (keep $PATH in the new one)"
 
+_AS_A_COMMAND = re.compile(
+    r"""^([^#\n]*([;&|]|\(["']?|\b(then|else|do) ))?[ \t]*+"""
+    r"((time|timeout|nice|env|nohup|stdbuf|xargs) [^;&|\n]{0,80})?\bsrun\s",
+    re.MULTILINE,
+)
 _AFTER_ITS_NAME = re.compile(
     rb"srun(?<![\w./-]srun)(: ([Cc]ommand )?not found|('|\xe2\x80\x99)?: No such file or directory)"
 )
@@ -22,7 +27,7 @@ _OVERLAP_BYTES = 256  # a shell may write one complaint in several parts
 class MissingSrun:
     def __init__(self, batch: BatchOrders | None) -> None:
         self._folder = Path(batch["folder"]) if batch else Path()
-        self._is_used = bool(batch and re.search(r"(?m)^[^#\n]*\bsrun\s", batch["script"]))
+        self._is_used = bool(batch and _AS_A_COMMAND.search(batch["script"]))
         script = re.escape(bytes(self._folder / SCRIPT_FILE))
         self._of_its_shell = re.compile(
             rb"%b[\w :[\]]{1,24}(srun: (command )?not found|not found: srun\n)" % script
