@@ -5,18 +5,19 @@
 
 **The cause.** Both were given the last eighth of the memory, though only the CPU job held it.
 
-**The fix.** The agent takes what such CPU jobs use off the limits of trainings that name no memory, as far as idle slots do not cover it,
-and looks again each second. A training always keeps its seven eighths, and half of what it has not used so far. If that leaves too little,
-the CPU job is handed back unstarted, and avoids the server. CPU jobs that can run again are killed before those that cannot.
+**The fix.** The agent takes what such CPU jobs use off the limit of a new training that names no memory, as far as idle slots do not cover it,
+and gives it back as they free it. A running training's limit never falls. If a new CPU job needs over half of what is unused,
+it is handed back unstarted, and avoids the server. CPU jobs that can run again are killed before those that cannot.
 
 **The cost.** The two jobs above cannot both live, since they use more than there is. The training now fails at a limit of its own, about 2,730 MiB,
 and is told to see `--memory`. So a training that needs over seven eighths must name it, or a CPU job beside it can make it fail.
 
 **The first try** took off what the CPU jobs held, used or not, so that the limits added up. An independent test then had another user's
-`sleep` kill a training at 2,850 MiB, on a machine with memory to spare. Now a job dies only if together they use more than the server offers.
+`sleep` kill a training at 2,850 MiB, on a machine with memory to spare.
+**The second try** followed their use each second. Another test then had a busy CPU job kill a training that had started before it.
 
 **What stays open.** A training that does name over seven eighths comes first, and a CPU job that was there before it is killed if both fill
-their memory. So is one that grows only after a training has taken the margin. One of them would have to wait, or run twice, and each is promised not to.
+their memory. So is one that comes or grows after the training's start. One of them would have to wait, or run twice, and each is promised not to.
 
 | ruled out, unbuilt | why |
 | --- | --- |

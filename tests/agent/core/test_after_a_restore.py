@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from hocket.agent.core.events import ForgetTask, HealthChecked, TaskGone, TaskStarted
+from hocket.agent.core.events import ForgetTask, HealthChecked, Survivor, TaskGone, TaskStarted
 from hocket.agent.core.state import AgentState
 from hocket.model.messages import NewEpoch, Status
 from tests.agent.core.test_state import DONE, ONE, desired, feed
@@ -29,3 +29,10 @@ def test_a_success_that_the_log_took_for_lost_is_not_remembered(spared, kept):
     state = AgentState("boot", "here", 29_500)
     feed(state, desired(1, launch()), TaskStarted(ONE), TaskGone(ONE, DONE), desired(2, to="void"))
     assert ForgetTask(ONE, kept) in feed(state, replace(desired(3, to="boot.1"), spared=spared))
+
+
+@pytest.mark.parametrize(("later", "kept"), [([], DONE), ([desired(2, to="void")], None)])
+def test_one_that_a_registration_reports_is_remembered_unless_a_fence_came_first(later, kept):
+    state = AgentState("boot", "here", 29_500)
+    state.adopt([Survivor(ONE, (0,), exit=DONE)])
+    assert ForgetTask(ONE, kept) in feed(state, desired(1, launch(), to="old"), *later, desired(3))

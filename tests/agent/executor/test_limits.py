@@ -260,22 +260,24 @@ def test_a_training_is_not_given_the_memory_of_a_cpu_job_that_cannot_run_again(a
     assert not scheduler.task("1").exit
 
 
-def test_it_has_its_whole_share_again_afterwards_though_under_another_agent(server, scheduler):
+def test_a_running_training_s_limit_only_rises_also_across_agents(server, scheduler):
     need(scheduler, "memory")
-    scheduler.desire(trains := training("2", "echo; exec sleep 600"))
+    scheduler.desire(loader := cpu_job("1", LOADS, memory_gib=1 / 16))
+    shim = psutil.Process(int(eventually(lambda: scheduler.log("1"))))
+    scheduler.desire(loader, trains := training("2", "echo; exec sleep 600"))
     eventually(lambda: scheduler.log("2"))
-    [cgroup] = server.job_cgroups()
-    go = server.data.with_name("go")
-    script = f"echo; until [ -e {go} ]; do sleep 0.1; done; {LOADS}"
-    scheduler.desire(trains, cpu_job("1", script, memory_gib=1 / 16))
-    eventually(lambda: scheduler.log("1"))
-    assert cgroup.memory_limit_gib() > 500 / 1024, "an idle job takes next to nothing"
-    go.touch()
-    eventually(lambda: cgroup.memory_limit_gib() <= (512 - 50) / 1024)
+    [cgroup] = [it for it in server.job_cgroups() if it.folder.name.endswith("job-2.1")]
+    assert cgroup.memory_limit_gib() < 1 / 2
     server.kill()
+    shim.children()[0].kill()
+    eventually(lambda: len(server.job_cgroups()) == 1)
     server.start(scheduler, devices_option(server), single_user=False)
-    scheduler.desire(trains)
     eventually(lambda: cgroup.memory_limit_gib() == 1 / 2)
+    scheduler.desire(trains, later := cpu_job("3", LOADS, memory_gib=1 / 16))
+    eventually(lambda: scheduler.log("3"))
+    scheduler.desire(trains, later, cpu_job("4", "true", memory_gib=1 / 32, borrows=True))
+    scheduler.exit_of("4")  # by when the limits have been set anew
+    assert cgroup.memory_limit_gib() == 1 / 2
 
 
 def test_a_training_that_uses_the_margin_keeps_it_and_the_cpu_job_is_handed_back(alone, scheduler):

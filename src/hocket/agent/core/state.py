@@ -91,7 +91,7 @@ class _Task:
     starting: bool = False
     listed: bool = True  # in the status; a task that is starting is not, except in an inventory
     planned: bool = True  # false until this boot has applied a plan to it
-    is_known: bool = False  # to the log since this registration, which else took it for lost
+    is_known: bool = False  # to the log at or since registering, which else took it for lost
     called_off: bool = False
     settled_peers: Sequence[int] = ()  # of which its shim has been told
     finished_peers: Sequence[int] = ()  # likewise
@@ -300,6 +300,8 @@ class AgentState:
             self.epoch, self.position = stamp
             self._desired = desired
             return self._judge_versions(desired)
+        for name, task in self._tasks.items():
+            task.is_known = name in self._in_the_log
         audit = self._audit(desired, desired.launches, "it is meant for another incarnation")
         if self.registered:
             self.epoch, self.position = stamp
@@ -310,7 +312,7 @@ class AgentState:
         self._registrations += 1
         self._desired = None
         for task in self._tasks.values():
-            task.listed, task.is_known = True, False
+            task.listed = True
 
     def _judge_versions(self, desired: Desired) -> list[Instruction]:
         current = [launch for launch in desired.launches if not self._is_outdated(launch)]

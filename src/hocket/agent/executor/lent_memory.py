@@ -1,6 +1,6 @@
 """How much of the memory that trainings do not hold they give back, for CPU jobs in the margin.
 
-Those jobs cannot run again, so no training may grow into memory that they use. A training gives up
+Those jobs cannot run again, so no later training is given memory that they use. A training gives up
 at most half of what it does not use, since one that is near its limit may need it all. If that
 would leave a new CPU job less than its limit, it starts elsewhere. No I/O.
 """

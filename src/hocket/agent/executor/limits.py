@@ -4,7 +4,7 @@ They follow from the task's slots alone. So no two trainings' limits overlap, an
 to know nothing of what an earlier one gave out. A CPU job has no slots, and gets `spare_cores`. On
 a server with accelerators it *gives way*: it runs only on a core that no training wants just then,
 and is the first that the kernel kills if the whole machine lacks memory. One that cannot run again
-has what it uses taken off the trainings' limits, as `lent_memory` says.
+has what it uses taken off later trainings' limits, as `lent_memory` says.
 
 A task's shim works for its job, so it runs on the job's cores, though outside its cgroup. With the
 cpu controller the whole job counts there as one rival, so no number of threads can starve the shim.
@@ -79,7 +79,7 @@ class Limits:
         return limits
 
     def arrange_memory(self, tasks: Mapping[str, TaskLimits], new: TaskLimits | None) -> None:
-        """Sets the trainings' limits anew. `new` is about to start, and may be `Crowded`."""
+        """A running training's limit only rises. `new` is about to start, and may be `Crowded`."""
         trainings = {
             Cgroup(folder): its
             for folder, its in tasks.items()
@@ -97,8 +97,9 @@ class Limits:
         limits_gib = lent_memory.limits_gib(seen, whole_gib - used_gib)
         for cgroup, it, gib in zip(trainings, seen, limits_gib, strict=True):
             if it.lent_gib and cgroup.folder.exists():
+                given_gib = 0.0 if trainings[cgroup] is new else min(it.limit_gib, it.share_gib)
                 with suppress(OSError):  # it may be ending
-                    _limit_memory(cgroup, gib)
+                    _limit_memory(cgroup, max(gib, given_gib))
 
     def arrange_cores(self, tasks: Mapping[str, TaskLimits]) -> None:
         """Gives each CPU job its cores anew. `tasks` has all the server's, by cgroup."""

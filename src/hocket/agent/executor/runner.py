@@ -464,6 +464,8 @@ class ProcessRunner:
                 self._host.limits.arrange_cores(tasks)
 
     async def _follow_the_margin(self) -> NoReturn:
+        """Gives trainings what CPU jobs free, or freed while no agent ran."""
+        await asyncio.to_thread(self._arrange_limits, cores_too=False)
         while True:
             await asyncio.sleep(MEMORY_LOOK_S)
             if any(it.limits and it.limits.get("in_margin") for it in self._tasks.values()):
