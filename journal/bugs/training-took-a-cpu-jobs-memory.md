@@ -6,8 +6,8 @@
 **The cause.** Both were given the last eighth of the memory, though only the CPU job held it.
 
 **The fix.** The agent takes what such CPU jobs use off the limit of a new training that names no memory, as far as idle slots do not cover it,
-and gives it back as they free it. A running training's limit never falls. If a new CPU job needs over half of what is unused,
-it is handed back unstarted, and avoids the server. CPU jobs that can run again are killed before those that cannot.
+and gives it back as they free it. A running training's limit never falls. If it already uses a new CPU job's memory,
+that job is handed back unstarted, and avoids the server. CPU jobs that can run again are killed before those that cannot.
 
 **The cost.** The two jobs above cannot both live, since they use more than there is. The training now fails at a limit of its own, about 2,730 MiB,
 and is told to see `--memory`. So a training that needs over seven eighths must name it, or a CPU job beside it can make it fail.

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -95,11 +96,11 @@ def test_cpu_jobs_get_cores_of_their_own_and_are_moved_off_a_training_s(
 
 
 def test_a_cpu_job_opens_no_gpu_gives_way_and_has_a_memory_limit(
-    server: AgentProcess, scheduler: Scheduler
+    alone: AgentProcess, scheduler: Scheduler
 ) -> None:
     need(scheduler, "devices")
     need(scheduler, "memory")
-    script = f"""cd {server.data.with_name("dev")}; echo "[${{CUDA_VISIBLE_DEVICES-unset}}]"
+    script = f"""cd {alone.data.with_name("dev")}; echo "[${{CUDA_VISIBLE_DEVICES-unset}}]"
         for file in gpu* /dev/urandom; do (: <$file) 2>&- && echo $file; done
         cat /proc/self/oom_score_adj; cut -d' ' -f41 /proc/self/stat; {hog(40)}"""
     scheduler.desire(replace(cpu_job("1", script, memory_gib=1 / 32), borrows=True))
@@ -218,8 +219,11 @@ def alone(site, scheduler):
     with shared_server(site) as agent:
         agent.job_cgroups = lambda: list(map(Cgroup, parent.glob("hocket-*")))
         option = f"--cgroup-parent={Path(own, parent.name)}"
-        agent.start(scheduler, devices_option(agent), option, single_user=False)
-        yield
+        agent.start = partial(
+            agent.start, scheduler, devices_option(agent), option, single_user=False
+        )
+        agent.start()
+        yield agent
     with suppress(OSError):
         parent.rmdir()
 
@@ -260,18 +264,18 @@ def test_a_training_is_not_given_the_memory_of_a_cpu_job_that_cannot_run_again(a
     assert not scheduler.task("1").exit
 
 
-def test_a_running_training_s_limit_only_rises_also_across_agents(server, scheduler):
+def test_a_running_training_s_limit_only_rises_also_across_agents(alone, scheduler):
     need(scheduler, "memory")
     scheduler.desire(loader := cpu_job("1", LOADS, memory_gib=1 / 16))
     shim = psutil.Process(int(eventually(lambda: scheduler.log("1"))))
     scheduler.desire(loader, trains := training("2", "echo; exec sleep 600"))
     eventually(lambda: scheduler.log("2"))
-    [cgroup] = [it for it in server.job_cgroups() if it.folder.name.endswith("job-2.1")]
+    [cgroup] = [it for it in alone.job_cgroups() if it.folder.name.endswith("job-2.1")]
     assert cgroup.memory_limit_gib() < 1 / 2
-    server.kill()
+    alone.kill()
     shim.children()[0].kill()
-    eventually(lambda: len(server.job_cgroups()) == 1)
-    server.start(scheduler, devices_option(server), single_user=False)
+    eventually(lambda: len(alone.job_cgroups()) == 1)
+    alone.start()
     eventually(lambda: cgroup.memory_limit_gib() == 1 / 2)
     scheduler.desire(trains, later := cpu_job("3", LOADS, memory_gib=1 / 16))
     eventually(lambda: scheduler.log("3"))
@@ -294,7 +298,8 @@ def test_a_training_that_uses_the_margin_keeps_it_and_the_cpu_job_is_handed_back
     [
         pytest.param(64, 63, 120, 64, False, id="idle slots have the memory"),
         pytest.param(64, 58, 63, 63, False, id="a small job fits beside a nearly full training"),
-        pytest.param(64, 52, 56, 58, True, id="it keeps half of its headroom"),
+        pytest.param(64, 52, 56, 58, False, id="a job fits the margin while that is unused"),
+        pytest.param(64, 60, 56, 62, True, id="but not once it is in use"),
         pytest.param(56, 55, 56, 56, False, id="what it has given up stays so"),
     ],
 )

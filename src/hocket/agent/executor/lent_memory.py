@@ -1,8 +1,8 @@
 """How much of the memory that trainings do not hold they give back, for CPU jobs in the margin.
 
 Those jobs cannot run again, so no later training is given memory that they use. A training gives up
-at most half of what it does not use, since one that is near its limit may need it all. If that
-would leave a new CPU job less than its limit, it starts elsewhere. No I/O.
+at most half of what it does not use, since one that is near its limit may need it all. A new CPU
+job starts elsewhere if trainings already use its memory. No I/O.
 """
 
 from collections.abc import Sequence
@@ -32,6 +32,4 @@ def limits_gib(trainings: Sequence[Training], room_gib: float) -> list[float]:
 
 
 def use_too_much(trainings: Sequence[Training], room_gib: float) -> bool:
-    """Whether it is what they use, and not what they hold, that keeps them from fitting."""
-    held_gib = sum(it.share_gib - it.lent_gib for it in trainings)
-    return sum(limits_gib(trainings, room_gib)) > max(room_gib, held_gib) + _ROUNDING_GIB
+    return sum(it.used_gib for it in trainings) > room_gib + _ROUNDING_GIB
