@@ -10,6 +10,7 @@ A launcher again counts where it is assigned. One question settles both a variab
 launch follow? That is a program, a variable that is no option's value, or an option such as `--nproc-per-node`.
 It is still a guess: `$PYTHON $SCRIPT --how deepspeed "$@"` counts, as it did in 0.3.
 After `mpirun` any plain word is a program, since MPI's have no suffix. Without that, `time -p mpirun train` was missed.
+That holds only if no program comes before it: the first try took `$PYTHON $SCRIPT --mode mpirun data` for a launch.
 
 `tests/client/test_scripts.py`: `test_a_launcher_is_found_behind_variables_and_switches` and
 `test_a_launcher_of_any_program_is_found_after_a_wrapper_s_switch`.

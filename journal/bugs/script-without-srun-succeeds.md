@@ -5,8 +5,9 @@
 **The cause.** Only bash reads [the prelude](profile-hides-srun.md) that keeps the commands.
 
 **The fix.** The shim looks in the output for the complaint, and turns an exit with 0 into a failure, as for a refused step. It ends nothing.
-A complaint counts if it has the path of this task's script, which is unique. Any other may be from an old log, so it counts only if the script has `srun` as a command and no step has begun.
-At first any word `srun` would do, and an independent test had a job fail for `grep srun old.log`.
+A complaint counts only if it has the path of this task's script, which is unique.
+The first try also counted those of `timeout`, tcsh and inner scripts, if the script named `srun` and no step had begun. Independent tests had it fail
+jobs that printed an old log, even once `srun` had to stand as a command. That was undone, so such scripts still succeed.
 A script that tries `srun` aloud and goes on without it fails too: under Slurm it would have had its tasks.
 A server's installation now also puts the commands in `/usr/local/bin`.
 

@@ -245,6 +245,8 @@ def test_a_script_that_passes_its_launcher_by_runs_for_each_accelerator(tmp_path
         ("time -p torchrun --no-python train", "server"),
         ("env -i deepspeed --module train", "server"),
         ("time -p train --launcher mpirun data", "accelerator"),
+        ("$PYTHON $SCRIPT --mode mpirun data", "accelerator"),
+        ("$PYTHON $SCRIPT --mode deepspeed --module gpt", "accelerator"),
         ("time -p train --how mpirun --steps 3", "accelerator"),
         ("time -p train --how mpirun 2>&1 >log", "accelerator"),
         ("time -p train --how mpirun steps=3", "accelerator"),

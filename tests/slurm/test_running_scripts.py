@@ -120,7 +120,8 @@ def test_a_login_script_of_sh_is_read_by_its_shell_as_a_file(client, commands):
     [
         ("PATH=/usr/bin; srun true; seq 99999", "failed"),
         ("srun true; PATH=/usr/bin; srun true; true", "failed"),
-        ("PATH=/usr/bin; timeout 9 srun true; true", "failed"),
+        ("echo old.sh: 3: srun: not found; true || srun true", "succeeded"),
+        ("my_srun true; true", "succeeded"),
         ("echo old.sh: 3: srun: not found; srun true", "succeeded"),
         ("echo old.sh: 3: srun: not found # as srun did", "succeeded"),
         ("echo old.sh: 3: srun: not found | grep srun -", "succeeded"),
@@ -146,3 +147,10 @@ def test_srun_does_not_take_another_job_s_number_for_its_own(client):
 def test_an_element_s_srun_takes_its_array_s_number(client, commands):
     printed("sbatch --wait -a 1 --wrap 'SLURM_JOB_ID=$SLURM_ARRAY_JOB_ID srun touch trained'")
     assert Path("trained").exists()
+
+
+@known_bug("only the complaint of the script's own shell is known to be no line of an old log")
+def test_a_script_whose_wrapper_found_no_srun_does_not_succeed(client, commands):
+    done = shell("sbatch --wait --wrap 'PATH=/nowhere; /usr/bin/nice srun /bin/touch trained; :'")
+    with the_bug():
+        assert done.returncode or Path("trained").exists()

@@ -179,8 +179,6 @@ def _span_reader(text: str, field: str) -> tuple[str, Callable[[str], float]]:
     """A difference is sent as such, since another change may come first."""
     if _sign(text):
         return "longer_by_s", lambda it: _sign(it) * (time_limit_s(it[1:]) or 0)
-    if text[:1].isdigit() and not time_limit_s(text):
-        raise cannot_honour(f"a length of {text}", "give one above 0, or UNLIMITED")
     return field, lambda it: time_limit_s(it) or UNLIMITED_S
 
 

@@ -89,6 +89,7 @@ SQUEUE = Table(
         "SQUEUE_STATES": "states",
         "SQUEUE_USERS": "user",
     },
+    repeatable=FILTERS,
     synonyms={
         "users": "user",
         "partitions": "partition",
@@ -108,6 +109,7 @@ SINFO = Table(
         "SINFO_SORT": "sort",
         "SLURM_CLUSTERS": "clusters",
     },
+    repeatable=["partition", "nodes", "states"],
 )
 SCANCEL = Table(
     honoured="me u,user= n,name= p,partition= A,account= t,states= M,clusters=",
