@@ -21,3 +21,5 @@ Any `$(...)` that is under way still costs the traps, since bash would finish it
 **Not changed.** `(trap '' TERM; upload) &` is killed with the other shells. Its processes are those of a watcher that publishes when the trainer is gone.
 
 The tests are in `tests/agent/shim/test_traps_as_in_bash.py`.
+
+The cost: two things that worked only here now fail as under Slurm. `kill $! || cp` copies nothing, and one script's `kill 0` ends its sibling's copy.

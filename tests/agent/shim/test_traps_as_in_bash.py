@@ -24,6 +24,7 @@ def written_out(script):
         "trap 'publish' ERR; trap 'COPY; [ -e no ] && :' EXIT; trap 'false && :' TERM; TRAIN",
         "set -eE; trap 'publish' ERR; trap 'kill $!; COPY' EXIT; TRAIN & wait",
         "shopt -s lastpipe; trap 'COPY' EXIT; TRAIN | tee log; publish",
+        "set -e; setsid -f sleep 600; trap 'pkill -P $PPID -x sleep; COPY' TERM; TRAIN",
         "set -e; trap 'wait $!; COPY' TERM; sleep 600 & TRAIN",
         "trap 'exit 1' ERR; trap 'wait $!; COPY' EXIT; sleep 600 & TRAIN",
         "mkfifo pipe; exec 3<>pipe 4>pipe; trap 'COPY' EXIT; exec 4>&-; TRAIN 5>pipe",

@@ -9,6 +9,8 @@ from hocket.agent.shim.process_tree import Process
 from hocket.agent.shim.shells import is_signalled
 from hocket.agent.shim.survey import Survey
 
+_BY_ITS_OWN_WILL = {0, 124}  # the second is that of `timeout`
+
 
 class CutOffScripts:
     def __init__(self, freezer: Freezer) -> None:
@@ -21,7 +23,7 @@ class CutOffScripts:
         shells = survey.waiting_shells()
         self._are_needed |= any(map(is_signalled, shells))
         codes = {now.exit_code() for it in self._commands.values() if (now := it.now())}
-        if self._are_needed or codes - {None} == {0}:
+        if self._are_needed or (codes & _BY_ITS_OWN_WILL and codes <= {None, *_BY_ITS_OWN_WILL}):
             self._thaw()
             return
         self._are_paused = True

@@ -103,9 +103,7 @@ class Shells:
 
     def _run_traps(self, shell: Member) -> None:
         limit_s = max(self._waiting.left_s, BEGINNING_TRAPS_S * bool(self._orders["grace_s"]))
-        others = (it for it in self._survey.members if it.role != "shell" or it.process.is_fork)
-        had_jobs = any(it.process.is_background for it in others)  # as any bash seems to be
-        if not had_jobs and shell.process.catches(KEEP_GUARDS):
+        if not self._survey.has_background() and shell.process.catches(KEEP_GUARDS):
             shell.process.send(KEEP_GUARDS)
         if arm_traps(shell, lambda it: ask(self._orders, it, limit_s)):
             self._freezer.thaw([shell.process])
