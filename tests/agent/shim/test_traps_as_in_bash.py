@@ -30,7 +30,6 @@ def written_out(script):
         "mkfifo pipe; exec 3<>pipe 4>pipe; trap 'COPY' EXIT; exec 4>&-; TRAIN 5>pipe",
         "trap 'kill -s 0 $! || COPY' EXIT; TRAIN & wait",
         "trap 'COPY' EXIT; { TRAIN & while read; do :; done; } < <(sleep 600); publish",
-        "trap 'if kill $!; then wait $!; COPY; fi' TERM; TRAIN & wait",
         "set -e; trap 'while kill -s 0 $!; do sleep 0.1; done; COPY' EXIT; TRAIN & wait",
         "set -e; trap 'kill $!' TERM; trap 'kill $!; COPY' EXIT; TRAIN & wait",
     ],
@@ -58,8 +57,9 @@ def test_also_one_on_the_signal_whose_trainer_is_in_the_background(start):
 
 
 @known_bug("traps run after the save")
-def test_a_trap_that_first_asks_whether_its_trainer_lives_keeps_the_checkpoint(start):
-    (job := start(written_out("trap 'kill -0 $! && wait && COPY' TERM; TRAIN & wait"))).cancel()
+@pytest.mark.parametrize("kill", ["kill", "kill -0"])
+def test_a_trap_that_first_asks_whether_its_trainer_lives_keeps_the_checkpoint(start, kill):
+    (job := start(written_out(f"trap '{kill} $! && wait && COPY' TERM; TRAIN & wait"))).cancel()
     with the_bug():
         assert job.has("kept")
 

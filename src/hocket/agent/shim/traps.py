@@ -50,7 +50,6 @@ _hocket_end() {
         _hocket_own[2]="${_hocket_keeps_guards+_hocket_guard \$? && :; }${_hocket_own[2]-}"
     fi
     trap : "$_hocket_signal" TERM  # what a trap starts would inherit an ignored signal
-    _hocket_forgive_kill
     jobs >/dev/null  # so that `jobs -p` lists only the living
     _hocket_run_trap "$@"
     # `exit` would not run that trap if a signal that came with ours has just begun it.
