@@ -14,7 +14,6 @@ from hocket.model.spec import Interactive
 from hocket.model.steps import StepEvents
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler
-from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 PATIENCE_S = 1.0
@@ -65,7 +64,6 @@ def test_as_the_step_starts_it_does_so_for_as_long_as_its_caller_wants():
         step.start(StepSpec(("train",)), lambda _: True)
 
 
-@known_bug("it has no age, by which alone the replicas' own outage is charged")
 def test_a_task_that_ended_while_its_agent_was_down_tells_its_age(agent, scheduler, tmp_path):
     script = "sleep 1.1; : >begun; until [ -e go ]; do sleep 0.01; done"
     scheduler.desire(launch(script=script, process_per="job", workdir=str(tmp_path)))
@@ -76,5 +74,4 @@ def test_a_task_that_ended_while_its_agent_was_down_tells_its_age(agent, schedul
         eventually(lambda: shim.read_record()[1])
     agent.start(scheduler)
     assert scheduler.exit_of("1").is_success
-    with the_bug():
-        assert scheduler.task("1").age_s >= 1
+    assert scheduler.task("1").age_s >= 1
