@@ -78,7 +78,7 @@ def main() -> None:
     parser.add_argument("--last-steps", type=int, default=0, help="strike only in so many")
     parser.add_argument("--at-once", type=int, default=3, help="recipes side by side")
     parser.add_argument("--within", type=Path, help=argparse.SUPPRESS)
-    add_tiny(parser, recipes=["torchrun"], faults=["stop", "power_cut"], seeds=1)
+    add_tiny(parser, recipes=["torchrun"], faults=["power_cut"], seeds=1)  # which follows a stop
     options = parser.parse_args()
     if not (recipes := [it for it in COMMANDS if any(word in it for word in options.recipes)]):
         parser.error(f"the recipes are {', '.join(COMMANDS)}")

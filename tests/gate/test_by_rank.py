@@ -13,6 +13,7 @@ HOLDER = """
 import collections, dataclasses, os, lightning
 from types import SimpleNamespace as Shard
 options, rank = dict(strategy="ddp", devices=2), int(os.environ["RANK"])
+def total(own): return torch.distributed.all_reduce(it := torch.tensor(own)) or int(it)
 class Reader:
     def __init__(self): self.place, self.pid = 0, os.getpid()
     def tell(self): return self.place
@@ -63,6 +64,21 @@ CASES = {
     "frozen": WHOLE | {"first": "{}", "step": "holder.parts[Key(rank)] = 0"},
     "one that the first rank lacks": WHOLE
     | {"first": "None", "step": "holder.parts = Shard(last=holder.parts) if rank else None"},
+    "a class": WHOLE | {"first": "[int, float][rank]", "step": "pass"},
+    "many": WHOLE | {"first": "[Shard(at=at + rank) for at in range(1001)]", "step": "pass"},
+    "with a tensor that only the first rank's share": WHOLE
+    | {
+        "first": "[Shard(at=it) for it in (map(torch.tensor, (1, 2)) if rank "
+        "else [torch.tensor(0)] * 2)]",
+        "step": "pass",
+    },
+    "summed into the first rank": {
+        "first": "[Reader()]",
+        "save": "total(self.parts[0].place)",
+        "load": "self.parts[0].place = 0 if rank else saved",
+        "step": "holder.parts[0].place += 1 + rank",
+        "result": "total(holder.parts[0].place)",
+    },
     "loaded in place": IN_PLACE | {"first": "[Reader() for _ in range(1 + rank)]"},
     "by their methods": IN_PLACE
     | {

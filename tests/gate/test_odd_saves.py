@@ -93,3 +93,31 @@ Data.__len__, Data.__getitem__, data.order = lambda _: 6, cached, numpy.arange(6
 """
     job = run(tmp_path / "asked", text := script("habits", framework, habit), [1], calls_off=True)
     assert (job.declines, job.results) == ([], run(tmp_path / "whole", text).results)
+
+
+@needs("peft")
+def test_the_unused_original_of_a_head_that_is_trained_may_differ(tmp_path):
+    base = UNSEEDED_BASE.replace('"CAUSAL_LM"', '"CAUSAL_LM", modules_to_save=["lm_head"]')
+    text = language_model("crash_at, options = 5, dict(save_steps=4)").replace(
+        "\narguments =", base
+    )
+    job = run(tmp_path, text, [9])
+    assert (job.error, job.attempts) == ("", 3)
+
+
+COUNT_IN_A_FILE = """
+import os
+def in_step(model): return numpy.save("count", seen := numpy.load("count.npy") + 1) or int(seen)
+"""
+
+
+def test_a_file_that_steps_rewrite_is_refused_by_name_if_it_was_made_anew(tmp_path):
+    text = script("habits", "Lightning", COUNT_IN_A_FILE + "numpy.save('count', 0)")
+    assert "harmless=['count.npy']" in run(tmp_path, text, [4]).error
+    assert not run(tmp_path, "harmless.append('count.npy')\n" + text).error
+
+
+def test_the_log_names_one_that_has_changed_otherwise(tmp_path):
+    habit = COUNT_IN_A_FILE + "numpy.save('count', int(os.environ['HOCKET_ATTEMPT']))"
+    assert not run(tmp_path, script("habits", "Lightning", habit), [4]).error
+    assert "count.npy has changed since the stop" in (tmp_path / "output").read_text()

@@ -24,8 +24,8 @@ from hocket.gate.checks.outlines import (
     dump_copies,
     dump_outline,
     has_state,
+    is_constant,
     is_data,
-    is_frozen,
     is_object,
     load_outline,
     summarize,
@@ -141,20 +141,23 @@ class _Place:
         with suppress(Exception):
             self._value = self._get()
             self.sum, self.objects = summarize(self._value, self._is_apart)
+            if len(self.objects) > _FEW_ITEMS and self._are_saved_whole():  # a table of rows
+                self.sum, self.objects = summarize(self._value, self._is_uncopied)
             return True
         return False
 
     def save(self, first_sum: int | None, needs_copies: bool) -> _Saved:
         copies = None
-        if needs_copies and all(_is_saved_whole(it, self._words) for it in self.objects):
+        if needs_copies and self._are_saved_whole():
             with suppress(Exception):
                 copies = dump_copies(self.objects, self._uncopied)
         return _Saved(dump_outline(self._value, self.objects), self.kinds, copies, first_sum)
 
     def restore(self, saved: _Saved) -> bool:
         """False if it stays the first rank's."""
-        is_first_ranks, has_objects = self.sum == saved.first_sum, self.kinds == saved.kinds
-        if not (is_first_ranks or (self.is_named and has_objects)):
+        has_objects = self.kinds == saved.kinds
+        is_first_ranks = has_objects if saved.first_sum is None else self.sum == saved.first_sum
+        if not is_first_ranks:  # the script has loaded something else, such as its share of a sum
             return True
         if not (has_objects or saved.copies or not saved.kinds):
             return False
@@ -164,11 +167,17 @@ class _Place:
     def _is_apart(self, it: Any) -> bool:
         return id(it) in self._shared or is_object(it)
 
+    def _is_uncopied(self, it: Any) -> bool:
+        return id(it) in self._uncopied or is_data(it)
+
+    def _are_saved_whole(self) -> bool:
+        return all(_is_saved_whole(it, self._words) for it in self.objects)
+
     def _get(self) -> Any:
         return self._attributes[self._key]
 
     def _put(self, value: Any) -> None:
-        self._attributes[self._key] = _merged(self._value, value)
+        self._attributes[self._key] = _merged(self._value, value) if self.is_named else value
 
 
 class _OwnState(_Place):
@@ -179,7 +188,7 @@ class _OwnState(_Place):
         self._owner = owner
 
     def _is_apart(self, it: Any) -> bool:
-        return id(it) in self._shared or is_data(it)
+        return self._is_uncopied(it)
 
     def _get(self) -> Any:
         return self._owner.state_dict()
@@ -190,7 +199,7 @@ class _OwnState(_Place):
 
 def _merged(old: Any, new: Any) -> Any:
     """In place as far as it can be, since others may refer to its parts."""
-    if old is new or is_object(old) or is_frozen(new):
+    if old is new or is_object(old) or is_constant(new):
         return new
     if isinstance(old, dict) and isinstance(new, dict):
         new.update({key: _merged(old[key], new[key]) for key in old.keys() & new.keys()})

@@ -7,7 +7,7 @@ from typing import Any
 from hocket.gate.checks.data import sample_rows
 from hocket.gate.checks.fingerprints import fingerprint, hardware, is_alike
 from hocket.gate.checks.parts import Parts
-from hocket.gate.checks.snapshot import Snapshot, bookkeeping_of
+from hocket.gate.checks.snapshot import Snapshot, bookkeeping_of, used_weights
 from hocket.gate.checks.watch import Names, Objections, Watch, by_class
 from hocket.gate.draws import SeededBatches, has_persistent_workers, samplers_of
 
@@ -110,7 +110,7 @@ class TrainerWatch(Watch):
 
     def _frozen(self) -> dict[str, Any]:
         has_adapters = hasattr(self.model, "peft_config")
-        named = self.model.named_parameters(prefix="model") if has_adapters else ()
+        named = used_weights(self.model).items() if has_adapters else ()
         return {name: fingerprint(it) for name, it in named if not it.requires_grad}
 
     def _options(self) -> Parts:

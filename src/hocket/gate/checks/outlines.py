@@ -16,6 +16,7 @@ from torch.utils.data import DataLoader, Dataset
 
 from hocket.gate.checks.parts import checksum
 
+_PLAIN = {int, float, bool, str, bytes, type(None)}
 _VALUES = torch.Tensor, dict, list, tuple, set, Random, Enum, type
 
 
@@ -24,14 +25,22 @@ def summarize(value: Any, is_apart: Callable[[Any], bool]) -> tuple[int, list[An
     objects = []
 
     def stand_in(it: Any) -> Any:
+        if type(it) in _PLAIN:
+            return it
         if is_apart(it):
             objects.append(it)
             return type(it).__qualname__
         if isinstance(it, (set, frozenset)):
+            if all(type(each) in _PLAIN for each in it):
+                return "".join(sorted(f"{each!r}," for each in it))
             members = [summarize(each, is_apart) for each in it]
             if any(inner for _, inner in members):
                 raise TypeError("the objects in a set have no order by which to find them again")
             return sorted(total for total, _ in members)
+        if type(it) is tuple:  # a load may turn it into a list, and a number into Python's own
+            return list(it)
+        if isinstance(it, (torch.Tensor, sys.modules["numpy"].number)) and not it.shape:
+            return it.item()
         return (tuple(it.shape), checksum(it)) if isinstance(it, torch.Tensor) else None
 
     return zlib.crc32(_dumps(value, stand_in, by_value=True)), objects
@@ -63,6 +72,10 @@ def is_object(it: Any) -> bool:
     return has_state(it) or is_data(it) or not (is_value or is_frozen(it))
 
 
+def is_constant(it: Any) -> bool:
+    return isinstance(it, (Enum, type, tuple)) or isroutine(it) or is_frozen(it)
+
+
 def is_frozen(it: Any) -> bool:
     is_number = isinstance(it, sys.modules["numpy"].generic)
     return is_number or getattr(getattr(type(it), "__dataclass_params__", None), "frozen", False)
@@ -78,11 +91,14 @@ def has_state(it: Any) -> bool:
 
 
 def _dumps(value: Any, stand_in: Callable[[Any], Any], by_value: bool = False) -> bytes:
-    class Pickler(pickle.Pickler):
-        def persistent_id(self, it: Any) -> Any:
-            return stand_in(it)
-
-    pickler = Pickler(buffer := io.BytesIO())
-    pickler.fast = by_value
+    pickler = _Pickler(buffer := io.BytesIO())
+    pickler.stand_in, pickler.fast = stand_in, by_value
     pickler.dump(value)
     return buffer.getvalue()
+
+
+class _Pickler(pickle.Pickler):
+    stand_in: Callable[[Any], Any]
+
+    def persistent_id(self, it: Any) -> Any:
+        return self.stand_in(it)

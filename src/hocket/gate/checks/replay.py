@@ -22,7 +22,7 @@ import torch
 
 from hocket.gate.checks import files
 from hocket.gate.checks.fingerprints import fingerprint, hardware, is_alike
-from hocket.gate.checks.snapshot import saved_buffers
+from hocket.gate.checks.snapshot import saved_buffers, used_weights
 from hocket.gate.checks.step_files import StepFiles
 from hocket.gate.draws import get_draws
 
@@ -51,8 +51,10 @@ class Replay:
         """
         model, groups = self._model, [it for each in self._optimizers for it in each.param_groups]
         buffers = saved_buffers(model) if is_first_rank else []
+        used = used_weights(model).values()
+        are_all = len(used) == len(list(model.parameters()))  # as in the records of release 0.3
         self._found["inputs"] = {
-            "weights": fingerprint([*model.parameters(), *buffers]),
+            "weights" if are_all else "used weights": fingerprint([*used, *buffers]),
             "random generators": fingerprint(_generators(self._model)),
             "learning rates": fingerprint([[it.get("lr", 0)] for it in groups]),
         } | ({"data": fingerprint(batch)} if is_repeatable else {})
@@ -70,7 +72,7 @@ class Replay:
     def end(self, was_taken: bool) -> bool:
         """Whether the results of this rank's step can be compared."""
         self._watching.close()
-        found, weights = self._found, list(self._model.parameters())
+        found, weights = self._found, used_weights(self._model).values()
         if was_taken and found.get("is_repeatable"):
             groups = (group for each in self._optimizers for group in each.param_groups)
             trained = (it for group in groups for it in group["params"])
@@ -85,12 +87,14 @@ class Replay:
                 "python": hash(random.getstate()[1]),
             }
         old, found["read"] = self.expected or {}, dict(self._files.read)
-        return "sizes" in old and all(old[it] == found.get(it) for it in ("hardware", "python"))
+        if "sizes" not in old or ("weights" in old["inputs"]) != ("weights" in found["inputs"]):
+            return False
+        return all(old[it] == found.get(it) for it in ("hardware", "python"))
 
-    def write(self, harmless: Collection[str]) -> list[str]:
+    def write(self, harmless: Collection[str], left: dict[str, Any] | None = None) -> list[str]:
         """Returns the names of the files that the step has read and then changed."""
-        updated = self._files.updated(harmless)
-        record = self._found | {"updated": updated}
+        updated = [Path(it).name for it in self._files.updated(harmless)]
+        record = self._found | {"updated": updated, "left": left or {}}
         with suppress(OSError):  # the checkpoint is whole without it
             self._file.parent.mkdir(parents=True, exist_ok=True)
             self._file.write_text(json.dumps(record))

@@ -168,6 +168,12 @@ def saved_buffers(model: Any) -> list[Any]:
     ]
 
 
+def used_weights(model: Any) -> dict[str, Any]:
+    """Without the originals that PEFT keeps of the layers whose copies it trains."""
+    named = model.named_parameters(prefix="model")
+    return {name: it for name, it in named if it.requires_grad or ".original_module." not in name}
+
+
 def saved_by(thing: Any, *methods: str) -> set[str]:
     """The attributes that all these methods of the script's own name, as a save and its load do."""
     found = []

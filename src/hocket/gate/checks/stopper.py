@@ -21,7 +21,7 @@ from torch import distributed
 
 from hocket.gate.checks import files
 from hocket.gate.checks.replay import Replay
-from hocket.gate.checks.step_files import StepFiles
+from hocket.gate.checks.step_files import StepFiles, as_left, compare_left
 from hocket.gate.checks.watch import CHANGED, Objections, Watch, explain
 from hocket.gate.draws import get_draws, set_draws
 from hocket.gate.pytorch_saving import pytorch_stops
@@ -53,7 +53,7 @@ class Stopper:
         self._is_recording = False  # the step after a save
         self._owes_a_save = False  # an advised one, which a check has put off
         self._step_files = StepFiles()
-        self._updates_files = False  # some step has read a file, and then changed it
+        self._updated: dict[str, int | None] = {}  # files that steps rewrite, as they first were
         self.saving = self._stops.saving
 
     def resume(self, saved: dict[str, Any], folder: Path) -> None:
@@ -91,13 +91,14 @@ class Stopper:
 
     def begin_step(self, batch: Any, is_mixed_precision: bool) -> None:
         self._stop_watching_files()
-        if self._steps < _FIRST_STEPS:
+        if self._steps < _FIRST_STEPS or self._is_recording:
             self._step_files = StepFiles()
             files.listeners.append(self._step_files.note)
         if self._replay is not None:
+            compare_left((self._replay.expected or {}).get("left", {}), self._watch.harmless)
             is_repeatable = self._watch.is_data_repeatable() and "data" not in self._watch.harmless
             may_compare = self._replay.begin(batch, not _rank(), is_repeatable, is_mixed_precision)
-            if self._is_saved and any_rank(self._updates_files or not may_compare):
+            if self._is_saved and any_rank(bool(self._updated) or not may_compare):
                 self.end_step(was_taken=False)
 
     def end_step(self, was_taken: bool = True) -> None:
@@ -109,8 +110,8 @@ class Stopper:
         with_results = not any_rank(not replay.end(was_taken))
         if self._is_recording:
             must_park, self._is_saved, self._is_recording = self._is_saved, False, False
-            has_updated = bool(replay.write(self._watch.harmless))
-            self._updates_files |= has_updated
+            left = {} if was_taken else as_left(self._updated)
+            has_updated = bool(replay.write(self._watch.harmless, left))
             has_time = not (self._ask and self._ask.force)
             if must_park and not any_rank(has_updated and has_time):  # or else it saves again
                 self._park()
@@ -157,7 +158,7 @@ class Stopper:
     def _stop_watching_files(self) -> None:
         if self._step_files.note in files.listeners:
             files.listeners.remove(self._step_files.note)
-            self._updates_files |= bool(self._step_files.updated(self._watch.harmless))
+            self._updated = self._step_files.updated(self._watch.harmless) | self._updated
 
     def _answer(self, ask: Ask, is_between_epochs: bool, save: Save) -> None:
         objections = self._check() or self._watch.sample_data()
