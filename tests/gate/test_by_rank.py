@@ -64,6 +64,7 @@ CASES = {
     "frozen": WHOLE | {"first": "{}", "step": "holder.parts[Key(rank)] = 0"},
     "one that the first rank lacks": WHOLE
     | {"first": "None", "step": "holder.parts = Shard(last=holder.parts) if rank else None"},
+    "cyclic": WHOLE | {"first": "dict(rank=rank)", "step": "holder.parts['above'] = holder.parts"},
     "a class": WHOLE | {"first": "[int, float][rank]", "step": "pass"},
     "many": WHOLE | {"first": "[Shard(at=at + rank) for at in range(1001)]", "step": "pass"},
     "with a tensor that only the first rank's share": WHOLE
@@ -144,3 +145,15 @@ def test_a_rank_gets_back_its_own_pick_among_lasting_objects(tmp_path):
     assert verdict in ("exact", "wrong"), why
     with the_bug():
         assert verdict == "exact"
+
+
+def test_a_checkpoint_that_holds_bare_pickles_still_resumes(tmp_path):
+    bare = """
+import pickle
+from hocket.gate.checks.by_rank import ByRank
+ByRank.state = lambda *unused: {"Holder.parts": pickle.dumps(holder.parts.place)}
+"""
+    case = {"first": "Meter()", "save": "self.parts.tell()", "load": "self.parts.seek(saved)"}
+    habit = HOLDER.format(**case, step="holder.parts.place += rank", result="holder.parts.place")
+    text = script("habits", "Lightning", habit + bare)
+    assert judge(tmp_path, text, [[3]], ranks=2) == ("exact", "")

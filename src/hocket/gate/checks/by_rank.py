@@ -76,8 +76,19 @@ class ByRank:
     def restore(
         self, state: dict[str, Any], restored: Iterable[Any], watched: Iterable[Any]
     ) -> None:
+        # Earlier checkpoints hold bare pickles, under names that number no objects.
+        bare: dict[str, Any] = {
+            key.replace(".0", ""): (it, [], None, None)
+            for key, it in state.items()
+            if type(it) is bytes
+        }
+
+        def find(name: str) -> _Saved | None:
+            fields: Any = bare.get(name.replace(".0", "")) or state.get(name)
+            return _Saved(*fields) if fields else None
+
         for name, place in self._places(restored, watched) if state else ():
-            if name in state and not place.restore(_Saved(*state[name])):
+            if (saved := find(name)) and not place.restore(saved):
                 print(
                     f"hocket: this rank now has the first rank's {name}, and not its own. "
                     "Have the script gather and save those of all ranks",
@@ -85,10 +96,8 @@ class ByRank:
                 )
         for name, owner, words in self._owners:  # those that only training makes
             for key in words - vars(owner).keys():
-                if f"{name}.{key}" in state:
-                    saved = _Saved(*state[f"{name}.{key}"])
-                    if saved.copies or not saved.kinds:
-                        vars(owner)[key] = saved.load([])
+                if (saved := find(f"{name}.{key}")) and (saved.copies or not saved.kinds):
+                    vars(owner)[key] = saved.load([])
 
     def _places(
         self, restored: Iterable[Any], watched: Iterable[Any]
@@ -197,12 +206,15 @@ class _OwnState(_Place):
         self._owner.load_state_dict(value)
 
 
-def _merged(old: Any, new: Any) -> Any:
+def _merged(old: Any, new: Any, above: Collection[int] = ()) -> Any:
     """In place as far as it can be, since others may refer to its parts."""
     if old is new or is_object(old) or is_constant(new):
         return new
+    if id(old) in above:  # it holds itself, and is being filled
+        return old
     if isinstance(old, dict) and isinstance(new, dict):
-        new.update({key: _merged(old[key], new[key]) for key in old.keys() & new.keys()})
+        above = [*above, id(old)]
+        new.update({key: _merged(old[key], new[key], above) for key in old.keys() & new.keys()})
     forms = {(type(it), getattr(it, "shape", 0), getattr(it, "dtype", 0)) for it in (old, new)}
     return old if len(forms) == 1 and fill(old, new) else new
 

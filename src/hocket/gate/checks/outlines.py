@@ -5,6 +5,7 @@ import pickle
 import sys
 import zlib
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from enum import Enum
 from inspect import isroutine
 from random import Random
@@ -43,7 +44,10 @@ def summarize(value: Any, is_apart: Callable[[Any], bool]) -> tuple[int, list[An
             return it.item()
         return (tuple(it.shape), checksum(it)) if isinstance(it, torch.Tensor) else None
 
-    return zlib.crc32(_dumps(value, stand_in, by_value=True)), objects
+    with suppress(ValueError, RecursionError):  # it holds itself
+        return zlib.crc32(_dumps(value, stand_in, by_value=True)), objects
+    objects.clear()
+    return zlib.crc32(_dumps(value, stand_in)), objects
 
 
 def dump_outline(value: Any, objects: list[Any]) -> bytes:
