@@ -70,8 +70,8 @@ def measure(model, data, folder):
     times.append(time.perf_counter())
     replay = Replay(Path(folder, "replay"), "", model, watch.optimizers)
     (
-        replay.begin(data[0], True, True, may_vary=False),
-        replay.end(was_taken=True),
+        replay.begin(data[0], True, True),
+        replay.end(False),
         replay.write(harmless=()),
     )
     times.append(time.perf_counter())

@@ -10,6 +10,7 @@ may go back behind a `saved` stop. A seed fixes the order and the steps, but not
 | `--seeds 8 --first-seed 2`: 197 faults, and 3 that came too late | 40 | 1 |
 | `--seeds 3 --first-seed 100 --faults time_limit --last-steps 3` | 15 | 1 |
 | after the fix, `--seeds 12 --first-seed 100 --recipes Megatron --faults time_limit --last-steps 8` | 12 | 0 |
+| `--seeds 4 --first-seed 200 --faults power_cut power_cut crash stop --last-steps 40` | 20 | 0 |
 
 Both were [one bug](bugs/time-limit-fails-a-finished-megatron-job.md), which failed the job. None ended with other weights.
 Both servers share one ext4 disk, so a network file system's caches were not tried.

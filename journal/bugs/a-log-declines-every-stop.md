@@ -1,11 +1,9 @@
-# A log in JSON or SQLite declined every stop
+# A log in JSON or SQLite declines every stop
 
 **How it showed.** An independent test of the fixes logged each step's loss by reading a file and rewriting it. Release 0.3 stopped such a job.
 
-**The cause.** [The fix for a step that counts in a file](a-timer-hides-lost-state.md) declined, since nothing tells a log from state.
+**The cause.** [The fix for a step that counts in a file](a-timer-hides-lost-state.md) declines, since nothing tells a log from state.
 
-**The fix.** Nothing needs to. The harm was only that the step after the checkpoint ran twice. Such a job now records what goes into that step, and parks before it, so both a log and a count are exact. If the recorded step is the first that is seen to rewrite a file, the job saves once more, unless the end is forced. Jobs whose results are never compared, as in half precision or on accelerators, no longer take the step either.
+**The fix.** None has held. Such a job was made to park before the step after its checkpoint, so that no step ran twice. Logs and counts were then exact, but the step's results were no longer compared. An independent test kept an array in a file that the script makes as it starts, and the job ended with other weights, in silence. Checksums of the file caught that, but not a file in a new temporary folder, which looks like a log that each attempt begins anew. A decline that names its cure is the lesser harm, so both were undone.
 
-The price: for such a job the replay compares weights, batch, generators and rates, but not the step's results. And a script that empties the file as it starts is again refused by name in the next attempt, as under 0.3, where the decline had spared it.
-
-**The test.** `tests/gate/test_exact_resumes.py`, `test_a_log_that_each_step_rewrites_declines_nothing` and the next two.
+**The test.** `tests/gate/test_exact_resumes.py`, `test_a_log_that_each_step_rewrites_declines_nothing`, is expected to fail.

@@ -4,7 +4,7 @@
 
 **The cause.** No reference leads to the variable, and the next step does not show it. The recorded step runs twice.
 
-**The fix.** Only in part: [no step runs twice](a-log-declines-every-stop.md) in half precision, on accelerators, or if it rewrites what it reads.
+**The fix.** Only in part: a step that rewrites what it reads [declines the stop](a-timer-hides-lost-state.md).
 
 Declining every step that writes a file or a socket would decline each job with a log, and would not find the variable. Not taking a step that writes any file was tried instead. It only moves the wrong result:
 

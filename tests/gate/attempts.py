@@ -148,8 +148,6 @@ def _run(  # noqa: C901
                         job.declines.append(value)
                         if not force:  # it trains on, so no step is taken back
                             job.steps, extra_steps = job.steps + extra_steps, 0
-                    elif kind == "save" and not rank:  # it holds the steps since an earlier one
-                        job.steps, extra_steps = job.steps + extra_steps, 0
                     elif kind == "objection":
                         job.objections.append([job.steps, value])
                     elif kind == "result":
@@ -212,8 +210,6 @@ def _train(folder, tell):
         setattr(kind, name, lambda *given: (action(*given), usual(*given))[1])
 
     also(Stopper, "__init__", lambda it, *unused: stoppers.append(it))
-    for name in "_save", "save_last":
-        also(Stopper, name, lambda *unused: tell("save", None))
     also(Stops, "park", lambda it, failure: failure and tell("decline", failure))
     also(Stops, "set_objection", lambda it, text: tell("objection", text))
     given = {

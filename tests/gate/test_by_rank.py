@@ -65,6 +65,8 @@ CASES = {
     "one that the first rank lacks": WHOLE
     | {"first": "None", "step": "holder.parts = Shard(last=holder.parts) if rank else None"},
     "cyclic": WHOLE | {"first": "dict(rank=rank)", "step": "holder.parts['above'] = holder.parts"},
+    "only its tail": WHOLE
+    | {"first": "[]", "save": "self.parts[-2:]", "step": "holder.parts.append(rank)"},
     "a class": WHOLE | {"first": "[int, float][rank]", "step": "pass"},
     "many": WHOLE | {"first": "[Shard(at=at + rank) for at in range(1001)]", "step": "pass"},
     "with a tensor that only the first rank's share": WHOLE

@@ -226,9 +226,10 @@ def at_epoch_end(model): helper
     assert judge(tmp_path, script("habits", "Lightning", habit), [[4]]) == ("exact", "")
 
 
-def test_a_file_that_the_replayed_step_would_add_to_twice_is_added_to_once(tmp_path):
+def test_a_file_that_the_replayed_step_would_add_to_twice_declines_the_stop(tmp_path):
     text = script("habits", "Lightning", SCRATCH.replace('write_text("")', "touch()"))
-    assert judge(tmp_path, text, [[4]]) == ("exact", "")
+    verdict, why = judge(tmp_path, text, [[4]])
+    assert verdict == "declined" and "scratch is read and changed" in why
 
 
 @known_bug("only running to the end shows it")

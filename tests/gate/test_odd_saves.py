@@ -103,21 +103,3 @@ def test_the_unused_original_of_a_head_that_is_trained_may_differ(tmp_path):
     )
     job = run(tmp_path, text, [9])
     assert (job.error, job.attempts) == ("", 3)
-
-
-COUNT_IN_A_FILE = """
-import os
-def in_step(model): return numpy.save("count", seen := numpy.load("count.npy") + 1) or int(seen)
-"""
-
-
-def test_a_file_that_steps_rewrite_is_refused_by_name_if_it_was_made_anew(tmp_path):
-    text = script("habits", "Lightning", COUNT_IN_A_FILE + "numpy.save('count', 0)")
-    assert "harmless=['count.npy']" in run(tmp_path, text, [4]).error
-    assert not run(tmp_path, "harmless.append('count.npy')\n" + text).error
-
-
-def test_the_log_names_one_that_has_changed_otherwise(tmp_path):
-    habit = COUNT_IN_A_FILE + "numpy.save('count', int(os.environ['HOCKET_ATTEMPT']))"
-    assert not run(tmp_path, script("habits", "Lightning", habit), [4]).error
-    assert "count.npy has changed since the stop" in (tmp_path / "output").read_text()

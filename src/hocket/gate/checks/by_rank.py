@@ -66,11 +66,15 @@ class ByRank:
         places, state = dict(self._places(restored, watched)), {}
         sums = {name: (it.sum, _sum(it.kinds)) for name, it in places.items()}
         first = of_first_rank(sums)
+        own = {name: it for name, it in sums.items() if it != first.get(name)}
+        distributed.all_gather_object(others := [own] * distributed.get_world_size(), own)
         for name, place in places.items():
             first_sum, first_kinds = first.get(name, (None, None))
-            if place.sum != first_sum and (place.is_named or name in first):
+            kinds = {it[name][1] for it in others if name in it}
+            # If any rank differs all save, since the first may load a sum of theirs.
+            if kinds if place.is_named else name in own and name in first:
                 with suppress(Exception):  # only the script knows how to save it
-                    state[name] = tuple(place.save(first_sum, first_kinds != sums[name][1]))
+                    state[name] = tuple(place.save(first_sum, kinds != {first_kinds}))
         return state
 
     def restore(
@@ -165,8 +169,8 @@ class _Place:
     def restore(self, saved: _Saved) -> bool:
         """False if it stays the first rank's."""
         has_objects = self.kinds == saved.kinds
-        is_first_ranks = has_objects if saved.first_sum is None else self.sum == saved.first_sum
-        if not is_first_ranks:  # the script has loaded something else, such as its share of a sum
+        fits = self.is_named and has_objects
+        if not (fits or self.sum == saved.first_sum):
             return True
         if not (has_objects or saved.copies or not saved.kinds):
             return False

@@ -44,11 +44,8 @@ class Replay:
             if (record := json.loads(file.read_text()))["token"] == token:
                 self.expected = record
 
-    def begin(self, batch: Any, is_first_rank: bool, is_repeatable: bool, may_vary: bool) -> bool:
-        """Whether the step's results may be compared.
-
-        Only the first rank's buffers are saved. Data may be random beyond any seed.
-        """
+    def begin(self, batch: Any, is_first_rank: bool, is_repeatable: bool) -> None:
+        """Only the first rank's buffers are saved. Data may be random beyond any seed."""
         model, groups = self._model, [it for each in self._optimizers for it in each.param_groups]
         buffers = saved_buffers(model) if is_first_rank else []
         used = used_weights(model).values()
@@ -58,22 +55,20 @@ class Replay:
             "random generators": fingerprint(_generators(self._model)),
             "learning rates": fingerprint([[it.get("lr", 0)] for it in groups]),
         } | ({"data": fingerprint(batch)} if is_repeatable else {})
-        is_plain = all(
-            it.is_cpu and it.element_size() >= 4 and type(it.data) is torch.Tensor
-            for it in model.parameters()
-        )
-        self._found["is_repeatable"] = may_compare = is_repeatable and is_plain and not may_vary
+        self._found["is_repeatable"] = is_repeatable
         for owner, name in _SOURCES_OF_CHANGE:
             self._watch(owner, name)
         files.listeners.append(self._files.note)
         self._watching.callback(files.listeners.remove, self._files.note)
-        return may_compare
 
-    def end(self, was_taken: bool) -> bool:
+    def end(self, may_vary: bool) -> bool:
         """Whether the results of this rank's step can be compared."""
         self._watching.close()
         found, weights = self._found, used_weights(self._model).values()
-        if was_taken and found.get("is_repeatable"):
+        is_plain = all(
+            it.is_cpu and it.element_size() >= 4 and type(it.data) is torch.Tensor for it in weights
+        )
+        if is_plain and not may_vary and found.get("is_repeatable"):
             groups = (group for each in self._optimizers for group in each.param_groups)
             trained = (it for group in groups for it in group["params"])
             gradients = [it.grad.to_dense() for it in trained if it.grad is not None]
@@ -91,10 +86,10 @@ class Replay:
             return False
         return all(old[it] == found.get(it) for it in ("hardware", "python"))
 
-    def write(self, harmless: Collection[str], left: dict[str, Any] | None = None) -> list[str]:
+    def write(self, harmless: Collection[str]) -> list[str]:
         """Returns the names of the files that the step has read and then changed."""
-        updated = [Path(it).name for it in self._files.updated(harmless)]
-        record = self._found | {"updated": updated, "left": left or {}}
+        updated = self._files.updated(harmless)
+        record = self._found | {"updated": updated}
         with suppress(OSError):  # the checkpoint is whole without it
             self._file.parent.mkdir(parents=True, exist_ok=True)
             self._file.write_text(json.dumps(record))

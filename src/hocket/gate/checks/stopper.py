@@ -1,8 +1,5 @@
 """What both callbacks do about a stop: check, save, take one more step to record it, and park.
 
-The next attempt takes that step again. So if its results cannot be compared, or it would change a
-file that it reads, only what goes into it is recorded, and it is not taken.
-
 An advised save is checked and recorded likewise, but training goes on.
 """
 
@@ -21,7 +18,7 @@ from torch import distributed
 
 from hocket.gate.checks import files
 from hocket.gate.checks.replay import Replay
-from hocket.gate.checks.step_files import StepFiles, as_left, compare_left
+from hocket.gate.checks.step_files import StepFiles
 from hocket.gate.checks.watch import CHANGED, Objections, Watch, explain
 from hocket.gate.draws import get_draws, set_draws
 from hocket.gate.pytorch_saving import pytorch_stops
@@ -33,7 +30,11 @@ Save = Callable[[dict[str, Any]], bool | None]  # False if it has no place to sa
 PATIENCE_S = 10.0
 _SHARE_FOR_CHECKS = 0.01  # of the time, at most, for those between epochs
 _CLOCK = re.compile(r"(time|monotonic|perf_counter)(_ns|_elapsed|_remaining)?|(utc)?now|today")
-_FIRST_STEPS = 4  # in which files are watched, which spares a stop a second save
+_FIRST_STEPS = 4  # in which files are watched, so that a decline for one is known in advance
+_UPDATED = (
+    "is read and changed by a step, which a stop would repeat; keep that state in the model, or "
+    "name the file in SaveOnSignal's `harmless` if it is only a log"
+)
 
 
 class Stopper:
@@ -53,7 +54,7 @@ class Stopper:
         self._is_recording = False  # the step after a save
         self._owes_a_save = False  # an advised one, which a check has put off
         self._step_files = StepFiles()
-        self._updated: dict[str, int | None] = {}  # files that steps rewrite, as they first were
+        self._updated: Objections = {}  # which decline a stop, but mark no checkpoint
         self.saving = self._stops.saving
 
     def resume(self, saved: dict[str, Any], folder: Path) -> None:
@@ -89,32 +90,28 @@ class Stopper:
             if not (objections and self._may_pass(objections, is_between_epochs)):
                 self._announce(objections)
 
-    def begin_step(self, batch: Any, is_mixed_precision: bool) -> None:
+    def begin_step(self, batch: Any) -> None:
         self._stop_watching_files()
-        if self._steps < _FIRST_STEPS or self._is_recording:
+        if self._steps < _FIRST_STEPS:
             self._step_files = StepFiles()
             files.listeners.append(self._step_files.note)
         if self._replay is not None:
-            compare_left((self._replay.expected or {}).get("left", {}), self._watch.harmless)
             is_repeatable = self._watch.is_data_repeatable() and "data" not in self._watch.harmless
-            may_compare = self._replay.begin(batch, not _rank(), is_repeatable, is_mixed_precision)
-            if self._is_saved and any_rank(bool(self._updated) or not may_compare):
-                self.end_step(was_taken=False)
+            self._replay.begin(batch, not _rank(), is_repeatable)
 
-    def end_step(self, was_taken: bool = True) -> None:
+    def end_step(self, is_mixed_precision: bool = True) -> None:
         self._stop_watching_files()
         replay, self._replay = self._replay, None
         if replay is None:
             return
         reads_clock = any(map(_CLOCK.fullmatch, self._watch.snapshot.words))
-        with_results = not any_rank(not replay.end(was_taken))
+        with_results = not any_rank(not replay.end(is_mixed_precision))
         if self._is_recording:
             must_park, self._is_saved, self._is_recording = self._is_saved, False, False
-            left = {} if was_taken else as_left(self._updated)
-            has_updated = bool(replay.write(self._watch.harmless, left))
-            has_time = not (self._ask and self._ask.force)
-            if must_park and not any_rank(has_updated and has_time):  # or else it saves again
-                self._park()
+            updated = replay.write(self._watch.harmless)
+            if must_park:
+                can_decline = not (self._ask and self._ask.force)
+                self._park(explain(dict.fromkeys(updated, _UPDATED)) * can_decline)
             return
         may_differ = any_rank(replay.may_differ(reads_clock))
         if (names := replay.differences(with_results)) == ["results"] and may_differ:
@@ -133,7 +130,7 @@ class Stopper:
     def end_epoch(self) -> None:
         """If no step followed the save, it parks before the epoch's end can write anything."""
         if self._is_recording:
-            self.end_step(was_taken=False)
+            self.end_step()
 
     def save_last(self, save: Save) -> None:
         """A finished training is always saved, and marked if a later attempt must refuse it."""
@@ -158,7 +155,7 @@ class Stopper:
     def _stop_watching_files(self) -> None:
         if self._step_files.note in files.listeners:
             files.listeners.remove(self._step_files.note)
-            self._updated = self._step_files.updated(self._watch.harmless) | self._updated
+            self._updated = dict.fromkeys(self._step_files.updated(self._watch.harmless), _UPDATED)
 
     def _answer(self, ask: Ask, is_between_epochs: bool, save: Save) -> None:
         objections = self._check() or self._watch.sample_data()
@@ -245,7 +242,7 @@ class Stopper:
             if self._was_stopped_by_0_2:
                 print("hocket: its checkpoint, from release 0.2, may lack that", file=sys.stderr)
         self.standing, self._patient_until_s = objections, None
-        self._stops.set_objection(explain(objections))
+        self._stops.set_objection(explain(objections | self._updated))
 
     def _begin_replay(self, folder: Path, token: str) -> None:
         file = folder / f"hocket_replay_{_rank()}.json"
