@@ -23,6 +23,7 @@ from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler, has_cgroups
 from tests.agent.shared_server import shared_server
 from tests.agent.test_hostile_jobs import PYTHON, python
+from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 CALLS = {"x86_64": (248, 250), "aarch64": (217, 219)}.get(platform.machine())
@@ -207,7 +208,7 @@ with socket.socket(socket.AF_INET6 if socket.has_dualstack_ipv6() else socket.AF
     assert scheduler.exit_of("0").code == scheduler.exit_of("7").code == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing holds the port meanwhile")
+@known_bug("nothing holds the port meanwhile")
 def test_nor_one_that_comes_later(server: AgentProcess, scheduler: Scheduler) -> None:
     port = 61_000 + os.getpid() % 4000
     server.start(scheduler, "--no-cgroups", single_user=False)
@@ -217,7 +218,8 @@ def test_nor_one_that_comes_later(server: AgentProcess, scheduler: Scheduler) ->
         f"import socket; socket.socket().bind(('', {int(eventually(lambda: scheduler.log('1')))}))"
     )
     scheduler.desire(first, launch("2", command=python(take), slots=(1,)))
-    assert not scheduler.exit_of("2").is_success
+    with the_bug():
+        assert not scheduler.exit_of("2").is_success
 
 
 def test_a_later_neighbour_that_names_the_usual_port_takes_nobody_s(

@@ -12,6 +12,7 @@ from hocket.site.config import Site
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler, has_cgroups
 from tests.agent.shared_server import shared_server
+from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 REAL_TIME = ["chrt", "--rr", "1"]
@@ -46,7 +47,7 @@ def test_a_limit_that_allows_real_time_counts_too(monkeypatch: pytest.MonkeyPatc
         assert inherits_real_time() == bool(most)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="there it could be starved")
+@known_bug("there it could be starved")
 def test_a_real_time_job_cannot_keep_its_shim_busy_on_its_neighbours_cores(
     server: AgentProcess, scheduler: Scheduler
 ) -> None:
@@ -56,4 +57,5 @@ def test_a_real_time_job_cannot_keep_its_shim_busy_on_its_neighbours_cores(
     shim, job = map(int, eventually(lambda: scheduler.log("1")).split())
     if (cores := os.sched_getaffinity(job)) == os.sched_getaffinity(0):
         pytest.skip("the job is not kept to some of the cores")
-    assert os.sched_getaffinity(shim) == cores
+    with the_bug():
+        assert os.sched_getaffinity(shim) == cores

@@ -11,6 +11,7 @@ from hocket.agent.timeouts import CUT_COUNTS_S
 from hocket.client.timeouts import STEP_UNREACHED_S
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.slurm.batch import batch_job
+from tests.known_bugs import known_bug, the_bug
 from tests.waiting import DEADLINE_S, eventually
 
 SCRIPT = """#!/bin/bash
@@ -87,14 +88,15 @@ def test_also_if_it_has_stood_still_for_long_since(lab, tmp_path):
     assert (ended.state, ended.attempt) == ("succeeded", 2), ended.reason
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it falls between srun's probes")
+@known_bug("it falls between srun's probes")
 def test_it_runs_again_after_a_cut_of_a_moment(lab, tmp_path):
     cut = b"rule add blackhole prio 0\nrule del blackhole prio 0\n"
     with lab.client() as client:
         job = begin(client, tmp_path)
         subprocess.run([*lab.fabric.enter("rack0"), "ip", "-batch", "-"], input=cut, check=True)
         (tmp_path / "crash").touch()
-        assert client.wait(job, DEADLINE_S).attempt == 2
+        with the_bug():
+            assert client.wait(job, DEADLINE_S).attempt == 2
 
 
 def test_a_server_that_is_only_slow_to_answer_excuses_no_failure(lab, tmp_path):

@@ -10,6 +10,7 @@ from hocket.client import Client
 from hocket.lab.wiring import address
 from tests.end_to_end.terminal import Terminal
 from tests.installed import needs
+from tests.known_bugs import known_bug, the_bug
 
 pytestmark = needs("torch")
 
@@ -129,10 +130,11 @@ def test_copies_that_are_meant_succeed(hocket):
         assert client.wait(job).state == "succeeded"
 
 
-@pytest.mark.xfail(strict=True, reason="a sweep over seeds would look the same")
+@known_bug("a sweep over seeds would look the same")
 def test_copies_that_differ_by_a_random_number_fail_too(hocket):
     status, _ = run(hocket, "torchrun --standalone --nnodes 1 worker.py --save run-$(date +%N)")
-    assert status.state == "failed"
+    with the_bug():
+        assert status.state == "failed"
 
 
 @pytest.mark.slow

@@ -6,6 +6,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from hocket.model.rendezvous import Rendezvous
+from tests.known_bugs import known_bug, the_bug
 
 
 def spelled(hosts):
@@ -54,7 +55,8 @@ def test_servers_without_ipv4_keep_their_addresses():
     assert spelled(hosts) == hosts
 
 
-@pytest.mark.xfail(strict=True, reason="only IPv4 addresses have enough spellings")
+@known_bug("only IPv4 addresses have enough spellings")
 def test_servers_without_ipv4_sort_in_the_planned_order():
     addresses = spelled(["2001:db8::2", "2001:db8::1"])
-    assert addresses == sorted(addresses)
+    with the_bug():
+        assert addresses == sorted(addresses)

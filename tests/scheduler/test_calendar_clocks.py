@@ -62,21 +62,23 @@ def run_a_job_that_can_save(site):
     assert site.state.jobs["1"].state == "running"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows which are right")
+@known_bug("nothing shows which are right")
 def test_no_job_leaves_early_though_most_clocks_jump_ahead(site):
     run_a_job_that_can_save(site)
     for number in range(2):
         site.nodes[site.state.ledger.leader - number].clock_error_s = 3600
-    assert not is_asked_to_leave(site, in_s=3660)
+    with the_bug():
+        assert not is_asked_to_leave(site, in_s=3660)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows which are right")
+@known_bug("nothing shows which are right")
 def test_nor_late_though_one_of_two_lags(site):
     run_a_job_that_can_save(site)
     site.nodes[site.state.ledger.leader - 1].crash()
     site.nodes[site.state.ledger.leader - 2].clock_error_s = -3600
     site.wait(10.0)
-    assert is_asked_to_leave(site, in_s=60)
+    with the_bug():
+        assert is_asked_to_leave(site, in_s=60)
 
 
 ONE_OF_TWO = pytest.param(-3600, 1, marks=known_bug("nothing shows which of two is right"))

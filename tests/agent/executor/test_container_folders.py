@@ -6,6 +6,7 @@ import pytest
 from hocket.agent.core.events import TaskId
 from hocket.agent.executor.disk import AgentDisk
 from hocket.agent.shim.orders import Orders
+from tests.known_bugs import known_bug, the_bug
 
 TASK = TaskId("24", 10)
 
@@ -34,9 +35,10 @@ def test_a_fresh_disk_that_is_mounted_there_is_used(
     assert disk.tasks_with_containers() == [TASK]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other place is safe")
+@known_bug("no other place is safe")
 def test_an_image_lies_outside_the_data_folder_though_others_may_replace_its_neighbours(
     disk: AgentDisk,
 ) -> None:
     disk.folder.parent.chmod(0o777)
-    assert not disk.container_folder(TASK).is_relative_to(disk.folder)
+    with the_bug():
+        assert not disk.container_folder(TASK).is_relative_to(disk.folder)

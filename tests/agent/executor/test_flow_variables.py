@@ -176,10 +176,11 @@ def test_a_user_s_own_setting_is_found(fields, factor):
     assert from_here(JobSpec(("train",), **fields)).flow_factor == factor
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the command is read")
+@known_bug("only the command is read")
 def test_so_is_one_inside_the_program(tmp_path):
     (tmp_path / "train.py").write_text(f"import os\nos.environ['{QUEUE_PAIRS}'] = '4'\n")
-    assert from_here(JobSpec(("python", "train.py"), workdir=str(tmp_path))).flow_factor == 4
+    with the_bug():
+        assert from_here(JobSpec(("python", "train.py"), workdir=str(tmp_path))).flow_factor == 4
 
 
 def test_and_one_that_comes_by_plain_http():

@@ -23,6 +23,7 @@ from hocket.gate.sent_counter import SentCounter
 from hocket.model.job import Outflows, Report
 from hocket.model.messages import Peer
 from tests.agent.launches import launch
+from tests.known_bugs import known_bug, the_bug
 
 
 def to(server: int) -> Ends:
@@ -102,11 +103,12 @@ def test_a_cpu_job_s_connections_are_not_taken_for_a_training_s() -> None:
         assert is_counted(own + 1) and not is_counted(own)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an interface has one counter")
+@known_bug("an interface has one counter")
 def test_nor_are_its_bytes_where_flows_are_unseen() -> None:
     with ExitStack() as stack, socket.create_server(("127.0.0.1", 0)) as listener:
         routes = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, netlink.ROUTE)
         counter = InterfaceCounter(stack.enter_context(routes), socket.inet_aton("127.0.0.1"))
         before = asyncio.run(counter.survey())
         stack.enter_context(socket.create_connection(listener.getsockname())).sendall(bytes(9000))
-        assert asyncio.run(counter.survey()) == before
+        with the_bug():
+            assert asyncio.run(counter.survey()) == before

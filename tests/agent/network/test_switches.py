@@ -19,6 +19,7 @@ from hocket.model.messages import Peer
 from hocket.model.plan import Pin, Plan
 from hocket.model.topology import UP, Link
 from tests.agent.launches import launch
+from tests.known_bugs import known_bug, the_bug
 
 pytestmark = pytest.mark.usefixtures("namespaces")
 
@@ -116,7 +117,7 @@ def test_spines_are_numbered_though_every_peer_is_pinned_to_one(fabric):
 
 @pytest.mark.parametrize(
     "is_known",
-    [True, pytest.param(False, marks=pytest.mark.xfail(reason="no number for a silent spine"))],
+    [True, pytest.param(False, marks=known_bug("no number for a silent spine"))],
 )
 def test_a_new_agent_numbers_its_spines_beside_a_dead_link(fabric, monkeypatch, is_known):
     wait_for_answers(monkeypatch, 1.0)
@@ -126,7 +127,8 @@ def test_a_new_agent_numbers_its_spines_beside_a_dead_link(fabric, monkeypatch, 
     async def find():
         switches = Switches(await Prober.open(Namespace(fabric.enter("server0"))))
         job = launch(peers=PEERS[:4], spines=2, detours=(Link(0, 0, UP),) * is_known)
-        assert await switches.learn(job, {ADDRESSES[2]: PEERS[2]})
+        with the_bug():
+            assert await switches.learn(job, {ADDRESSES[2]: PEERS[2]})
         ports = range(61_000, 61_040)
         paths = await asyncio.gather(*(switches.path_of(UDP, ends_to(2, n)) for n in ports))
         return ports[paths.index(1)]

@@ -6,6 +6,7 @@ import pytest
 
 from hocket.agent.shim.unread_output import has_only_lost_a_peer
 from tests.agent.launches import launch
+from tests.known_bugs import known_bug, the_bug
 
 RANKS = """
 import os, socket, sys, time
@@ -51,8 +52,9 @@ def test_a_victim_is_never_named(servers, cgroups, tmp_path, lingers_s):
         ("BrokenPipeError: [Errno 32] Broken pipe\n", False),
         ("[rank0]: ValueError: the loss is NaN\n" + GLOO + TORCHRUN, False),
         (GLOO + TORCHRUN + "  traceback : Signal 11 (SIGSEGV) received by PID 7\n", False),
-        pytest.param("", True, marks=pytest.mark.xfail(strict=True, reason="it does not say so")),
+        pytest.param("", True, marks=known_bug("it does not say so")),
     ],
 )
 def test_it_is_known_by_having_no_error_of_its_own(output, is_a_victim):
-    assert has_only_lost_a_peer(b"step 1\n" + output.encode()) == is_a_victim
+    with the_bug():
+        assert has_only_lost_a_peer(b"step 1\n" + output.encode()) == is_a_victim

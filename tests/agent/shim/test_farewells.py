@@ -1,9 +1,8 @@
 """Whom shims call as they leave. Their calls are carried in rounds, with no messenger."""
 
-import pytest
-
 from hocket.agent.shim.peers import Peers
 from hocket.agent.shim.roll import Roll
+from tests.known_bugs import known_bug, the_bug
 
 SERVERS, NEIGHBOURS = 100, 8
 
@@ -58,10 +57,11 @@ def test_two_shims_that_are_left_far_apart_still_agree():
     assert [(shim.unheld, shim.called) for shim in left] == [(0, {50}), (0, {0})]
 
 
-@pytest.mark.xfail(strict=True, reason="docs/known-issues.md: all call one that outlasts them")
+@known_bug("docs/known-issues.md: all call one that outlasts them")
 def test_a_task_that_outlasts_all_others_is_called_by_few():
     leave_the_first_behind(shims := list(map(Shim, range(SERVERS))))
-    assert sum(0 in shim.called for shim in shims) <= 2 * NEIGHBOURS
+    with the_bug():
+        assert sum(0 in shim.called for shim in shims) <= 2 * NEIGHBOURS
 
 
 def test_a_shim_that_missed_its_neighbours_farewells_hears_from_one_that_is_left():

@@ -14,6 +14,7 @@ from hocket.agent.shim.traps import prelude_variables, write_prelude
 from hocket.model.batch import Batch
 from tests.agent.shim.ends import COPY, LOUD, TRAIN, driver, python, short, train, with_program
 from tests.agent.shim.test_wrappers import STAYS, UNTIL_UP, in_each_way
+from tests.known_bugs import known_bug, the_bug
 
 SLOWLY = train("time.sleep(0.3)")
 LOOP = "touch ready; while :; do sleep 0.01; done"
@@ -193,13 +194,16 @@ def test_a_trap_that_tells_its_trainer_to_save_needs_a_name_and_the_status_says_
     assert job.saves("cancel") if trainer else "give --trainer bash" in job.cancel().fault
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its text tells what follows")
+@known_bug("only its text tells what follows")
 @pytest.mark.parametrize(
     ("shell", "options"),
     [with_program("dash", "dash", {"stoppable": False}), ("bash", {"trainer": "bash"})],
 )
 def test_a_script_that_is_itself_warned_does_not_go_on_after_its_trap(start, shell, options):
-    start(f"exec {shell} -c 'trap : TERM; sleep 9 & : >ready; wait; publish'", **options).cancel()
+    with the_bug():
+        start(
+            f"exec {shell} -c 'trap : TERM; sleep 9 & : >ready; wait; publish'", **options
+        ).cancel()
 
 
 @pytest.mark.parametrize("shell", [with_program("dash", "dash")])

@@ -12,6 +12,7 @@ import pytest
 from hocket.agent.shim import worlds
 from hocket.agent.shim.work import program_source, work_digest
 from hocket.agent.shim.worlds import Worlds, cannot_meet
+from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 # It waits in its rendezvous until it reads a worker's variables. Its input's end ends them both.
@@ -125,17 +126,19 @@ def test_a_sweep_is_not_failed_though_its_values_look_random(job, values):
     assert job.verdicts() == ["", ""]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sweep would look the same")
+@known_bug("a sweep would look the same")
 def test_a_random_number_makes_no_other_work():
-    assert work_digest(["--name", "17321"], {}) == work_digest(["--name", "845"], {})
+    with the_bug():
+        assert work_digest(["--name", "17321"], {}) == work_digest(["--name", "845"], {})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="copies would look the same")
+@known_bug("copies would look the same")
 def test_a_program_may_take_its_shard_from_a_queue(job, tmp_path):
     (program := tmp_path / "main.py").write_text("evaluate(queue.get())")
     for server in range(2):
         job.run(server, str(program), rank=0)
-    assert job.verdicts() == ["", ""]
+    with the_bug():
+        assert job.verdicts() == ["", ""]
 
 
 def test_a_cache_for_each_server_makes_no_other_work():

@@ -16,6 +16,7 @@ from hocket.agent.telemetry.loops import Progress
 from hocket.agent.telemetry.stalls import Stalls
 from hocket.gate.channel import CHANNEL_BYTES, Loop, ring_of, write_loop
 from tests.agent.launches import launch
+from tests.known_bugs import known_bug, the_bug
 
 
 class Server:
@@ -119,7 +120,7 @@ def test_a_restart_that_keeps_reading_is_loading_and_not_stalled(server: Server)
         pytest.param(
             "turns < 10**10",
             [],
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks the same"),
+            marks=known_bug("it looks the same"),
         ),
     ],
 )
@@ -131,7 +132,8 @@ def test_a_restart_that_spins_stalls_and_one_that_computes_does_not(server, goes
         busy.stdout.readline()
         heard = server.wait(700)
         busy.kill()
-    assert heard == said
+    with the_bug():
+        assert heard == said
 
 
 def test_a_save_is_no_stall_and_excuses_no_later_one(server: Server) -> None:

@@ -14,6 +14,7 @@ from hocket.model.steps import PORT_OFFSET
 from hocket.scheduler.core.attempts import gang_ports
 from hocket.scheduler.core.servers import presence
 from hocket.scheduler.core.state import commands
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import OK, Driver
 
 PAIR, WHOLE_SERVER = JobSpec(("train",), accelerators=16), JobSpec(("train",), accelerators=8)
@@ -95,14 +96,15 @@ def test_none_shares_its_port_with_a_forgotten_gang_whose_agent_is_unheard() -> 
     assert (len(ports[0]), len(ports[1]), ports[0] & ports[1]) == (112, 16, set())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both draw on one reserve")
+@known_bug("both draw on one reserve")
 def test_nor_with_one_that_began_just_after_an_earlier_restore() -> None:
     ports = []
     for after_s in 0, 600:
         site = Driver()
         site.do(commands.Restored(int(site.now_s) + after_s))
         ports.append(gang_ports.take(site.state, "1", 0))
-    assert ports[0] != ports[1]
+    with the_bug():
+        assert ports[0] != ports[1]
 
 
 @pytest.mark.parametrize("is_heard", [True, False])

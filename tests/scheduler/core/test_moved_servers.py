@@ -1,11 +1,10 @@
 """A restore forgets that a server was removed, and added again under its name with a new number."""
 
-import pytest
-
 from hocket.model.api import NewServer
 from hocket.model.messages import TaskStatus
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.core.test_power_orders import order
 from tests.scheduler.core.test_restores import ONE, RESTORED_S, register
@@ -30,13 +29,14 @@ def test_a_name_that_has_not_been_heard_since_is_not_switched_off(site: Driver) 
     assert not order(site, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the caller may be another machine")
+@known_bug("the caller may be another machine")
 def test_it_can_be_added_again_once_its_agent_calls(site: Driver) -> None:
     job, waiting = site.run(ONE, 0), site.submit(ONE)
     add = restore(site)
     assert site.refusal(add) == "conflict"
     site.do(commands.Unlisted((4,)))
-    assert site.refusal(add) is None
+    with the_bug():
+        assert site.refusal(add) is None
     assert site.state.servers[0].removed and site.state_of(job) == "failed"
     assert site.refusal(commands.Release(waiting, "admin")) == "conflict"
     register(site, 4, TaskStatus("999", 1))

@@ -9,6 +9,7 @@ from hocket.model.resources import Machine
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands, snapshot
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import START_S, Driver
 from tests.scheduler.invariants import loaded
 
@@ -171,7 +172,7 @@ def test_nor_if_it_has_its_address_too(site: Driver, waiting: str, board: str, r
     assert site.refusal(commands.Release(waiting, "admin")) == refusal
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reboot would look the same")
+@known_bug("a reboot would look the same")
 def test_nor_if_it_has_even_its_firmware_s_uuid(site: Driver, waiting: str) -> None:
     assert boot(site, "table", "host0", 2000, board="same")
     backup = loaded(snapshot.encode(site.state))
@@ -183,7 +184,8 @@ def test_nor_if_it_has_even_its_firmware_s_uuid(site: Driver, waiting: str) -> N
     assert boot(site, "rebooted", "host0", 2000, board="same")
     for server in 1, 2, 3:
         site.fence(server)
-    assert site.refusal(commands.Release(waiting, "admin")) == "conflict"
+    with the_bug():
+        assert site.refusal(commands.Release(waiting, "admin")) == "conflict"
 
 
 @pytest.mark.parametrize("first", ["the successor", "a fence"])

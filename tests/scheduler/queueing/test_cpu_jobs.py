@@ -14,6 +14,7 @@ from hocket.planner.cpu import room
 from hocket.planner.cpu.planner import WithCpuJobs
 from hocket.scheduler.core.attempts.validator import objection
 from hocket.scheduler.core.state import commands
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.test_cpu_jobs import POOLS, cpu, training
 from tests.scheduler.invariants import validate
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, START_S, Conduct, Site
@@ -61,7 +62,7 @@ def test_a_stream_of_small_jobs_does_not_starve_a_large_one(has_elections):
     assert site.started_s[large] == START_S + 450
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it would delay a training")
+@known_bug("it would delay a training")
 def test_a_job_larger_than_the_margin_starts_among_endless_trainings():
     site = CpuSite()
     trainings = [site.submit(JobSpec(("train",), 16), Conduct(100)) for _ in range(8)]
@@ -69,7 +70,8 @@ def test_a_job_larger_than_the_margin_starts_among_endless_trainings():
     large = site.submit(cpu(96, restarts=1), Conduct(10))
     trainings.append(site.submit(JobSpec(("train",), 16), Conduct(100)))
     site.run(HOUR_S, until=lambda: site.state.jobs[large].is_finished)
-    assert trainings[-1] not in site.started_s
+    with the_bug():
+        assert trainings[-1] not in site.started_s
 
 
 def test_a_job_whose_margin_has_shrunk_waits_for_it_and_holds_up_no_other():

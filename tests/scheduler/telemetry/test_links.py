@@ -19,6 +19,7 @@ from hocket.scheduler.core.state import commands
 from hocket.scheduler.telemetry.flows import MeasuredFlows
 from hocket.scheduler.telemetry.links import LinkWatch
 from hocket.scheduler.telemetry.loops import LoopTelemetry
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.core.test_sick_servers import resume
 
@@ -139,12 +140,13 @@ def test_a_slow_link_is_found_though_one_server_leaves_each_burst_early():
     assert list(site.found) == [CABLE]
 
 
-@pytest.mark.xfail(reason="nothing counts the traffic that is no job's", strict=True)
+@known_bug("nothing counts the traffic that is no job's")
 def test_other_traffic_that_slows_a_job_is_no_fault_of_the_link():
     site = Site()
     site.loop(site.pair(0), 4000)
     site.check(0.9)
-    assert not site.found
+    with the_bug():
+        assert not site.found
 
 
 def test_links_that_an_operator_took_out_count_towards_half_of_a_racks():
@@ -213,7 +215,7 @@ def test_no_job_is_asked_to_save_across_a_dead_link_and_its_hang_uses_no_restart
     assert (site.state_of(job), site.state.jobs[job].restarts_used) == ("queued", 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any link above its racks counts")
+@known_bug("any link above its racks counts")
 def test_a_job_s_own_crash_uses_a_restart_beside_a_lossy_link_that_it_does_not_cross():
     site = Site()
     job = site.pair(0, spine=1, spec=replace(PAIR, restarts=1))
@@ -221,7 +223,8 @@ def test_a_job_s_own_crash_uses_a_restart_beside_a_lossy_link_that_it_does_not_c
     site.report(0, job, Exit("exited", 1, rank=0))
     site.report(4, job, Exit("exited", 143, cut_short="told"))
     assert site.state_of(job) == "queued"
-    assert site.state.jobs[job].restarts_used == 1
+    with the_bug():
+        assert site.state.jobs[job].restarts_used == 1
 
 
 @pytest.mark.parametrize(
@@ -272,14 +275,15 @@ def test_slower_bursts_that_have_another_cause_move_no_job(why):
     assert not site.state.asked_to_stop
 
 
-@pytest.mark.xfail(reason="nothing probes there, and no restart changes a path", strict=True)
+@known_bug("nothing probes there, and no restart changes a path")
 @pytest.mark.parametrize("routing", ["hashed", "sprayed"])
 def test_a_job_gets_off_a_slow_link_where_paths_are_known(routing):
     site = Site(routing, hash_known=True)
     job = site.run(PAIR, 0, 4)
     send(site, job, 200, 20)
     send(site, job, 2000, 200)
-    assert site.state.asked_to_stop
+    with the_bug():
+        assert site.state.asked_to_stop
 
 
 def test_an_operator_puts_a_found_link_back():
