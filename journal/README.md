@@ -54,5 +54,10 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [checking-failures-from-outside](checking-failures-from-outside.md) | An independent check of kept servers, rack fences and the history, with every run. |
 | [checking-ranges-and-relays](checking-ranges-and-relays.md) | An independent check of ranges, CPU jobs, the calendar and relays, with every run. |
 | [checking-release-0.3](checking-release-0.3.md) | The fault run and the outside check before the release: every run and violation, what each cluster costs, and the changes of the harness. |
+| [checking-release-0.4](checking-release-0.4.md) | Each pass of testing: its runs, the bugs found, mended and caused by fixes, the leads, and what the fixes cost. |
+| [changed-tests-for-0.4](changed-tests-for-0.4.md) | A second reader's verdict on each test that a fix changed. |
+| [a-generator-of-commands](a-generator-of-commands.md) | Random streams of every command, and what they find in 0.3. |
+| [recipes-under-faults](recipes-under-faults.md) | The manual's recipes, struck at random moments. |
+| [what-stays-open-on-servers](what-stays-open-on-servers.md) | Fixes that seemed likelier to hurt than their bugs. |
 | [what-a-restore-forgets](what-a-restore-forgets.md) | A release names a forgotten size, and no job leaves for the calendar by one replica's clock. |
 | [the-calendar](the-calendar.md) | A job starts on reserved servers only if it can be gone in time, and nothing that runs is killed for them. |

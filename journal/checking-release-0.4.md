@@ -59,22 +59,57 @@ No GPU was to be had.
 Two tests failed in CI at e83db4ee. A test raced with SQLite to delete a folder. And the test of the bound on a search for launchers had lost its scene, since a value that cannot be
 run is no longer split. With a scene that is split, it showed that each pass had the whole bound anew. The passes now share it.
 One failed at e5d6fe2a: it let a task print before the shim that it had paused had stopped, so the output that was to be withheld arrived. It now waits for that.
-One failed at a904566a: its shim counted the memory of another test's job, since their agents shared a cgroup. It now has its own. The whole CI has not run since.
-The whole fault run, the drills and `bench/run sites` have not run since the fixes, nor has the outside check.
+One failed at a904566a: its shim counted the memory of another test's job, since their agents shared a cgroup. It now has its own. CI then passed at 473e51c3.
+
+## The second pass
+
+| an independent test of | found | of those, caused by fixes | left open, wholly or in part |
+| --- | --- | --- | --- |
+| the core, with the outside check | 13 | not judged | 0 |
+| the clients, workflow tools and traps | 14 | 1 | 5 |
+| the operator's tools and the servers | 10 | at least 1 | 0 |
+| the fixes to the core and the servers | 5 | 5 | 1 |
+| the fixes to stops | 14 | 13 | 5 |
+| the fixes to the library and the commands | 10 | 10 | 2 |
+| all | 66 | at least 30 | 13 |
+
+The known issues and the first pass's leads gave about 45 more fixes. Again most of the bugs that fixes caused were where they guess at a user's program.
+These fixes were undone for that: passing a step that rewrites a file, a wide search of a script's output for a missing `srun`, a `kill` in traps that
+pretended to find the trainer, lowering a running training's memory, and three changes to Slurm's commands that broke 0.3's programs.
+
+One was kept, against the advice of two tests. A training that names no memory starts with a lower limit if a CPU job without restarts uses the margin.
+So it can fail where the CPU job used to. It was promised only seven eighths, and can name more, while the CPU job had no cure.
+
+| run | commit | seed | result |
+| --- | --- | --- | --- |
+| `bench/run faults`, whole | 473e51c3 | 920101 | No violation in 1,083 faults. It failed, since `live-fence` found every agent on the leader. That schedule now hands over first. |
+| the outside check, 3 replicas, 6 minutes | 473e51c3 | 920201 | 4 jobs charged up to 3 s too little, and by a stricter copy 13 wrong dates of stops. All were in outages, and both causes are mended. |
+| that copy, 5 replicas, 6 minutes | 473e51c3 | 920202 | 6 and 6 of the same, and one mistake of the copy's. |
+| that copy, losing unsynced writes, 4 minutes | 473e51c3 | 920203 | 2 wrong dates. |
+| the outside check, 4 minutes | 1f595864 | 920301 | No violation. |
+| the outside check | 050c9983 | 920301 | 37 violations. Its own copy of a disk failed and left a server dead, which seems to explain 34. Two were a crash that used no restart while its relay was cut off. One was not traced: a finished job's history said that its shim had died. |
+| 18 drills | bab22535 | | All met their targets. Those of upgrades, and those that miss by design, were not run. |
+| the 176 scripts of known bugs | 050c9983 | | 175 passed. [0.2's `wait`](bugs/old-wait-fails-at-a-new-word.md) still fails. |
+| `bench/run stops`, 58 cases and 400 scripts | 8a35aa97 | | No wrong result and 70 declines, against 0.3's 77. |
+| `bench/run framework_scripts`, 60 scripts | 921f6bb8 | | 28 exact, 30 declined, 2 refused and none wrong, as under 0.3. |
+
+Of 38 scripts from public reports 37 passed, and of 12 users' tasks 10. The other three do the same under 0.3.
+Busy sites of 0.2 and 0.3 were upgraded with their jobs running, and judged by eye. No GPU was to be had.
+
+Nobody has tried these: systemd, limits under cgroups of version 2, credentials that really expire, Nextflow, Enroot with GPUs, and the runbook's
+procedures for a halted or diverged replica, a full store and a move to wholly new addresses.
 
 Leads that nobody has followed:
 
-- After a restore, agents left both relays over their epoch and position. Their return was not awaited.
-- The SIGKILL of `srun -K` seems to be dropped while a stop is held, even if that is then declined.
-- A trap that polls for a frozen background loop loses half its grace. Hocket's `sbatch` can shadow a user's own wrapper.
-- `time -p mpirun train` is not taken for a launcher, though 0.3 took it for one.
-- No whole backup can be taken while a gap in the history is neither mended nor given up.
-- A dependency on a job that a restore forgot is refused, where the runbook says that it counts as failed.
-- A sound submission was refused as malformed during a one-way cut. Seven stops were dated 2 to 11 s off.
-- A replay of format 6 sets `Server.power_failed_in_s`, and a migrated snapshot does not.
-- A caller that retries a fence less often than every 12 s never gets a slow power command's answer.
-- A CPU gang is charged for servers whose task has ended.
-- In an array, `%j` and `$SLURM_JOB_ID` differ. `sbatch -o /dev/stdout` doubles the log. `--gres=gpu:2` beside `--gpus-per-node=4` gives untrue variables.
+- An outage during a save, or after a server has died, may count against the time limit.
+- A peer's exit at its time limit may be taken for a missed extension, if the first server is then lost.
+- After a restore, a job of two servers may be shown as succeeded though a requeue raced with its end.
+- A stop that is under way has the outcome `finished` in the API.
+- Two `Stops` in one process hide each other.
+- A script that is only `#` and 32 hexadecimal digits is shown as lost once its job is in the history.
+- No exclusion or reservation can name a server with a colon in its name.
+- With over 1,000 core switches, placing a job of 2,048 servers can outlast the limit on a planner's round. A failover once changed a job's pins.
+- A wide gang with a large environment may overflow a relay's link.
 
 ## What the fixes cost
 
@@ -89,12 +124,22 @@ No other part was measured. Why one run timed fewer jobs is not known.
 | `replica_mib` | 1,075, 1,085, 1,113 | 1,140, 1,126, 1,116 |
 | `timed_jobs` | 209, 201, 233 | 207, 211, 150 |
 
-These are the largest other costs. Only the first was measured.
+`bench/run sites --seeds 1` gave this goodput, in percent, for the seeds 1, 2 and 3. Its mode with new leaders was not read.
+
+| | 123313d3 | 01f62889 |
+| --- | --- | --- |
+| without stops | 81.56, 81.47, 81.49 | 81.51, 81.47, 81.54 |
+| with stops | 83.30, 83.22, 82.99 | 83.18, 83.20, 83.04 |
+| with flows unseen | 82.41, 82.54, 82.38 | 82.38, 82.52, 82.43 |
+
+These are the largest other costs. Only those in milliseconds were measured.
 
 - On a full pool a round of CPU jobs takes 13 ms with 1,000 different queued sizes, and 1.2 s with 50,000.
 - A stop syncs the checkpoint's whole file system, for up to 30 s more.
 - A change of a running job's limit waits up to 3 s.
 - After a cut, a true hang is found up to 120 s later. Switching a server off waits 16 s after a replica falls silent.
+- Beside a dead server that nobody fences, a cancelled job can keep its other servers for its save limit.
+- A training's submission costs a replica about 0.14 ms more for each KB of script.
 - Lists of old jobs are slower until the summaries that 0.3 stored have been rewritten.
 
 ## What 0.3 stored

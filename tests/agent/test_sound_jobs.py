@@ -151,6 +151,13 @@ def test_a_training_that_names_all_memory_leaves_a_cpu_job_its_own():
         assert limit_gib <= 7
 
 
+@known_bug("a CPU job that cannot run again had the margin first")
+def test_a_training_that_names_none_may_use_all_of_its_share_beside_a_cpu_job():
+    [limit_gib] = lent_memory.limits_gib([lent_memory.Training(8, 1, 0, 0)], room_gib=7)
+    with the_bug():
+        assert limit_gib == 8
+
+
 @known_bug("the others may only be evaluating or uploading")
 def test_a_job_that_stalls_after_one_task_has_finished_is_hung():
     site = Driver()
