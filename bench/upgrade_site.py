@@ -108,10 +108,20 @@ class Site:
         self.end("ends-meanwhile", 4)
         for replica in replicas:
             replica.start()
-        self.hocket("submit", "--", "true")
+        eventually(self._takes_a_job)
         refused_s = time.monotonic() - stopped_s
         eventually(lambda: self.hocket("store", "status").count("voter") == len(self.lab.replicas))
         return refused_s
+
+    def _takes_a_job(self) -> bool:
+        """The outage is measured, so it may outlast one command's patience."""
+        try:
+            self.hocket("submit", "--", "true")
+        except subprocess.CalledProcessError as error:
+            if error.returncode != os.EX_UNAVAILABLE:
+                raise
+            return False
+        return True
 
     def wrong_jobs(self, drained: bool) -> list[str]:
         for name in "held", "queued", "queued-batch":
