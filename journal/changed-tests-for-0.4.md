@@ -42,3 +42,35 @@ Another reader, who also wrote none of them, read the lines of tests and benchma
 | The tests that replicas agree and that ending attempts end as told take every earlier format | Stricter | Formats 1 and 5 keep their epoch and their snapshot. |
 | The test of a zero's sign left the tests of interning | As strict | It is unchanged in `test_minus_zero.py`. |
 | The benchmark of the checks follows a new signature, and imports changed | As strict | No assertion changed. |
+
+A third reader read, but did not run, what changed in tests, benchmarks and the promises from 473e51c3 to 6d62f591.
+
+| What changed | Verdict | Why |
+| --- | --- | --- |
+| Memory: a training that names no memory, beside a CPU job without restarts | **Looser without good reason** | The old test demanded that the training live at 480 of its 512 MiB. That scene is gone, and a new test demands that it be killed. 0.3 promised that no training is killed because of a CPU job. An expected failure and a known issue now record it, but the training still dies. |
+| Fault test `live-fence` first hands over if the leader has all agents | As strict | It only sets a scene that used to be missed. Limits, timing, seeds and checks are the same. |
+| The simulation's checker: only a CPU job with restarts may borrow | Stricter | A training that ends a job with only a checkpoint now fails it, as the manual says. |
+| The invariant on fair share leaves out cores that a CPU job has freed | As strict | Still an exact equality. It trusts the state's own count, but the test of views derives that from the live servers. |
+| The replay of old logs compares the new out-of-memory mark only for placed and failed jobs | As strict | Every field that was compared before still is. |
+| The order of exits ignores the new date of a stop, for a job that succeeded | As strict | Its twin, the uptime, was already ignored there. |
+| Generated commands have outages, forgotten jobs, sick servers and revocations that bite | Stricter | The seeds are the same, though their streams differ. The old revocation named nobody. |
+| The views' test asks the real API, splits periods, and checks that jobs are asked to leave | Stricter | The old checks remain. |
+| The table of endings has three more kinds and three more causes | Stricter | No old cell changed its meaning. |
+| Eight tests beside a silent server give a short save limit | Looser with good reason | The wait there now lasts the save limit, so that a trainer is warned if the server returns. The assertions are the same; the longer wait is a recorded cost. |
+| A step's start waits out an outage only while its caller wants | Looser with good reason | The expected failure would have had `hocket exec` wait for ever. A real-process test covers a job's own steps. |
+| A rank's exit with 143 may be unknown before Linux 6.15 | Looser with good reason | Such kernels do not keep it. On later ones the test demands 143. |
+| The expected failure for `sh` with a new PATH no longer needs the job to succeed | Looser with good reason | The job now fails visibly, which is the fix. |
+| Framework scripts no longer pass `trusted` | Looser with good reason | It is gone, and 0.3's changelog said to leave it. But 0.3 still accepted it, so such a script now fails. |
+| Two expected failures removed: a crash long after a cut, and a busy trap's successor | As strict | Each had a wrong scene or demand. Tests with a real cut and a real `sbatch` replace them. |
+| Two expected failures on a CPU job's port and memory became tests with real processes | Stricter | They compared only lists and sums. For memory, see the first row. |
+| Tests of flows under `ssh` and by plain HTTP go through the API's submit | As strict | The fix is there. What it misses has a new expected failure. |
+| A job whose recipe failed to save stays for a reservation, and leaves for a maintenance | As strict | The two old tests demanded opposites in one scene. Both now pass, each in its own. |
+| Tests of evictions and of giving way have CPU jobs with restarts | As strict | Only those borrow now. A new test covers the others. |
+| Slurm's states are tested from fields, not sentences | As strict | The causes are tested where the fields are set. |
+| The check of Slurm's manuals moved, and covers more commands, letters and fields | Stricter | It also checks that refusals name the option. |
+| The real Slurm gets 120 s to start, not 60 | As strict | It is the reference, and not the system under test. |
+| About 70 expected failures now count only at their stated assertion | Stricter | A broken scene now fails the test. |
+| Marks of expected failure taken off mended bugs; more cases and assertions in health checks, launchers, clocks, backups, the announcer and forgotten gangs | Stricter | Every old assertion remains. |
+| Upkeep: real objects for mocks, a test's own jobs, a site begun under 0.3, a shared reader of recipes, a new benchmark's row | As strict | No assertion changed. |
+| Promise P18 goes by most replicas' clocks; a trainer is killed unwarned only after a longer silence | Stricter | Both promise more. |
+| The upgrade benchmark retries a refused submission, after it failed in CI under load | Looser with good reason | The brief allows that refusal, and no promise ends an outage within 15 s. Any other error, or a wrong job, still fails it. But it is a limit widened after a failure, and the slow cold start is not mended. |

@@ -71,7 +71,8 @@ One failed at a904566a: its shim counted the memory of another test's job, since
 | the fixes to the core and the servers | 5 | 5 | 1 |
 | the fixes to stops | 14 | 13 | 5 |
 | the fixes to the library and the commands | 10 | 10 | 2 |
-| all | 66 | at least 30 | 13 |
+| the last fixes, and the changed tests | 5 | 1 | 5 |
+| all | 71 | at least 31 | 18 |
 
 The known issues and the first pass's leads gave about 45 more fixes. Again most of the bugs that fixes caused were where they guess at a user's program.
 These fixes were undone for that: passing a step that rewrites a file, a wide search of a script's output for a missing `srun`, a `kill` in traps that
@@ -108,6 +109,7 @@ Leads that nobody has followed:
 - A peer's exit at its time limit may be taken for a missed extension, if the first server is then lost.
 - After a restore, a job of two servers may be shown as succeeded though a requeue raced with its end.
 - A stop that is under way has the outcome `finished` in the API.
+- `conda run --no-capture-output mpirun train` is not taken for a launcher. A trap that exits with 130 after a good copy makes its stop `unconfirmed`.
 - Two `Stops` in one process hide each other.
 - A script that is only `#` and 32 hexadecimal digits is shown as lost once its job is in the history.
 - No exclusion or reservation can name a server with a colon in its name.
