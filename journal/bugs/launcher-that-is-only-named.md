@@ -16,3 +16,4 @@ A launcher that gets only a question or redirections no longer counts, nor does 
 That rule at first took `uv run --python $PYTHON` for such a program.
 
 `tests/client/test_scripts.py`: `test_a_script_that_only_names_a_launcher_runs_for_each_accelerator`.
+There, `test_so_does_one_whose_label_begins_with_a_launcher_s_name` is expected to fail.

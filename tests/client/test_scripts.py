@@ -235,6 +235,14 @@ def test_a_script_that_passes_its_launcher_by_runs_for_each_accelerator(tmp_path
         assert spec.one_process_for_each() == "accelerator"
 
 
+@known_bug("it reads as a command with its options in a variable")
+def test_so_does_one_whose_label_begins_with_a_launcher_s_name(tmp_path):
+    (tmp_path / "run.sh").write_text('NAME="deepspeed $DATE"; python train.py --name "$NAME"')
+    spec = fitted(tmp_path, "bash run.sh")
+    with the_bug():
+        assert spec.one_process_for_each() == "accelerator"
+
+
 @pytest.mark.parametrize(
     ("line", "each"),
     [

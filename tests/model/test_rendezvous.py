@@ -1,6 +1,6 @@
 import random
 import socket
-from ipaddress import IPv4Address
+from ipaddress import AddressValueError, IPv4Address
 from urllib.parse import urlsplit
 
 import pytest
@@ -60,3 +60,11 @@ def test_servers_without_ipv4_sort_in_the_planned_order():
     addresses = spelled(["2001:db8::2", "2001:db8::1"])
     with the_bug():
         assert addresses == sorted(addresses)
+
+
+@known_bug("it must sort first, and the other spellings sort before a plain one")
+def test_the_address_that_becomes_master_addr_is_one_that_any_resolver_reads():
+    first = min(spelled(["192.0.2.2", "192.0.2.1"]))
+    assert meant(first) == "192.0.2.2"
+    with the_bug(AddressValueError):
+        IPv4Address(first)

@@ -125,3 +125,27 @@ def test_bash_does_not_call_a_parked_trainer_killed(start):
     assert (job := start(f"trap : EXIT; {TRAIN}")).saves()
     with the_bug():
         assert "Killed" not in job.log
+
+
+@known_bug("that hides the first trap's failure")
+def test_a_save_is_doubted_though_a_later_trap_exits_with_0(start):
+    traps = "trap 'mkdir kept; echo half >kept/weights; false; COPY' TERM; trap 'exit 0' EXIT"
+    end = start(written_out(f"set -e; {traps}; TRAIN"), checkpoint="kept").stop()
+    assert (end.save, end.checkpoint_changed) == ("in_time", True)
+    with the_bug():
+        assert end.may_be_partial
+
+
+@known_bug("`kill 0` reaches what other traps have started")
+def test_one_trap_s_kill_0_spares_the_copy_of_a_sibling_s(start, tmp_path):
+    scripts = {
+        "kills": "trap 'until [ -e begun ]; do sleep 0.01; done; kill 0; : >go' EXIT; TRAIN; :",
+        "keeps": "trap 'sh copies' EXIT; TRAIN; :",
+        "copies": ": >begun; until [ -e go ]; do sleep 0.01; done; COPY",
+    }
+    for name, script in scripts.items():
+        (tmp_path / name).write_text(written_out(script))
+    job = start("bash kills & bash keeps & wait", trainers=2)
+    assert job.saves("cancel") and job.has("begun")
+    with the_bug():
+        assert job.has("kept/weights"), job.log

@@ -10,6 +10,7 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts.hardware import MOST_SOON
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.test_evictions import SAVED, TOLD
 
 HOUR_S = 3600.0
@@ -131,3 +132,14 @@ def test_an_earlier_silence_does_not_make_the_schedulers_outage_a_cut(site):
     site.report(0, "1")
     site.wait(HOUR_S)
     assert as_its_agent_tells(site, events.Disconnected(is_cut=True), CRASH) == "failed"
+
+
+@known_bug("any one machine that does not answer counts as a cut")
+def test_nor_does_a_relay_that_is_cut_off_while_the_replicas_machines_answer(site):
+    site.run(SAVING, 0)
+    site.do(commands.Detached(0, (0,)))
+    site.wait(30)
+    replica, relay = events.Disconnected(is_cut=False), events.Disconnected(is_cut=True)
+    state = as_its_agent_tells(site, replica, CRASH, relay, replica)
+    with the_bug():
+        assert state == "failed"
