@@ -159,3 +159,23 @@ ByRank.state = lambda *unused: {"Holder.parts": pickle.dumps(holder.parts.place)
     habit = HOLDER.format(**case, step="holder.parts.place += rank", result="holder.parts.place")
     text = script("habits", "Lightning", habit + bare)
     assert judge(tmp_path, text, [[3]], ranks=2) == ("exact", "")
+
+
+@known_bug("an attribute that both hooks name is restored, even if they only read it")
+def test_a_scratch_path_that_the_hooks_only_read_stays_this_attempt_s(tmp_path):
+    habit = """
+import os, lightning
+options = dict(strategy="ddp", devices=2)
+SCRATCH = f"scratch-{os.environ['RANK']}-{os.environ['HOCKET_ATTEMPT']}"
+(folder / SCRATCH).write_text("0.5")
+class Packer(lightning.Callback):
+    def __init__(self): self.scratch = SCRATCH
+    def state_dict(self): return dict(scale=(folder / self.scratch).read_text())
+    def load_state_dict(self, state): (folder / self.scratch).write_text(state["scale"])
+callbacks.append(packer := Packer())
+def after(model): return packer.scratch
+"""
+    job = run(tmp_path, script("habits", "Lightning", habit), [3], ranks=2)
+    assert (job.error, job.attempts) == ("", 2) and "scratch-1-" in job.results[1]
+    with the_bug():
+        assert "scratch-1-2" in job.results[1]

@@ -149,3 +149,11 @@ def test_one_trap_s_kill_0_spares_the_copy_of_a_sibling_s(start, tmp_path):
     assert job.saves("cancel") and job.has("begun")
     with the_bug():
         assert job.has("kept/weights"), job.log
+
+
+@known_bug("its trainer has left by then, and only bash's own `kill` is forgiven")
+def test_a_trap_that_first_signals_its_children_by_pkill_keeps_the_checkpoint(start):
+    job = start(written_out("set -e; trap ': >begun; pkill -P $$; COPY' TERM; TRAIN"))
+    assert job.saves("cancel") and job.has("begun")
+    with the_bug():
+        assert job.has("kept/weights")

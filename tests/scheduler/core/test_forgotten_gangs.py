@@ -7,9 +7,12 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from hocket.cli import job_control
+from hocket.model.api import JobQuery
 from hocket.model.job_control import Cancellation
 from hocket.model.messages import Exit, Holding, Meeting, Status, TaskStatus
-from hocket.scheduler.api import forgotten_jobs
+from hocket.model.spec import JobSpec
+from hocket.scheduler.api import forgotten_jobs, job_lists
 from hocket.scheduler.api.calls import Call
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
@@ -83,3 +86,15 @@ def test_its_user_can_cancel_it_also_where_it_is_heard_of_later(site: Driver, jo
     assert cancel("alice").cancelled and 0 in site.state.changes.servers
     register(site, 1, TaskStatus(job, 1), TaskStatus("998", 1))
     assert [desired(site.state, server).spared for server in (0, 1)] == [(), ("998",)]
+
+
+@known_bug("filters choose only among the jobs that the state has")
+def test_cancelling_all_of_its_user_s_jobs_reaches_it(site):
+    site.do(commands.Restored(RESTORED_S))
+    runs(site, 0, "999")
+    known = site.submit(JobSpec(("train",)), "chosen")
+    client = SimpleNamespace(all_jobs=lambda query: asyncio.run(job_lists._jobs(site.state, query)))
+    chosen = job_control._to_cancel(client, JobQuery(user="alice"))
+    assert known in chosen and desired(site.state, 0).spared == ("999",)
+    with the_bug():
+        assert "999" in chosen
