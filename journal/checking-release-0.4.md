@@ -69,10 +69,10 @@ One failed at a904566a: its shim counted the memory of another test's job, since
 | the clients, workflow tools and traps | 14 | 1 | 5 |
 | the operator's tools and the servers | 10 | at least 1 | 0 |
 | the fixes to the core and the servers | 5 | 5 | 1 |
-| the fixes to stops | 14 | 13 | 5 |
-| the fixes to the library and the commands | 10 | 10 | 2 |
+| the fixes to stops | 14 | 13 | 4 |
+| the fixes to the library and the commands | 10 | 10 | 1 |
 | the last fixes, and the changed tests | 5 | 1 | 5 |
-| all | 71 | at least 31 | 18 |
+| all | 71 | at least 31 | 16 |
 
 The known issues and the first pass's leads gave about 45 more fixes. Again most of the bugs that fixes caused were where they guess at a user's program.
 These fixes were undone for that: passing a step that rewrites a file, a wide search of a script's output for a missing `srun`, a `kill` in traps that
@@ -110,6 +110,7 @@ Leads that nobody has followed:
 - After a restore, a job of two servers may be shown as succeeded though a requeue raced with its end.
 - A stop that is under way has the outcome `finished` in the API.
 - `conda run --no-capture-output mpirun train` is not taken for a launcher. A trap that exits with 130 after a good copy makes its stop `unconfirmed`.
+- One run of pytest, with a draft of a test on real replicas, hung for ten minutes. It did not recur in 50 runs.
 - Two `Stops` in one process hide each other.
 - A script that is only `#` and 32 hexadecimal digits is shown as lost once its job is in the history.
 - No exclusion or reservation can name a server with a colon in its name.
