@@ -89,6 +89,7 @@ So it can fail where the CPU job used to. It was promised only seven eighths, an
 | that copy, losing unsynced writes, 4 minutes | 473e51c3 | 920203 | 2 wrong dates. |
 | the outside check, 4 minutes | 1f595864 | 920301 | No violation. |
 | the outside check | 050c9983 | 920301 | 37 violations. Its own copy of a disk failed and left a server dead, which seems to explain 34. Two were a crash that used no restart while its relay was cut off. One was not traced: a finished job's history said that its shim had died. |
+| the outside check, 4 minutes each: 3 replicas, 5, and losing unsynced writes | 6d62f591 | 920401 to 920403 | 2, 0 and 0 violations. One server shut down during a stop, and the other's rank got only its grace of 1 s to save. And a step's last 24 lines missed the output file after a cut and a requeue, as its status said. Both are open. |
 | 18 drills | bab22535 | | All met their targets. Those of upgrades, and those that miss by design, were not run. |
 | the 176 scripts of known bugs | 050c9983 | | 175 passed. [0.2's `wait`](bugs/old-wait-fails-at-a-new-word.md) still fails. |
 | `bench/run stops`, 58 cases and 400 scripts | 8a35aa97 | | No wrong result and 70 declines, against 0.3's 77. |
@@ -98,7 +99,7 @@ Of 38 scripts from public reports 37 passed, and of 12 users' tasks 10. The othe
 Busy sites of 0.2 and 0.3 were upgraded with their jobs running, and judged by eye. No GPU was to be had.
 
 CI failed one test at 47559959. Under a load of about 130, the cold start in `bench/run upgrade_site` outlasted a command's 15 s of patience. Slow cold starts are a known
-issue, and that time is the benchmark's figure, so it now measures beyond 15 s.
+issue, and that time is the benchmark's figure, so it now measures beyond 15 s. CI passed at c5ce4217, in 17 minutes. The last change to the source was 921f6bb8.
 
 Nobody has tried these: systemd, limits under cgroups of version 2, credentials that really expire, Nextflow, Enroot with GPUs, and the runbook's
 procedures for a halted or diverged replica, a full store and a move to wholly new addresses.
