@@ -90,6 +90,7 @@ So it can fail where the CPU job used to. It was promised only seven eighths, an
 | the outside check, 4 minutes | 1f595864 | 920301 | No violation. |
 | the outside check | 050c9983 | 920301 | 37 violations. Its own copy of a disk failed and left a server dead, which seems to explain 34. Two were a crash that used no restart while its relay was cut off. One was not traced: a finished job's history said that its shim had died. |
 | the outside check, 4 minutes each: 3 replicas, 5, and losing unsynced writes | 6d62f591 | 920401 to 920403 | 2, 0 and 0 violations. One server shut down during a stop, and the other's rank got only its grace of 1 s to save. And a step's last 24 lines missed the output file after a cut and a requeue, as its status said. Both are open. |
+| `bench/run faults`, stopped for want of time | c5ce4217 | 920102 | The 7 clusters of 19 that had finished had no violation in 729 faults. The tutorial's test failed once beside it, untraced, and passed alone. |
 | 18 drills | bab22535 | | All met their targets. Those of upgrades, and those that miss by design, were not run. |
 | the 176 scripts of known bugs | 050c9983 | | 175 passed. [0.2's `wait`](bugs/old-wait-fails-at-a-new-word.md) still fails. |
 | `bench/run stops`, 58 cases and 400 scripts | 8a35aa97 | | No wrong result and 70 declines, against 0.3's 77. |
