@@ -15,11 +15,13 @@ In a job no signal handler is set. Outside Hocket, SIGTERM asks for the save, an
 exit with 143.
 """
 
+import math
 import os
 import sys
 import threading
 import time
 import traceback
+import weakref
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple, NoReturn
@@ -36,6 +38,12 @@ SLOW_SAVE = 3  # times the save limit, or what the job's saves have taken
 
 _PEER_FAILED = "another of its processes did not save; the job's log says why"
 _PEER_LOST = "another of its processes was lost while they saved"
+_TWO_IN_USE = (
+    "it uses two `Stops` in turn, and only one could save; use one whose `save` saves everything, "
+    "or `close` the one that is done"
+)
+
+_made: "list[weakref.ref[Stops]]" = []
 
 
 class Ask(NamedTuple):
@@ -70,7 +78,10 @@ class Stops:
         self._saved_from_s = 0.0  # while it is parked after a save that began unasked
         self._archives: list[Any] = []  # which it has open while it is parked
         self._signal = WarningSignal()
+        self._first_used_s, self._last_used_s = math.inf, -math.inf
+        self._thread = threading.get_ident()  # that used it last
         self._register()
+        _made.append(weakref.ref(self, _made.remove))
 
     def save_if_asked(self, save: Callable[[], object]) -> None:
         """Every process calls this after the same steps. After a stop's save it rarely returns.
@@ -139,6 +150,8 @@ class Stops:
     def _agree(self, is_due: bool) -> tuple[Ask | None, bool]:
         if self._pid != os.getpid() and not self._is_closed:
             self._register()  # this fork trains
+        self._last_used_s, self._thread = time.monotonic(), threading.get_ident()
+        self._first_used_s = min(self._first_used_s, self._last_used_s)
         is_asked = force = self._signal.has_come
         if shim := self._shim:
             shim.receive()
@@ -159,6 +172,9 @@ class Stops:
         A `failure`, as "cause; cure", declines the stop for all processes. If the ask was forced
         they wait all the same, and the save is shown as failed.
         """
+        if any(it._last_used_s > self._first_used_s for it in self._others()):
+            failure = failure or _TWO_IN_USE
+            print(f"hocket: {_TWO_IN_USE}", file=sys.stderr)
         flush_output()
         self._archives = find_archives()
         if not (shim := self._shim):
@@ -188,10 +204,19 @@ class Stops:
     def close(self) -> None:
         """For a process that goes on after its training. Hocket then declines stops at once."""
         self._is_closed = True
+        others = self._others()
         if self._shim:
             self._shim.close()
+            for it in others:
+                it.set_objection(it._objection)
         elif self._signal.is_caught and in_main_thread():
-            self._signal.release()
+            others[-1]._signal.catch() if others else self._signal.release()
+
+    def _others(self) -> list["Stops"]:
+        """Those that are open in this process. Threads that agree by `any_of` are ranks apart."""
+        alive = (it for each in _made.copy() if (it := each()) and it is not self)
+        found = (it for it in alive if it._pid == self._pid and not it._is_closed)
+        return [it for it in found if it._thread == self._thread or self._any_of is bool]
 
     def _register(self) -> None:
         self._pid, self._shim, self._said = os.getpid(), connect(), _Said("")
@@ -200,11 +225,15 @@ class Stops:
             self._signal.catch()
 
     def _say(self, state: str, ask: int = 0, error: str = "", stranded: bool = False) -> None:
+        """On the others' connections too, since a shim heeds only one of each process."""
+        every = self, *self._others()
+        objection = next((it._objection for it in every if it._objection), "")
         of_saves = self._is_saving, self._timer.stall_s, self._saved_from_s
-        news = _Said(state, ask, error, self._objection, *of_saves, bool(self._archives), stranded)
-        if self._shim and news != self._said:
-            self._said = news
-            self._shim.send(**news._asdict())
+        news = _Said(state, ask, error, objection, *of_saves, bool(self._archives), stranded)
+        for it in () if self._is_closed else every:
+            if it._shim and news != it._said:
+                it._said = news
+                it._shim.send(**news._asdict())
 
     def _stay_while_any_is_asked(self, shim: ShimSocket) -> None:
         """A process answers an ask only while its own flag is sure to keep all of them parked.

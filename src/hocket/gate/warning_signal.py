@@ -26,7 +26,10 @@ class WarningSignal:
         signal.signal(self.number, signal.SIG_DFL)
 
     def _note(self, *_: object) -> None:
-        self.has_come = True
+        each: object = self
+        while isinstance(each, WarningSignal):  # whose handler this one has replaced
+            each.has_come = True
+            each = getattr(each._earlier_handler, "__self__", None)
 
 
 def in_main_thread() -> bool:

@@ -1,0 +1,15 @@
+# Two `Stops` in one process hid each other
+
+**How it showed.** An independent test of stops saw it by reading. If the older of two parked, the shim never learned of that, and the job stood
+still for its save limit. If the newer parked, the stop counted as saved without what the older saves. The older's objection was lost, and
+outside Hocket so was its SIGTERM.
+
+**The cause.** Each has a connection, and a shim keeps one registration for a process. Each also replaced the other's handler.
+
+**The fix.** A `Stops` speaks on the connections of all that are open in its process, with the objection of any, and a signal reaches all. So it
+holds under shims of earlier releases too. If another has been used since this one first was, the stop is declined with that cause: only one
+`save` has run. Letting the shim take either's answer would have shown that as saved.
+
+**The cost.** A script that uses two in turn, with the same `save`, now declines until it uses one. Threads that agree by `any_of` are left as they were.
+
+**The test.** `tests/gate/test_several_stops.py`.

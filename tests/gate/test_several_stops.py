@@ -1,0 +1,79 @@
+"""A process has several `Stops`. Its shim heeds the connection that was made last."""
+
+import signal
+import sys
+
+import pytest
+
+from hocket.gate.stops import Stops
+from tests.gate.fake_shim import FakeShim
+
+
+@pytest.fixture(autouse=True)
+def alone(monkeypatch):
+    monkeypatch.setattr("hocket.gate.stops._made", [], raising=False)
+    handler = signal.getsignal(signal.SIGTERM)
+    yield
+    signal.signal(signal.SIGTERM, handler)
+
+
+@pytest.fixture
+def shim(monkeypatch):
+    with FakeShim() as shim:
+        monkeypatch.setenv("HOCKET_STOPS", shim.path)
+        yield shim
+
+
+def answer(shim, stops, monkeypatch):
+    heard = []
+
+    def call_off_once_parked(connection):
+        if stops._said.state == "parked":
+            heard.append(shim.said[-1])
+            shim.call_off()
+        connection.receive()
+
+    monkeypatch.setattr(stops, "_hear_while_parked", call_off_once_parked)
+    shim.ask()
+    stops.save_if_asked(list)
+    return heard[0] if heard else shim.said[-1]
+
+
+@pytest.mark.parametrize("used", [0, 1])
+def test_one_that_is_no_longer_used_hides_no_save(shim, monkeypatch, used):
+    both = Stops(), Stops()
+    both[1 - used].save_if_asked(list)
+    assert answer(shim, both[used], monkeypatch)["state"] == "parked"
+
+
+@pytest.mark.parametrize("asked", [0, 1])
+def test_two_that_take_turns_decline_since_only_one_has_saved(shim, monkeypatch, asked):
+    both = Stops(), Stops()
+    for stops in both * 2:
+        stops.save_if_asked(list)
+    said = answer(shim, both[asked], monkeypatch)
+    assert said["state"] == "failed" and "two `Stops`" in said["error"]
+    both[1 - asked].close()
+    assert answer(shim, both[asked], monkeypatch)["state"] == "parked"
+
+
+def test_the_objection_of_either_stands_until_it_is_closed(shim):
+    (first := Stops()).set_objection("it is busy")
+    second = Stops()
+    second.save_if_asked(list)
+    assert shim.said[-1]["objection"] == "it is busy"
+    first.close()
+    assert shim.said[-1]["objection"] == ""
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_outside_hocket_a_later_one_takes_no_signal_away(monkeypatch, is_closed):
+    monkeypatch.setattr("hocket.gate.stops.leave", sys.exit)
+    first, second, saves = Stops(), Stops(), []
+    if is_closed:
+        second.close()
+    assert callable(signal.getsignal(signal.SIGTERM))
+    signal.raise_signal(signal.SIGTERM)
+    with pytest.raises(SystemExit, match="143"):
+        first.save_if_asked(lambda: saves.append(1))
+    assert saves == [1]
