@@ -5,7 +5,6 @@ import pytest
 from tests.gate.attempts import judge, run
 from tests.gate.corpus import script
 from tests.installed import needs
-from tests.known_bugs import known_bug, the_bug
 
 pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
 
@@ -114,8 +113,8 @@ def test_the_log_names_those_that_only_the_script_could_make(tmp_path):
     case = {
         "first": "[]",
         "save": "len(self.parts)",
-        "load": "self.parts = [data] * saved",
-        "step": "holder.parts += [data] * (1 + rank)",
+        "load": "self.parts = [torch.utils.data.Subset(data, [])] * saved",
+        "step": "holder.parts += [torch.utils.data.Subset(data, [])] * (1 + rank)",
         "result": "0",
     }
     job = run(tmp_path, script("habits", "Lightning", HOLDER.format(**case)), [3], ranks=2)
@@ -132,21 +131,44 @@ def test_a_listed_source_s_rows_are_not_copied_into_the_checkpoint(tmp_path):
     assert (job.error, job.attempts) == ("", 2) and (tmp_path / "last").stat().st_size < 1 << 18
 
 
-@known_bug("it looks like a list of objects that were made anew")
-def test_a_rank_gets_back_its_own_pick_among_lasting_objects(tmp_path):
-    case = {
-        "first": "[SHARDS[rank]]",
-        "save": "[it.number for it in self.parts]",
-        "load": "self.parts = [SHARDS[it] for it in saved]",
-    }
-    habit = HOLDER.format(**case, step="pass", result="holder.parts[0] is SHARDS[rank]")
-    habit = habit.replace(
-        "class Reader", "SHARDS = [Shard(number=0), Shard(number=1)]\nclass Reader"
-    )
-    verdict, why = judge(tmp_path, script("habits", "Lightning", habit), [[3]], ranks=2)
-    assert verdict in ("exact", "wrong"), why
-    with the_bug():
-        assert verdict == "exact"
+PICK = {
+    "first": "[SHARDS[rank]]",
+    "save": "[it.number for it in self.parts]",
+    "load": "self.parts = [SHARDS[it] for it in saved]",
+    "step": "pass",
+    "result": "[[it is one for one in SHARDS] for it in holder.parts], SHARDS",
+}
+PICKS = {
+    "one": PICK,
+    "of other lengths": PICK | {"first": "SHARDS[rank : 1 + 2 * rank]"},
+    "of datasets": {
+        "first": "[]",
+        "save": "len(self.parts)",
+        "load": "self.parts = [data] * saved",
+        "step": "holder.parts += [data] * (1 + rank)",
+        "result": "[it is data for it in holder.parts]",
+    },
+    "that training changes": PICK
+    | {
+        "first": "SHARDS[:1]",
+        "step": "holder.parts = [SHARDS[(holder.parts[0].number + rank) % 7]]",
+    },
+    "from a pool that the hooks save too": PICK
+    | {
+        "first": "[SHARDS[rank]]; self.pool = SHARDS; harmless.append('SHARDS')",
+        "save": "(self.parts[0].number, [it.place for it in self.pool])",
+        "load": "self.parts = [self.pool[saved[0]]]\n"
+        "        for it, place in zip(self.pool, saved[1]): it.place = place",
+        "step": "holder.parts[0].place += 1",
+    },
+}
+
+
+@pytest.mark.parametrize("case", PICKS)
+def test_a_rank_gets_back_its_own_pick_among_lasting_objects(tmp_path, case):
+    shards = "SHARDS = [Shard(number=it, place=0) for it in range(7)]\n"
+    habit = HOLDER.format(**PICKS[case]).replace("class Reader", shards + "class Reader")
+    assert judge(tmp_path, script("habits", "Lightning", habit), [[3, 5]], ranks=2) == ("exact", "")
 
 
 def test_a_checkpoint_that_holds_bare_pickles_still_resumes(tmp_path):
@@ -161,21 +183,23 @@ ByRank.state = lambda *unused: {"Holder.parts": pickle.dumps(holder.parts.place)
     assert judge(tmp_path, text, [[3]], ranks=2) == ("exact", "")
 
 
-@known_bug("an attribute that both hooks name is restored, even if they only read it")
-def test_a_scratch_path_that_the_hooks_only_read_stays_this_attempt_s(tmp_path):
+@pytest.mark.parametrize("path", ["self.scratch", "self.settings.scratch"])
+def test_a_scratch_path_that_the_hooks_only_read_stays_this_attempt_s(tmp_path, path):
     habit = """
-import os, lightning
+import os, lightning, types
 options = dict(strategy="ddp", devices=2)
 SCRATCH = f"scratch-{os.environ['RANK']}-{os.environ['HOCKET_ATTEMPT']}"
 (folder / SCRATCH).write_text("0.5")
 class Packer(lightning.Callback):
-    def __init__(self): self.scratch = SCRATCH
-    def state_dict(self): return dict(scale=(folder / self.scratch).read_text())
-    def load_state_dict(self, state): (folder / self.scratch).write_text(state["scale"])
+    def __init__(self): self.settings = types.SimpleNamespace(); PATH = self.seed = SCRATCH
+    def state_dict(self): return dict(scale=(folder / PATH).read_text(), seed=self.seed)
+    def load_state_dict(self, state):
+        (folder / PATH).write_text(state["scale"])
+        self.seed = state["seed"].upper()
 callbacks.append(packer := Packer())
-def after(model): return packer.scratch
+def after(model, self=packer): return f"{PATH} and {self.seed}"
 """
-    job = run(tmp_path, script("habits", "Lightning", habit), [3], ranks=2)
-    assert (job.error, job.attempts) == ("", 2) and "scratch-1-" in job.results[1]
-    with the_bug():
-        assert "scratch-1-2" in job.results[1]
+    job = run(tmp_path, script("habits", "Lightning", habit.replace("PATH", path)), [3, 5], ranks=2)
+    assert (job.error, job.attempts) == ("", 3)
+    for rank in 0, 1:
+        assert f"scratch-{rank}-3 and scratch-{rank}-1" in job.results[rank]

@@ -4,6 +4,9 @@ The frameworks write only the first rank's, and every rank loads that.
 
 Others may share an object, and it may be vast. So only an attribute's outline is saved. The objects
 in it stay those that the script has made, and their attributes are put right in the same way.
+
+An attribute that neither training nor the load has changed is each attempt's own, as a scratch path
+is. One that only *picks* among objects that are also kept elsewhere finds them again by name.
 """
 
 import math
@@ -30,10 +33,13 @@ from hocket.gate.checks.outlines import (
     load_outline,
     summarize,
 )
-from hocket.gate.checks.snapshot import bookkeeping_of
+from hocket.gate.checks.snapshot import Snapshot, bookkeeping_of
 
 _FEW_ITEMS = 1000
 _MOST_DEPTH = 4
+
+# Each attribute's checksum and its objects' ids before the load, by its dictionary's id and key.
+Made = dict[tuple[int, str], tuple[int, list[int]]]
 
 
 class _Saved(NamedTuple):
@@ -41,6 +47,8 @@ class _Saved(NamedTuple):
     kinds: list[str]  # of the objects in it
     copies: bytes | None  # of those, if the first rank has other kinds and they can be copied
     first_sum: int | None
+    was_as_made: bool = False
+    picks: list[list[str]] | None = None  # each object's other names, if all have some
 
     def load(self, objects: list[Any]) -> Any:
         if self.copies and not objects:
@@ -51,35 +59,49 @@ class _Saved(NamedTuple):
 class ByRank:
     def __init__(self) -> None:
         self._owners: list[tuple[str, Any, set[str]]] = []
+        self.made: Made = {}
 
     def add(self, name: str, owner: Any, words: Iterable[str]) -> None:
         """`words` are the attributes that its save and its load name, at any depth."""
         self._owners.append((name, owner, set(words) - bookkeeping_of(type(owner))))
 
-    def state(self, restored: Iterable[Any], watched: Iterable[Any]) -> dict[str, Any]:
+    def as_made(self, restored: Collection[Any]) -> Made:
+        places = self._places(restored, (), only_named=True) if _has_peers() else ()
+        return {it.address: it.content for _, it in places}
+
+    def state(self, restored: Collection[Any], watched: Snapshot) -> dict[str, Any]:
         """Every rank calls it. It leaves alone the objects that are `restored`.
 
         What is large and `watched` for changes is data. It is saved only if the hooks name it.
         """
-        if not distributed.is_initialized() or distributed.get_world_size() == 1:
+        if not _has_peers():
             return {}
-        places, state = dict(self._places(restored, watched)), {}
+        places, state = dict(self._places(restored, watched.things())), {}
+        picks = _picks(places, self._lasting(places, watched))
         sums = {name: (it.sum, _sum(it.kinds)) for name, it in places.items()}
-        first = of_first_rank(sums)
-        own = {name: it for name, it in sums.items() if it != first.get(name)}
+        for name in picks:  # so that one with other objects differs
+            sums[name] = _sum([str(sums[name]), str(picks[name])]), sums[name][1]
+        first = of_first_rank({name: (*it, places[name].sum) for name, it in sums.items()})
+        own = {name: it for name, it in sums.items() if it != first.get(name, ())[:2]}
         distributed.all_gather_object(others := [own] * distributed.get_world_size(), own)
+        differing = set[str]().union(*others)
+        picked = picks.keys() & differing.union(*map(_above, differing))
         for name, place in places.items():
-            first_sum, first_kinds = first.get(name, (None, None))
+            _, first_kinds, first_sum = first.get(name, (None, None, None))
             kinds = {it[name][1] for it in others if name in it}
+            is_picked = name in picked or any(
+                it in picks and it in differing for it in _above(name)
+            )
             # If any rank differs all save, since the first may load a sum of theirs.
-            if kinds if place.is_named else name in own and name in first:
+            if (kinds or is_picked) if place.is_named else name in own and name in first:
                 with suppress(Exception):  # only the script knows how to save it
-                    state[name] = tuple(place.save(first_sum, kinds != {first_kinds}))
+                    saved = place.save(first_sum, not kinds <= {first_kinds})
+                    state[name] = (*saved[:4], self._is_as_made(place), picks.get(name))
         return state
 
-    def restore(
-        self, state: dict[str, Any], restored: Iterable[Any], watched: Iterable[Any]
-    ) -> None:
+    def restore(self, state: dict[str, Any], restored: Collection[Any], watched: Snapshot) -> None:
+        if not state:
+            return
         # Earlier checkpoints hold bare pickles, under names that number no objects.
         bare: dict[str, Any] = {
             key.replace(".0", ""): (it, [], None, None)
@@ -91,8 +113,18 @@ class ByRank:
             fields: Any = bare.get(name.replace(".0", "")) or state.get(name)
             return _Saved(*fields) if fields else None
 
-        for name, place in self._places(restored, watched) if state else ():
-            if (saved := find(name)) and not place.restore(saved):
+        picked = {kind for it in map(find, state) if it and it.picks for kind in it.kinds}
+        named = self._places(restored, (), only_named=True)
+        lasting = self._lasting(dict(named), watched, picked) if picked else {}
+        for name, place in self._places(restored, watched.things()):
+            if not (saved := find(name)):
+                continue
+            if saved.was_as_made and self._is_as_made(place):
+                if place.sum != saved.first_sum:  # or else the load may have set it after all
+                    continue
+            elif place.pick_again(saved, lasting):
+                continue
+            if not place.restore(saved):
                 print(
                     f"hocket: this rank now has the first rank's {name}, and not its own. "
                     "Have the script gather and save those of all ranks",
@@ -103,8 +135,22 @@ class ByRank:
                 if (saved := find(f"{name}.{key}")) and (saved.copies or not saved.kinds):
                     vars(owner)[key] = saved.load([])
 
+    def _is_as_made(self, place: "_Place") -> bool:
+        return self.made.get(place.address) == place.content
+
+    def _lasting(
+        self, places: dict[str, "_Place"], watched: Snapshot, more_kinds: Iterable[str] = ()
+    ) -> dict[str, Any]:
+        """The objects that every attempt has under the same names."""
+        kinds = set(more_kinds).union(*(it.kinds for it in places.values()))
+        found = watched.named(kinds) if kinds else {}
+        for name, place in places.items():
+            if self._is_as_made(place):
+                found |= {f"{name}.{at}": it for at, it in enumerate(place.objects)}
+        return found
+
     def _places(
-        self, restored: Iterable[Any], watched: Iterable[Any]
+        self, restored: Iterable[Any], watched: Iterable[Any], only_named: bool = False
     ) -> Iterator[tuple[str, "_Place"]]:
         """The caller may restore each, and then gets those in the objects that it has now."""
         shared = set(map(id, restored))
@@ -122,11 +168,11 @@ class ByRank:
                         continue
                     seen.add((id(it), id(words)))
                     if has_state(it):
-                        if (inner := _OwnState(it, shared)).read():
+                        if not only_named and (inner := _OwnState(it, shared)).read():
                             yield name, inner
                     elif depth < _MOST_DEPTH and hasattr(it, "__dict__"):
                         is_near = not depth or is_dataclass(it) or type(it) is SimpleNamespace
-                        is_whole = is_near and _is_saved_whole(it, words)
+                        is_whole = is_near and not only_named and _is_saved_whole(it, words)
                         inner_keys = set(vars(it)) if is_whole else words
                         due.append((name, it, inner_keys, words, depth + 1))
 
@@ -144,6 +190,11 @@ class _Place:
         self.is_named = key in words  # or else it may be one that each attempt makes for itself
         self._shared = shared if self.is_named else uncopied
         self.objects: list[Any] = []
+        self.address = id(attributes), key
+
+    @property
+    def content(self) -> tuple[int, list[int]]:
+        return self.sum, list(map(id, self.objects))
 
     @property
     def kinds(self) -> list[str]:
@@ -175,6 +226,17 @@ class _Place:
         if not (has_objects or saved.copies or not saved.kinds):
             return False
         self._put(saved.load(self.objects if has_objects else []))
+        return self.read()
+
+    def pick_again(self, saved: _Saved, lasting: dict[str, Any]) -> bool:
+        """False unless the load too has only picked. What it has made anew may hold more."""
+        if not saved.picks or set(map(id, self.objects)).difference(map(id, lasting.values())):
+            return False
+        found = ([lasting[it] for it in names if it in lasting] for names in saved.picks)
+        objects = [it[0] for it in found if it]
+        if [type(it).__qualname__ for it in objects] != saved.kinds:
+            return False
+        self._put(saved.load(objects))
         return self.read()
 
     def _is_apart(self, it: Any) -> bool:
@@ -221,6 +283,29 @@ def _merged(old: Any, new: Any, above: Collection[int] = ()) -> Any:
         new.update({key: _merged(old[key], new[key], above) for key in old.keys() & new.keys()})
     forms = {(type(it), getattr(it, "shape", 0), getattr(it, "dtype", 0)) for it in (old, new)}
     return old if len(forms) == 1 and fill(old, new) else new
+
+
+def _picks(places: dict[str, _Place], lasting: dict[str, Any]) -> dict[str, list[list[str]]]:
+    names: dict[int, list[str]] = {}
+    for name, it in lasting.items():
+        names.setdefault(id(it), []).append(name)
+    found = {
+        own: [
+            [name for name in names.get(id(it), ()) if name.rpartition(".")[0] != own]
+            for it in place.objects
+        ]
+        for own, place in places.items()
+        if type(place) is _Place and place.is_named and 0 < len(place.objects) <= _FEW_ITEMS
+    }
+    return {name: it for name, it in found.items() if all(it)}
+
+
+def _above(name: str) -> list[str]:
+    return [name[:at] for at, letter in enumerate(name) if letter == "."]
+
+
+def _has_peers() -> bool:
+    return bool(distributed.is_initialized() and distributed.get_world_size() > 1)
 
 
 def _sum(kinds: list[str]) -> int:

@@ -8,6 +8,7 @@ import torch
 from torch.utils._pytree import tree_leaves
 from torch.utils.data import DataLoader, Dataset, Sampler
 
+from hocket.gate.checks.by_rank import ByRank, Made
 from hocket.gate.checks.data import sample_rows
 from hocket.gate.checks.packages import is_of_library
 from hocket.gate.checks.parts import Parts
@@ -23,8 +24,11 @@ _OF_THE_TRAINER = "should_stop _last_val_time _train_start_time accumulate_grad_
 
 
 class LightningWatch(Watch):
-    def __init__(self, names: Names, trainer: Any, checkpoint: str, saved: dict[str, Any]) -> None:
+    def __init__(
+        self, names: Names, trainer: Any, checkpoint: str, saved: dict[str, Any], made: Made
+    ) -> None:
         super().__init__(names, model := trainer.lightning_module, checkpoint, saved)
+        self._by_rank.made = made
         self._trainer, snapshot = trainer, self.snapshot
         self._callbacks = by_class(trainer.callbacks)
         getattr(trainer.datamodule, "hparams", None)  # Lightning makes it when it is first read
@@ -146,6 +150,18 @@ class LightningWatch(Watch):
 
     def _loaders(self, loop: Any) -> list[Any]:
         return list(getattr(loop._combined_loader, "flattened", ()))
+
+
+def as_made(trainer: Any) -> Made:
+    """What the script's hooks save and load. Call it before they load."""
+    model, by_rank = trainer.lightning_module, ByRank()
+    for each in model, trainer.datamodule, *trainer.callbacks:
+        if attributes := _restored(each):
+            by_rank.add("", each, attributes)
+    for each in model.modules():
+        if attributes := saved_by(each, "get_extra_state", "set_extra_state"):
+            by_rank.add("", each, attributes)
+    return by_rank.as_made([trainer, *model.modules(), *model.parameters()])
 
 
 def copies_of_weights(trainer: Any) -> list[str]:

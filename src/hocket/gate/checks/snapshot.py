@@ -67,6 +67,11 @@ class Snapshot:
     def things(self) -> list[Any]:
         return [thing for thing, _ in self._records.values()]
 
+    def named(self, kinds: Collection[str]) -> dict[str, Any]:
+        """The objects of the classes with these names."""
+        records = self._records.values()
+        return {it.name: thing for thing, it in records if type(thing).__qualname__ in kinds}
+
     def variables(self) -> list[Place]:
         places = ((it, key) for it, record in self._records.values() for key in record.parts)
         return [(it, key) for it, key in places if type(key) is str and key[:1] == "="]

@@ -99,7 +99,7 @@ class Watch:
             "adopted": self._adopted,
             "begun_by_0_2": bool(begun_by_0_2),
             "tensors": own_tensors(self.model, self.is_left_out),
-            "by_rank": self._by_rank.state(self._restored(), self.snapshot.things()),
+            "by_rank": self._by_rank.state(self._restored(), self.snapshot),
             "has_own_precision": has_own_precision(self.optimizers),
             "files": files.sizes(self.snapshot.things()),
             "clocks": self._ages,
@@ -118,7 +118,7 @@ class Watch:
         first_hooks = [name for name, why in self.lasting.items() if why == FIRST_HOOK]
         hooks = first_hooks if saved and "attributes" not in saved else []
         self.refuse([*saved.get("unsaved", ()), *hooks])
-        self._by_rank.restore(saved.get("by_rank", {}), self._restored(), self.snapshot.things())
+        self._by_rank.restore(saved.get("by_rank", {}), self._restored(), self.snapshot)
         self.kept.restore(saved.get("kept", {}))
         restore_tensors(self.model, saved.get("tensors", {}))
         files.compare(saved.get("files", {}), self.harmless)
