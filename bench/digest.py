@@ -18,6 +18,7 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.digest import Digester
+from hocket.scheduler.core.state.index_check import IndexCheck
 from hocket.scheduler.core.state.snapshot import Image
 from hocket.scheduler.core.state.state import State
 
@@ -67,6 +68,19 @@ def measure(what: str, state: State, digester: Digester) -> float:
     return max(image_ms, *steps_ms, last_ms)
 
 
+def measure_indexes(state: State) -> None:
+    times_s = [time.thread_time()]
+    check = IndexCheck(state)
+    times_s.append(time.thread_time())
+    times_s += (time.thread_time() for _ in check.steps())
+    times_s.append(time.thread_time())
+    copy_ms, *steps_ms = (1000 * (b - a) for a, b in pairwise(times_s))
+    print(
+        f"the indexes: {1000 * (times_s[-1] - times_s[0]):.0f} ms of a core; "
+        f"the copy {copy_ms:.0f} ms, the longest step {max(steps_ms):.0f} ms"
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--share", type=float, default=1.0, help="of those sizes")
@@ -84,6 +98,7 @@ def main() -> None:
             for job in random.sample(list(state.by_state["queued"].values()), changed):
                 state.put_job(replace(job, revised=job.revised + 1))
             pauses_ms.append(measure(f"{changed} changed jobs", state, digester))
+        measure_indexes(state)
     print(json.dumps({"longest_pause_ms": round(max(pauses_ms))}))
 
 

@@ -35,4 +35,4 @@ Replicas pick their entries by the log's time. A command to compare would not do
 ## What it does not do
 
 A replica gives wrong answers until it is caught: up to 5 s and a digest's time, or 8 minutes for a record of the largest site that was changed in place. A diverged leader's decisions
-are in the log by then, but every replica validates them by its own state. One of them, a start of an array's own record, halted every replica, and is now dropped. Indexes are not hashed, so a wrong one shows only by its effects.
+are in the log by then, but every replica validates them by its own state. One of them, a start of an array's own record, halted every replica, and is now dropped. Indexes are not hashed, but [checked against the records](bugs/wrong-index-goes-unnoticed.md).

@@ -10,7 +10,7 @@ from msgspec.structs import force_setattr, replace
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api.jobs import summary
 from hocket.scheduler.core.state.commands import Submit
-from hocket.scheduler.replication import compaction
+from hocket.scheduler.replication import compaction, log_follower
 from hocket.store.layout import MANIFEST_KEY, chunk_key, open_chunk, open_manifest
 from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import Driver
@@ -24,6 +24,9 @@ PLANTS = {
     "job in place": lambda state: state.jobs["1"].spec.env.update(A=PLANTED),
     "server": lambda state: state.put_server(5, replace(state.servers[5], avoided_for=PLANTED)),
     "ledger": lambda state: state.ledger.quotas.update({PLANTED: 1}),
+    "index of keys": lambda state: state.by_key["alice"].update(first="7"),
+    "index of servers": lambda state: state.found_slow.add(5),
+    "count": lambda state: state.held_by.update(other=8),
 }
 
 
@@ -99,6 +102,19 @@ def test_of_two_that_differ_both_reload(world, after_leader):
     check_healed(world)
 
 
+@pytest.mark.parametrize("plant", ["job in place", "index of keys"])
+def test_one_that_is_alone_notices_bad_memory_with_no_snapshot_due(world, monkeypatch, plant):
+    monkeypatch.setattr(compaction, "LEAST_LOG_BYTES", 2**30)
+    leader, nodes = world.checks.truth.ledger.leader, world.network.nodes
+    for other in 1, 2:
+        nodes[(leader + other) % 3].crash()
+    assert not watch(world, 20.0)
+    PLANTS[plant](nodes[leader].replica.state)
+    assert watch(world) == {leader}
+    monkeypatch.setattr(compaction, "LEAST_LOG_BYTES", 1)
+    check_healed(world)
+
+
 def test_a_replica_that_is_alone_checks_itself_against_the_log(world):
     leader, nodes = world.checks.truth.ledger.leader, world.network.nodes
     for other in 1, 2:
@@ -145,6 +161,21 @@ def test_three_that_each_read_an_entry_their_own_way_agree_again(world):
     assert watch(world, 60.0) == {0, 1, 2}
     assert not watch(world, 15.0) and published(world).ledger.position > position
     assert {node.replica.state.jobs["2"].key for node in world.network.nodes} == {"misread0"}
+
+
+def test_an_index_that_every_replay_gets_wrong_is_mended_by_a_snapshot(world, monkeypatch):
+    def misapply(state, entry):
+        if entry.position == position:
+            state.held_by.update(other=8)
+        return apply(state, entry)
+
+    apply, position = log_follower.apply, world.checks.truth.ledger.position + 1
+    monkeypatch.setattr(log_follower, "apply", misapply)
+    monkeypatch.setattr(compaction, "LEAST_LOG_BYTES", 2**30)
+    command = Submit("alice", "misapplied", JobSpec(("sleep", "900")))
+    world.network.nodes[0].deliver(0.0, partial(propose, command))
+    assert watch(world, 60.0) == {0, 1, 2}
+    assert not watch(world, 30.0)
 
 
 def test_a_diverged_leader_that_takes_an_array_for_a_job_halts_nobody():

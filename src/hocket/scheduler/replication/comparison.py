@@ -2,7 +2,8 @@
 
 Every replica digests its state at the same entries, one in each `COMPARE_S` of the log's time, or
 at the last entry if the log stands still. Its greetings carry the digests. See `_verdict` for who
-is right. The leader's digest counts like any other.
+is right. The leader's digest counts like any other. Less often, each also checks by itself that no
+record has changed in place, and that its indexes are those that its records give.
 
 A replica that has diverged answers nobody and does not lead. It reads the state again from the
 store, and serves again once a comparison *confirms* its state.
@@ -13,7 +14,7 @@ A snapshot is made only of a confirmed state, since every replica that starts la
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Literal
 
@@ -21,6 +22,7 @@ from msgspec import MsgspecError
 
 from hocket.scheduler import timeouts
 from hocket.scheduler.core.state.digest import Digester
+from hocket.scheduler.core.state.index_check import IndexCheck
 from hocket.scheduler.core.state.snapshot import Image
 from hocket.scheduler.core.state.state import Changes
 from hocket.scheduler.replication.log_follower import LogFollower
@@ -63,6 +65,7 @@ class Comparison:
         self._digester = Digester()
         self._sound: tuple[Sample, int, Verdict] | None = None  # the latest, with its digest
         self._last_with_own_rules = 0  # a position; see `upgrade`, whose notes no snapshot keeps
+        self._last_misindexed = 0  # a position; a replay up to it may go wrong in the same way
         self._must_reload = False
         self._reloads = 0  # since it last served
 
@@ -86,7 +89,7 @@ class Comparison:
             await self._keep_comparing()
 
     async def _keep_rehashing(self) -> None:
-        """So that a record which was changed in place, as by bad memory, shows in a comparison.
+        """So that a record which was changed in place, as by bad memory, or a wrong index shows.
 
         That takes many seconds, so it goes on beside the digests that are due.
         """
@@ -97,14 +100,29 @@ class Comparison:
             if self._sound and now_s() - began_s > max(rest_s, timeouts.COMPARE_S):
                 began_s = now_s()
                 await self._rehash(self._sound[0].image, self._sound[1])
+                await self._check_indexes()
 
     async def _rehash(self, image: Image, digest: int) -> None:
-        fresh = Digester()
+        divergences = self.divergences
         try:
-            if await self._digest(fresh, image, may_hurry=False) != digest:
-                self._digester = fresh
+            has_changed = await self._digest(Digester(), image, may_hurry=False) != digest
         except MsgspecError:
-            self._digester = Digester()  # so that the next digest fails too
+            has_changed = True
+        if has_changed and divergences == self.divergences:
+            self._diverge(image, "what it had been")
+
+    async def _check_indexes(self) -> None:
+        follower, divergences = self._log_follower, self.divergences
+        if follower.divergence or follower.position <= self._last_with_own_rules:
+            return
+        check = IndexCheck(follower.state)
+        try:
+            await self._pace(check.steps(), may_hurry=False)
+        except Exception:  # a record is wrong, which is for the digests to judge
+            logger.exception("The state's indexes could not be checked.")
+        if check.wrong and divergences == self.divergences:
+            self._last_misindexed = check.image.entry[1]
+            self._diverge(check.image, f"its own index {check.wrong}")
 
     async def _keep_comparing(self) -> None:
         while True:
@@ -116,7 +134,7 @@ class Comparison:
                 continue
             verdict = await self._compare(sample.image.entry, digest)
             if verdict == "diverged":
-                self._diverge(sample, "another replica's")
+                self._diverge(sample.image, "another replica's")
             if self._must_reload:
                 await self._reload()
             elif verdict != "missed":
@@ -135,17 +153,18 @@ class Comparison:
             if not replayed or (image := Image(replayed)).entry != sample.image.entry:
                 return None
             if await self._digest(Digester(), image) != digest:
-                self._diverge(sample, "what the log makes of it")
+                self._diverge(sample.image, "what the log makes of it")
                 return None
             if self._sound is sound:
                 self._sound = sample, digest, "confirmed"
         return sample
 
     def wants_a_snapshot(self) -> bool:
-        """Whether another replica differs, and only a newer snapshot is sure to bring it round."""
+        """Whether another replica differs or an index was wrong, which a snapshot would mend."""
         entry = self._sound[0].image.entry if self._sound else (0, 0)
         is_disputed = len(set(self._peers.digests_of(entry).values())) > 1
-        return is_disputed and entry[1] > self._log_follower.snapshot.position
+        saved = self._log_follower.snapshot.position
+        return (is_disputed or self._last_misindexed > saved) and entry[1] > saved
 
     def _sample(self) -> Sample:
         return Sample(Image(self._log_follower.state), self._log_follower.applied_bytes)
@@ -161,9 +180,13 @@ class Comparison:
         return sample
 
     async def _digest(self, digester: Digester, image: Image, may_hurry: bool = True) -> int:
+        await self._pace(digester.take(image), may_hurry)
+        return digester.digest()
+
+    async def _pace(self, work: Iterator[None], may_hurry: bool) -> None:
         """It keeps its pace however long the loop's turns are, by taking more steps in each."""
         steps = 1.0
-        for _ in digester.take(image):
+        for _ in work:
             if self._log_follower.divergence:  # it serves nobody meanwhile
                 await asyncio.sleep(0)
             elif (steps := steps - 1) < 1:
@@ -171,7 +194,6 @@ class Comparison:
                 await asyncio.sleep(timeouts.DIGEST_STEP_EVERY_S)
                 earned = (now_s() - rested_s) / timeouts.DIGEST_STEP_EVERY_S
                 steps = min(MOST_STEPS_A_TURN, earned * (HURRY if may_hurry and self._due else 1))
-        return digester.digest()
 
     async def _compare(self, entry: tuple[int, int], digest: int) -> Verdict:
         peers = self._peers
@@ -191,10 +213,10 @@ class Comparison:
             return "missed"
         return _verdict(digests, peers.me, peers.replicas, has_reloaded=bool(self._reloads))
 
-    def _diverge(self, sample: Sample, unlike: str) -> None:
+    def _diverge(self, image: Image, unlike: str) -> None:
         follower = self._log_follower
         follower.divergence = (
-            f"this replica has diverged: at position {sample.image.entry[1]} of the log its state "
+            f"this replica has diverged: at position {image.entry[1]} of the log its state "
             f"differed from {unlike}. It is reloading the state from the store"
         )
         logger.error("Answering nothing, because %s. See the runbook.", follower.divergence)
