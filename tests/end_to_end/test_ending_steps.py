@@ -46,6 +46,12 @@ def has_stopped(process):
         return all(thread.status() == psutil.STATUS_STOPPED for thread in threads)
 
 
+def has_ended(process):
+    with suppress(psutil.NoSuchProcess):
+        return process.status() == psutil.STATUS_ZOMBIE
+    return True
+
+
 def await_told(job):
     eventually(lambda: len(list(job.folder.glob("told-*"))) == 2)
 
@@ -82,6 +88,19 @@ def test_output_that_srun_never_gets_is_in_the_log_and_its_file_says_so(lab, cli
     assert job.end().lost_output
     assert "may be lost" in next(tmp_path.glob("*.out")).read_text()
     assert b"42" in b"".join(it.read_bytes() for it in job.nodes[1].data.rglob("0.log"))
+
+
+@pytest.mark.parametrize(("options", "file"), [("", "slurm-*.out"), ("-o task%t", "task1")])
+def test_its_own_server_adds_that_output_to_the_file(lab, client, tmp_path, options, file):
+    script = f"srun {options} " + task("wait_for('go'); print('last', 'words')")
+    (job := Pair(lab, client, tmp_path, script)).await_training()
+    client.cancel(job.id)
+    await_told(job)
+    (srun := job.script(0).children()[0]).kill()
+    eventually(lambda: has_ended(srun))
+    (tmp_path / "go").touch()
+    job.end()
+    assert next(tmp_path.glob(file)).read_text().splitlines().count("last words") == 1
 
 
 def test_srun_kills_no_task_within_its_grace(lab, client, tmp_path):

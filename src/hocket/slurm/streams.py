@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from hocket.agent.shim.output_files import TASK_FILES_VARIABLE, file_behind, packed
 from hocket.agent.shim.process_tree import read_process
 from hocket.model import file_patterns
 from hocket.model.errors import HocketError
@@ -117,6 +118,7 @@ class Streams:
         self._has_complained = False
         self.has_lost_stdout = False  # its own, which a script may take for a result
         self._by_path: dict[Path, int] = {}
+        self._paths = {own: file_behind(own) for own in (_STDOUT, _STDERR)}  # by descriptor
         self._targets: dict[tuple[int, str], int] = {}
         self._unfinished: dict[tuple[int, str], bytearray] = {}
         most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -126,6 +128,11 @@ class Streams:
         """`values` are those of the task's file patterns."""
         for own, (stream, pattern) in enumerate(self._patterns.items(), start=1):
             self._targets[task, stream] = self._open(pattern, values) if pattern else own
+
+    def variables_of(self, task: int) -> dict[str, str]:
+        """Tell the task's shim where to put any output that it cannot hand over."""
+        paths = {stream: self._paths[self._targets[task, stream]] for stream in self._patterns}
+        return {TASK_FILES_VARIABLE: packed(paths)}
 
     def write(self, task: int, stream: str, data: bytes) -> None:
         """No data ends the stream."""
@@ -173,4 +180,5 @@ class Streams:
             path.parent.mkdir(parents=True, exist_ok=True)
             flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND | (0 if self._appends else os.O_TRUNC)
             self._by_path[path] = os.open(path, flags, 0o666)
+            self._paths[self._by_path[path]] = str(path.absolute())
         return self._by_path[path]

@@ -15,9 +15,13 @@ import subprocess
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from typing import TypedDict
+from urllib.parse import quote, unquote_to_bytes
 
 from hocket.agent.shim.launcher import PREFIX, umask_command
 from hocket.agent.shim.outcome import LostOutput
+
+PIPES_VARIABLE = "HOCKET_OUTPUT_PIPES"  # for srun: the file that each pipe leads to
+TASK_FILES_VARIABLE = "HOCKET_TASK_FILES"  # from srun: that of each stream of a task
 
 _WARNINGS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2
 _OPEN = 'PATH=/usr/bin:/bin; mkdir -p -- "${{1%/*}}/" && : {redirection} "$1"'
@@ -56,6 +60,35 @@ class Tees:
         elif code:
             why = "its last output had not been written to its file when the copying was ended"
             self.loss = LostOutput(lost_output=why, short_log=True)
+
+
+def packed(paths: Mapping[str, str]) -> str:
+    """As one plain word, since scripts pass `$(env)` on unquoted."""
+    return ",".join(f"{name}:{quote(os.fsencode(path))}" for name, path in paths.items() if path)
+
+
+def unpacked(word: str) -> dict[str, str]:
+    pairs = (pair.split(":") for pair in word.split(",") if pair)
+    return {name: os.fsdecode(unquote_to_bytes(path)) for name, path in pairs}
+
+
+def pipe_variables(files: Sequence[OutputFile]) -> dict[str, str]:
+    """For the job's process, once its output is copied to these."""
+    copied = (file for file in files if file["path"] not in _STREAMS)
+    paths = {_name_of(file["descriptors"][0]): file["path"] for file in copied}
+    return {PIPES_VARIABLE: packed(paths)} if paths else {}
+
+
+def file_behind(descriptor: int) -> str:
+    """For any process of the job: the output file that this leads to, or else the empty string."""
+    with suppress(KeyError, OSError, ValueError):
+        return unpacked(os.environ[PIPES_VARIABLE])[_name_of(descriptor)]
+    return ""
+
+
+def _name_of(descriptor: int) -> str:
+    status = os.fstat(descriptor)
+    return f"{status.st_dev}.{status.st_ino}"
 
 
 def copy_output_to(

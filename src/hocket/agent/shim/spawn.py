@@ -16,7 +16,7 @@ from hocket.agent.shim.giving_way import oom_score
 from hocket.agent.shim.launcher import STEP_PREFIX, apply_umask, through_launcher
 from hocket.agent.shim.node_lists import with_names
 from hocket.agent.shim.orders import CHANNEL, Json, Orders, owner_of
-from hocket.agent.shim.output_files import copy_output_to
+from hocket.agent.shim.output_files import copy_output_to, pipe_variables
 from hocket.agent.shim.time_limit import END_VARIABLE
 from hocket.agent.shim.traps import PRELUDE_VARIABLE, prelude_variables
 from hocket.agent.shim.ulimits import apply_limits
@@ -64,7 +64,7 @@ def become_job(
         elif not orders["makes_workdir"]:
             os.chdir(orders["workdir"])
         apply_umask(orders["environment"] | variables)
-        for file in orders["output_files"].get(variables.get("RANK", ""), ()):
+        for file in (files := orders["output_files"].get(variables.get("RANK", ""), [])):
             attempting = f"write to {file['path']!r}"
             copy_output_to(
                 file,
@@ -73,6 +73,7 @@ def become_job(
                 announce_tee,
                 _may_share_files(orders),
             )
+        variables |= pipe_variables(files) if orders["batch"] else {}
         attempting = f"run {command[0]!r}"
         apply_limits(environment := orders["environment"] | variables)
         os.execvpe(command[0], command, environment)

@@ -14,7 +14,7 @@ import signal
 import termios
 import threading
 import time
-from collections import deque
+from collections import ChainMap, deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 
@@ -25,7 +25,7 @@ from hocket.agent.shim.pauses import PAUSES
 from hocket.agent.shim.process_tree import MOST_DEPTH, Process, children_of, read_process, send
 from hocket.agent.shim.signals import is_shutting_down
 from hocket.agent.shim.spawn import Stdio
-from hocket.agent.shim.step_process import StepProcess, drain, open_pipes, open_terminal
+from hocket.agent.shim.step_process import StepProcess, Untaken, drain, open_pipes, open_terminal
 from hocket.agent.timeouts import OUTPUT_FLUSH_S, STEP_IDLE_SHELL_S, STEP_READ_S
 
 MOST_HELD_BYTES = 256 * 1024
@@ -82,10 +82,12 @@ class Step:
         """Whether a shutdown has cut it short. Its exit codes then prove nothing."""
         return self._ended_in_shutdown or (bool(self.running) and is_shutting_down())
 
-    def untaken(self) -> list[str]:
-        """The output that its client is not known to have, in base64."""
+    def untaken(self) -> Iterator[Untaken]:
         with self._changed:
-            return [event["data"] for _, event in self._events if "data" in event]
+            events = [event for _, event in self._events if "data" in event]
+        for event in events:
+            variables = self.processes[event["process"]].variables
+            yield Untaken(variables, event["stream"], binascii.a2b_base64(event["data"]))
 
     def add_process(
         self,
@@ -103,7 +105,9 @@ class Step:
                 theirs, streams, writer = open_pipes(on_failure, has_input)
             for descriptor in theirs if owner else ():  # so that it can open /dev/stdout
                 os.fchown(descriptor, *owner or ())
-            process = StepProcess(len(self.processes), fork(theirs), mark)
+            number = len(self.processes)
+            variables = ChainMap(spec.get("processes", [{}])[number], spec.get("env", {}))
+            process = StepProcess(number, fork(theirs), mark, variables)
             on_failure.pop_all()
         with self._changed:
             self.processes.append(process)

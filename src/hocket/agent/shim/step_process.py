@@ -4,9 +4,10 @@ import os
 import select
 import termios
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import ExitStack
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from hocket.agent.shim.orders import Json
 from hocket.agent.shim.spawn import Stdio
@@ -22,9 +23,18 @@ class StepProcess:
     number: int
     pid: int
     mark: str  # in the variables of its descendants, if it has GPUs
+    variables: Mapping[str, str]  # that its client gave it
     code: int | None = None  # once it has been reaped, after which its id may be another's
     reaped_s: float = 0.0
     ended_s: float = 0.0  # the same moment by the job's clock, to compare with other servers'
+
+
+class Untaken(NamedTuple):
+    """Output that a step's client is not known to have."""
+
+    variables: Mapping[str, str]  # of its process
+    stream: str
+    data: bytes
 
 
 def open_terminal(stack: ExitStack, window: Json) -> Opened:

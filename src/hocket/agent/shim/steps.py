@@ -33,6 +33,7 @@ from hocket.agent.shim.signals import BEGIN, is_shutting_down, wake_main_thread
 from hocket.agent.shim.spawn import fork_step
 from hocket.agent.shim.step import MARK_VARIABLE, Step, in_thread
 from hocket.agent.shim.step_news import StepNews
+from hocket.agent.shim.step_process import Untaken
 from hocket.agent.shim.stop_orders import StopOrders
 from hocket.agent.shim.time_limit import TimeLimit
 from hocket.agent.shim.worlds import Worlds
@@ -221,17 +222,17 @@ class Steps:
         while time.monotonic() < deadline_s and any(map(self._is_awaited, self._steps.values())):
             signal.sigtimedwait([signal.SIGCHLD], SHIM_POLL_S)
 
-    def unsent_output(self) -> tuple[bytes, str]:
+    def unsent_output(self) -> tuple[list[Untaken], str]:
         """What the job's steps still hold at the task's end, and why any output did not arrive."""
         steps = [it for name, it in self._steps.items() if name != SHELL and not _is_a_visitor(it)]
-        kept = b"".join(binascii.a2b_base64(data) for step in steps for data in step.untaken())
+        kept = [piece for step in steps for piece in step.untaken()]
         if dropped_bytes := sum(step.dropped_bytes for step in self._steps.values()):
             return kept, f"{dropped_bytes} bytes of a step's were dropped while its srun was away"
         return kept, "srun did not take a step's last output; this server's log has it" * bool(kept)
 
     def _is_awaited(self, step: Step) -> bool:
         may_return = self._orders["node_rank"] and not self.peers.is_gone(0)
-        is_owed = may_return and step.is_own and step.untaken()
+        is_owed = may_return and step.is_own and any(step.untaken())
         away_s = time.monotonic() - max(step.heard_s, PAUSES.woke_s())
         return step.hung_up_s is None and away_s < (_AWAY_AT_END_S if is_owed else STEP_FLUSH_S)
 
