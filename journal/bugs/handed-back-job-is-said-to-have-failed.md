@@ -1,10 +1,11 @@
-# `hocket why` says "failed" of a released job that was only handed back (open)
+# `hocket why` said "failed" of a job that was only handed back, or requeued
 
-**How it shows.** A CPU job was released after a restore, and its server had no memory for it. It never began, but `why` said that it had
-failed. It later ran and succeeded. An independent test of the running system found it.
+**How it showed.** A CPU job was released after a restore, and its server had no memory for it. It never began, but `why` said that it had
+failed. An independent test of the running system found it. A script that a person had requeued got the same words.
 
-**The cause.** The sentence goes by the number of earlier runs. After a release nobody knows that, so it counts as one.
+**The cause.** The sentence went by the number of earlier runs. After a release nobody knows that, so it counted as one.
 
-**No fix was tried.**
+**The fix.** It goes by the cause of the last attempt's end.
 
-**The test.** `test_a_released_one_that_is_handed_back_is_not_said_to_have_failed` in `tests/scheduler/core/test_crowding.py`.
+**The tests.** `test_a_released_one_that_is_handed_back_is_not_said_to_have_failed` in `tests/scheduler/core/test_crowding.py`, and
+`test_a_script_that_was_requeued_is_not_said_to_have_failed` in `test_true_answers.py` beside it.

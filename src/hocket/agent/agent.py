@@ -241,7 +241,7 @@ class Agent:
             return False
         finally:
             connection.close("the agent is done with it")
-            self._handle(Disconnected(is_cut))
+            self._handle(Disconnected(is_cut and not door.relay))
 
     async def _converse(self, connection: Connection) -> str:
         """Pings and reports until the connection ends, and says why it did."""

@@ -115,6 +115,7 @@ class Holding(Struct, frozen=True, array_like=True, gc=False):
         None  # so that its steps can be reached; none: of an earlier release
     )
     meeting: Meeting | None = None  # of a CPU job; `Status.meeting` has a training's
+    attempt: Natural = 0  # only in a `Status`
 
 
 class SaveAdvice(Struct, frozen=True, array_like=True, gc=False):
@@ -224,6 +225,10 @@ class Launch(Struct, frozen=True, gc=False):
     def settled_peers(self) -> Sequence[int]:
         """The node ranks where no script can go on, so that its shim need not ask them."""
         return range(len(self.peers)) if self.all_held else self.lost_peers
+
+    @property
+    def runs_the_whole_command(self) -> bool:
+        return self.node_rank == 0 and (len(self.peers) == 1 or self.spec.runs_once)
 
     @property
     def holding(self) -> Holding:

@@ -146,7 +146,8 @@ def test_a_survivor_takes_its_own_version_again_and_never_an_older(state: AgentS
 def test_once_fenced_it_registers_anew_with_all_that_may_run(state: AgentState) -> None:
     feed(state, desired(1, launch("1"), launch("2")))
     listed = status(TaskStatus("1", 1), incarnation="boot.1", replaces="")
-    assert feed(state, desired(2, to="")) == [replace(listed, holdings=(launch("1").holding,))]
+    held = replace(launch("1").holding, attempt=1)
+    assert feed(state, desired(2, to="")) == [replace(listed, holdings=(held,))]
     assert StartTask(launch("2")) not in feed(state, TaskGone(ONE, DONE))
 
 
@@ -260,6 +261,18 @@ def test_it_tells_of_any_success_that_the_log_lacks_and_of_no_other(state: Agent
         feed(state, before, TaskStarted(name), TaskGone(name, DONE), desired(2 * number + 1))
     [said] = feed(state, desired(200, launch(), to="void"))
     assert said.finished == (TaskStatus("1", 1, DONE),)
+
+
+@pytest.mark.parametrize(("node_rank", "is_told"), [(0, False), (1, True)])
+def test_of_a_requeued_gang_only_the_script_s_own_success_is_dropped(state, node_rank, is_told):
+    """The other servers are told to stop whenever the script has ended."""
+    peers = Peer(0, "here", 1, 0), Peer(1, "there", 1, 0)
+    spec = replace(launch().spec, process_per="job")
+    gang = replace(launch(), peers=peers, gang_port=9300, node_rank=node_rank, spec=spec)
+    feed(state, desired(1, gang), TaskStarted(ONE), TaskGone(ONE, DONE))
+    feed(state, desired(2, replace(gang, stop=True)), desired(3))
+    [said] = feed(state, desired(4, gang, to="void"))
+    assert bool(said.finished) == is_told
 
 
 def test_a_success_that_a_requeue_overrode_is_not_told_after_a_restore(state):

@@ -199,4 +199,5 @@ def test_a_job_that_waits_for_room_is_told_of_servers_that_take_no_jobs() -> Non
 
 
 def test_a_job_that_was_handed_back_is_not_said_to_have_failed():
-    assert "could not be started" in told("queued", None, backoff_s=3.2)
+    handed_back = NOW._replace(last_end="withdrawal")
+    assert "could not be started" in told("queued", None, now=handed_back, backoff_s=3.2)

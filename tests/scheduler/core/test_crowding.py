@@ -5,10 +5,8 @@ import pytest
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.commands import Release
-from tests.known_bugs import known_bug, the_bug
-from tests.scheduler.api.test_reasons import told
 from tests.scheduler.core.test_restores import restore
-from tests.scheduler.core.test_true_answers import status
+from tests.scheduler.core.test_true_answers import why
 
 
 @pytest.mark.parametrize(("limit_gib", "used", "avoided"), [(0.0, 0, (0,)), (0.5, 1, ())])
@@ -30,7 +28,6 @@ def test_one_that_is_handed_back_for_memory_waits_and_avoids_that_server(site):
     assert seen.backoff.until_s
 
 
-@known_bug("a released job counts as having run before")
 def test_a_released_one_that_is_handed_back_is_not_said_to_have_failed(site):
     job = site.submit(JobSpec(("prepare",), accelerators=0))
     restore(site)
@@ -38,8 +35,4 @@ def test_a_released_one_that_is_handed_back_is_not_said_to_have_failed(site):
     site.place(job, 0, slots=())
     attempt = site.state.jobs[job].attempt
     site.report(0, job, Exit("unstarted", crowded=True), boot="again", attempt=attempt)
-    seen, fields = status(site, job), ("attempt", "backoff_s", "earlier_runs", "restarts_used")
-    words = told(seen.state, None, **{name: getattr(seen, name) for name in fields})
-    assert "waits" in words
-    with the_bug():
-        assert "could not be started" in words
+    assert "could not be started" in why(site, job)

@@ -1,8 +1,13 @@
 """A fault dates from when its server went away, and not from when that was proven."""
 
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
 import pytest
 from msgspec.structs import replace
 
+from hocket.agent.agent import Agent
+from hocket.agent.connection import Connection, Door
 from hocket.agent.core import events
 from hocket.agent.core.state import AgentState
 from hocket.model.messages import Exit
@@ -10,7 +15,7 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts.hardware import MOST_SOON
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
+from hocket.site.identity import Identity
 from tests.scheduler.core.test_evictions import SAVED, TOLD
 
 HOUR_S = 3600.0
@@ -134,12 +139,17 @@ def test_an_earlier_silence_does_not_make_the_schedulers_outage_a_cut(site):
     assert as_its_agent_tells(site, events.Disconnected(is_cut=True), CRASH) == "failed"
 
 
-@known_bug("any one machine that does not answer counts as a cut")
-def test_nor_does_a_relay_that_is_cut_off_while_the_replicas_machines_answer(site):
+@pytest.mark.parametrize(("relay", "state"), [(Identity.relay(0), "failed"), (None, "queued")])
+def test_nor_does_a_relay_that_is_cut_off_while_the_replicas_machines_answer(
+    site, monkeypatch, relay, state
+):
+    refused, news = ConnectionRefusedError, []
+    monkeypatch.setattr(Connection, "open", AsyncMock(side_effect=[refused, TimeoutError, refused]))
+    monkeypatch.setattr(Agent, "_handle", lambda _, event: news.append(event))
+    agent, replica = Agent([], Mock(), "host0", 9000, Mock(), Mock()), Door("replica", 1, Mock())
+    for door in replica, Door("silent", 1, Mock(), relay), replica:
+        asyncio.run(agent._visit(door))
     site.run(SAVING, 0)
     site.do(commands.Detached(0, (0,)))
     site.wait(30)
-    replica, relay = events.Disconnected(is_cut=False), events.Disconnected(is_cut=True)
-    state = as_its_agent_tells(site, replica, CRASH, relay, replica)
-    with the_bug():
-        assert state == "failed"
+    assert as_its_agent_tells(site, news[0], CRASH, *news[1:]) == state

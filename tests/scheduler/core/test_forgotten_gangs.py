@@ -3,11 +3,13 @@
 import asyncio
 from functools import partial
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from hocket.cli import job_control
+from hocket.client import Client
 from hocket.model.api import JobQuery
 from hocket.model.job_control import Cancellation
 from hocket.model.messages import Exit, Holding, Meeting, Status, TaskStatus
@@ -16,14 +18,15 @@ from hocket.scheduler.api import forgotten_jobs, job_lists
 from hocket.scheduler.api.calls import Call
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
+from hocket.slurm import control
 from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import OK, Driver
 from tests.scheduler.core.test_restores import RESTORED_S, register
 
 
-def runs(site, server, job):
-    holdings = (Holding(job, "default", "alice", 8),)
-    register(site, server, TaskStatus(job, 2), meeting=Meeting(0, 9300), holdings=holdings)
+def runs(site, server, job, attempt=2):
+    holdings = (Holding(job, "default", "alice", 8, attempt=attempt),)
+    register(site, server, TaskStatus(job, attempt), meeting=Meeting(0, 9300), holdings=holdings)
 
 
 def comes_back(site, server, task):
@@ -59,12 +62,21 @@ def test_or_has_rebooted_before_its_task_had_finished(site, end, spared):
     assert desired(site.state, 0).spared == spared
 
 
+@pytest.mark.parametrize("order", [1, -1])
+def test_even_if_that_was_before_its_first_report(site, order):
+    site.do(commands.Restored(RESTORED_S))
+    lost = TaskStatus("999", 2, Exit("lost"))
+    for report in [partial(runs, site, 0, "999"), partial(comes_back, site, 1, lost)][::order]:
+        report()
+    assert desired(site.state, 0).spared == () and 0 in site.state.changes.servers
+
+
 def test_the_loss_of_an_earlier_attempt_ends_no_later_one(site):
     site.do(commands.Restored(RESTORED_S))
     runs(site, 2, "999")
     site.fence(2)
     site.do(commands.Restored(RESTORED_S + 60))
-    runs(site, 0, "999")
+    runs(site, 0, "999", attempt=1000 * RESTORED_S + 1)
     comes_back(site, 1, TaskStatus("999", 1, Exit("lost")))
     site.fence(1)
     assert desired(site.state, 0).spared == ("999",)
@@ -88,13 +100,39 @@ def test_its_user_can_cancel_it_also_where_it_is_heard_of_later(site: Driver, jo
     assert [desired(site.state, server).spared for server in (0, 1)] == [(), ("998",)]
 
 
-@known_bug("filters choose only among the jobs that the state has")
+def client_of(site, user):
+    """It reads a page for each job."""
+
+    def page(query):
+        replica = Mock(state=site.state, read=AsyncMock(return_value=site.state))
+        call = Mock(input=replace(query, limit=1), is_operator=False, replica=replica, caller=me)
+        return asyncio.run(job_lists.list_jobs(call))
+
+    me = SimpleNamespace(name=user, operator=False)
+    client = SimpleNamespace(jobs=page, whoami=lambda: me)
+    client.all_jobs = partial(Client.all_jobs, client)
+    return client
+
+
 def test_cancelling_all_of_its_user_s_jobs_reaches_it(site):
+    held = site.submit(JobSpec(("train",)))
     site.do(commands.Restored(RESTORED_S))
-    runs(site, 0, "999")
-    known = site.submit(JobSpec(("train",)), "chosen")
-    client = SimpleNamespace(all_jobs=lambda query: asyncio.run(job_lists._jobs(site.state, query)))
-    chosen = job_control._to_cancel(client, JobQuery(user="alice"))
-    assert known in chosen and desired(site.state, 0).spared == ("999",)
-    with the_bug():
-        assert "999" in chosen
+    for server, job in enumerate(["999", "999", "998_3", held]):
+        runs(site, server, job)
+    new, alice = site.submit(JobSpec(("train",)), "chosen"), client_of(site, "alice")
+    everything = [new, "999", "998", held]
+    assert job_control._to_cancel(alice, JobQuery(user="alice")) == everything
+    assert set(control._chosen(alice, {"me": ""}, [], "active")) == set(everything)
+    assert job_control._to_cancel(alice, JobQuery("pending")) == [new, held]
+    assert not job_control._to_cancel(alice, JobQuery(tenant="speech"))
+    assert not job_control._to_cancel(client_of(site, "bob"), JobQuery("active"))
+    assert [job.job for job in alice.all_jobs(JobQuery())] == [new, held]
+
+
+@pytest.mark.parametrize(("attempt", "state"), [(2, "held"), (0, "succeeded")])
+def test_a_success_is_not_believed_while_a_later_attempt_runs(site, attempt, state):
+    job = site.run(JobSpec(("train",), 8), 0)
+    site.do(commands.Restored(RESTORED_S))
+    runs(site, 1, job, attempt)
+    register(site, 0, finished=(TaskStatus(job, 1, OK),))
+    assert site.state_of(job) == state

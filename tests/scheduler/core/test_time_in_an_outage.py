@@ -42,6 +42,26 @@ def test_it_counts_towards_a_limit_that_runs_on_in_the_next_attempt(site, end):
     assert (site.state_of(job), site.state.jobs[job].time_left_s) == ("queued", 4010)
 
 
+@pytest.mark.parametrize("when", ["silent", "fenced", "saving"])
+def test_but_not_once_the_attempt_has_halted(site, when):
+    spec = replace(TRAIN, accelerators=16, stoppable=True, checkpoint="/run", save_limit_s=10)
+    job, end = site.run(spec, 0, 1), Exit("exited", 143, cut_short="told")
+    outage(site, 1000)
+    site.say(0, job, age_s=1000)
+    if when == "saving":
+        site.requeue(job)
+        end = Exit("exited", 0, save="in_time", checkpoint_changed=True, ran_s=1000)
+        site.say(1, job, exit=end)
+    else:
+        site.fence(1) if when == "fenced" else site.do(Detached(0, (1,)))
+    site.wait(1)
+    outage(site, 5000)
+    site.say(0, job, age_s=6001, exit=end)
+    if when == "silent":
+        site.fence(1)
+    assert (site.state_of(job), site.state.jobs[job].time_left_s) == ("queued", 9010)
+
+
 @pytest.mark.parametrize("had_begun", [True, False])
 def test_the_calendar_counts_it_unless_the_job_still_awaited_a_server(site, had_begun):
     site.place(job := site.submit(replace(TRAIN, accelerators=16)), 0, 1)

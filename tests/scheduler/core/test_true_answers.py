@@ -7,11 +7,13 @@ from unittest.mock import AsyncMock, Mock, patch
 import pytest
 from msgspec.structs import replace
 
+from hocket.model.batch import Batch
 from hocket.model.formats import STATE
 from hocket.model.job_control import Cancellation, JobUpdate
 from hocket.model.messages import Exit
 from hocket.model.planning import RoomKept
 from hocket.model.resources import Machine
+from hocket.scheduler.api import jobs
 from hocket.scheduler.api.jobs import cancel, detail
 from hocket.scheduler.core.jobs import job_control
 from hocket.scheduler.core.state import elements
@@ -29,6 +31,21 @@ def status(site, job):
     replica = Mock(state=site.state)
     replica.telemetry.straggler.return_value = None
     return detail(replica, site.state.jobs[job])
+
+
+def why(site, job):
+    replica = Mock(state=site.state, explain=AsyncMock(return_value=None))
+    replica.history.state, replica.telemetry.straggler.return_value = site.state, None
+    replica.telemetry.slowed_bursts_ms.return_value = None
+    call = Mock(replica=replica, job=AsyncMock(return_value=site.state.jobs[job]))
+    return " ".join(asyncio.run(jobs.why(call)).words)
+
+
+def test_a_script_that_was_requeued_is_not_said_to_have_failed(site):
+    job = site.run(spec(accelerators=8, batch=Batch("#!/bin/sh", requeue=True)), 0)
+    site.do(Requeue(job, "alice"))
+    site.report(0, job, Exit("exited", 143, cut_short="told"))
+    assert "was requeued, and waits" in why(site, job)
 
 
 def test_a_pool_keeps_its_size_while_all_its_servers_are_drained(site):

@@ -32,7 +32,7 @@ class Survivor(Struct, frozen=True):
 
 
 class Disconnected(Struct, frozen=True):
-    is_cut: bool = False  # the other machine did not answer at all
+    is_cut: bool = False  # a replica's machine did not answer; a relay may be cut off alone
 
 
 class TaskStarted(Struct, frozen=True):

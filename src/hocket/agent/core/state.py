@@ -347,8 +347,8 @@ class AgentState:
             elif not (task.exit or task.called_off) and name in launches and launches[name].stop:
                 task.called_off = True
                 yield CallOffStart(name)
-            elif task.exit and name in launches and launches[name].stop and not task.meeting:
-                task.stopping = True  # with no peer to end it, that may be a requeue
+            elif task.exit and name in launches and launches[name].stop:
+                task.stopping |= launches[name].runs_the_whole_command  # it may be a requeue
         for name, launch in launches.items():
             if name in self._tasks:
                 continue
@@ -462,7 +462,8 @@ class AgentState:
         standby = () if self._unready else (one for one in self.launches if one.standby)
         trainings = (task for task in self._tasks.values() if not (task.exit or task.is_cpu_job))
         meetings = (task.meeting for task in trainings if task.meeting)
-        holdings = (it.counts_as for it in self._tasks.values() if it.counts_as and not it.exit)
+        live = ((name, it.counts_as) for name, it in self._tasks.items() if not it.exit)
+        holdings = (replace(held, attempt=name.attempt) for name, held in live if held)
         finished = (it for it in self._finished if (it.job, it.attempt) in self._in_the_log)
         status = Status(
             self.incarnation,

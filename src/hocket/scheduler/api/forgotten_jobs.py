@@ -1,30 +1,55 @@
-"""Cancelling a job that a restore forgot."""
+"""Listing and cancelling the jobs that a restore forgot, from what their agents have told."""
+
+from collections import defaultdict
 
 from msgspec.structs import replace
 
 from hocket.model.api import JobSummary
+from hocket.model.arrays import split_id
 from hocket.model.job_control import Cancellation
+from hocket.model.messages import Holding
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api.calls import Call
-from hocket.scheduler.core.attempts.forgotten_jobs import names_of, servers_of
+from hocket.scheduler.api.shares import in_slices
+from hocket.scheduler.core.attempts.forgotten_jobs import is_cancelled, names_of, servers_of
+from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import Cancel, Refused
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history import summaries
+
+_Tasks = list[tuple[int, Holding]]  # each with its server
+
+
+async def of_user(state: State, user: str | None) -> list[Job]:
+    """With none, everybody's. An array's elements count as one job."""
+    tasks, jobs = defaultdict[str, _Tasks](list), list[Job]()
+    async for numbers in in_slices(sorted(state.orphans)):
+        for number in numbers:
+            for held in state.servers[number].holdings:
+                if user in (None, held.user) and not elements.known(state, held.job):
+                    tasks[split_id(held.job)[0]].append((number, held))
+    async for names in in_slices(tasks):
+        jobs += (_as_told(state, name, tasks[name]) for name in names)
+    return jobs
 
 
 async def cancel(call: Call[Cancellation]) -> JobSummary | None:
-    """None if no agent has it. The answer has only what they have told of it."""
+    """None if no agent has it."""
     name, state = call.path["job"], call.replica.state
-    servers = sorted(servers_of(state, name))
-    tasks = [it for n in servers for it in state.servers[n].holdings if name in names_of(it.job)]
-    if not tasks:
+    held = ((n, it) for n in sorted(servers_of(state, name)) for it in state.servers[n].holdings)
+    if not (tasks := [(number, it) for number, it in held if name in names_of(it.job)]):
         return None
-    pool, held = state.ledger.cluster.pool_of(servers[0]), sum(each.accelerators for each in tasks)
-    spec = JobSpec(("(forgotten)",), held, tenant=tasks[0].tenant, pool=pool.name)
-    job = Job(name, tasks[0].user, "", spec, 0, state.ledger.restored_s, False, state="running")
-    if not call.may_touch(job):
+    if not call.may_touch(_as_told(state, name, tasks)):
         raise Refused("forbidden", f"job {name} is another user's")
     await call.replica.write(Cancel(name, call.caller.name, call.input.state))
-    if name in call.replica.state.ledger.cancelled_orphans:
-        job = replace(job, state="stopping", cancelled=True)
-    return replace(summaries.bare(job), servers=len(tasks), reason="a restore forgot it")
+    return replace(summaries.bare(_as_told(call.replica.state, name, tasks)), servers=len(tasks))
+
+
+def _as_told(state: State, name: str, tasks: _Tasks) -> Job:
+    (number, first), held = tasks[0], sum(each.accelerators for _, each in tasks)
+    pool, servers = state.ledger.cluster.pool_of(number).name, 1 if held else len(tasks)
+    spec = JobSpec(("(forgotten)",), held, tenant=first.tenant, pool=pool, servers=servers)
+    job = Job(name, first.user, "", spec, 0, state.ledger.restored_s, False)
+    job = replace(job, reason="a restore forgot it", cancelled=is_cancelled(state, name))
+    return replace(job, state="stopping" if job.cancelled else "running")

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from hocket.model import api, hostlist, routes
 from hocket.model.arrays import element_id, id_order, parse_array, split_id
+from hocket.scheduler.api import forgotten_jobs
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.shares import Item, in_slices
 from hocket.scheduler.core.state import calendar, elements
@@ -39,6 +40,9 @@ async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
         recent = await _elements(state := call.replica.state, query, array)
     else:
         recent = await _jobs(state, query)
+    if query.forgotten and not (query.idle or query.array or query.key):
+        recent += await _forgotten(state, query)
+        recent.sort(key=lambda one: id_order(one.job), reverse=True)
     # The history is read last, so that a job which moves there meanwhile is not missed.
     found = {one.job: one for one in recent}
     if _may_be_stored(state, query, recent):
@@ -64,6 +68,15 @@ async def _idle(state: State, query: api.JobQuery, uses: JobUses) -> list[api.Jo
 
     newest_first = sorted(uses.idle, key=id_order, reverse=True)
     return await _first(state, newest_first, listed, query.limit, query.nodes)
+
+
+async def _forgotten(state: State, query: api.JobQuery) -> list[api.JobSummary]:
+    def listed(job: Job) -> Job | None:
+        return job if query.name is None and _matches(state, query, job) else None
+
+    jobs = await forgotten_jobs.of_user(state, query.user)
+    jobs.sort(key=lambda job: id_order(job.id), reverse=True)
+    return await _first(state, jobs, listed, query.limit)
 
 
 def _may_be_stored(state: State, query: api.JobQuery, recent: list[api.JobSummary]) -> bool:

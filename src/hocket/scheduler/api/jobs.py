@@ -235,6 +235,7 @@ async def why(call: Call[api.Input]) -> api.Why:
         counters.by_state,
         has_pools=len(cluster.pools) > 1,
         unheard_server=replica.state.unheard_server() if replica.state.quotas_in_doubt else None,
+        last_end=job.stop_cause,
     )
     return replace(answer, words=(*explain(answer, now), *calendar.explain(replica.state, job)))
 

@@ -9,6 +9,7 @@ from hocket.model.api import FINISHED, JobDetail, ServerState, Why
 from hocket.model.arrays import id_order
 from hocket.model.planning import Policy, Running, Source, Waiting
 from hocket.scheduler.api import cpu_reasons, waits
+from hocket.scheduler.core.state.attempt import StopCause
 
 TOO_SMALL_TO_TELL = 0.0005
 LINKS_NAMED = 4
@@ -31,6 +32,7 @@ class Circumstances(NamedTuple):
     servers: Mapping[ServerState, int]  # how many of that pool are in each state
     has_pools: bool = False
     unheard_server: str | None = None  # since a restore
+    last_end: StopCause | None = None  # of the job's latest attempt
 
 
 def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
@@ -120,18 +122,19 @@ def _size(job: JobDetail) -> Iterator[str]:
     yield f"Its size is {job.accelerators} accelerators, of the range {sizes}. {later}"
 
 
-def _backoff(job: JobDetail) -> str:
+def _backoff(job: JobDetail, cause: StopCause | None) -> str:
     left = words.duration(math.ceil(job.backoff_s))
-    if not (job.earlier_runs or job.restarts_used):
+    if cause == "withdrawal":
         return f"Job {job.job} could not be started, and waits {left} more before the next try."
-    return f"Job {job.job} failed, and waits {left} more before it runs again."
+    what = "was requeued" if cause == "requeue" else "failed"
+    return f"Job {job.job} {what}, and waits {left} more before it runs again."
 
 
 def _queued(
     job: JobDetail, explanation: Waiting | Running | None, cluster: Circumstances
 ) -> Iterator[str]:
     if job.backoff_s:
-        yield _backoff(job)
+        yield _backoff(job, cluster.last_end)
     elif not job.keeps or (isinstance(explanation, Waiting) and explanation.reason == "quota"):
         yield _waiting(job, explanation, cluster)
     yield from _kept(job)

@@ -38,7 +38,6 @@ def begin_again(state: State, command: Restored) -> None:
     ledger.next_job = ledger.first_version = beyond
     ledger.restored_s, ledger.restored_uptime_s = command.at_s, ledger.uptime_s
     ledger.counts_quotas_anew = ledger.keys_in_doubt = True
-    ledger.bereaved_orphans = ()  # one that has been released since may be running again
     forgotten = (PowerOrder(FORGOTTEN_REPLICA, ledger.position),) * command.switches_off
     state.changes.notes.append("The store was restored, so every agent must register again.")
     for number, server in enumerate(state.servers):

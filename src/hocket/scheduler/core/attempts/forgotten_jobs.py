@@ -8,9 +8,12 @@ from collections.abc import Iterable
 
 from hocket.model.api import STATES_NAMED
 from hocket.model.arrays import split_id
+from hocket.model.messages import Holding, TaskStatus
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import Cancel
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import replaceable
+from hocket.scheduler.core.state.server import Server
 from hocket.scheduler.core.state.state import State
 
 CANCELLATIONS_KEPT = 10_000
@@ -26,9 +29,20 @@ def servers_of(state: State, job_id: str) -> set[int]:
     return {number for number, jobs in orphans if any(job_id in names_of(job) for job in jobs)}
 
 
-def must_end(state: State, orphan: str) -> bool:
-    is_cancelled = not names_of(orphan).isdisjoint(state.ledger.cancelled_orphans)
-    return is_cancelled or orphan in state.ledger.bereaved_orphans
+def is_cancelled(state: State, orphan: str) -> bool:
+    return not names_of(orphan).isdisjoint(state.ledger.cancelled_orphans)
+
+
+def must_end(state: State, server: Server, orphan: str) -> bool:
+    attempts = {(orphan, it.attempt) for it in server.holdings if it.job == orphan}
+    return is_cancelled(state, orphan) or not attempts.isdisjoint(state.ledger.bereaved_orphans)
+
+
+def runs_again(state: State, job: Job) -> bool:
+    """Whether an agent has a later attempt than the restored backup knows."""
+    servers = map(state.servers.__getitem__, state.orphaned_on(job.id) if job.restored else ())
+    held = (it for server in servers for it in server.holdings if it.job == job.id)
+    return any(it.attempt > job.attempt for it in held)
 
 
 @replaceable
@@ -48,11 +62,13 @@ def cancel(state: State, command: Cancel) -> None:
 
 
 @replaceable
-def note_losses(state: State, number: int, jobs: Iterable[str]) -> None:
-    """Of these jobs, which a server has lost, ends those that it was running after the restore."""
-    ledger, running = state.ledger, {each.job for each in state.servers[number].holdings}
-    for job in sorted(running.intersection(jobs).difference(ledger.bereaved_orphans)):
-        ledger.bereaved_orphans = (*ledger.bereaved_orphans, job)[-CANCELLATIONS_KEPT:]
+def note_losses(state: State, number: int, tasks: Iterable[Holding | TaskStatus]) -> None:
+    """Ends the forgotten attempts of these tasks, also on the servers that are yet to report."""
+    ledger, server = state.ledger, state.servers[number]
+    lost = {(each.job, each.attempt) for each in tasks if server.restored}
+    known = ((each.job, each.attempt) for each in server.tasks)
+    for job, attempt in sorted(lost.difference(known, ledger.bereaved_orphans)):
+        ledger.bereaved_orphans = (*ledger.bereaved_orphans, (job, attempt))[-CANCELLATIONS_KEPT:]
         state.changes.servers |= state.orphaned_on(job)
         name = state.server_name(number)
-        state.changes.notes.append(f"Job {job}, which was forgotten, ends since it lost {name}.")
+        state.changes.notes.append(f"The forgotten attempt {attempt} of job {job} lost {name}.")

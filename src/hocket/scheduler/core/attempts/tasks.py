@@ -21,6 +21,7 @@ from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
 
 SHORT_LOGS_KEPT = 64
+UNSEEN_STEPS_KEPT = 4
 LEAST_UNSEEN_S = 2.0  # less is not worth an entry of its own
 DRIFT_S = 0.01  # dates and uptimes may differ by so much with no outage
 
@@ -91,6 +92,9 @@ def aged(state: State, task: Task, age_s: float) -> None:
         attempt, unseen_s = job.latest, job.latest.unseen_s + more_s
         waited_s = attempt.early_outage_s * (attempt.width > 1)  # a shim's age includes that
         run_s = max(0.0, unseen_s - waited_s) * attempt.all_started
+        if run_s - attempt.unseen_run_s >= LEAST_UNSEEN_S:
+            steps = (*attempt.unseen_steps, (state.ledger.uptime_s, attempt.unseen_run_s))
+            job = job.with_attempt(unseen_steps=steps[-UNSEEN_STEPS_KEPT:])
         state.put_job(job.with_attempt(unseen_s=unseen_s, unseen_run_s=run_s))
 
 

@@ -29,7 +29,14 @@ from msgspec.structs import replace
 
 from hocket.model.api import UNSAVED, JobState
 from hocket.model.planning import JobStopping
-from hocket.scheduler.core.attempts import crowding, false_starts, hardware, orders, resources
+from hocket.scheduler.core.attempts import (
+    crowding,
+    false_starts,
+    forgotten_jobs,
+    hardware,
+    orders,
+    resources,
+)
 from hocket.scheduler.core.attempts.outcome import evidence_of
 from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.scheduler.core.state import elements
@@ -48,8 +55,9 @@ TRANSITIONS: dict[JobState, dict[Event, JobState]] = {
         "run": "running",
         "stop": "stopping",
         "succeed": "succeeded",  # its command ran once, and needed no other server
+        "hold": "held",  # in place of a success, after a restore
     },
-    "running": {"succeed": "succeeded", "stop": "stopping"},
+    "running": {"succeed": "succeeded", "hold": "held", "stop": "stopping"},
     "stopping": {
         "stop": "stopping",  # for a new cause
         "resume": "starting",  # it was being withdrawn, but had begun
@@ -164,7 +172,7 @@ _AFTER_FAILURE: list[tuple[Condition, Ending]] = [
 
 # By the cause of the stop, if there was one. The first row whose condition holds applies.
 ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
-    None: [(_always, "succeed")],
+    None: [(forgotten_jobs.runs_again, "hold"), (_always, "succeed")],
     "cancellation": [(_may_still_be_running, "hold_cancelled"), (_always, "cancel")],
     "time_limit": [
         (_saved_to_go_on, "renew"),

@@ -68,7 +68,7 @@ def _may_finish(state: State, server: Server, job_id: str) -> bool:
     was_released = job and job.attempt >= 1000 * state.ledger.restored_s
     if not server.restored or was_released or (job and job.cancelled):
         return False
-    if forgotten_jobs.must_end(state, job_id):
+    if forgotten_jobs.must_end(state, server, job_id):
         return False
     meeting = server.meeting_of(job_id)
     if not (meeting and meeting.follows and meeting.server < len(state.servers)):
@@ -215,7 +215,7 @@ def report(state: State, command: Reported) -> None:
     lists_all_begun = status.launch_table == server.launch_table != ""
     was_unheard, in_doubt = server.unheard, _ends_in_doubt(state, server, status)
     if booted:
-        lost = (task.job for task in status.tasks if task.exit and task.exit.cause == "lost")
+        lost = (task for task in status.tasks if task.exit and task.exit.cause == "lost")
         forgotten_jobs.note_losses(state, number, lost)
         _note_forgotten_replacement(state, command)
         _revoke_older_credentials(state, command)
@@ -416,7 +416,7 @@ def fence(state: State, command: Fence) -> Done:
     server = check_still_silent(state, number, command.incarnation, command.silent_since_s)
     if server.unheard:  # so the operator cannot have meant a machine that it replaced
         replaced_machines.forget_move(state, number)
-    forgotten_jobs.note_losses(state, number, server.orphans)
+    forgotten_jobs.note_losses(state, number, server.holdings)
     account_for(state, number, replace(disowned(state, server), fenced=command.reason))
     for task in server.tasks:
         tasks.lost(state, task, _FENCED)

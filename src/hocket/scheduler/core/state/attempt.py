@@ -225,6 +225,8 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     unseen_s: float = 0.0  # it ran so long, by its agents' count, while the uptime stood still
     early_outage_s: float = 0.0  # it stood still for so long before the last start was heard of
     unseen_run_s: float = 0.0  # the rest of `unseen_s`, which has surely used up its time limit
+    # For the last few outages: the uptime when each was heard of, and `unseen_run_s` before it.
+    unseen_steps: tuple[tuple[float, float], ...] = ()
     leaves_by_s: float = 0.0  # the start of the first entry in its way, if placed on loan
     too_late: bool = False  # for the calendar or its credentials, so no further task may begin
     limit_version: int = 0  # rises with each new time limit; 0 if its shims cannot take one

@@ -90,7 +90,7 @@ class Ledger(Struct):
     calendar: tuple[Reservation, ...] = ()  # by their starts, until they have ended
     past_calendar: tuple[Reservation, ...] = ()  # the last to end, in case the clock was wrong
     cancelled_orphans: tuple[str, ...] = ()  # see `forgotten_jobs`
-    bereaved_orphans: tuple[str, ...] = ()  # likewise: they have lost a task since the last restore
+    bereaved_orphans: tuple[tuple[str, int], ...] = ()  # likewise: attempts that have lost a task
     former_sizes: FormerSizes | None = None
 
     @property
