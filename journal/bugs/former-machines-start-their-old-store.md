@@ -8,4 +8,8 @@ machines that stay in a move. After those, all members must start from their dis
 only from its operator, and step 4 is that word: it deletes the site folder and moves the data away. An option would be the same step under
 another name, and as easy to forget.
 
+The mark was then tried, with three real members. One that was stopped rejoined. But when all were stopped and started, as in the runbook's upgrade,
+the store waited for a restore, with three sound disks. Without the mark it started. Heeding the mark only under the same release would still
+stop a site whose move or upgrade was given up. So it was undone.
+
 `test_so_does_one_that_has_kept_its_site_folder` in `tests/store/test_moving.py` is the expected failure.

@@ -18,4 +18,11 @@ so is the voter of every replica that needs to undo a join. And a learner could 
 is promoted, so that etcd refuses the late request. But if it died between the two steps it could not be undone, and
 the address would be free again after its next join. None of these was built.
 
+Two more designs look workable on paper, and were not built either, since each risks more than this stall costs:
+
+- Every voter and placeholder of a replica lists one fixed second address, which a learner takes before it starts. etcd would then refuse the late
+  request. But that address must be dead, and etcd tries a member's addresses in turn, so every site's reconnections would meet it.
+- Members that find themselves in this state halt, and go on from their own disks as if vouched for. That would trust a disk because its process
+  was running, and so could lose writes where today only time is lost.
+
 `tests/store/test_late_requests.py`: `test_a_late_placeholder_costs_no_quorum` is expected to fail.

@@ -24,6 +24,7 @@ PLANTS = {
     "job in place": lambda state: state.jobs["1"].spec.env.update(A=PLANTED),
     "server": lambda state: state.put_server(5, replace(state.servers[5], avoided_for=PLANTED)),
     "ledger": lambda state: state.ledger.quotas.update({PLANTED: 1}),
+    "job that cannot be read back": lambda state: state.put_job(replace(state.jobs["1"], reason=7)),
     "index of keys": lambda state: state.by_key["alice"].update(first="7"),
     "index of servers": lambda state: state.found_slow.add(5),
     "count": lambda state: state.held_by.update(other=8),
@@ -102,7 +103,7 @@ def test_of_two_that_differ_both_reload(world, after_leader):
     check_healed(world)
 
 
-@pytest.mark.parametrize("plant", ["job in place", "index of keys"])
+@pytest.mark.parametrize("plant", ["job in place", "job that cannot be read back", "index of keys"])
 def test_one_that_is_alone_notices_bad_memory_with_no_snapshot_due(world, monkeypatch, plant):
     monkeypatch.setattr(compaction, "LEAST_LOG_BYTES", 2**30)
     leader, nodes = world.checks.truth.ledger.leader, world.network.nodes
@@ -132,9 +133,10 @@ def test_a_record_that_changed_since_the_last_check_is_in_no_answer(world):
         assert summary(replica.state, job).user == "alice" or replica.failure
 
 
-def test_one_that_keeps_diverging_stays_out(world):
+@pytest.mark.parametrize("plant", ["ledger", "job that cannot be read back"])
+def test_one_that_keeps_diverging_stays_out(world, plant):
     replica = world.network.nodes[2].replica
-    replica.listeners.append(lambda _: PLANTS["ledger"](replica.state))
+    replica.listeners.append(lambda _: PLANTS[plant](replica.state))
     assert watch(world, 10.0) == {2}
     for _ in range(100):
         assert watch(world, 0.5) == {2} and replica.failure
@@ -176,6 +178,17 @@ def test_an_index_that_every_replay_gets_wrong_is_mended_by_a_snapshot(world, mo
     world.network.nodes[0].deliver(0.0, partial(propose, command))
     assert watch(world, 60.0) == {0, 1, 2}
     assert not watch(world, 30.0)
+
+
+def test_they_serve_on_if_the_log_itself_gives_a_state_that_cannot_be_read_back(world):
+    for replica in (node.replica for node in world.network.nodes):
+        plant = PLANTS["job that cannot be read back"]
+        replica.listeners.append(lambda _, replica=replica, plant=plant: plant(replica.state))
+    command = Submit("alice", "spoilt", JobSpec(("sleep", "900")))
+    world.network.nodes[0].deliver(0.0, partial(propose, command))
+    assert watch(world) == {0, 1, 2}
+    assert not watch(world)
+    submit(world, "later")
 
 
 def test_a_diverged_leader_that_takes_an_array_for_a_job_halts_nobody():

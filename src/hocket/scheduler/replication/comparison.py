@@ -32,6 +32,7 @@ from hocket.scheduler.timeouts import now_s
 logger = logging.getLogger(__name__)
 
 DIGESTS_KEPT = 16
+UNREADABLE = 0  # stands for the digest of a state that cannot be read back
 HURRY = 4  # times the usual pace, for a digest that is late
 MOST_STEPS_A_TURN = 50  # of the event loop
 
@@ -125,12 +126,17 @@ class Comparison:
             self._diverge(check.image, f"its own index {check.wrong}")
 
     async def _keep_comparing(self) -> None:
+        digest = None
         while True:
-            sample = await self._next_sample()
+            sample, was_readable = await self._next_sample(), digest != UNREADABLE
             try:
                 digest = await self._digest(self._digester, sample.image)
             except MsgspecError:
                 logger.exception("Writing no snapshot, because this state could not be read back.")
+                digest = UNREADABLE
+            if digest == UNREADABLE and was_readable:  # a reload shows whether the log is at fault
+                self._diverge(sample.image, "any that can be stored")
+                await self._reload()
                 continue
             verdict = await self._compare(sample.image.entry, digest)
             if verdict == "diverged":
@@ -138,7 +144,9 @@ class Comparison:
             if self._must_reload:
                 await self._reload()
             elif verdict != "missed":
-                self._sound, self._reloads = (sample, digest, verdict), 0
+                self._reloads = 0
+                if digest != UNREADABLE:
+                    self._sound = sample, digest, verdict
                 if self._log_follower.divergence:
                     logger.warning("Answering again, with the state that was reloaded.")
                     self._log_follower.divergence = ""
