@@ -16,6 +16,7 @@ from hocket.model.job import Report
 from hocket.model.messages import (
     AGENT_SILENT_S,
     TO_AGENT,
+    BulkySpec,
     Desired,
     Exit,
     Measurement,
@@ -298,6 +299,21 @@ async def test_a_relay_merges_a_wide_jobs_loops_as_a_replica_would(scene):
         await scene.wait(1)
     assert len(scene.hosts[1].got(Desired)[-1].launches[0].peers) == 2
     await merges_as_a_replica_would(scene, job, [host.say for host in scene.hosts])
+
+
+@in_a_scene
+async def test_a_gang_s_environment_crosses_to_the_relay_once(scene):
+    spec, crossed = JobSpec(("train",), 16, env={"LARGE": "x" * 30_000}), []
+    for home in scene.homes:
+        home.link.write = Mock(wraps=home.link.write)
+    scene.site.run(spec, 0, 1)
+    scene.changed()
+    await scene.wait(1)
+    for host in scene.hosts[:2]:
+        assert [it.spec.env for it in host.got(BulkySpec)] == [spec.env]
+    for home in scene.homes:
+        crossed += [len(call.args[0]) for call in home.link.write.mock_calls]
+    assert 30_000 < sum(crossed) < 60_000
 
 
 @in_a_scene

@@ -4,13 +4,16 @@ import itertools
 import time
 from collections import deque
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import Protocol, cast
+
+from msgspec import Raw
 
 from hocket.agent.clock import ClockError
 from hocket.model import messages
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import frame
 from hocket.model.messages import Flows, FromAgent, Ping, RelayPass, Status, Uses
+from hocket.model.spec import JobSpec
 from hocket.model.use import USE_REPEATED_S
 from hocket.scheduler.agents import relay_messages as items
 from hocket.scheduler.agents.relay_messages import Answers, Share, Up
@@ -145,6 +148,10 @@ class Agents:
                     peers = self._lists.restored(peers)
                     if agent := self._held.get(stream):
                         self._line_to(agent).send(peers)
+                case items.ToldSpec(stream, number):
+                    spec = cast(JobSpec, Raw(self._lists.restored(item).packed))
+                    if agent := self._held.get(stream):
+                        self._line_to(agent).send(messages.BulkySpec(number, spec))
                 case items.Closed(stream) if agent := self._held.pop(stream, None):
                     agent.line.close()
                 case items.Hailed(sent_s, home_s):

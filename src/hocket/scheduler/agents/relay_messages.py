@@ -5,6 +5,8 @@ its *home*, and only that connection carries its agents' messages. It leaves by 
 Each agent's connection is a numbered *stream*.
 """
 
+from typing import TypeVar
+
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -78,6 +80,15 @@ class ToldPeers(_Item, frozen=True):
     peers: PeerList  # see `RecentLists`
 
 
+class ToldSpec(_Item, frozen=True):
+    """A `BulkySpec`."""
+
+    stream: int
+    number: int
+    checksum: int
+    packed: bytes  # likewise; the relay does not read it
+
+
 class WantPing(_Item, frozen=True):
     """Pass on this agent's next ping."""
 
@@ -85,7 +96,7 @@ class WantPing(_Item, frozen=True):
 
 
 Up = Hail | Lodge | Joined | AllJoined | Said | Closed | Part | Merged
-Down = Hailed | Shares | Told | ToldPeers | WantPing | Closed | Part
+Down = Hailed | Shares | Told | ToldPeers | ToldSpec | WantPing | Closed | Part
 
 
 class Answers(Struct, frozen=True, array_like=True):
@@ -100,22 +111,31 @@ FROM_RELAY = Decoder[list[Up]](AGENT_PROTOCOL, "the relay's message", list[Up])
 TO_RELAY = Decoder[Answers](AGENT_PROTOCOL, "the answer to this relay", Answers)
 
 
+_Large = TypeVar("_Large", PeerList, ToldSpec)
+
+
 class RecentLists:
-    """Both ends keep the same few lists of peers, so that each crosses once for all its servers."""
+    """Both ends keep the same few lists of peers and specs, so each crosses once for a gang."""
 
     def __init__(self) -> None:
-        self._lists: dict[tuple[str, int], PeerList] = {}
+        self._packed: dict[object, bytes] = {}
 
-    def shortened(self, peers: PeerList) -> PeerList:
-        if self._lists.get((peers.job, peers.attempt)) == peers:
-            return replace(peers, packed=b"")
-        return self._keep(peers)
+    def shortened(self, large: _Large) -> _Large:
+        if self._packed.get(_name(large)) == large.packed:
+            return replace(large, packed=b"")
+        return self._keep(large)
 
-    def restored(self, peers: PeerList) -> PeerList:
-        return self._keep(peers) if peers.packed else self._lists[peers.job, peers.attempt]
+    def restored(self, large: _Large) -> _Large:
+        if large.packed:
+            return self._keep(large)
+        return replace(large, packed=self._packed[_name(large)])
 
-    def _keep(self, peers: PeerList) -> PeerList:
-        self._lists[peers.job, peers.attempt] = peers
-        if len(self._lists) > LISTS_KEPT:
-            del self._lists[next(iter(self._lists))]
-        return peers
+    def _keep(self, large: _Large) -> _Large:
+        self._packed[_name(large)] = large.packed
+        if len(self._packed) > LISTS_KEPT:
+            del self._packed[next(iter(self._packed))]
+        return large
+
+
+def _name(large: PeerList | ToldSpec) -> object:
+    return large.checksum if isinstance(large, ToldSpec) else (large.job, large.attempt)

@@ -1,10 +1,13 @@
 """The replica's end of a relay's connection, and of each agent's that the relay holds."""
 
 import logging
+import zlib
+
+from msgspec import msgpack
 
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import FrameReader, frame
-from hocket.model.messages import AGENT_SILENT_S, Desired, PeerList, RelayPass, ToAgent
+from hocket.model.messages import AGENT_SILENT_S, BulkySpec, Desired, PeerList, RelayPass, ToAgent
 from hocket.model.relays import FIRST_RELAY
 from hocket.scheduler.agents import relay_messages as items
 from hocket.scheduler.agents.relay_messages import FROM_RELAY, MAX_BATCH_BYTES, Down, Share, Up
@@ -116,6 +119,10 @@ class RelayLink(Batching[list[Up], Down]):
     def tell(self, stream: int, message: ToAgent) -> None:
         if isinstance(message, PeerList):
             self.put(items.ToldPeers(stream, self._lists.shortened(message)))
+        elif isinstance(message, BulkySpec):
+            packed = msgpack.encode(message.spec)
+            told = items.ToldSpec(stream, message.number, zlib.crc32(packed), packed)
+            self.put(self._lists.shortened(told))
         else:
             self.put(items.Told(stream, frame(message, AGENT_PROTOCOL)))
 
