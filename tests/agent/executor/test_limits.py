@@ -210,8 +210,11 @@ def test_cpu_jobs_in_the_margin_keep_their_cores_whatever_a_training_asks_for(as
 
 
 @pytest.fixture
-def alone(site, scheduler):
-    """A server whose tasks have no other test's beside them, since a shim would count those too."""
+def alone(request, site, scheduler):
+    """A server whose tasks have no other test's beside them, since a shim would count those too.
+
+    Its machine has just half a GiB for them, or as many as the parameter says.
+    """
     if not has_cgroups():
         pytest.skip("cgroups need root")
     (parent := own_cgroup() / f"alone-{os.getpid()}").mkdir()
@@ -219,6 +222,9 @@ def alone(site, scheduler):
     with shared_server(site) as agent:
         agent.job_cgroups = lambda: list(map(Cgroup, parent.glob("hocket-*")))
         option = f"--cgroup-parent={Path(own, parent.name)}"
+        share = (getattr(request, "param", 0.5) + 0.01) * 2**30 / psutil.virtual_memory().total
+        patch = f"from hocket.agent.executor import limits; limits.JOBS_SHARE_OF_MEMORY = {share}\n"
+        agent.program = patch + agent.program
         agent.start = partial(
             agent.start, scheduler, devices_option(agent), option, single_user=False
         )
@@ -253,12 +259,36 @@ def test_a_cpu_job_gives_up_its_shared_memory_before_a_training_lacks_it(
     assert [task.job for task in scheduler.status.tasks if not task.exit] == ["2"]
 
 
-def test_a_training_is_not_given_the_memory_of_a_cpu_job_that_cannot_run_again(alone, scheduler):
+@pytest.mark.parametrize("alone", [8], indirect=True)
+@pytest.mark.parametrize("named_gib", [None, 0.5])
+def test_a_training_and_a_cpu_job_both_keep_their_memory_if_the_machine_has_it(
+    alone, scheduler, named_gib
+):
     need(scheduler, "memory")
     scheduler.desire(loader := cpu_job("1", LOADS, memory_gib=1 / 16))
     eventually(lambda: scheduler.log("1"))
+    scheduler.desire(loader, training("2", FILLS.replace("600", "3"), memory_gib=named_gib))
+    assert scheduler.exit_of("2").is_success and scheduler.log("2") == "1\n"
+    assert not scheduler.task("1").exit
+
+
+def test_a_cgroup_around_the_tasks_bounds_the_machine_s_memory(tmp_path, monkeypatch):
+    monkeypatch.setattr(Cgroup, "twins", lambda _: {})
+    (jobs := tmp_path / "slice/jobs").mkdir(parents=True)
+    for folder, most in (jobs, "max"), (jobs.parent, 3 << 30):
+        (folder / "memory.max").write_text(f"{most}\n")
+        (folder / "memory.current").write_text(f"{1 << 30}\n")
+    assert Cgroup(jobs / "hocket-task").memory_around_gib() == 2
+
+
+def test_otherwise_a_new_training_gets_all_but_what_that_job_uses(alone, scheduler):
+    need(scheduler, "memory")
+    scheduler.desire(loader := cpu_job("1", LOADS, memory_gib=1 / 16))
+    eventually(lambda: scheduler.log("1"))
+    [cgroup] = alone.job_cgroups()
+    eventually(lambda: cgroup.memory_bytes()[1] >= 49 << 20)  # the kernel's counts lag
     scheduler.desire(loader, training("2", hog(480)))
-    assert 7 / 16 < scheduler.exit_of("2").out_of_memory_gib < 480 / 1024  # counts lag a little
+    assert 1024 * scheduler.exit_of("2").out_of_memory_gib == pytest.approx(512 - 50, abs=8)
     scheduler.desire(loader, training("3", hog(420)))
     assert scheduler.exit_of("3").is_success
     assert not scheduler.task("1").exit

@@ -4,7 +4,7 @@ They follow from the task's slots alone. So no two trainings' limits overlap, an
 to know nothing of what an earlier one gave out. A CPU job has no slots, and gets `spare_cores`. On
 a server with accelerators it *gives way*: it runs only on a core that no training wants just then,
 and is the first that the kernel kills if the whole machine lacks memory. One that cannot run again
-has what it uses taken off later trainings' limits, as `lent_memory` says.
+has what it uses taken off later trainings' limits if the machine cannot hold both: `lent_memory`.
 
 A task's shim works for its job, so it runs on the job's cores, though outside its cgroup. With the
 cpu controller the whole job counts there as one rival, so no number of threads can starve the shim.
@@ -51,6 +51,7 @@ class Limits:
     memory_gib: float
     unenforced: dict[Limit, str]  # with the reason
     holds_shims: bool = False
+    around_gib: Callable[[], float] = float  # what any cgroup around the tasks has left
 
     def of(self, launch: Launch) -> TaskLimits:
         spec, size = launch.spec, launch.size.capped(len(self.cores), self.memory_gib)
@@ -72,8 +73,9 @@ class Limits:
             limits["memory_gib"] = size.memory_of(spec, len(launch.slots))
             amount = size.held(spec.cores or 0, spec.memory_gib or 0.0, len(launch.slots))
             if launch.is_beside_trainings:
-                limits["server_memory_gib"] = size.memory_gib
                 limits["in_margin"] = not launch.borrows and size.fits_margin(amount)
+                real_gib = min(self.memory_gib, self.around_gib() * JOBS_SHARE_OF_MEMORY)
+                limits["server_memory_gib"] = max(size.memory_gib, real_gib * limits["in_margin"])
             elif launch.slots and not spec.memory_gib:
                 limits["lent_memory_gib"] = limits["memory_gib"] - amount.memory_mib / 1024
         return limits
@@ -133,7 +135,7 @@ def find_limits(trial: Cgroup, jobs_are_root: bool) -> Limits:
             unenforced[limit] = str(error)
     holds_shims = "cores" not in unenforced and _can_hold_shims(trial, jobs_are_root)
     trial.remove()
-    return Limits(cores, memory_gib, unenforced, holds_shims)
+    return Limits(cores, memory_gib, unenforced, holds_shims, trial.memory_around_gib)
 
 
 def enforce(cgroup: Cgroup, limits: TaskLimits) -> None:

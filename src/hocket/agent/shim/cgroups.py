@@ -84,6 +84,16 @@ class Cgroup:
             return int(text) / (1 << 30)
         return math.inf
 
+    def memory_around_gib(self) -> float:
+        """The least that any cgroup above it has left."""
+        twin, left = self.twins().get("memory"), [math.inf]
+        names = ("limit_in_bytes", "usage_in_bytes") if twin else ("max", "current")
+        for folder in (twin or self).folder.parents:
+            with suppress(OSError, ValueError):
+                most, used = (int((folder / f"memory.{name}").read_text()) for name in names)
+                left.append((most - used) / (1 << 30))
+        return min(left)
+
     def reached_memory_limit_gib(self) -> float:
         """0 if it has reached none."""
         limit_gib = self.memory_limit_gib()
