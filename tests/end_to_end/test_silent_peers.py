@@ -9,8 +9,9 @@ import pytest
 
 from hocket.agent.timeouts import PEERS_WAIT_S
 from hocket.lab.lab import Lab, lab_cluster
-from tests.end_to_end.test_interruptions import is_frozen
+from tests.end_to_end.test_interruptions import end_jobs_for_a_shutdown, is_frozen
 from tests.end_to_end.test_peers import TRAIN, WRAPPED, Pair, client, is_alive, is_fenced, paused
+from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 __all__ = ["client"]
@@ -109,6 +110,25 @@ def test_a_signal_to_it_still_runs_its_trap(lab, client, tmp_path):
     assert job.end().state == "succeeded"
 
 
+@pytest.mark.parametrize(("end", "goes_on"), [(signal.SIGABRT, False), (signal.SIGUSR1, True)])
+def test_it_is_then_paused_again_until_its_trainer_acts_on_that(
+    lab, client, tmp_path, end, goes_on
+):
+    script = f"ulimit -c 0; trap ': >told' USR1; {TRAIN} & wait; wait; touch published"
+    (job := Pair(lab, client, tmp_path, script, grace_s=1.0, save_limit_s=0.0)).await_training()
+    (trainer,) = (shell := job.script(0)).children()
+    with cut_off(lab, job):
+        eventually(lambda: is_frozen(shell))
+        shell.send_signal(signal.SIGUSR1)
+        eventually((tmp_path / "told").exists)
+        eventually(lambda: is_frozen(shell))
+        client.cancel(job.id)
+        job.await_no_processes(1)
+        trainer.send_signal(end)
+        eventually(lambda: not is_alive(shell if goes_on else trainer))
+    assert (job.end().state, job.has_published) == ("cancelled", goes_on)
+
+
 def test_it_goes_on_in_the_cut_if_its_trainer_ends_well(lab, client, tmp_path):
     (job := Pair(lab, client, tmp_path, WRAPPED)).await_training()
     shell = job.script(0)
@@ -128,3 +148,36 @@ def test_and_after_it_if_its_trainer_has_failed_by_itself(lab, client, tmp_path)
         heal()
         eventually(lambda: not is_alive(shell))
     assert job.end().exit_code == 7
+
+
+@known_bug("its peer may have been ended, which would look the same")
+def test_and_in_the_cut_if_its_trainer_fails_by_design(lab, client, tmp_path):
+    (job := Pair(lab, client, tmp_path, f"{TRAIN}; exit 7", grace_s=1.0)).await_training()
+    shell = job.script(0)
+    with cut_off(lab, job):
+        eventually(lambda: is_frozen(shell))
+        shell.children()[0].kill()
+        time.sleep(3)  # for its shim to look
+        has_gone_on = not is_alive(shell)
+    assert job.end().exit_code == 7
+    with the_bug():
+        assert has_gone_on
+
+
+@pytest.mark.parametrize("unaware", [0, 1])
+def test_a_shutdown_in_a_proposed_stop_leaves_the_other_server_its_save_limit(
+    lab, client, tmp_path, unaware
+):
+    (job := Pair(lab, client, tmp_path, TRAIN, grace_s=0.5, stoppable=True)).await_training()
+    trainer, log = job.script(0), job.nodes[1 - unaware].log
+    answers = log.read_text().count("has prepared")
+    with paused(job.agents[unaware]):
+        client.requeue(job.id)
+        eventually(lambda: log.read_text().count("has prepared") > answers)
+        (tmp_path / "later").write_text("before saving")
+        (tmp_path / "later").replace(tmp_path / "moment")
+        end_jobs_for_a_shutdown(job.nodes[1].data)
+    time.sleep(3)  # beyond its grace
+    has_lived = is_alive(trainer)
+    client.cancel(job.id)
+    assert (job.end().state, has_lived) == ("cancelled", True)

@@ -14,6 +14,7 @@ from hocket.agent.shim import ranks
 from hocket.agent.shim.family import Member
 from hocket.agent.shim.process_tree import read_process
 from tests.agent.shim.ends import train
+from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 LAUNCHER = """import os, signal, subprocess, sys, time
@@ -64,7 +65,7 @@ os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT); time.sleep(1); sys.exit(1)"""
     assert job.stop().save == "failed"
 
 
-def test_a_rank_s_143_is_seen_even_if_its_launcher_collects_it_first(monkeypatch):
+def codes_of_a_collected_rank(monkeypatch):
     """The test is the launcher, and collects the rank just before the watcher wakes."""
     with subprocess.Popen(["sh", "-c", "read _; exit 143"], stdin=subprocess.PIPE) as rank:
         poll = select.poll()
@@ -73,8 +74,13 @@ def test_a_rank_s_143_is_seen_even_if_its_launcher_collects_it_first(monkeypatch
         watched = ranks.Ranks(Mock(), [Member(read_process(rank.pid), None)], bool)
         eventually(watched.have_left.is_set)
     assert (rank.returncode, len(watched.codes)) == (143, 1)
+    return watched.codes
+
+
+def test_a_rank_s_143_is_seen_even_if_its_launcher_collects_it_first(monkeypatch):
+    codes = codes_of_a_collected_rank(monkeypatch)
     kernel = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
-    assert watched.codes == [143] or (kernel < (6, 15) and watched.codes == [None])
+    assert codes == [143] or (kernel < (6, 15) and codes == [None])
 
 
 def test_a_death_by_the_signal_after_that_may_be_the_launcher_s_doing(monkeypatch):
@@ -84,3 +90,11 @@ def test_a_death_by_the_signal_after_that_may_be_the_launcher_s_doing(monkeypatc
     watched = ranks.Ranks(Mock(), [collected, collected], bool)
     eventually(watched.have_left.is_set)
     assert watched.codes == [143, None]
+
+
+@known_bug("such a kernel keeps no code of a process that has been collected")
+def test_before_linux_6_15_too_a_rank_s_143_is_seen_if_it_is_collected_first(monkeypatch):
+    monkeypatch.setattr(ranks.linux, "pidfd_exit_code", lambda _: None)
+    codes = codes_of_a_collected_rank(monkeypatch)
+    with the_bug():
+        assert codes == [143]

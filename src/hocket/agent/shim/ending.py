@@ -98,11 +98,11 @@ class Ending:
             self.survey_at_s = time.monotonic() + wait_s
 
     def pause_scripts_if_cut_off(self) -> None:
-        """Call it often. A job that has had its notice may need them to save."""
+        """Call it often."""
         if self._cut_off.is_time_to_ask() and (self._cut_off or self._survey().waiting_shells()):
             self._cut_off.ask()
-        if self._cut_off and not self._stop_orders.limit.has_given_notice:
-            self._scripts.pause(self._survey())
+        if self._cut_off:
+            self._scripts.pause(self._survey(), self._stop_orders.limit.has_given_notice)
         elif not self._is_told_to_end():
             self._scripts.let_go()
 
@@ -139,9 +139,18 @@ class Ending:
         children, peers, waiting = self._children, self._peers, self.waiting
         waiting.end_within(self._save_limit_s if must_save else self._orders["grace_s"])
         is_alone = has_ended_well or not (peers and children.of_the_job())
+        saved_by_s = time.monotonic() + self._save_limit_s
+
+        def meanwhile() -> None:
+            if not (must_save or has_ended_well) and self._has_overtaken_a_stop():
+                waiting.leave_at_least(saved_by_s - time.monotonic())
+            if not is_alone:
+                self._keep_in_touch(must_save)
+
         if not is_alone:
             peers.end_job(must_save)
-            waiting.meanwhile = lambda: self._keep_in_touch(must_save)
+        waiting.meanwhile = meanwhile
+        meanwhile()
         if not (survey := self.held):
             self._ask(force=True)
             survey = self._hold()
@@ -203,6 +212,13 @@ class Ending:
                 break
             self._let_go()  # its training has just ended by itself
         return True
+
+    def _has_overtaken_a_stop(self) -> bool:
+        """If so the task keeps that stop's save limit, unless it has an order of its own."""
+        stop, report = self._stop_orders.wanted.stop, self._stop_orders.report
+        if SAVE in orders_so_far() or (stop and not (report.answered == stop and report.declined)):
+            self._peers.note_asked()
+        return self._peers.was_asked and not orders_so_far() - {SAVE}
 
     def _is_told_to_end(self) -> bool:
         return bool(orders_so_far()) or self._peers.must_save or self._peers.ended_by is not None

@@ -105,6 +105,10 @@ class Peers:
         return self._roll.must_save
 
     @property
+    def was_asked(self) -> bool:
+        return self._roll.was_asked
+
+    @property
     def are_there(self) -> bool:
         return not everyone(self._servers) & ~self._roll.there
 
@@ -143,6 +147,9 @@ class Peers:
 
     def note_held(self) -> None:
         self._learn(Roll(held=1 << self._own))
+
+    def note_asked(self) -> None:
+        self._learn(Roll(was_asked=True))
 
     def end_job(self, must_save: bool) -> None:
         """Has the other shims end their tasks too."""

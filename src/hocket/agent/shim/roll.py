@@ -19,6 +19,7 @@ class Roll(NamedTuple):
     gone: int = 0  # whose tasks have ended
     ended_by: int | None = None  # a server that ends the job, for a cause of its own
     must_save: bool = False  # the job is at its time limit, or its stop has been agreed
+    was_asked: bool = False  # a stop was still proposed as the job ended for another cause
 
     def merged(self, other: "Roll") -> "Roll":
         return Roll(
@@ -27,11 +28,13 @@ class Roll(NamedTuple):
             self.gone | other.gone,
             other.ended_by if self.ended_by is None else self.ended_by,
             self.must_save or other.must_save,
+            self.was_asked or other.was_asked,
         )
 
     def to_json(self) -> Json:
         sets = [f"{ranks:x}" for ranks in (self.there, self.held, self.gone)]
-        return {"sets": sets, "ended_by": self.ended_by, "must_save": self.must_save}
+        flags = {"must_save": self.must_save, "was_asked": self.was_asked}
+        return {"sets": sets, "ended_by": self.ended_by, **flags}
 
     @classmethod
     def from_json(cls, body: Json, servers: int) -> "Roll":
@@ -39,7 +42,9 @@ class Roll(NamedTuple):
         ended_by = None if body["ended_by"] is None else int(body["ended_by"])
         if ended_by is not None and not 0 <= ended_by < servers:
             raise ValueError("the node rank is out of bounds")
-        return cls(there, held, gone, ended_by, bool(body["must_save"]))
+        return cls(
+            there, held, gone, ended_by, bool(body["must_save"]), bool(body.get("was_asked"))
+        )
 
     def neighbours(self, own: int, servers: int) -> set[int]:
         """One that is gone is replaced by the next one beyond it."""
