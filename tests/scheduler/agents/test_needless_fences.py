@@ -59,8 +59,17 @@ def test_a_server_that_returned_as_it_was_switched_off_takes_no_job():
     [(True, 0, "silent"), (False, 3, "silent"), (False, 0, "fenced"), (False, 60, "fenced")],
 )
 def test_a_server_that_may_be_heard_is_not_switched_off(answers, replica_unheard_s, state):
+    assert state_after_a_sweep(answers, replica_unheard_s) == state
+
+
+def test_nor_is_one_that_would_refuse_the_leader_s_expired_credentials():
+    assert state_after_a_sweep(False, 0, credentials_end_s=0) == "silent"
+
+
+def state_after_a_sweep(answers, replica_unheard_s, credentials_end_s=1):
     site, others = with_silent(0), peers.Peers(0, 3, Mock())
     replica = Mock(peers=others, agent_answers=AsyncMock(return_value=answers))
+    replica.clock, replica.credentials_end_s = float, credentials_end_s
     power = AsyncMock(silent_s=0, timeout_s=60, most_at_once=2, most_an_hour=6, of_racks=None)
     power.is_off.return_value = False
 
@@ -74,7 +83,7 @@ def test_a_server_that_may_be_heard_is_not_switched_off(answers, replica_unheard
             await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
 
     asyncio.run(scene())
-    assert site.state.servers[0].state == state
+    return site.state.servers[0].state
 
 
 def test_an_agent_s_call_is_no_failure_of_its_power_command():
