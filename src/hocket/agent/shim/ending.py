@@ -216,7 +216,8 @@ class Ending:
     def _has_overtaken_a_stop(self) -> bool:
         """If so the task keeps that stop's save limit, unless it has an order of its own."""
         stop, report = self._stop_orders.wanted.stop, self._stop_orders.report
-        if SAVE in orders_so_far() or (stop and not (report.answered == stop and report.declined)):
+        is_proposed = stop and not (report.answered == stop and report.declined)
+        if (is_proposed or SAVE in orders_so_far()) and STOP not in orders_so_far():
             self._peers.note_asked()
         return self._peers.was_asked and not orders_so_far() - {SAVE}
 
