@@ -1,10 +1,12 @@
-# `trap 'exit 0' EXIT` hides a trap that failed (open)
+# Half a copy was shown as saved
 
-**How it shows.** Under `set -e`, a trap on `TERM` fails half way through its copy of the checkpoint. The stop is shown as `saved`.
-An independent test of stops found it.
+**How it showed.** A trap failed half way through its copy of the checkpoint, and the stop was `saved`: after a later `trap 'exit 0' EXIT`, beside
+a background job, or with `cp ... && rm ...`. Independent tests of stops found the first two.
 
-**The likely cause.** [A failed trap](failed-trap-counts-as-saved.md) is known by how its script ends, and the later trap makes that a success.
+**The cause.** [A failed trap](failed-trap-counts-as-saved.md) was known only by how its script ended.
 
-**No fix was tried.**
+**The fix.** A trap leaves a file for the shim at an error under `set -e` or `ERR`, and whenever a copying tool fails. The stop is then `unconfirmed`.
+The cost: so is one whose trap fails to copy a file that it does not need. Any other failure in a script with no guard stays unseen.
 
-**The test.** `test_a_save_is_doubted_though_a_later_trap_exits_with_0` in `tests/agent/shim/test_traps_as_in_bash.py`.
+**The test.** `test_a_save_is_doubted_if_the_trap_that_made_it_failed` in `tests/agent/shim/test_traps_as_in_bash.py`.
+It also shows that `exit 130`, from a trap that serves `INT` and `TERM` alike, is no longer taken for an error.

@@ -9,7 +9,6 @@ Reviews of the manual listed these, and named a fix for most. None was built. [A
 | A script that is itself warned goes on after a trap that returns. | Warn, or decline. | It looks like one whose next command is its save, so a decline would refuse every script that `--trainer` names. |
 | A watcher of the checkpoint publishes it. | Decline for an unknown sibling. | It is frozen in the stop. It publishes in the next attempt, as after any restart or advised save. Every script with a monitor would be declined. |
 | A script does not find its last lines in its output file. | Give it the file itself. | A full disk would then fail the job's writes, and it is promised to cost only output. A pipe cannot hold its writer until the data is stored. |
-| At a forced end, what a save prints to an unknown reader is only in the job's log. | None. | The reader might go on at its input's end, so it stays frozen. A stop is declined. |
 | Bash prints "Killed" after a good stop. | None. | Bash reports a child's death by a signal before it runs any trap. A parked trainer could exit by itself, but the frozen programs around it could not. |
 
 A bare `wait` after `exec > >(tee log)` does end in a trap, though the manual said otherwise. [Two](a-second-signal-lets-a-script-go-on.md)

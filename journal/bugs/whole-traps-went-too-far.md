@@ -8,9 +8,9 @@ An independent test of [those fixes](requeue-cuts-its-own-trap.md) found them.
 | A cancelled job submitted its successor. | Its trap was waiting for the trainer, and went on. | Any forced end but its own requeue ends such a trap, unless it ignores the signal. A stop is declined, so a check that awaits the next attempt no longer gets its scene. |
 | A trap lost half of its grace. | A frozen background job kept its `flock`. | A job that holds a lock is ended first. |
 
-A trap that is busy with another command at a cancellation still runs to its end, since that may be a copy. The prelude marks it, and the client then refuses
+A trap that is busy with another command at a cancellation still runs to its end, since that may be a copy. The shim leaves a file, and the client then refuses
 its submissions (`tests/slurm/test_chains.py`). Refusing all of a cancelled job's would also have hit the traps on TERM and EXIT, which may submit under Slurm.
-A program that the trap had already started lacks the mark, and can still submit.
+A variable served first, but a program that the trap had already started lacked it.
 
 A trap that polled for a frozen job's end also lost half of its grace. Such jobs are now ended at its third `sleep` (`tests/agent/shim/test_traps_as_in_bash.py`).
 

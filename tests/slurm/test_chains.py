@@ -4,7 +4,6 @@ from pathlib import Path
 
 import pytest
 
-from tests.known_bugs import known_bug, the_bug
 from tests.slurm.test_scripts import submit
 from tests.waiting import DEADLINE_S, eventually
 
@@ -38,7 +37,6 @@ def test_a_busy_trap_submits_its_successor_unless_its_job_is_cancelled(client, i
         client.cancel(successor)
 
 
-@known_bug("only what the trap starts after the cancellation is marked")
 def test_nor_does_a_program_that_it_had_already_started(client):
     Path("again").write_text(
         ": >begun; until [ -e told ]; do sleep 0.1; done; sbatch -H --parsable --wrap true >next"
@@ -57,5 +55,4 @@ def test_nor_does_a_program_that_it_had_already_started(client):
     client.wait(job, DEADLINE_S)
     if successor := Path("next").read_text().strip():
         client.cancel(successor)
-    with the_bug():
-        assert not successor
+    assert not successor

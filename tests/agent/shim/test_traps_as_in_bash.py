@@ -32,6 +32,21 @@ def written_out(script):
         "trap 'COPY' EXIT; { TRAIN & while read; do :; done; } < <(sleep 600); publish",
         "set -e; trap 'while kill -s 0 $!; do sleep 0.1; done; COPY' EXIT; TRAIN & wait",
         "set -e; trap 'kill $!' TERM; trap 'kill $!; COPY' EXIT; TRAIN & wait",
+        "set -e; trap 'pkill -P $$; COPY' TERM; TRAIN",
+        "set -e; end() { pkill -P $$; }; trap 'end; COPY' EXIT; TRAIN",
+        "set -e; trap 'left=$(pgrep -P $$ python); kill $left; COPY' TERM; TRAIN & wait",
+        "set -eu; trap 'kill $!; wait $!; ps $!; COPY' TERM; PARKS=1 TRAIN & wait",
+        "trap 'exit 1' ERR; trap 'jobs -p | xargs kill; COPY' EXIT; TRAIN & wait",
+        "trap 'if kill $!; then wait $!; COPY; fi' TERM; TRAIN & wait",
+        "trap 'kill $! || COPY' EXIT; TRAIN & wait",
+        "set -e; trap 'while pkill -P $$; do :; done; COPY' TERM; TRAIN",
+        "set -e; trap 'wait $! && publish; COPY' TERM; PARKS=1 TRAIN & wait",
+        "set -e; trap 'COPY; wait $!; publish' EXIT; PARKS=1 TRAIN & wait",
+        "set -e; trap 'set +e; wait $!; [ $? = 0 ] || COPY' TERM; PARKS=1 TRAIN & wait",
+        "trap : ERR; trap 'wait $!; [ $? = 0 ] || COPY' EXIT; PARKS=1 TRAIN & wait",
+        "trap 'publish' ERR; keep() { false; (false; COPY); }; trap keep EXIT; TRAIN",
+        "trap '(sleep 0.3; COPY) & kill 0; wait' EXIT; sleep 600 & TRAIN",
+        "cp() { command cp -r \"$@\"; }; trap 'cp saves kept' EXIT; TRAIN",
     ],
 )
 def test_it_keeps_the_checkpoint(start, script):
@@ -44,22 +59,46 @@ def test_it_keeps_the_checkpoint(start, script):
     ("guard", "parks"),
     [("set -e", False), ("set -e", True), (ON_ERROR, False), (f"set -E; {ON_ERROR}", False)],
 )
-def test_it_stops_at_an_error_if_its_script_would(start, guard, on):
-    job = start(written_out(f"{guard}; trap 'LOSES' {on}; TRAIN"))
-    assert job.saves("cancel") and "cp: " in job.log
+@pytest.mark.parametrize("work", ["TRAIN", "sleep 600 & TRAIN & wait"])
+def test_it_stops_at_an_error_if_its_script_would(start, guard, on, work):
+    job = start(written_out(f"{guard}; trap 'kill $!; wait; LOSES' {on}; {work}"))
+    assert job.saves("cancel") and "cp: " in job.log and "pop_var_context" not in job.log
 
 
-@known_bug("it may expect a living trainer, so `set -e` is off")
-def test_also_one_on_the_signal_whose_trainer_is_in_the_background(start):
-    (job := start(written_out("set -e; trap 'wait; LOSES' TERM; TRAIN & wait"))).cancel()
+@pytest.mark.parametrize("fails", ["false & wait $!", "echo saves | xargs false", "(false)"])
+def test_also_at_one_that_reaches_it_through_another_command(start, fails):
+    job = start(f"set -e; keep() {{ {fails}; rm -r saves; }}; trap keep TERM; {TRAIN} & wait")
+    assert job.saves("cancel") and "pop_var_context" not in job.log
+
+
+@known_bug("any command may fail for want of the daemon, so `set -e` is off")
+def test_also_beside_a_daemon(start):
+    (job := start(written_out("set -e; trap 'LOSES' TERM; setsid -f sleep 600; TRAIN"))).cancel()
+    with the_bug():
+        assert job.has("saves")
+
+
+@pytest.fixture
+def refusing_srun(tmp_path):
+    (tmp_path / "srun").symlink_to("/bin/false")
+    return f"PATH={tmp_path}:$PATH; set -e"
+
+
+def test_a_refused_srun_does_not_cost_it_its_copy(start, refusing_srun):
+    (job := start(written_out(f"{refusing_srun}; trap 'srun sync; COPY' TERM; TRAIN"))).cancel()
+    assert job.has("kept/weights")
+
+
+@known_bug("it looks like the srun above")
+def test_but_it_stops_if_that_was_its_copy(start, refusing_srun):
+    (job := start(written_out(f"{refusing_srun}; trap 'srun LOSES' TERM; TRAIN"))).cancel()
     with the_bug():
         assert job.has("saves")
 
 
 @known_bug("traps run after the save")
-@pytest.mark.parametrize("kill", ["kill", "kill -0"])
-def test_a_trap_that_first_asks_whether_its_trainer_lives_keeps_the_checkpoint(start, kill):
-    (job := start(written_out(f"trap '{kill} $! && wait && COPY' TERM; TRAIN & wait"))).cancel()
+def test_a_trap_that_first_asks_whether_its_trainer_lives_keeps_the_checkpoint(start):
+    (job := start(written_out("trap 'kill -0 $! && wait && COPY' TERM; TRAIN & wait"))).cancel()
     with the_bug():
         assert job.has("kept")
 
@@ -88,6 +127,15 @@ def test_a_script_that_traps_every_signal_is_not_thawed(start):
         ("trap 'COPY; exit 255' TERM; TRAIN", "kept", True),
         ("set -e; trap 'COPY; wait $!; :' EXIT; sleep 600 & TRAIN", "kept", True),
         ("trap 'exit 1' TERM; TRAIN", "saves", False),
+        ("trap 'COPY; exit 130' INT TERM; TRAIN", "kept", False),
+        ("set -e; trap 'COPY; false' TERM; trap 'exit 0' EXIT; TRAIN", "kept", True),
+        ("set -e; trap 'COPY; false' TERM; sleep 600 & TRAIN", "kept", True),
+        ("set -e; trap 'COPY; false' TERM; setsid -f sleep 600; TRAIN", "kept", True),
+        ("set -e; trap 'COPY; pkill -P $$' TERM; setsid -f sleep 600; TRAIN", "kept", False),
+        ("set -e; trap 'set +e; false; COPY' EXIT; TRAIN", "kept", False),
+        ("trap 'exit 0' ERR; trap 'COPY; false' EXIT; TRAIN", "kept", True),
+        ("trap 'COPY && cp no/such kept && rm -r saves' EXIT; TRAIN", "kept", True),
+        ("trap 'rm no/such; COPY' EXIT; TRAIN", "kept", False),
     ],
     ids=short,
 )
@@ -112,11 +160,9 @@ def test_a_busy_filter_has_the_grace_or_its_loss_is_shown(start, tmp_path, grace
     assert bool(job.cancel().lost_output) != job.has("packed") == (grace_s > 9)
 
 
-@known_bug("it goes to the log, past the frozen reader and the file's copier")
 def test_a_cancelled_save_s_output_reaches_the_output_file_past_any_reader(start, tmp_path):
     start(f"{LOUD} | awk 1", output=str(tmp_path / "out")).cancel()
-    with the_bug():
-        assert "xxx" in (tmp_path / "out").read_text()
+    assert "xxx" in (tmp_path / "out").read_text()
 
 
 @known_bug("bash reports any child that a signal has ended, before it runs a trap")
@@ -127,16 +173,6 @@ def test_bash_does_not_call_a_parked_trainer_killed(start):
         assert "Killed" not in job.log
 
 
-@known_bug("that hides the first trap's failure")
-def test_a_save_is_doubted_though_a_later_trap_exits_with_0(start):
-    traps = "trap 'mkdir kept; echo half >kept/weights; false; COPY' TERM; trap 'exit 0' EXIT"
-    end = start(written_out(f"set -e; {traps}; TRAIN"), checkpoint="kept").stop()
-    assert (end.save, end.checkpoint_changed) == ("in_time", True)
-    with the_bug():
-        assert end.may_be_partial
-
-
-@known_bug("`kill 0` reaches what other traps have started")
 def test_one_trap_s_kill_0_spares_the_copy_of_a_sibling_s(start, tmp_path):
     scripts = {
         "kills": "trap 'until [ -e begun ]; do sleep 0.01; done; kill 0; : >go' EXIT; TRAIN; :",
@@ -147,13 +183,24 @@ def test_one_trap_s_kill_0_spares_the_copy_of_a_sibling_s(start, tmp_path):
         (tmp_path / name).write_text(written_out(script))
     job = start("bash kills & bash keeps & wait", trainers=2)
     assert job.saves("cancel") and job.has("begun")
-    with the_bug():
-        assert job.has("kept/weights"), job.log
+    assert job.has("kept/weights"), job.log
 
 
-@known_bug("its trainer has left by then, and only bash's own `kill` is forgiven")
-def test_a_trap_that_first_signals_its_children_by_pkill_keeps_the_checkpoint(start):
-    job = start(written_out("set -e; trap ': >begun; pkill -P $$; COPY' TERM; TRAIN"))
-    assert job.saves("cancel") and job.has("begun")
-    with the_bug():
-        assert job.has("kept/weights")
+@pytest.mark.parametrize("stoppable", [False, True])
+def test_a_job_that_shields_itself_goes_on_once_a_trap_waits_for_it(start, stoppable):
+    upload = "(trap '' TERM; : >up; until [ -e go ]; do sleep 0.01; done; COPY) &"
+    rest = "trap ': >go; wait $!' EXIT; until [ -e up ]; do sleep 0.01; done; TRAIN"
+    job = start(written_out(f"{upload} {rest}"), stoppable=stoppable)
+    assert job.saves("cancel") and job.has("kept/weights")
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "trap '' TERM; (until [ -e go ]; do sleep 0.01; done; publish) & TRAIN",
+        "(trap '' TERM; TRAIN; publish) & wait",
+        "TRAIN | (trap '' TERM; cat; publish) & wait",
+    ],
+)
+def test_but_not_one_that_inherited_the_shield_or_comes_after_the_trainer(start, script):
+    assert start(written_out(f"trap ': >go; wait' EXIT; {script}")).saves("cancel")

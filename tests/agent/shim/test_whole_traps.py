@@ -98,6 +98,24 @@ def test_also_under_set_e(start, stoppable):
         assert job.has("kept/weights")
 
 
+def test_unless_the_save_has_failed(start, stoppable):
+    traps = "set -e; leave() { trap '' TERM; : >begun; wait $!; publish; }; trap leave USR1"
+    fails = train("Path('saves').mkdir(); sys.exit(1)")
+    cancel_in_its_trap(start(f"{traps}; {fails} & {NOTICE}", stoppable=stoppable))
+
+
+@pytest.mark.parametrize("waits", ["wait", "wait $copy"])
+def test_a_wait_that_is_under_way_in_a_trap_lasts_until_its_copy_ends(start, waits, stoppable):
+    copy = python("""import os, time
+while "sleeping" not in open(f"/proc/{os.getppid()}/status").read(): time.sleep(0.01)
+open("ready", "w")
+while not os.path.exists(os.environ["HOCKET_PRELUDE"][:-4] + "finishing"): time.sleep(0.01)
+time.sleep(0.5); os.rename("scratch", "kept")""")
+    traps = f"leave() {{ {copy} & copy=$!; {waits}; rm -f scratch; }}; trap leave USR1"
+    (job := start(f": >scratch; {traps}; kill -USR1 $$; publish", stoppable=stoppable)).cancel()
+    assert job.has("kept"), job.log
+
+
 def test_but_a_cancellation_ends_one_that_has_not_shielded_itself(start, stoppable):
     script = f"trap ': >begun; wait; publish' USR1; {TRAIN} & {NOTICE}"
     cancel_in_its_trap(start(script, stoppable=stoppable))

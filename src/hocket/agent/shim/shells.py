@@ -3,7 +3,8 @@
 A trap that has begun goes on with its commands. A shell's other background jobs are *bystanders*.
 They may watch the trainer, so they stay frozen. But a trap often begins by killing them, and must
 not fail at that, so each lives until the trap signals it or waits for it. One that has locked a
-file would never let go of it, and is ended first.
+file would never let go of it, and is ended first. One that has *shielded* itself, by
+`trap '' TERM`, is thawed if the trap waits for it.
 """
 
 import os
@@ -23,7 +24,8 @@ from hocket.agent.shim.freezer import Freezer
 from hocket.agent.shim.orders import Orders
 from hocket.agent.shim.process_tree import status_of
 from hocket.agent.shim.survey import Survey
-from hocket.agent.shim.traps import FINISH_TRAP, KEEP_GUARDS, arm_traps, remind
+from hocket.agent.shim.trap_notes import leave_note
+from hocket.agent.shim.traps import FINISH_TRAP, arm_traps, remind
 from hocket.agent.shim.waiting import Waiting
 from hocket.agent.timeouts import BEGINNING_TRAPS_S
 
@@ -61,6 +63,12 @@ class Shells:
                 ]
         self.at_work = {it for some in self._commands.values() for it in some}
         self.spared = self.at_work.union(*map(_trees, self._bystanders.values()))
+        self._shielded = {it: list(filter(self._is_shielded, it.children)) for it in survey.trapped}
+        self.shielded = set[Member]().union(*map(_trees, self._shielded.values()))
+        if any(trap.number != ON_EXIT for trap in self._begun.values()):
+            leave_note(orders, "finishing")
+        if (self._bystanders or self._begun) and survey.has_servers():
+            leave_note(orders, "unguarded")
         self._woken_with_s: dict[Member, float] = {}  # left until the deadline
         self._finishing: set[Member] = set()
         self._sleeps = defaultdict[Member, set[int]](set)
@@ -82,12 +90,31 @@ class Shells:
             remind(shell)
             if shell in self._finishing:
                 self._see_to_its_end(shell)
-            if jobs := self._bystanders.get(shell):
-                is_done = not shell.is_alive() or self._only_waits(shell) or self._polls(shell)
-                is_late = self._waiting.left_s < had_s / 2  # it may await them in another way
-                due = [it for it in jobs if is_done or is_late or is_signalled(it)]
+            jobs, shielded = self._bystanders.get(shell, []), self._shielded[shell]
+            if jobs or any(map(Member.is_alive, shielded)):
+                # It may await them in another way, so they get only half of its time.
+                is_over = not shell.is_alive() or self._waiting.left_s < had_s / 2
+                waits = not is_over and (self._only_waits(shell) or self._polls(shell))
+                due = [it for it in jobs if is_over or waits or is_signalled(it)]
                 self._kill(it for it in _trees(due) if it not in self._survey.running)
                 self._bystanders[shell] = [it for it in jobs if it not in due]
+                if is_over:
+                    self._kill(shielded)
+                elif waits:
+                    self._freezer.thaw(processes(_trees(shielded)))
+
+    def _is_shielded(self, job: Member) -> bool:
+        """One with a pipe to read, or with a trainer in it, would go on at that one's end."""
+        survey, number, tree = self._survey, self._orders["warning_signal"], _trees([job])
+        return (
+            job.role == "shell"
+            and job.process.is_fork
+            and job.process.is_background
+            and job.process.ignores(number)
+            and not any(it.process.ignores(number) for it in job.above())
+            and self._savers.union(survey.likely_trainers(), survey.trapped).isdisjoint(tree)
+            and not any(end.reads for it in tree for end in it.pipe_ends)
+        )
 
     def _is_idle(self, job: Member) -> bool:
         """Whether nothing in it has a way of its own with the warning."""
@@ -103,8 +130,6 @@ class Shells:
 
     def _run_traps(self, shell: Member) -> None:
         limit_s = max(self._waiting.left_s, BEGINNING_TRAPS_S * bool(self._orders["grace_s"]))
-        if not self._survey.has_background() and shell.process.catches(KEEP_GUARDS):
-            shell.process.send(KEEP_GUARDS)
         if arm_traps(shell, lambda it: ask(self._orders, it, limit_s)):
             self._freezer.thaw([shell.process])
             if shell.process.is_paused:

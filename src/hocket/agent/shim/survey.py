@@ -136,10 +136,9 @@ class Survey:
         unread = self._output_of((*self.trainers, *self.services, *self.clients, *self.trapped))
         return [it for it in self.frozen if it.input in unread]
 
-    def has_background(self) -> bool:
-        """Whether it has a daemon, or anything started with `&`, as any bash only seems to be."""
-        others = (it for it in self.members if it.role != "shell" or it.process.is_fork)
-        return any(it.process.is_background or it.root.pid not in self._started for it in others)
+    def has_servers(self) -> bool:
+        """Whether it has a service or a daemon, which a trap may expect to be alive."""
+        return bool(self.services) or any(it.root.pid not in self._started for it in self.members)
 
     def likely_trainers(self) -> list[Member]:
         """Also those that cannot save."""

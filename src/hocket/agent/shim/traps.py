@@ -7,9 +7,6 @@ see a `$?` of 143. No other shell can be made to do that.
 A bash that is already inside a trap gets `FINISH_TRAP` instead, which puts all that off until the
 trap has returned. BASH_COMMAND shows when, since it does not change during a trap. In a subshell it
 does, so that pauses itself until the shim has looked: see `shells`.
-
-A script's *guards* are `set -e` and its trap on ERR. Its traps may expect its background jobs to be
-alive, so they have those only after `KEEP_GUARDS`. Its trap on EXIT always has `set -e`.
 """
 
 import os
@@ -24,70 +21,20 @@ from typing import NamedTuple
 from hocket.agent.shim.bash_state import state_of
 from hocket.agent.shim.batch_folder import KEEPING_COMMANDS
 from hocket.agent.shim.family import Member
+from hocket.agent.shim.trap_functions import TRAP_FUNCTIONS
 
 PRELUDE_VARIABLE = "HOCKET_PRELUDE"
 OWN_VARIABLE = "HOCKET_BASH_ENV"  # the job's own BASH_ENV, which the prelude reads next
 FINISH_TRAP = signal.SIGRTMAX - 1
-KEEP_GUARDS = signal.SIGRTMAX - 2
 
 _BEGINNING = r"""# Hocket ends this script by SIGRTMAX, so that only its traps run.
 { _hocket_last=$_ _hocket_options=$-; set +a; } 2>/dev/null  # `bash -x` shows none of this file
-# The trap has a second line, with which bash goes on if an error cuts this function short.
-_hocket_end() {
-    trap '' RTMAX  # a reminder may come late
-    trap - CHLD DEBUG RETURN  # bash misreads a $(...) during which another trap comes
-    set +e; ulimit -Sn hard; unset HOCKET_IN_BEGUN_TRAP
-    eval "_hocket_on_error=(`trap -p ERR`)"; trap - ERR
-    [[ $_hocket_options == *E* ]] || set +E
-    [[ ${_hocket_keeps_guards+so} ]] || _hocket_on_error=()
-    wait() { local IFS=$'\n'; if (($#)); then builtin wait "$@"; else _hocket_wait $(jobs -p); fi; }
-    local _hocket_own _hocket_exit _hocket_signal=${HOCKET_SIGNAL:-SIGTERM}
-    eval "_hocket_own=(`trap -p "$_hocket_signal" "${_hocket_signal/INT/TERM}"`)"
-    eval "_hocket_exit=(`trap -p EXIT`)"
-    [[ ${_hocket_own[2]-} != "${_hocket_exit[2]-}" ]] || _hocket_own=()
-    if [[ $_hocket_options == *e* || ${_hocket_on_error[2]-} ]]; then
-        trap "_hocket_guard \$? && :; ${_hocket_exit[2]-}" EXIT
-        _hocket_own[2]="${_hocket_keeps_guards+_hocket_guard \$? && :; }${_hocket_own[2]-}"
-    fi
-    trap : "$_hocket_signal" TERM  # what a trap starts would inherit an ignored signal
-    jobs >/dev/null  # so that `jobs -p` lists only the living
-    _hocket_run_trap "$@"
-    # `exit` would not run that trap if a signal that came with ours has just begun it.
-    eval "_hocket_own=(`trap -p EXIT`)"; trap - EXIT
-    _hocket_run_trap "$@"
-    exit 143
-}
-_hocket_finish_trap() {
-    _hocket_command=$BASH_COMMAND; set -T
-    export HOCKET_IN_BEGUN_TRAP=1  # for `Client.submit`
-    [[ $- != *e* ]] || _hocket_forgive_kill
-    trap '{ [[ $BASH_COMMAND == "$_hocket_command" ]]; } 2>/dev/null || _hocket_go_on "$@"' DEBUG
-}
-_hocket_go_on() {
-    if ((BASHPID != $$)); then _hocket_go_on() { :; }; builtin kill -STOP $BASHPID; return; fi
-    _hocket_options=$-; set -E; _hocket_end "$@"
-}
-# A `return` in it leaves only this, and its last status is no error.
-_hocket_run_trap() { (exit 143) && :; eval "${_hocket_own[2]-}"$'\n\n:'; }
-_hocket_guard() {
-    _hocket_forgive_kill
-    [[ $_hocket_options != *e* ]] || set -e
-    [[ ! ${_hocket_on_error[2]-} ]] || trap "${_hocket_on_error[2]}" ERR
-    return "$1"
-}
-_hocket_forgive_kill() {  # its background jobs have left; only once, so that a loop ends
-    _hocket_forgiven=
-    kill() {
-        builtin kill "$@" && return 0
-        case ${1-}${2-} in -0* | -[sn]0*) return 1; esac
-        [[ $_hocket_forgiven != *"<$*>"* ]] && _hocket_forgiven+="<$*>"
-    }
-}
+"""
+_MIDDLE = r"""
 _hocket_set_traps() {  # without -E, no function sees the trap on ERR
     trap $'_hocket_options=$-; set -E; _hocket_end "$@"\nexit 143' RTMAX
-    trap _hocket_finish_trap RTMAX-1; trap _hocket_keeps_guards= RTMAX-2
+    trap _hocket_finish_trap RTMAX-1
 }
-_hocket_wait() { ((!$#)) || builtin wait "$@" || :; }  # a bare wait would hang on `> >(tee log)`
 {"""
 _END = r"""
     # Any trap keeps `bash -c COMMAND` from becoming its command, so ours may await its first.
@@ -109,7 +56,7 @@ _END = r"""
 } 2>/dev/null && . "$_hocket_next"
 { : "$_hocket_last"; } 2>/dev/null  # $? is 0, and $_ tells a script whether it was sourced
 """
-PRELUDE = _BEGINNING + KEEPING_COMMANDS + _END
+PRELUDE = _BEGINNING + TRAP_FUNCTIONS + _MIDDLE + KEEPING_COMMANDS + _END
 
 
 def write_prelude(path: Path) -> None:
@@ -192,7 +139,7 @@ def remind(shell: Member) -> None:
 
 
 def _traps_everything(shell: Member) -> bool:
-    return shell.process.catches(KEEP_GUARDS - 1)
+    return shell.process.catches(FINISH_TRAP - 1)
 
 
 def _is_armed(shell: Member) -> bool:

@@ -3,7 +3,7 @@
 import os
 import re
 import select
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -24,16 +24,33 @@ _OWN_SIGNAL = re.compile(r"Signal \d+ \(SIG(?!TERM|ABRT)")  # in torchrun's summ
 
 
 def drain_into_log(
-    running: Iterable[Member], trapped: Iterable[Member], frozen: Iterable[Member], log: int | Path
+    running: Iterable[Member],
+    trapped: Iterable[Member],
+    frozen: Collection[Member],
+    log: int | Path,
+    copiers: Iterable[Member] = (),
 ) -> None:
-    """`log` is a pipe that the shim copies to the log, or if there is none, the log's folder."""
+    """`log` is a pipe that the shim copies to the log, or if there is none, the log's folder.
+
+    If the frozen reader prints to one of the `copiers`, it goes through that, to its file too.
+    """
+    copied = {it.input for it in copiers}
+    onward = {it.input: end for it in frozen for end in it.outputs if end.number == 1}
     ends = [end for member in running for end in member.pipe_ends]
     ends += [end for shell in trapped for end in shell.outputs]
     unread = {end.pipe for member in frozen for end in member.pipe_ends if end.reads}
     unread -= {end.pipe for end in ends if end.number == 0}
     for end in {it.pipe: it for it in ends if it.number in (1, 2) and it.pipe in unread}.values():
-        if (source := end.open(os.O_RDONLY)) is not None:
-            in_thread(_add if isinstance(log, Path) else _copy, source, log)
+        if (source := end.open(os.O_RDONLY)) is None:
+            continue
+        if (way := onward.get(end.pipe)) and way.pipe in copied and (sink := way.open(os.O_WRONLY)):
+            in_thread(_copy, source, sink)
+        elif isinstance(log, Path):
+            in_thread(_add, source, log)
+        else:
+            with suppress(OSError):
+                sink = os.open(f"/proc/self/fd/{log}", os.O_WRONLY | os.O_NONBLOCK)
+                in_thread(_copy, source, sink)
 
 
 def _add(source: int, folder: Path) -> None:
@@ -43,11 +60,10 @@ def _add(source: int, folder: Path) -> None:
             add_to_log(folder, data)
 
 
-def _copy(source: int, log: int) -> None:
-    path = f"/proc/self/fd/{log}"
+def _copy(source: int, sink: int) -> None:
     with suppress(OSError), ExitStack() as stack:
         stack.callback(os.close, source)
-        stack.callback(os.close, sink := os.open(path, os.O_WRONLY | os.O_NONBLOCK))
+        stack.callback(os.close, sink)
         (room := select.poll()).register(sink, select.POLLOUT)
         os.set_blocking(source, True)
         while data := os.read(source, _READ_BYTES):

@@ -15,11 +15,13 @@ from hocket.agent.shim.outcome import LostOutput
 from hocket.agent.shim.ranks import Ranks, ranks_among
 from hocket.agent.shim.shells import Shells
 from hocket.agent.shim.survey import Survey
+from hocket.agent.shim.trap_notes import has_a_trap_failed
 from hocket.agent.shim.unread_output import drain_into_log, say_in_output
 from hocket.agent.shim.waiting import Waiting
 from hocket.agent.timeouts import BEGINNING_TRAPS_S, FILTERS_S, OUTPUT_FLUSH_S, TRAPS_AT_LEAST_S
 
 _SUBMITIT_CODE = 255  # once it has saved and asked for a requeue; from others it is an error
+_WARNINGS = signal.SIGHUP, signal.SIGINT, signal.SIGTERM  # one trap often serves them all
 _SRUN_KILLED = "srun was killed before its tasks had ended, so their last output may be lost"
 
 
@@ -201,8 +203,8 @@ class WindingUp:
         """Ends the doomed from the innermost out, each once the awaited below it have left."""
         left = [it for it in self._survey.members if is_doomed(it) and it not in self._kept]
         self._freezer.freeze(processes(left))
-        spared = [it for it in left if it in self._shells.spared]
-        left = [it for it in left if it not in self._shells.spared]
+        needed = self._shells.spared | self._shells.shielded
+        spared, left = [it for it in left if it in needed], [it for it in left if it not in needed]
         trapped = [it for it in self._survey.trapped if is_doomed(it)]
         killed: list[Member] = []
 
@@ -226,6 +228,8 @@ class WindingUp:
             self._leave_time_for_traps(lambda: advance() or not left)
         has_ended = self._waiting.until(advance)
         self._note_failed_traps(trapped)
+        if trapped and not self.failed_trap and has_a_trap_failed(self._orders):
+            self.failed_trap = "a command of a trap failed; see its output"
         self._kill(reversed([*left, *spared, *awaited]))
         return was_in_time and has_ended
 
@@ -233,7 +237,7 @@ class WindingUp:
         """Before their parents collect them."""
         for shell in shells:
             code = self._code_of(shell) or 0
-            if code > 0 and code - 128 not in (signal.SIGTERM, self._number):
+            if code > 0 and code - 128 not in (*_WARNINGS, self._number):
                 self.failed_trap = f"a trap of {shell.name} exited with code {code}"
 
     def _leave_time_for_traps(self, have_begun: Callable[[], bool]) -> None:
@@ -262,7 +266,8 @@ class WindingUp:
     def _drain(self, frozen: Collection[Member]) -> None:
         log = next(iter(self._children.log_pipes.values()), Path(self._orders["log_folder"]))
         frozen = set(frozen) - self._shells.at_work
-        drain_into_log(set(self._survey.members) - frozen, self._survey.trapped, frozen, log)
+        running, copiers = set(self._survey.members) - frozen, self._children.tees.running()
+        drain_into_log(running, self._survey.trapped, frozen, log, family_of(copiers))
 
     def _reporter_of(self, trainer: Member) -> Member:
         """Whose exit code stands for it. That one's parent is frozen, so it stays a zombie."""
