@@ -1,5 +1,6 @@
 """A batch script gets what Slurm would give it, and is told the truth about that."""
 
+import os
 from pathlib import Path
 
 import pytest
@@ -75,6 +76,21 @@ def test_a_script_s_own_wrapper_stays_first_on_its_new_path(client):
     assert output(client, job) == ["wrapper", "one"]
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+@pytest.mark.parametrize("interpreter", ["sh", "bash"])
+def test_any_program_finds_srun_on_a_new_path_that_has_usr_bin(client, interpreter):
+    Path("run.sh").write_text(f"""#!/bin/{interpreter}
+#SBATCH -n1
+export PATH=/usr/bin:/bin
+srun echo one
+timeout 600 srun echo two
+sh -c 'srun echo three'
+""")
+    before = Path("/usr/bin/srun").exists()
+    assert output(client, printed("hocket submit run.sh")) == ["one", "two", "three"]
+    assert Path("/usr/bin/srun").exists() == before
+
+
 @known_bug("only bash reads a file of Hocket's before its script")
 def test_a_script_of_sh_that_sets_its_path_anew_still_has_srun(client, commands):
     shell("sbatch --wait --wrap 'PATH=/nowhere; srun /bin/touch trained; true'")
@@ -118,8 +134,8 @@ def test_a_login_script_of_sh_is_read_by_its_shell_as_a_file(client, commands):
 @pytest.mark.parametrize(
     ("line", "state"),
     [
-        ("PATH=/usr/bin; srun true; seq 99999", "failed"),
-        ("srun true; PATH=/usr/bin; srun true; true", "failed"),
+        ("PATH=/nowhere; srun true; /usr/bin/seq 99999", "failed"),
+        ("srun true; PATH=/nowhere; srun true; true", "failed"),
         ("echo old.sh: 3: srun: not found; true || srun true", "succeeded"),
         ("my_srun true; true", "succeeded"),
         ("echo old.sh: 3: srun: not found; srun true", "succeeded"),

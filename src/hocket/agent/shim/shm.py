@@ -7,6 +7,7 @@ it over /dev/shm in a mount namespace of its own, which the job inherits.
 import ctypes
 import errno
 import os
+from pathlib import Path
 
 from hocket.agent.shim.tags import SHARED_MEMORY
 
@@ -18,6 +19,7 @@ _EMPTY_SOURCE_PATH = 0x4
 _CURRENT_FOLDER = -100
 _NEW_MOUNT_NAMESPACE, _NEW_IPC_NAMESPACE = 0x20000, 0x8000000
 _MESSAGE_QUEUES = b"/dev/mqueue"
+_READ_ONLY, _RECURSIVE_BIND = 0x1, 0x4000 | 0x1000
 _RECURSIVE_SLAVE = 0x4000 | 0x80000
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -36,15 +38,35 @@ def new_tmpfs() -> int:
         os.close(context)
 
 
-def mount_privately(tmpfs: int) -> None:
-    """Mounts it over /dev/shm for this process alone.
-
-    What the machine mounts later, such as an automounted home folder, is still seen.
-    """
+def own_mounts() -> None:
+    """What the machine mounts later, such as an automounted home folder, is still seen."""
     _checked(_libc.unshare(_NEW_MOUNT_NAMESPACE))
     _checked(_libc.mount(None, b"/", None, ctypes.c_ulong(_RECURSIVE_SLAVE), None))
+
+
+def mount_privately(tmpfs: int) -> None:
+    """Mounts it over /dev/shm for this process alone."""
+    own_mounts()
     target = _CURRENT_FOLDER, bytes(SHARED_MEMORY.resolve())
     _checked(_libc.syscall(_MOVE_MOUNT, tmpfs, b"", *target, _EMPTY_SOURCE_PATH))
+
+
+def lay_beneath(folder: Path, more: Path) -> None:
+    """Makes a folder show the files of another too. Call `own_mounts` first.
+
+    An overlay hides what is mounted inside the folder, so that is mounted again.
+    """
+    mounts = Path("/proc/thread-self/mounts").read_bytes().splitlines()
+    points = {Path(os.fsdecode(line.split(b" ")[1])) for line in mounts}
+    covered = os.open(folder, os.O_PATH)
+    try:
+        layers, flags = os.fsencode(f"lowerdir={folder}:{more}"), ctypes.c_ulong(_READ_ONLY)
+        _checked(_libc.mount(b"overlay", bytes(folder), b"overlay", flags, layers))
+        for point in (it for it in points if folder in it.parents):
+            source = bytes(Path(f"/proc/self/fd/{covered}", point.relative_to(folder)))
+            _checked(_libc.mount(source, bytes(point), None, ctypes.c_ulong(_RECURSIVE_BIND), None))
+    finally:
+        os.close(covered)
 
 
 def own_ipc() -> None:

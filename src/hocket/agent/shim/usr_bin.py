@@ -1,0 +1,25 @@
+"""Shows a job's `srun` and its kin in /usr/bin, where Slurm has its own, to that job alone.
+
+A script that sets its PATH anew counts on that, and so do the programs that it starts. The folder
+is then read-only, so other scripts are spared. It needs root.
+"""
+
+import re
+from contextlib import suppress
+from pathlib import Path
+
+from hocket.agent.shim.batch_folder import COMMANDS_FOLDER, BatchOrders
+from hocket.agent.shim.shm import lay_beneath, own_mounts
+
+_USR_BIN = Path("/usr/bin")
+_NEW_PATH = re.compile(r"^[^#\n]*(\bPATH=(?![^;\n]*\$\{?PATH\b)|\benv +-i\b)", re.MULTILINE)
+
+
+def show_commands(batch: BatchOrders, has_own_mounts: bool) -> None:
+    """For the thread that forks the job."""
+    is_needed = "srun" in batch["script"] and _NEW_PATH.search(batch["script"])
+    if is_needed and not (_USR_BIN / "srun").exists():
+        with suppress(OSError):
+            if not has_own_mounts:
+                own_mounts()
+            lay_beneath(_USR_BIN, Path(batch["folder"], COMMANDS_FOLDER))
