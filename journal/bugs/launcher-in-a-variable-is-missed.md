@@ -12,5 +12,10 @@ It is still a guess: `$PYTHON $SCRIPT --how deepspeed "$@"` counts, as it did in
 After `mpirun` any plain word is a program, since MPI's have no suffix. Without that, `time -p mpirun train` was missed.
 That holds only if no program comes before it: the first try took `$PYTHON $SCRIPT --mode mpirun data` for a launch.
 
+A comparison with 0.3's parser, on 8,120 generated lines, showed that over two in five of those were still missed. They were chosen to be hard, as
+`conda run -n ml --no-capture-output mpirun train` is: its `-n` passed for mpirun's. An option's value is no longer taken for a program, the wrappers'
+common switches are known, and a value with an option in it is read as a command. `$(which mpirun)` counts too, but not in a script with branches,
+where 0.3 may have been right to miss it. A launcher of a program with no suffix, after a switch that is not listed, can still be missed.
+
 `tests/client/test_scripts.py`: `test_a_launcher_is_found_behind_variables_and_switches` and
 `test_a_launcher_of_any_program_is_found_after_a_wrapper_s_switch`.

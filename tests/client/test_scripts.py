@@ -235,12 +235,9 @@ def test_a_script_that_passes_its_launcher_by_runs_for_each_accelerator(tmp_path
         assert spec.one_process_for_each() == "accelerator"
 
 
-@known_bug("it reads as a command with its options in a variable")
 def test_so_does_one_whose_label_begins_with_a_launcher_s_name(tmp_path):
     (tmp_path / "run.sh").write_text('NAME="deepspeed $DATE"; python train.py --name "$NAME"')
-    spec = fitted(tmp_path, "bash run.sh")
-    with the_bug():
-        assert spec.one_process_for_each() == "accelerator"
+    assert fitted(tmp_path, "bash run.sh").one_process_for_each() == "accelerator"
 
 
 @pytest.mark.parametrize(
@@ -250,6 +247,17 @@ def test_so_does_one_whose_label_begins_with_a_launcher_s_name(tmp_path):
         ("/usr/bin/time -v mpiexec /opt/bin/train --fast", "job"),
         ("uv run --frozen mpirun --bind-to none train", "job"),
         ("numactl -l mpirun -x SEED train", "job"),
+        ("conda run -n ml --no-capture-output mpirun train", "job"),
+        ("conda run -p $ENV --dev mpirun train", "job"),
+        ("uv run --frozen mpirun -npernode 8 train", "job"),
+        ('CMD="mpirun train"; run $CMD', "job"),
+        ('CMD=(mpirun -v train); time -p "${CMD[@]}"', "job"),
+        ("$(which mpirun) -np 4 train", "job"),
+        ('RUN=`command -v torchrun`; "$RUN" train.py', "server"),
+        ("time -p accelerate-launch --multi_gpu $PROGRAM", "server"),
+        ('CMD="deepspeed --no_local_rank $PROGRAM"; run $CMD', "server"),
+        ("MPI=$(dirname $(which mpirun)); python train.py", "accelerator"),
+        ("if [ $MPI ]; then $(which mpirun) train; else python train.py; fi", "accelerator"),
         ("time -p torchrun --no-python train", "server"),
         ("env -i deepspeed --module train", "server"),
         ("time -p train --launcher mpirun data", "accelerator"),
