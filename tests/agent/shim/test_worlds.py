@@ -133,8 +133,9 @@ def test_a_random_number_makes_no_other_work():
 
 
 @known_bug("copies would look the same")
-def test_a_program_may_take_its_shard_from_a_queue(job, tmp_path):
-    (program := tmp_path / "main.py").write_text("evaluate(queue.get())")
+def test_a_module_may_take_its_shard_from_a_queue(job, tmp_path):
+    (tmp_path / "shards.py").write_text("evaluate(queue.get())")
+    (program := tmp_path / "main.py").write_text("import shards")
     for server in range(2):
         job.run(server, str(program), rank=0)
     with the_bug():
@@ -152,6 +153,9 @@ def test_a_cache_for_each_server_makes_no_other_work():
         ("shard = os.environ['SLURM_PROCID']", False),
         ("init_process_group(rank=os.getenv('RANK') or os.getenv('SLURM_PROCID'))", True),
         ("train()", True),
+        ("evaluate(queue.get())", False),
+        ("os.open(f'{shard}.taken', os.O_CREAT | os.O_EXCL)", False),
+        ("Trainer().fit(Model(queue.get()))", True),
     ],
 )
 def test_a_program_may_pick_its_own_shard(job, tmp_path, source, is_a_copy):
@@ -168,11 +172,11 @@ def test_a_program_that_is_a_pipe_is_not_read(tmp_path):
 
 @pytest.mark.parametrize("starts", ["2,0", "1,2"], ids=["a later launcher", "a later step"])
 def test_a_long_check_runs_on_but_needs_other_work_to_follow(job, monkeypatch, starts):
-    monkeypatch.setattr(worlds, "COPIES_S", 0.1)
     for server in range(2):
         job.run(server, os.devnull, rank=0, HOCKET_STARTS=starts, SLURM_STEP_ID="0")
     job.shims[0]._watch.has_other_work = True  # before the check
-    job.watch()
+    job.verdicts()  # each shim asks only once, so both must have seen their worlds
+    monkeypatch.setattr(worlds, "COPIES_S", 0.1)
     eventually(lambda: "separate copies" in job.shims[0].verdict())
     for server in range(2):
         job.run(server, rank=server, size=2)
