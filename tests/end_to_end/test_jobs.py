@@ -104,9 +104,11 @@ def test_a_failing_rank_stops_the_others(hocket: Terminal, tmp_path: Path) -> No
 
 
 def test_a_job_that_arrives_takes_turns_with_one_that_runs(hocket: Terminal) -> None:
-    first = hocket.emulate(3, f"{PROFILE} 400")
+    """The loops are long, or a busy machine's delays are learned, and turns may no longer pay."""
+    first = hocket.emulate(3, f"{PROFILE} 4000")
     hocket.await_loops(first, 2)
-    second = hocket.emulate(3, f"{PROFILE} 410")
+    second = hocket.emulate(3, f"{PROFILE} 4100")
+    hocket.await_loops(second, 1)
 
     def plans_obeyed(job: str) -> set[tuple[int, float, float]]:
         loops = (loop for record in hocket.records(job) for loop in record.loops)
@@ -114,8 +116,8 @@ def test_a_job_that_arrives_takes_turns_with_one_that_runs(hocket: Terminal) -> 
 
     def bursts_are_kept_apart() -> bool:
         return any(
-            period_ms == other_ms >= 410
-            and 160 <= (other_shift_ms - shift_ms) % period_ms <= period_ms - 164
+            period_ms == other_ms >= 4100
+            and 1600 <= (other_shift_ms - shift_ms) % period_ms <= period_ms - 1640
             for _, period_ms, shift_ms in plans_obeyed(first)
             for _, other_ms, other_shift_ms in plans_obeyed(second)
         )
