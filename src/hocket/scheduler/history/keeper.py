@@ -230,8 +230,13 @@ class Keeper:
         return GiveUpHistory(lacking.serial, rest)
 
     async def _close_holes(self) -> None:
-        """As far as their records have come back, and would not be given up today."""
+        """As far as their records have come back, and would not be given up today.
+
+        One within a later hole stays, since that one's records can come back only as far as it.
+        """
         for last in (span := self.span).holes:
+            if any(rest.serial < last < later for later, rest in span.holes.items()):
+                continue
             for rest in None, await self._rest_before(last):
                 holes = holes_after(span.holes, command := RegainHistory(last, rest))
                 lacking = partial(Database.lacking, span=span._replace(holes=holes))
