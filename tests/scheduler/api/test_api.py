@@ -379,3 +379,10 @@ def test_why_tells_of_overloaded_links_that_the_planner_does_not_know_of(served:
     other = placed_on(1, 3)
     shared = eventually(lambda: client.why(job).shared_links)
     assert [link.jobs for link in shared] == [(other,)] * 4
+
+
+def test_no_part_of_a_query_is_ignored(served: Served) -> None:
+    job = served.client("alice").submit(PAIR).job
+    assert request(served.http(ALICE), "POST", f"/v1/jobs/{job}/cancel?state=running")[0] == 400
+    assert not served.client("alice").status(job).cancelled
+    assert request(served.http(ALICE), "GET", "/v1/jobs?state=failed&state=queued")[0] == 400

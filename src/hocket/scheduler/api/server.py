@@ -245,8 +245,12 @@ async def _decode(route: Route[Takes, Any], request: web.Request) -> Takes:
     try:
         if name := request.match_info.get("tenant") or request.match_info.get("pool"):
             msgspec.convert(name, Name)
+        if len(query := dict(request.query)) < len(request.query):
+            raise Refused("malformed", "a query may give each field only once")
         if route.method == "GET":
-            return msgspec.convert(dict(request.query), route.takes, strict=False)
+            return msgspec.convert(query, route.takes, strict=False)
+        if query:
+            raise Refused("malformed", f"a {route.method} takes its fields in its body, as JSON")
         if request.get(_WAITS_TO_SEND) and request.transport:
             request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
         async with nullcontext() if request.content.is_eof() else asyncio.timeout(REQUEST_S):
