@@ -38,6 +38,7 @@ export async function jobPage({ id, node_rank: nodeRank }) {
 
 function jobFacts(job, explanation) {
   const { spec, plan } = job;
+  const slower = job.accelerators < spec.accelerators ? spec.accelerators / job.accelerators : 1;
   return facts({
     Command: h("code", format.command(spec.command)),
     User: `${job.user}, in tenant ${job.tenant}, at priority ${job.priority}`,
@@ -62,7 +63,7 @@ function jobFacts(job, explanation) {
       ? "none, because it needs servers whose jobs have no time limit"
       : format.date(explanation.latest_start_s)),
     Reservation: spec.reservation,
-    "Time limit": spec.time_limit_s && format.duration(spec.time_limit_s),
+    "Time limit": spec.time_limit_s && format.duration(spec.time_limit_s * slower),
     Stoppable: spec.stoppable && (job.objection ? `not now: ${job.objection}` : "yes"),
     Trainer: spec.trainer && h("code", spec.trainer),
     Attempt: job.attempt > 1 && `${job.attempt}`,
