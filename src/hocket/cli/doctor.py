@@ -103,10 +103,11 @@ def _namespaces() -> Iterator[Finding]:
 
 def _credentials(site: Site) -> Iterator[Finding]:
     from hocket.site.authenticator import read_revoked
-    from hocket.site.authority import expires_s
+    from hocket.site.authority import expires_s, issued_ms
 
+    revoked_ms = {}
     try:
-        read_revoked(site)
+        revoked_ms = read_revoked(site)
     except (HocketError, OSError) as error:
         yield Finding("problem", f"a replica cannot obey its revocations, because of {error}")
     secrets = [*site.credentials_folder.glob("*"), *site.folder.glob("authority/*")]
@@ -114,15 +115,19 @@ def _credentials(site: Site) -> Iterator[Finding]:
         what = f"other accounts can read {len(exposed)} secrets, such as {exposed[0]}"
         yield Finding("problem", f"{what}; run `chmod 600` on them")
     certificates = [site.ca_file, *site.credentials_folder.glob("*.pem")]
-    first_s, first = min((expires_s(file), file) for file in certificates)
-    days = (first_s - time.time()) / 86_400
+    left = sorted(
+        ((expires_s(file) - time.time()) / 86_400, file)
+        for file in certificates
+        if file.stem not in revoked_ms or issued_ms(file) > revoked_ms[file.stem]
+    )
     renew = "renew it with `hocket issue`"
-    if days <= 0:
-        yield Finding("problem", f"{first} has expired; {renew}")
-    elif days < RENEW_WITHIN_DAYS:
-        yield Finding("warning", f"{first} expires in {days:.0f} days; {renew}")
-    else:
-        yield Finding("ok", f"all are valid for another {days:.0f} days")
+    if expired := [file for days, file in left if days <= 0]:
+        yield Finding("problem", f"{expired[0]} has expired; {renew}")
+    for days, file in left[len(expired) :][:1]:
+        if days < RENEW_WITHIN_DAYS:
+            yield Finding("warning", f"{file} expires in {days:.0f} days; {renew}")
+        elif not expired:
+            yield Finding("ok", f"all are valid for another {days:.0f} days")
 
 
 def _limits(site: Site) -> Iterator[Finding]:
