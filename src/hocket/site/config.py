@@ -23,7 +23,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, structs
 
 from hocket.model.relays import RelayAddress
-from hocket.site.files import BadFile, bad_field, read_toml
+from hocket.site.files import BadFile, bad_field, read_text, read_toml
 from hocket.site.identity import Identity
 
 Port = Annotated[int, Meta(ge=1, le=65535)]
@@ -189,7 +189,7 @@ class Site(Struct, frozen=True):
         ]
         name = name or os.environ.get("HOCKET_USER")
         if not name and self.person_file.exists():
-            name = self.person_file.read_text().strip()
+            name = read_text(self.person_file).strip()
         if not name and len({each.name for each in people}) > 1:
             raise BadFile(
                 f"{self.credentials_folder} has several people's credentials; "
