@@ -35,7 +35,8 @@ class Views:
         self.readings |= state.ledger.history.readings
 
     async def ask(self, _, query):
-        return query(SimpleNamespace(readings_around=lambda at_s: [*self.readings.values()]))
+        dates_s = {serial: reading.at_s for serial, reading in self.readings.items()}
+        return query(SimpleNamespace(dates_of_readings=dates_s.copy, reading=self.readings.get))
 
     def servers(self):
         return self._run(cluster_views.servers(self)).servers

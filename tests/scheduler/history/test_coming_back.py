@@ -28,12 +28,7 @@ from tests.waiting import eventually
 __all__ = ["site"]
 
 
-@pytest.mark.parametrize("later", [0, 2], ids=["all", "some"])
-def test_records_that_were_given_up_come_back_from_a_backup(site, monkeypatch, tmp_path, later):
-    made = finish(site, monkeypatch, 3)
-    (backup := tmp_path / "backup").write_bytes(bytes(4096 + 32))
-    asyncio.run(copying.save(site.site, 0, Span.of(site.store.truth.ledger.history), backup))
-    finish(site, monkeypatch, later)
+def lose_and_give_up(site):
     site.__exit__()
     for file in files(site):
         shutil.rmtree(file.parent, ignore_errors=True)  # SQLite may be deleting its journal too
@@ -41,6 +36,15 @@ def test_records_that_were_given_up_come_back_from_a_backup(site, monkeypatch, t
     site.again().__enter__()
     eventually(lambda: all("no replica has" in each for each in troubles(site)))
     site.client().call(routes.GIVE_UP_HISTORY, api.Input())
+
+
+@pytest.mark.parametrize("later", [0, 2], ids=["all", "some"])
+def test_records_that_were_given_up_come_back_from_a_backup(site, monkeypatch, tmp_path, later):
+    made = finish(site, monkeypatch, 3)
+    (backup := tmp_path / "backup").write_bytes(bytes(4096 + 32))
+    asyncio.run(copying.save(site.site, 0, Span.of(site.store.truth.ledger.history), backup))
+    finish(site, monkeypatch, later)
+    lose_and_give_up(site)
     made |= finish(site, monkeypatch, 1)
 
     lacking = asyncio.run(copying.restore(site.site, 0, backup, backup_file.extent(backup)))
@@ -49,6 +53,22 @@ def test_records_that_were_given_up_come_back_from_a_backup(site, monkeypatch, t
     for replica in range(3):
         alice = site.client("alice", replica)
         assert all(alice.call(routes.SUBMIT, one).job == job for job, one in made.items())
+
+
+def test_they_do_so_too_after_an_older_gap_was_given_up_for_good(site, monkeypatch, tmp_path):
+    finish(site, monkeypatch, 1)
+    lose_and_give_up(site)
+    made = finish(site, monkeypatch, 3)
+    (backup := tmp_path / "backup").write_bytes(bytes(4096 + 32))
+    asyncio.run(copying.save(site.site, 0, Span.of(site.store.truth.ledger.history), backup))
+    finish(site, monkeypatch, 1)
+    monkeypatch.setattr(keeper, "HISTORY_QUOTA_S", 0.0)  # so holes are looked at before each store
+    lose_and_give_up(site)
+    finish(site, monkeypatch, 1)
+
+    asyncio.run(copying.restore(site.site, 0, backup, backup_file.extent(backup)))
+    for replica in range(3):
+        assert all(site.client("alice", replica).status(job).job == job for job in made)
 
 
 def test_an_empty_file_is_no_backup(tmp_path):
@@ -80,7 +100,9 @@ def test_a_flipped_bit_in_a_date_shortens_no_answer(tmp_path, name):
         with closing(Database.open(file, "ro")) as opened, suppress(*keeper._FAULTS):
             queries = Queries(opened, span)
             assert len(queries.jobs(api.JobQuery(since_s=at_s), [], [])) == 3
-            assert queries.readings_around(at_s + 1) == readings[:2]
+            dates_s = queries.dates_of_readings()
+            assert [*dates_s.values()] == [reading.at_s for reading in readings]
+            assert [*map(queries.reading, dates_s)] == readings
 
 
 def test_every_upsert_names_its_target():

@@ -9,8 +9,10 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from hocket.model.api import Period
 from hocket.model.batch import Batch
 from hocket.model.spec import JobSpec
+from hocket.scheduler.api import cluster_views
 from hocket.scheduler.core.jobs import admission, history
 from hocket.scheduler.core.state import elements, snapshot
 from hocket.scheduler.core.state.commands import Cancel, Recalled, Refused, Submit
@@ -174,3 +176,42 @@ def test_usage_from_before_the_oldest_reading_is_given_no_date():
     so_far = {("default", "alice"): site.state.ledger.accounts["alice"].spent["default"]}
     with pytest.raises(Refused, match="known by date only from"):
         asyncio.run(usage.in_period(SimpleNamespace(state=site.state), so_far, None, 0.0))
+
+
+def hours_until(site, database, hour):
+    async def ask(_, question):
+        return question(Queries(database, Span.of(site.state.ledger.history)))
+
+    replica = SimpleNamespace(state=site.state, ask=ask)
+    replica.history, replica.telemetry = replica, SimpleNamespace(loss=lambda job: 0.0)
+    period = Period(until_s=START_S + hour * HOUR_S)
+    return asyncio.run(cluster_views.usage(replica, None, period)).rows[0].accelerator_hours
+
+
+@pytest.mark.parametrize("stored", [False, True])
+@pytest.mark.parametrize("wrong_for_s", [3, 600, 2 * HOUR_S])
+@pytest.mark.parametrize("error_hours", [-1000, -4.2, 4.2, 1000])
+def test_a_clock_that_was_wrong_for_a_while_moves_no_usage(error_hours, wrong_for_s, stored):
+    site, database = Driver(), Platter().database
+    site.run(SPEC, 0)
+    for hours, for_s in (0, 6 * HOUR_S), (error_hours, wrong_for_s), (0, 8 * HOUR_S):
+        site.clock_error_s = hours * HOUR_S
+        for _ in range(24):
+            site.wait(for_s / 24)
+    if stored:
+        store_in(database, site)
+    hours = [each / 4 for each in range(-4, 56)]
+    found = [hours_until(site, database, hour) for hour in hours]
+    assert found == pytest.approx([max(0, 8 * hour) for hour in hours])
+
+
+def test_what_ran_in_an_outage_is_of_that_time():
+    site = Driver()
+    job = site.run(SPEC, 0)
+    site.wait(HOUR_S)
+    site.clock_error_s = 4 * HOUR_S  # the uptime leaves the outage out
+    site.wait(2)
+    site.say(0, job, age_s=5 * 3600 + 2)
+    for _ in range(12):
+        site.wait(600)
+    assert [hours_until(site, None, hour) for hour in (3, 5, 6)] == pytest.approx([24, 40, 48])

@@ -156,6 +156,7 @@ def apply(state: State, entry: Entry) -> Changes:
     ledger.position, ledger.at_s, ledger.uptime_s = entry.position, entry.at_s, entry.uptime_s
     if has_clock_moved := abs(ledger.date_of(entry.uptime_s) - entry.at_s) > DATE_SLACK_S:
         ledger.origin_s = entry.at_s - entry.uptime_s
+        history.put_off_reading(state)
     upkeep.advance(state, has_clock_moved)
     changes.facts += ledger.fair_share.count(ledger.uptime_s)
     history.read_usage(state)

@@ -94,17 +94,17 @@ class Queries:
         stored = dict(self._sql.execute(select, [user, json.dumps(serials)]))
         return {serial: summaries.opened(serial, stored.get(serial)) for serial in serials}
 
-    def readings_around(self, at_s: float) -> list[Reading]:
-        """The last up to this date and the first after it, of those that exist."""
-        select = f"SELECT serial FROM readings {{0}} WHERE {self._counts}"
-        found = []
-        for side in "<= ? ORDER BY at_s DESC, serial DESC", "> ? ORDER BY at_s, serial":
-            query = f"{select} AND at_s {side} LIMIT 1"
-            for (serial,) in self._agreed(query, [at_s], "readings_by_date"):
-                if not isinstance(reading := self._envelope(serial).content(), Reading):
-                    raise DamagedRecord(serial)
-                found.append(reading)
-        return found
+    def dates_of_readings(self) -> dict[int, float]:
+        """By serial."""
+        query = (
+            f"SELECT serial, at_s FROM readings {{0}} WHERE {self._counts} ORDER BY at_s, serial"
+        )
+        return dict(self._agreed(query, [], "readings_by_date"))
+
+    def reading(self, serial: int) -> Reading:
+        if not isinstance(reading := self._envelope(serial).content(), Reading):
+            raise DamagedRecord(serial)
+        return reading
 
     def _serials(
         self, query: JobQuery, pools: Sequence[str], arrays: Collection[str]

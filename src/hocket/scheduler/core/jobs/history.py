@@ -19,6 +19,7 @@ from hocket.scheduler.core.state.state import State
 KEPT_S = 366 * 86_400.0
 MARKS = 366  # in that time
 READING_S = 3600.0
+AGES_TOLD_S = 60.0  # after an outage, agents have told within this how long their tasks ran
 
 
 def unstored(state: State) -> Iterator[tuple[int, Job | Reading]]:
@@ -130,10 +131,19 @@ def expire(state: State) -> None:
 def read_usage(state: State) -> None:
     """At the first entry of each hour, before that has done anything."""
     ledger, marks = state.ledger, state.ledger.history
-    if (hour := int(ledger.at_s // READING_S)) != marks.hour:
+    hour = int(ledger.at_s // READING_S)
+    if hour != marks.hour and ledger.uptime_s >= marks.unread_until_s:
         serial = last_serial(state) + 1
         readings = marks.readings | {serial: _reading(state)}
         ledger.history = replace(marks, hour=hour, readings=readings)
+
+
+@replaceable
+def put_off_reading(state: State) -> None:
+    """The date has jumped, as after an outage, and the log does not yet know what ran meanwhile."""
+    ledger = state.ledger
+    if any(state.placed()):
+        ledger.history = replace(ledger.history, unread_until_s=ledger.uptime_s + AGES_TOLD_S)
 
 
 @replaceable

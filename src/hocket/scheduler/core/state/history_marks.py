@@ -69,6 +69,7 @@ class HistoryMarks(Struct, frozen=True):
     lost_keys: KeyDates = KeyDates()  # those that may have been in a hole
     readings: dict[int, Reading] = {}  # that are still in the state, by serial
     hour: int = -1  # of the last reading
+    unread_until_s: float = 0.0  # an uptime before which no reading is taken
 
     @property
     def head(self) -> Mark:
