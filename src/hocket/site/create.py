@@ -22,7 +22,7 @@ from hocket.site.identity import Identity
 from hocket.site.stays import note_stays
 
 PORTS_PER_REPLICA = len(structs.fields(ReplicaAddress)) - 1
-LOCAL_PORTS = range(10_000, 32_000)
+LOCAL_PORTS = range(10_000, 29_000)  # below those of jobs, and PyTorch's own
 CLAIMS_KEPT = 20
 
 _claims: list[int] = []  # descriptors, oldest first

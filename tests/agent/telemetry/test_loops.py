@@ -20,7 +20,10 @@ def test_a_server_reports_each_loop_once_as_its_slowest_process_made_it() -> Non
                 (it.number, it.compute_ms, it.sent_bytes) for it in reader.new_loops(channel[:])
             ]
 
+        tell(0, 0, 200)
+        tell(3, 0, 300)
         tell(0, 1, 200)
+        assert read() == []
         tell(3, 1, 300)
         tell(0, 2, 200)
         assert read() == [(1, 300, 7)]

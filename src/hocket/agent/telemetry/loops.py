@@ -80,6 +80,7 @@ class LoopReader:
         if now == (seen := self._seen.get(ring, _EMPTY_RING)):
             return []
         self._seen[ring] = now
+        self._latest.setdefault(ring, 0)
         places = (slice(at, at + LOOP_BYTES) for at in range(0, RING_BYTES, LOOP_BYTES))
         loops = (unpack_loop(now[at]) for at in places if now[at] != seen[at])
         return sorted(loop for loop in loops if loop and loop.number and _is_sane(loop))
