@@ -7,12 +7,15 @@ import socket
 import subprocess
 import sys
 from collections.abc import Iterator
+from contextlib import suppress
+from itertools import filterfalse
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from hocket.agent.executor.device_filter import deny
+from hocket.agent.executor.ports import is_taken
 from hocket.agent.shim.cgroups import Cgroup, own_cgroup
 from hocket.agent.shim.workdir import make_work_folder
 from hocket.model.messages import FromAgent, Launch, Meeting, Peer
@@ -47,6 +50,21 @@ def server(site: Site) -> Iterator[AgentProcess]:
         pytest.skip("it needs root, and the system's Python")
     with shared_server(site) as agent:
         yield agent
+
+
+@pytest.fixture
+def first_port() -> Iterator[int]:
+    """Of 500 that no other test has meanwhile. They lie above those that Linux gives out."""
+    with socket.socket(socket.AF_UNIX) as claim:
+
+        def claim_some() -> int | None:
+            for first in filterfalse(is_taken, range(61_000, 65_001, 500)):
+                with suppress(OSError):
+                    claim.bind(f"\0hocket-ports-{first}")
+                    return first
+            return None
+
+        yield eventually(claim_some)
 
 
 def said_by(scheduler: Scheduler, job: str, program: str) -> str:
@@ -175,10 +193,9 @@ def needs_bpf() -> None:
 
 @pytest.mark.parametrize("option", ["--limits", "--no-limits", "--no-cgroups"])
 def test_no_neighbour_can_take_a_job_s_port(
-    server: AgentProcess, scheduler: Scheduler, option: str
+    server: AgentProcess, scheduler: Scheduler, first_port: int, option: str
 ) -> None:
     """A port that a script names for itself, such as PyTorch's default, is still free."""
-    first = 61_000 + os.getpid() % 4000  # above those of other tests
     take = f"""
 import contextlib, os, socket, time
 def take(family, port):
@@ -189,7 +206,7 @@ listeners, own = [], int(os.environ["MASTER_PORT"])
 for family in socket.AF_INET, socket.AF_INET6:
     for port in range(own - 3, own + 5):
         take(family, port)
-print(take(socket.AF_INET, {first}) or own - 3 == {first}, flush=True)
+print(take(socket.AF_INET, {first_port}) or own - 3 == {first_port}, flush=True)
 time.sleep(600)"""
     meet = """
 import os, socket
@@ -197,7 +214,7 @@ with socket.socket(socket.AF_INET6 if socket.has_dualstack_ipv6() else socket.AF
     master.bind(("", int(os.environ["MASTER_PORT"])))"""
 
     def on(slot: int, program: str) -> Launch:
-        peers = (Peer(0, "127.0.0.1", first + slot),)
+        peers = (Peer(0, "127.0.0.1", first_port + slot),)
         return launch(str(slot), command=python(program), slots=(slot,), peers=peers)
 
     needs_bpf()
@@ -209,10 +226,11 @@ with socket.socket(socket.AF_INET6 if socket.has_dualstack_ipv6() else socket.AF
 
 
 @known_bug("nothing holds the port meanwhile")
-def test_nor_one_that_comes_later(server: AgentProcess, scheduler: Scheduler) -> None:
-    port = 61_000 + os.getpid() % 4000
+def test_nor_one_that_comes_later(
+    server: AgentProcess, scheduler: Scheduler, first_port: int
+) -> None:
     server.start(scheduler, "--no-cgroups", single_user=False)
-    first = launch("1", "echo $MASTER_PORT; sleep 600", peers=(Peer(0, "127.0.0.1", port),))
+    first = launch("1", "echo $MASTER_PORT; sleep 600", peers=(Peer(0, "127.0.0.1", first_port),))
     scheduler.desire(first)
     take = (
         f"import socket; socket.socket().bind(('', {int(eventually(lambda: scheduler.log('1')))}))"
@@ -223,13 +241,12 @@ def test_nor_one_that_comes_later(server: AgentProcess, scheduler: Scheduler) ->
 
 
 def test_a_later_neighbour_that_names_the_usual_port_takes_nobody_s(
-    server: AgentProcess, scheduler: Scheduler
+    server: AgentProcess, scheduler: Scheduler, first_port: int
 ) -> None:
     """Many scripts name PyTorch's default, which is the agent's first port too."""
-    usual = 61_000 + os.getpid() % 4000
-    listen = f"import socket, time; kept = socket.create_server(('127.0.0.1', {usual}))"
+    listen = f"import socket, time; kept = socket.create_server(('127.0.0.1', {first_port}))"
     server.start(scheduler, "--no-cgroups", single_user=False)
-    first = launch("1", "echo $MASTER_PORT; sleep 600", peers=(Peer(0, "127.0.0.1", usual),))
+    first = launch("1", "echo $MASTER_PORT; sleep 600", peers=(Peer(0, "127.0.0.1", first_port),))
     scheduler.desire(first)
     own = int(eventually(lambda: scheduler.log("1")))
     take = python(f"{listen}; print('taken', flush=True); time.sleep(600)")
@@ -250,20 +267,22 @@ LISTEN = 'import os, socket; socket.create_server(("", int(os.environ["MASTER_PO
 
 
 def test_no_job_can_leave_its_port_unusable_for_the_next(
-    server: AgentProcess, scheduler: Scheduler
+    server: AgentProcess, scheduler: Scheduler, first_port: int
 ) -> None:
     """A connection that it has closed would keep the port for a minute after it had gone."""
-    first = 61_000 + (os.getpid() + 1000) % 4000
     trial = (
         'export MASTER_PORT=$0; "$1" -c "$2" && ss -tK state time-wait sport = :$0; "$1" -c "$3"'
     )
-    arguments = str(first), sys.executable, LEAVE_A_CONNECTION, LISTEN
+    arguments = str(first_port), sys.executable, LEAVE_A_CONNECTION, LISTEN
     if subprocess.run(["sh", "-c", trial, *arguments], capture_output=True).returncode:
         pytest.skip("it needs ss, and a kernel that can destroy closed connections")
     server.start(scheduler, single_user=False)
     if "BPF" in scheduler.machine.unenforced.get("devices", ""):
         pytest.skip("it needs BPF")
-    one, two = (Peer(0, "127.0.0.1", first),), (Peer(0, "127.0.0.1", first), Peer(1, "::1", first))
+    one, two = (
+        (Peer(0, "127.0.0.1", first_port),),
+        (Peer(0, "127.0.0.1", first_port), Peer(1, "::1", first_port)),
+    )
     programs = [(peers, each) for peers in (one, two) for each in (LEAVE_A_CONNECTION, LISTEN)]
     for job, (peers, program) in zip("1234", programs, strict=True):
         scheduler.desire(launch(job, command=python(program), peers=peers))
@@ -303,23 +322,25 @@ def test_a_new_agent_says_where_a_job_that_it_adopts_meets(
 
 
 @pytest.mark.parametrize("is_early", [False, True])
-def test_a_training_cannot_take_the_port_of_a_later_cpu_gang(server, scheduler, is_early):
-    first, go = 61_000 + os.getpid() % 3000, server.data.with_name("go")
+def test_a_training_cannot_take_the_port_of_a_later_cpu_gang(
+    server, scheduler, first_port, is_early
+):
+    go = server.data.with_name("go")
     server.start(scheduler, single_user=False)
     takes = f"""import os, socket, time
 print("runs")
 while not os.path.exists("{go}"): time.sleep(0.01)
-try: held = socket.create_server(("", {first + 310})); print("took")
+try: held = socket.create_server(("", {first_port + 310})); print("took")
 except OSError: print("refused")
 time.sleep(600)"""
-    training = launch("1", command=python(takes), peers=(Peer(0, "127.0.0.1", first),))
-    peers = tuple(Peer(it, "127.0.0.1", first + SEATS[0]) for it in (0, 1))
+    training = launch("1", command=python(takes), peers=(Peer(0, "127.0.0.1", first_port),))
+    peers = tuple(Peer(it, "127.0.0.1", first_port + SEATS[0]) for it in (0, 1))
     places = {"accelerators": 0, "slots": (), "seat": SEATS[0], "peers": peers}
     scheduler.desire(training)
     if is_early:
         go.touch()
     eventually(lambda: ("took" if is_early else "runs") in scheduler.log("1"))
-    scheduler.desire(training, launch("2", "echo; sleep 600", gang_port=first + 310, **places))
+    scheduler.desire(training, launch("2", "echo; sleep 600", gang_port=first_port + 310, **places))
     if is_early:
         assert scheduler.exit_of("2").crowded
     else:

@@ -87,8 +87,8 @@ def test_a_user_touches_only_their_own_jobs(hocket: Shell) -> None:
 def test_a_log_is_followed_past_a_server_that_is_lost(hocket: Shell, lab: Lab) -> None:
     script = "echo try $HOCKET_ATTEMPT; [ $HOCKET_ATTEMPT = 2 ] || exec sleep 600"
     job = hocket.script("--restarts 1", script)
-    with lab.client(within_s=2) as client:
-        pages = client.follow_log(job)
+    with lab.client(within_s=2) as hasty, lab.client() as client:
+        pages = hasty.follow_log(job)
         assert next(pages).data == b"try 1\n"
         [task] = client.status(job).tasks
         lab.power_off(task.server)

@@ -19,6 +19,7 @@ from hocket.model.formats import FormatMismatch
 from hocket.site.config import Site
 from hocket.site.create import create_site, local_replicas
 from hocket.site.tls import server_context
+from tests.client.test_one_deadline import Clock
 
 SPEC = JobSpec(("true",))
 
@@ -132,12 +133,14 @@ def test_a_refusal_is_final_and_gives_its_reason(site: Site, serve: Serve) -> No
 @pytest.mark.parametrize("doubt", ["drop", "unknown"])
 @pytest.mark.parametrize("refusal", ["store_full", "key_expired", "unavailable", "retry_later"])
 def test_a_refusal_after_an_unknown_try_leaves_it_unknown(
-    site: Site, serve: Serve, doubt: str, refusal: str
+    site: Site, serve: Serve, monkeypatch: pytest.MonkeyPatch, doubt: str, refusal: str
 ) -> None:
+    monkeypatch.setattr("hocket.client.caller.time", Clock())  # only its pauses take time
     serve(script := Script(doubt, refusal))
-    client = Client.for_site(site.folder, within_s=1)
+    client = Client.for_site(site.folder, within_s=5)
     with client, pytest.raises(OutcomeUnknown) as caught:
         client.submit(SPEC)
+    assert len(script.bodies) > 1
     assert caught.value.key == json.loads(script.bodies[0])["key"]
 
 

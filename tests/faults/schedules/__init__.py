@@ -257,4 +257,8 @@ RELAYED = [
 FORGETTING = {"expired-keys": {"P1", "P9"}}
 
 # Known issues. Each has a test that is expected to fail, and `bench/run faults` leaves them out.
-FAILING = {"bare-shutdown-of-handlers": partial(trainings.on_a_peers_word, strike="bare shutdown")}
+FAILING = {
+    "bare-shutdown-of-handlers": partial(
+        trainings.on_a_peers_word, strike="bare shutdown", shims_late_s=[10.0]
+    )
+}

@@ -79,6 +79,7 @@ def trainings_of(scene: Scene) -> Iterator[Trainings]:
             scene.until_finished(job)
 
 
+SHIMS_LATE_S = 0.0, 0.8  # in a shutdown; one is drawn
 SAVING = Order(stoppable=True, names_checkpoint=True, save_s=SAVE_S)
 
 
@@ -98,7 +99,10 @@ def shutdowns(scene: Scene, rank: Literal[0, -1], at_the_end: bool = False) -> N
 
 
 def on_a_peers_word(
-    scene: Scene, strike: Literal["shutdown", "bare shutdown", "cancellation"], parks: bool = False
+    scene: Scene,
+    strike: Literal["shutdown", "bare shutdown", "cancellation"],
+    parks: bool = False,
+    shims_late_s: Sequence[float] = SHIMS_LATE_S,
 ) -> None:
     """Each server runs `train && publish`. Only one is told, and the other trainer follows it.
 
@@ -112,7 +116,10 @@ def on_a_peers_word(
         servers = {scene.draws.choice(gang).server for gang in trainings.all_starts()}
         if strike != "cancellation":
             _reboot(
-                scene, servers, partial(scene.faults.stop_jobs_unit, () if is_bare else servers)
+                scene,
+                servers,
+                partial(scene.faults.stop_jobs_unit, () if is_bare else servers),
+                shims_late_s,
             )
             return
         scene.faults.hold(lambda _: True, servers)
@@ -203,9 +210,13 @@ def leftovers(scene: Scene, strike: Literal["agents", "shims"]) -> None:
         scene.refill(struck[-1].server, struck[-1].slots[0])
 
 
-def _reboot(scene: Scene, servers: set[int], meanwhile: Callable[[], None] = lambda: None) -> None:
-    shims_late_s = scene.draws.choice([0.0, 0.8])
-    scene.faults.shut_down(servers, shims_late_s, meanwhile)
+def _reboot(
+    scene: Scene,
+    servers: set[int],
+    meanwhile: Callable[[], None] = lambda: None,
+    shims_late_s: Sequence[float] = SHIMS_LATE_S,
+) -> None:
+    scene.faults.shut_down(servers, scene.draws.choice(shims_late_s), meanwhile)
     scene.wait(1.0, 3.0)
     scene.faults.restart(*(scene.rig.lab.agents[server] for server in servers))
 
