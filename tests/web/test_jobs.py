@@ -201,8 +201,8 @@ def test_a_job_without_gpus_is_shown_with_its_cores(page: Page, lab: Lab) -> Non
 
 def test_the_time_limit_of_a_job_at_half_its_size_is_twice_as_long(page: Page, lab: Lab) -> None:
     with lab.client("alice") as alice:
-        job = to_builtins(alice.status("1"))
-    job["spec"] |= {"accelerators": 16, "min_accelerators": 8}
-    page.route(re.compile(r"/v1/jobs/1(\?|$)"), lambda route: route.fulfill(json=job))
+        why = to_builtins(alice.why("1"))
+    why["job"]["spec"] |= {"accelerators": 16, "min_accelerators": 8}
+    page.route(re.compile("/v1/jobs/1/why"), lambda route: route.fulfill(json=why))
     visit(page, lab, "alice", "jobs/1")
     expect(page.locator("main")).to_contain_text(re.compile(r"Time limit\s*2h00m"))
