@@ -14,13 +14,15 @@ from hocket.cli.main import run
 from hocket.model import api, routes
 from hocket.model.errors import HocketError
 from hocket.scheduler.api import history_pages, restored_history
-from hocket.scheduler.core.state.commands import Refused
-from hocket.scheduler.core.state.history_marks import Link, Reading
+from hocket.scheduler.core.restore import begin_again
+from hocket.scheduler.core.state.commands import Refused, Restored
+from hocket.scheduler.core.state.history_marks import Link, Mark, Reading
 from hocket.scheduler.history import backup_file, copying, database, disk, keeper, records
 from hocket.scheduler.history.database import Database
 from hocket.scheduler.history.queries import Queries
 from hocket.scheduler.history.records import DamagedFile, Span
 from hocket.scheduler.replication.peers import Page
+from tests.scheduler.core.driver import Driver
 from tests.scheduler.history.test_answers import site, troubles
 from tests.scheduler.history.test_damage import files, finish, overwrite, pages_of, written
 from tests.waiting import eventually
@@ -135,6 +137,19 @@ def test_another_site_s_records_fill_no_gap(tmp_path):
             opened.set_aside(serial)
         opened.take(Page([one.sealed for one in foreign[::-1]], {}), span)
         assert opened.rest_before(5, [span.head]) == own
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+def test_nor_do_those_that_a_restore_may_have_forgotten(tmp_path, is_confirmed):
+    file, span, _ = written(tmp_path, 6)
+    with closing(Database.open(file, "rwc")) as opened:
+        at_backup, later = (records.envelope_of(opened.sealed(each)).link for each in (2, 4))
+        ledger = (restored := Driver()).state.ledger
+        ledger.history = replace(ledger.history, days=(Mark(at_backup),), readings={})
+        begin_again(restored.state, Restored(int(restored.now_s)))
+        known = [*[later] * is_confirmed, Link(9, 0)]
+        rest = opened.rest_before(9, known, ledger.history.forks)
+        assert rest == (span.head if is_confirmed else at_backup)
 
 
 def test_a_backup_that_meets_a_gap_keeps_the_records_after_it(site, monkeypatch, tmp_path):

@@ -20,6 +20,7 @@ from hocket.model.arrays import id_order
 from hocket.scheduler.core.attempts.holds import hold
 from hocket.scheduler.core.attempts.orders import without_proposal
 from hocket.scheduler.core.jobs.arrays import make_all
+from hocket.scheduler.core.jobs.history import note_fork
 from hocket.scheduler.core.servers import replaced_machines
 from hocket.scheduler.core.servers.presence import disowned
 from hocket.scheduler.core.state.commands import Restored, Unlisted
@@ -33,6 +34,7 @@ FORGOTTEN_CALL_S = 3600.0  # an unknown agent that first calls later is taken fo
 @replaceable
 def begin_again(state: State, command: Restored) -> None:
     replaced_machines.doubt(state)
+    note_fork(state)
     ledger = state.ledger
     beyond = max(1000 * command.at_s, ledger.next_job)
     ledger.next_job = ledger.first_version = beyond

@@ -245,8 +245,9 @@ class Keeper:
                     break
 
     async def _rest_before(self, serial: int) -> Link:
-        known = [mark.link for mark in self.state.ledger.history.days]
-        return await self._disk.write(lambda database: database.rest_before(serial, known))
+        marks = self.state.ledger.history
+        known = [mark.link for mark in marks.days]
+        return await self._disk.write(lambda it: it.rest_before(serial, known, marks.forks))
 
     async def _read(self, lane: Lane, work: Callable[[Database], T]) -> T:
         try:

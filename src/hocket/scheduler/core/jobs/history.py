@@ -97,6 +97,12 @@ def _note_key(state: State, job: Job, serial: int) -> list[float]:
     return [date_s]
 
 
+@replaceable
+def note_fork(state: State) -> None:
+    marks = state.ledger.history
+    state.ledger.history = replace(marks, forks=(*marks.forks, marks.head.link.serial))
+
+
 def give_up(state: State, command: GiveUpHistory) -> Done:
     marks, last = state.ledger.history, command.last
     holes = {last: command.rest} | marks.holes

@@ -70,6 +70,7 @@ class HistoryMarks(Struct, frozen=True):
     readings: dict[int, Reading] = {}  # that are still in the state, by serial
     hour: int = -1  # of the last reading
     unread_until_s: float = 0.0  # an uptime before which no reading is taken
+    forks: tuple[int, ...] = ()  # the head's serial at each restore; other records once followed
 
     @property
     def head(self) -> Mark:

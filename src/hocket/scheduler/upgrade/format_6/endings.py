@@ -47,6 +47,7 @@ RULES: Rules = {
     forgotten_jobs.is_forgotten: lambda state, job_id: False,
     history.cost_so_far: _cost_without_cores,
     history.put_off_reading: lambda state: None,
+    history.note_fork: lambda state: None,
     hardware.with_dead_time: lambda state, job: job,
     hardware.has_ended_soundly: lambda state, job: False,
 }
