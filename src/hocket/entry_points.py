@@ -23,6 +23,8 @@ _STREAMS = "stdin", "stdout", "stderr"
 def hocket() -> None:
     """Under another name, by way of a link, it is that command of Slurm's."""
     _fill_closed_streams()
+    if sys.getfilesystemencoding() != "utf-8":  # a job would get other bytes than it was given
+        os.execv(sys.executable, [sys.executable, "-X", "utf8", *sys.orig_argv[1:]])
     if (name := sys.argv[0].rpartition("/")[2]) in SLURM_COMMANDS:
         with _needing("cli"):
             from hocket.slurm.main import run

@@ -47,7 +47,10 @@ def test_elements_that_wait_for_their_arrays_limit_say_so(client, commands):
     array = printed("sbatch --parsable --gpus=1 -c 2 --array=1-3%1 --wrap 'exec sleep 600'")
     eventually(lambda: client.status(f"{array}_1").state == "running")
     assert printed(f"squeue -h -j {array} -t PD -o %r") == "JobArrayTaskLimit"
+    assert printed(f"squeue -h -j {array} -t PD -o %i,%K") == f"{array}_[2-3%1],2-3%1"
     assert printed(f"sacct -nP -j {array} -o AllocCPUS").split() == ["2", "0", "0"]
+    printed(f"scancel $(squeue -h -j {array} -t PD -o %i)")
+    assert printed(f"squeue -h -j {array} -o %i") == f"{array}_1"
 
 
 @pytest.mark.parametrize("gap", [" ", "\n#SBATCH "])

@@ -37,6 +37,12 @@ def at_once(monkeypatch, *lines):
         assert not any(pool.map(scontrol, map(str.split, lines)))
 
 
+def test_a_job_s_number_needs_no_equals_sign(client, commands):
+    job = printed("sbatch --parsable --hold --wrap true")
+    printed(f"scontrol update job {job} TimeLimit=5")
+    assert client.status(job).time_limit_s == 300
+
+
 def test_an_empty_filter_selects_nothing(client, commands):
     job = printed("hocket submit --hold -- true")
     for line in "squeue -h -n", "sacct -n --name", "hocket jobs --name", "scancel -n":

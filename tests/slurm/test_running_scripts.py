@@ -110,6 +110,11 @@ def test_what_would_be_passed_over_in_silence_is_refused(commands, line, why):
     assert (done := shell(line)).returncode and why in done.stderr
 
 
+def test_a_script_whose_lines_end_in_cr_alone_is_run(client):
+    Path("job.sh").write_bytes(b"# trains\r#SBATCH -n1\recho trained\r")
+    assert output(client, printed("hocket submit job.sh")) == ["trained"]
+
+
 def test_scontrol_update_is_not_called_missing():
     told = []
     job_fields("scontrol update JobId=1 TimeLimit=5", ["job"], {}, [POOL], told.append)

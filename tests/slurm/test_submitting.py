@@ -27,6 +27,7 @@ def test_a_script_that_would_be_misread_is_refused() -> None:
         "/bin/bash job.sh",
         "-- bash -l -o pipefail job.sh",
         "env A=1 zsh job.sh",
+        "timeout 1h ./job.sh",
         "--file job.toml",
         "--file other.toml ./job.sh",
         "--workdir inner bash own.sh",
@@ -42,6 +43,13 @@ def test_no_way_to_submit_ignores_the_lines(line: str, capsys: pytest.CaptureFix
     assert run(["submit", "--hold", *line.split()]) == 1
     assert "would ignore the #SBATCH lines" in capsys.readouterr().err
     assert run(["submit", "--hold", "--process-per=server", *line.split()]) == 0
+
+
+def test_nor_does_a_script_that_is_found_on_the_path() -> None:
+    (script := Path("tools/sweep")).parent.mkdir()
+    script.write_text("#!/bin/sh\n#SBATCH --array=0-3\ntrue")
+    script.chmod(0o755)
+    assert "would ignore" in shell("PATH=$PWD/tools:$PATH hocket submit --hold sweep").stderr
 
 
 def test_a_script_s_key_can_be_sent_again_from_another_login() -> None:
@@ -115,3 +123,8 @@ def test_the_log_of_an_early_attempt_is_found(client: Client) -> None:
     assert client.wait(job, DEADLINE_S).attempt == 6
     for attempt in 1, 2:
         assert printed(f"hocket logs {job} --attempt {attempt}") == f"part {attempt}"
+
+
+def test_a_locale_that_is_not_utf_8_changes_no_bytes(client: Client) -> None:
+    job = printed("LC_ALL=C PYTHONUTF8=0 hocket submit --hold touch größe")
+    assert client.status(job).spec.command == ("touch", "größe")

@@ -1,6 +1,7 @@
 """`hocket submit job.sbatch`: the job that a Slurm script asks for, before options override it."""
 
 import re
+import shutil
 from itertools import dropwhile
 from pathlib import Path
 from typing import Any
@@ -14,7 +15,9 @@ from hocket.slurm.script import is_batch_script, options_of, read_script
 # The options that change how the script's lines are read.
 _SLURM_NAMES = {"pool": "partition", "array": "array", "image": "container-image"}
 _SHELL = re.compile(r"(ba|da|z|k|c|tc)?sh")
-_BEFORE_A_COMMAND = re.compile(r"(.*/)?(env|nohup|nice|time)|\w+=.*|-.*|[0-9]+", re.S)
+_BEFORE_A_COMMAND = re.compile(
+    r"(.*/)?(env|nohup|nice|time|timeout|stdbuf)|\w+=.*|-.*|[0-9.]+[smhd]?", re.S
+)
 _SHELL_OPTION = re.compile(r"[-+].*")
 _TAKES_A_WORD = re.compile(r"[-+][a-zA-Z]*[oO]|--(rc|init-)file")
 
@@ -28,8 +31,11 @@ def check_lines_are_not_ignored(fields: dict[str, Any]) -> None:
         runner = words.pop(0)
         while words and _SHELL_OPTION.fullmatch(words[0]):
             del words[: 2 if _TAKES_A_WORD.fullmatch(words[0]) else 1]
-    if words and is_batch_script(Path(fields["workdir"], words[0])):
-        advice = f"use `hocket submit {words[0]}`, or give --process-per to run it as it stands"
+    name = words[0] if words else ""
+    if "/" not in name and not is_batch_script(Path(fields["workdir"], name)):
+        name = shutil.which(name) or name
+    if is_batch_script(Path(fields["workdir"], name)):
+        advice = f"use `hocket submit {name}`, or give --process-per to run it as it stands"
         raise HocketError(f"{runner} would ignore the #SBATCH lines; {advice}")
 
 

@@ -61,15 +61,15 @@ def change(verb: str, arguments: Sequence[str]) -> None:
 
 
 def _pairs(arguments: Sequence[str]) -> Pairs:
-    """`TimeLimit+=5` becomes `TimeLimit=+5`, and `delete reservation a` gets its equals sign."""
+    """`TimeLimit+=5` becomes `TimeLimit=+5`, and `update job 12` gets its equals sign."""
     pairs = Pairs()
     for word in arguments:
         key, equals, value = word.partition("=")
         name = key.lower().rstrip("+-")
         if name != key.lower() and _SYNONYMS.get(name, name) not in _TAKE_A_SIGN:
             raise cannot_honour(f"{key}=", "give the whole value")
-        if not equals and pairs == {"reservationname": ""}:
-            pairs["reservationname"] = word
+        if not equals and pairs in ({"reservationname": ""}, {"jobid": ""}):
+            pairs = dict.fromkeys(pairs, word)
         elif pairs.get(_SYNONYMS.get(name, name)):
             raise cannot_honour(f"{key[: len(name)]} twice", "give it once")
         else:

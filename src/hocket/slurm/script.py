@@ -33,7 +33,8 @@ def read_script(source: Path | int) -> str:
     with open(
         source, encoding="utf-8-sig", errors="surrogateescape", newline="", closefd=is_own
     ) as file:
-        return file.read(2 * MOST_SCRIPT_LETTERS + 2).replace("\r\n", "\n")
+        text = file.read(2 * MOST_SCRIPT_LETTERS + 2)
+    return text.replace("\r\n" if "\n" in text else "\r", "\n")
 
 
 def check_text(script: str) -> None:

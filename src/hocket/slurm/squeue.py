@@ -56,8 +56,8 @@ def squeue(arguments: Sequence[str]) -> int:
         jobs = _jobs(client, options, layout.has("NodeList", "ReasonList", "BatchHost"))
         if layout.has("StartTime") and any(job.state == "queued" for job in jobs):
             estimates |= client.estimated_starts()
-    if "array" not in options:
-        jobs = list(with_waiting_elements_joined(jobs))
+        if "array" not in options:
+            jobs = [_with_its_limit(client, row) for row in with_waiting_elements_joined(jobs)]
     orders = _ORDERS | {"S": lambda job: _start_s(job, estimates) or float("inf")}
     for key in reversed(options.get("sort", "S" if "start" in options else "P,t,-p").split(",")):
         field = layout.by_letter(key.lstrip("+-"))
@@ -80,6 +80,14 @@ def _jobs(client: Client, options: Options, with_nodes: bool) -> list[JobSummary
     if hosts is None:
         return jobs
     return [job for job in jobs if job.nodes and not hosts.isdisjoint(hostlist.expand(job.nodes))]
+
+
+def _with_its_limit(client: Client, row: JobSummary) -> JobSummary:
+    """As in 12_[3-9%2]."""
+    if not row.job.endswith("]"):
+        return row
+    limit = (client.status(words.array_id(row)).spec.array or "").partition("%")[2]
+    return replace(row, job=f"{row.job[:-1]}%{limit}]") if limit else row
 
 
 def _start_s(job: JobSummary, estimates: Mapping[str, float]) -> float | None:
