@@ -303,3 +303,11 @@ def test_the_submitter_is_told_of_a_launcher_that_only_a_script_names(folder):
     assert "torchrun" in notice("bash", "run.sh")
     assert not notice("bash", "run.sh", process_per="server")
     assert not notice("torchrun", "train.py") and not notice("bash", "talks.sh")
+
+
+@known_bug("they may be in two branches, of which torchrun's is taken")
+def test_mpirun_beside_torchrun_is_not_started_on_each_server(tmp_path):
+    (tmp_path / "run.sh").write_text("mpirun -np 4 ./prepare\ntorchrun train.py\n")
+    spec = fitted(tmp_path, "bash run.sh")
+    with the_bug():
+        assert spec.runs_once

@@ -25,7 +25,7 @@ _NAME = rf"\b({'|'.join(SETTINGS)})\b"
 _ASSIGNMENT = re.compile(_NAME + r"""(?::?=|:?-)(?!["']?\$\{?\1\b|\})["']?([^\s"';}]*)""")
 _LINE = re.compile(rf"^{_NAME}=[ \t]*([^\s#]*)", re.MULTILINE)  # of an nccl.conf
 _UNSETTING = re.compile(r"\bunset [\w -]*")
-_REMOTE_SHELL = re.compile(r"(?<![\w.])(?:p?ssh|pdsh|clush)\s")
+_REMOTE_SHELL = re.compile(r"""(?<![\w.])(?:p?ssh|pdsh|clush)[\s"']""")
 _COMMENT = re.compile(r"(?<!\S)#.*")
 
 
@@ -71,4 +71,8 @@ def job_factor(variables: Mapping[str, str], code: str, filed: Mapping[str, str]
     """
     own = {**variables, **assigned_in(code)}
     factor = factor_of({**filed, **{name: own[name] for name in own.keys() - {THREADS, SOCKETS}}})
-    return factor or int(bool(_REMOTE_SHELL.search(_COMMENT.sub("", code))))
+    return factor or int(runs_a_remote_shell(code))
+
+
+def runs_a_remote_shell(code: str) -> bool:
+    return bool(_REMOTE_SHELL.search(_COMMENT.sub("", code)))

@@ -231,9 +231,22 @@ def test_a_file_is_read_as_nccl_reads_it():
     assert flow_variables(Spread(4, 4), 16)[QUEUE_PAIRS] == "8"
 
 
-@known_bug("only the job's own script and command are read")
-def test_ssh_in_a_script_that_the_job_calls_counts_too(tmp_path):
-    (tmp_path / "start.sh").write_text("ssh host1 train & train")
+@pytest.mark.parametrize(
+    ("line", "factor"),
+    [("ssh host1 train & train", 1), ("./spread", 1), ("python spread.py", 1), ("sh start.sh", 0)],
+)
+def test_ssh_in_a_script_that_the_job_calls_counts_too(tmp_path, line, factor):
+    (tmp_path / "start.sh").write_text(line)
+    (tmp_path / "spread").write_text("pdsh -w $HOSTS train")
+    (tmp_path / "spread.py").write_text('subprocess.run(["ssh", host, "train"])')
     spec = from_here(JobSpec(("sh", "start.sh"), 16, process_per="job", workdir=str(tmp_path)))
+    assert spec.flow_factor == factor
+
+
+@known_bug("only files that are named in full are read")
+def test_and_in_a_module_that_it_imports(tmp_path):
+    (tmp_path / "spread.py").write_text('subprocess.run(["ssh", host, "train"])')
+    command = "python", "-c", "import spread"
+    spec = from_here(JobSpec(command, 16, process_per="job", workdir=str(tmp_path)))
     with the_bug():
         assert spec.flow_factor == 1
