@@ -262,6 +262,7 @@ def _cluster(site: Site) -> Iterator[Finding]:
             f"after the restore, any release waits for {view.unheard_server}",
         )
     yield from _servers(view.servers)
+    yield from _credentials_in_use(servers)
     yield from _pools(site, view.pools, servers)
     bad = {name: ms for name, ms in view.clock_errors_ms.items() if abs(ms) > MOST_CLOCK_ERROR_MS}
     yield from map(_bad_clock, bad, bad.values())
@@ -303,6 +304,13 @@ def _servers(counts: Mapping[ServerState, int]) -> Iterator[Finding]:
         yield Finding("warning", f"{silent} servers are silent; {advice}")
     if unregistered := counts.get("unregistered"):
         yield Finding("warning", f"{unregistered} servers have never connected; start their agents")
+
+
+def _credentials_in_use(servers: list[ServerView]) -> Iterator[Finding]:
+    soon_s = time.time() + RENEW_WITHIN_DAYS * 86_400
+    if ending := [it.name for it in servers if 0 < it.machine.credentials_end_s < soon_s]:
+        what = f"those in use on {words.listing(ending)} have under {RENEW_WITHIN_DAYS} days left"
+        yield Finding("warning", f"{what}; copy new ones there, and restart", "credentials")
 
 
 def _pools(site: Site, pools: list[PoolView], servers: list[ServerView]) -> Iterator[Finding]:
