@@ -12,6 +12,8 @@ and switched `set -e` and the trap on `ERR` on or off for all of it.
 **What failed.** The shim had given its word by a second signal, which a bash in `wait` loses. It now leaves a file.
 If the trainer's end has begun the trap on `ERR`, bash will not run that again, so then only a copying tool's failure reaches it.
 
+**The cost.** Any other command that needs the trainer alive, as `/bin/kill` or a read of /proc does, ends the trap under `set -e`. 0.3 went on.
+
 **Still open, as in 0.3.** Beside a daemon or a service the guards stay off, since no list can name every `redis-cli shutdown`. The error is shown.
 And in the trap on the signal, `srun cp ...; rm ...` goes on after the refusal. It cannot be told from `srun pkill ...; cp ...`.
 

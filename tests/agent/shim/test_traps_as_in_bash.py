@@ -1,5 +1,8 @@
 """A trap that the shim runs behaves as it would without, and what it fails to do is shown."""
 
+import os
+import signal
+
 import pytest
 
 from hocket.agent.timeouts import OUTPUT_FLUSH_S
@@ -46,6 +49,9 @@ def written_out(script):
         "trap : ERR; trap 'wait $!; [ $? = 0 ] || COPY' EXIT; PARKS=1 TRAIN & wait",
         "trap 'publish' ERR; keep() { false; (false; COPY); }; trap keep EXIT; TRAIN",
         "trap '(sleep 0.3; COPY) & kill 0; wait' EXIT; sleep 600 & TRAIN",
+        "kill() { COPY; }; trap kill TERM; TRAIN",
+        "readonly name code options place; set -e +B; trap 'pkill -P $$; COPY' TERM; TRAIN",
+        "set -e; trap 'kill %1; wait %1; wait -n; COPY' TERM; TRAIN & wait",
         "cp() { command cp -r \"$@\"; }; trap 'cp saves kept' EXIT; TRAIN",
     ],
 )
@@ -101,6 +107,30 @@ def test_a_trap_that_first_asks_whether_its_trainer_lives_keeps_the_checkpoint(s
     (job := start(written_out("trap 'kill -0 $! && wait && COPY' TERM; TRAIN & wait"))).cancel()
     with the_bug():
         assert job.has("kept")
+
+
+@known_bug("it cannot be told from a script that would publish, or from a real error")
+@pytest.mark.parametrize(
+    "traps",
+    [
+        "trap '[ $? = 0 ] && COPY' EXIT",
+        "trap : TERM {34..64}; trap 'COPY' EXIT",
+        "set -e; trap 'cat /proc/$!/status; COPY' TERM",
+    ],
+)
+def test_a_trap_keeps_the_checkpoint_though_it_expects_another_end(start, traps):
+    assert (job := start(written_out(f"{traps}; TRAIN & wait"))).saves("cancel")
+    with the_bug():
+        assert job.has("kept")
+
+
+@known_bug("to the shim that is a trainer which has finished")
+def test_a_script_does_not_go_on_if_another_has_signalled_its_trainer(start):
+    job = start(f"{TRAIN} && publish")
+    os.kill(int(next(job.folder.glob("ready-*")).name[6:]), signal.SIGTERM)
+    job.scheduler.exit_of(job.id)
+    with the_bug():
+        assert not job.has("published")
 
 
 def test_a_trap_that_polls_for_a_frozen_job_s_end_does_not_wait_for_half_its_grace(start):

@@ -55,9 +55,9 @@ _hocket_guard() {
     return "$1"
 }
 _hocket_judge() {  # what is to follow an error, which is $2 functions up
-    local place=$BASHPID:$((${#FUNCNAME[@]} - ${2-0})); _hocket_then=
-    [[ $_hocket_options != *E* ]] || place=$$:$_hocket_depth
-    if [[ $1 != 143 && ${_hocket_keeps_guards+so} && $place == $$:$_hocket_depth ]]; then
+    local _hocket_at=$BASHPID:$((${#FUNCNAME[@]} - ${2-0})); _hocket_then=
+    [[ $_hocket_options != *E* ]] || _hocket_at=$$:$_hocket_depth
+    if [[ $1 != 143 && ${_hocket_keeps_guards+so} && $_hocket_at == $$:$_hocket_depth ]]; then
         _hocket_then=${_hocket_on_error[2]-}
     fi
     if [[ $- == *e* ]]; then  # bash's own exit would complain of our functions
@@ -75,22 +75,23 @@ _hocket_note_failure() { true 2>/dev/null >>"${BASH_SOURCE[0]%.*}.failed" || :; 
 
 _WRAPPING = r"""
 _hocket_wrap_commands() {
-    local options=$- name; set +a
-    wait() { _hocket_wait "$@"; }
-    kill() { _hocket_kill "$@"; }
-    for name in {pkill,killall,pgrep,pidof,ps,scancel,xargs}:seek srun:step \
-        {cp,mv,rsync,scp,tar}:copy
+    local _hocket_it; set -- "$-"; set +a
+    for _hocket_it in wait:wait kill:kill srun:step cp:copy mv:copy rsync:copy scp:copy tar:copy \
+        pkill:seek killall:seek pgrep:seek pidof:seek ps:seek scancel:seek xargs:seek
     do
-        if ! declare -F "${name%:*}" && type -P "${name%:*}"; then
-            eval "function ${name%:*} { _hocket_${name#*:} ${name%:*} \"\$@\"; }"
+        set -- "$1" "${_hocket_it%:*}" "${_hocket_it#*:}"
+        if ! declare -F "$2" && type "$2"; then
+            eval "function $2 { _hocket_$3 $2 \"\$@\"; }"
         fi >/dev/null
     done
-    [[ $options != *a* ]] || set -a
+    [[ $1 != *a* ]] || set -a
 } 2>/dev/null
-_hocket_ask_if_tested() { local said=`trap - ERR DEBUG; set -e; false; echo so`; is_tested=$said; }
+_hocket_ask_if_tested() {
+    local _hocket_said=`trap - ERR DEBUG; set -e; false; echo so`; _hocket_tested=$_hocket_said
+}
 _hocket_missed() {  # its true status, and options with an e if `set -e` is to pass over it
-    local is_tested; _hocket_ask_if_tested
-    [[ ! $is_tested ]] || return "$1"
+    local _hocket_tested; _hocket_ask_if_tested
+    [[ ! $_hocket_tested ]] || return "$1"
     [[ $2 != *e* ]] || return 0
     [[ ! ${_hocket_heeds_errors-} ]] || return 143
     return "$1"
@@ -101,32 +102,35 @@ _hocket_missed_work() {
 }
 _hocket_copy() {
     command "$@" && return 0
-    local code=$? is_tested; _hocket_ask_if_tested; _hocket_note_failure
+    local _hocket_code=$? _hocket_tested; _hocket_ask_if_tested; _hocket_note_failure
     # If the trainer's end had begun the trap on ERR, all this runs inside it, and bash omits it.
-    if [[ ${_hocket_is_in_error-} && ! $is_tested ]]; then
-        _hocket_judge "$code" 2 && :; eval "$_hocket_then"
+    if [[ ${_hocket_is_in_error-} && ! $_hocket_tested ]]; then
+        _hocket_judge "$_hocket_code" 2 && :; eval "$_hocket_then"
     fi
-    return "$code"
+    return "$_hocket_code"
 }
 _hocket_step() { command "$@" || _hocket_missed_work "$?"; }
 _hocket_seek() {
     command "$@" && return 0
-    local code=$? options=$-
-    [[ $1 != xargs || $* == *kill* ]] || return "$code"
-    [[ ${_hocket_on-} != signal || $BASHPID == $$ ]] || options=$_hocket_options  # as in $(pgrep)
-    _hocket_missed "$code" "$options"
+    local _hocket_code=$? _hocket_now=$-
+    [[ $1 != xargs || $* == *kill* ]] || return "$_hocket_code"
+    [[ ${_hocket_on-} != signal || $BASHPID == $$ ]] || _hocket_now=$_hocket_options  # $(pgrep)
+    _hocket_missed "$_hocket_code" "$_hocket_now"
 }
 _hocket_wait() {
+    shift
     if ((!$#)); then  # a bare wait would hang on `> >(tee log)`
         local IFS=$'\n'; set -- `jobs -p`
         ((!$#)) || builtin wait "$@" || :
     elif builtin wait "$@"; then :
     else
-        set -- "$?"; (($1 > 128)) || return "$1"
+        set -- "$?" "$1"  # an ended job is still known by its id, but not to `%1` or `-n`
+        [[ $1 -gt 128 || $1$2 == 127[%-]* ]] || return "$1"
         _hocket_missed_work "$1"
     fi
 }
 _hocket_kill() {
+    shift
     if [[ $# != 0 && ${!#} == 0 ]]; then  # the group may have a trap's copy by now
         builtin kill "${@:1:$#-1}" ${_hocket_jobs+"${_hocket_jobs[@]}"} $$ 2>/dev/null || :
         return 0
@@ -145,10 +149,10 @@ _hocket_kill() {
 
 _FINISHING = r"""
 _hocket_finish_trap() {
-    local code=$? last_word=$_; _hocket_command=$BASH_COMMAND
+    local _hocket_code=$? _hocket_word=$_; _hocket_command=$BASH_COMMAND
     _hocket_wrap_commands
-    if ((code == 128 + 63)); then  # this trap's signal has cut a `wait` short
-        if [[ $last_word == wait ]]; then wait; else wait "$last_word"; fi || :
+    if ((_hocket_code == 128 + 63)); then  # this trap's signal has cut a `wait` short
+        if [[ $_hocket_word == wait ]]; then wait; else wait "$_hocket_word"; fi || :
     fi
     set -T
     trap '{ [[ $BASH_COMMAND == "$_hocket_command" ]]; } 2>/dev/null || _hocket_go_on "$@"' DEBUG
