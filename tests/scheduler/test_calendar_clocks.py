@@ -3,14 +3,18 @@
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
 from hocket.model.calendar_api import NewReservation
 from hocket.model.job import LOAN_S
 from hocket.model.spec import JobSpec
+from hocket.scheduler.agents.sessions import Sessions
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.replication import clocks
+from hocket.scheduler.timeouts import now_s
 from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.planning.test_warm_followers import Site
+from tests.scheduler.simulation.nodes import START_S
 from tests.scheduler.simulation.world import World
 
 
@@ -35,7 +39,15 @@ def test_a_job_is_ended_only_once_most_clocks_say_that_it_is_time(jumping, is_en
 
 
 @pytest.fixture
-def site():
+def site(monkeypatch):
+    """Its servers' clocks are right, and their pings say how far they are from a replica's."""
+
+    def pinged(sessions, session, ping):
+        error_ms = 1000 * (START_S + now_s() - sessions._clock())
+        real(sessions, session, replace(ping, clock_error_ms=error_ms))
+
+    real = Sessions._pinged
+    monkeypatch.setattr(Sessions, "_pinged", pinged)
     with closing(World(seed=0)) as world:
         yield Site(world)
 
@@ -71,20 +83,15 @@ def test_no_job_leaves_early_though_most_clocks_jump_ahead(site):
         assert not is_asked_to_leave(site, in_s=3660)
 
 
-@known_bug("nothing shows which are right")
 def test_nor_late_though_one_of_two_lags(site):
     run_a_job_that_can_save(site)
     site.nodes[site.state.ledger.leader - 1].crash()
     site.nodes[site.state.ledger.leader - 2].clock_error_s = -3600
     site.wait(10.0)
-    with the_bug():
-        assert is_asked_to_leave(site, in_s=60)
+    assert is_asked_to_leave(site, in_s=60)
 
 
-ONE_OF_TWO = pytest.param(-3600, 1, marks=known_bug("nothing shows which of two is right"))
-
-
-@pytest.mark.parametrize(("error_s", "down"), [(-3600, 0), (7200, 0), ONE_OF_TWO])
+@pytest.mark.parametrize(("error_s", "down"), [(-3600, 0), (7200, 0), (-3600, 1), (7200, 1)])
 def test_a_leader_whose_clock_is_wrong_places_no_job_into_a_maintenance(site, error_s, down):
     maintain(site, in_s=0)
     if down:
@@ -93,8 +100,17 @@ def test_a_leader_whose_clock_is_wrong_places_no_job_into_a_maintenance(site, er
     site.wait(10.0)
     site.write(commands.Submit("alice", "key", JobSpec(("sleep", "1000"), 8, time_limit_s=600)))
     site.wait(10.0)
-    with the_bug():
-        assert site.state.jobs["1"].state == "queued"
+    assert site.state.jobs["1"].state == "queued"
+
+
+@pytest.mark.parametrize("error_s", [-3600, 3600])
+def test_the_servers_alone_move_no_date(site, monkeypatch, error_s):
+    monkeypatch.setattr(Sessions, "usual_date_s", lambda self: self._clock() + error_s)
+    site.nodes[site.state.ledger.leader - 1].crash()
+    before_s = site.state.ledger.date_s
+    site.wait(10.0)
+    maintain(site, in_s=7200)
+    assert 0 < site.state.ledger.date_s - before_s < 60
 
 
 def test_nor_does_it_ask_a_job_too_late(site):

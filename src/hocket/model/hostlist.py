@@ -11,7 +11,7 @@ MOST_EXCLUDED = 1024  # by one job
 
 _PATTERN = re.compile(r"(?:\[[^\[\]]*\]|[^,\s])+")  # up to a comma or space outside brackets
 _BRACKETS = re.compile(r"\[([^\[\]]*)\]")
-_HOST = re.compile(r"\w[\w.-]{0,62}", re.ASCII)
+_HOST = re.compile(r"\w[\w.@:+=-]{0,127}", re.ASCII)  # any name that a server may have
 
 
 def expand(hostlist: str, most: int = MOST_NAMES) -> list[str]:

@@ -7,7 +7,9 @@ from unittest.mock import AsyncMock, Mock, patch
 import pytest
 from msgspec.structs import replace
 
+from hocket.model.api import NewServer
 from hocket.model.batch import Batch
+from hocket.model.calendar_api import NewReservation
 from hocket.model.formats import STATE
 from hocket.model.job_control import Cancellation, JobUpdate
 from hocket.model.messages import Exit
@@ -17,7 +19,16 @@ from hocket.scheduler.api import jobs
 from hocket.scheduler.api.jobs import cancel, detail
 from hocket.scheduler.core.jobs import job_control
 from hocket.scheduler.core.state import elements
-from hocket.scheduler.core.state.commands import Cancel, Drain, MoveJobs, Requeue, Update
+from hocket.scheduler.core.state.commands import (
+    AddServer,
+    Cancel,
+    Drain,
+    MoveJobs,
+    Requeue,
+    Reserve,
+    Submit,
+    Update,
+)
 from hocket.scheduler.history import recall
 from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core import driver
@@ -187,3 +198,13 @@ def test_a_job_that_leaves_for_the_history_as_it_is_cancelled_is_still_found(sit
     call = Mock(replica=replica, job=AsyncMock(return_value=running), input=Cancellation())
     with patch.object(recall, "find", AsyncMock(return_value=ended)):
         assert asyncio.run(cancel(call)).state == "succeeded"
+
+
+@pytest.mark.parametrize("name", ["hall2:gpu7", "n" * 128])
+def test_any_server_can_be_excluded_and_reserved_by_its_name(site, name):
+    assert not site.refusal(AddServer(NewServer(name, rack=0)))
+    entry = NewReservation("repair", duration_s=60, servers=name, maintenance=True)
+    for command in Submit("alice", "key", spec(exclude=name)), Reserve(entry):
+        with under_0_3():
+            assert site.refusal(command) == "malformed"
+        assert not site.refusal(command)

@@ -202,3 +202,10 @@ def test_what_no_replica_has_comes_from_a_backup_or_is_given_up(site, monkeypatc
     backup.write_bytes(backup.read_bytes().replace(b"\0", b"\1", 1))
     with pytest.raises(HocketError, match="not a whole backup"):
         backup_file.check(backup)
+
+
+@pytest.mark.parametrize("site", [1], indirect=True)
+def test_a_script_that_could_pass_for_the_name_of_another_is_refused(site):
+    submission = api.Submission(new_key(), JobSpec(("x",), batch=Batch("#" + "0a" * 16), **HELD))
+    with pytest.raises(Refused, match="only a comment"):
+        site.client("alice").call(routes.SUBMIT, submission)

@@ -10,7 +10,6 @@ from hocket.model.job import Profile, Report
 from hocket.model.planning import JobMeasured, Running
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.queueing.site import DAY_S, Conduct, Site
 
 
@@ -43,7 +42,6 @@ def test_a_change_of_leader_replans_no_steady_job(seed: int) -> None:
     assert [site.state.jobs[job].plan for job in jobs] == plans
 
 
-@known_bug("a new planner adopts jobs as they are")
 @pytest.mark.parametrize("change", ["a link is slowed", "timing is switched on"])
 def test_jobs_are_planned_again_though_the_leader_dies_just_as(change: str) -> None:
     site = Site(Cluster.regular(3, 2, oversubscription=2))
@@ -59,8 +57,7 @@ def test_jobs_are_planned_again_though_the_leader_dies_just_as(change: str) -> N
         site.do(commands.SwitchTiming(None, on=True))
     site.elect()
     site.run(600)
-    with the_bug():
-        assert [site.state.jobs[job].plan for job in jobs] != plans
+    assert [site.state.jobs[job].plan for job in jobs] != plans
 
 
 def test_a_job_that_is_queued_again_keeps_its_measured_loop() -> None:
@@ -79,18 +76,22 @@ def test_a_job_that_is_queued_again_keeps_its_measured_loop() -> None:
     assert learned and site.state.jobs[job].profile == learned
 
 
-@known_bug("a loop is kept without its size")
-def test_but_not_if_it_starts_at_another_size() -> None:
+@pytest.mark.parametrize("has_election", [False, True])
+def test_but_not_if_it_starts_at_another_size(has_election: bool) -> None:
     site = Site(Cluster.regular(4, 1))
     spec = JobSpec(("train",), 32, min_accelerators=16, resizable=True, stoppable=True)
     job = site.submit(spec, Conduct(DAY_S))
     site.settle()
     loop_steadily(site, Random(0), 300)
     learned = site.state.jobs[job].profile
-    site.do(
-        commands.Drain(0, "repair"), commands.Drain(1, "repair"), commands.Requeue(job, "alice")
-    )
+    site.do(*(commands.Drain(n, "repair") for n in range(3)), commands.Requeue(job, "alice"))
+    site.run(60)
+    if has_election:
+        site.elect()
+    site.do(commands.Drain(2, None))
     site.run(600)
     assert learned and site.state.jobs[job].latest.accelerators == 16
-    with the_bug():
-        assert site.state.jobs[job].profile != learned
+    assert site.state.jobs[job].profile is None
+    assert site.planner.explain(job).profile_source == "remembered"
+    loop_steadily(site, Random(0), 300)
+    assert site.state.jobs[job].profile and site.planner.explain(job).profile_source == "measured"

@@ -28,7 +28,7 @@ from hocket.scheduler.api.reasons import Circumstances, explain
 from hocket.scheduler.api.sharing import estimated_starts
 from hocket.scheduler.core.attempts import checkpoints, holds, resources, rooms, stop_proposals
 from hocket.scheduler.core.attempts.earlier_servers import servers_of
-from hocket.scheduler.core.state import commands, pools
+from hocket.scheduler.core.state import commands, pools, scripts
 from hocket.scheduler.core.state.attempt import Outage
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
@@ -47,6 +47,8 @@ async def submit(call: Call[api.Submission]) -> api.Acknowledgement:
     if spec.exclude:  # read here first, where the time counts against its user's share
         spec = replace(spec, exclude=pools.by_server_names(call.replica.state, spec.exclude))
     _check_checkpoint(spec)
+    if scripts.is_named(spec):  # the history would take it for the name of a script that it lost
+        raise Refused("malformed", "the script is only a comment; give it a command")
     if spec.accelerators and not spec.flow_factor:
         spec = replace(spec, flow_factor=job_factor(spec.whole_env, spec.code, {}))
     limited, issued_ms = not call.is_operator, call.credential.issued_ms

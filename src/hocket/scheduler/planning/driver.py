@@ -245,7 +245,7 @@ class Planning:
             for _ in range(CALLS_A_ROUND):
                 was_loading = self._is_loading
                 outcome = await self._play(Round(None, facts, self._leadership.uptime_s))
-                results += self._propose(generation, seen, outcome.decisions, was_loading)
+                results += self._propose(generation, seen, outcome, was_loading)
                 has_started = any(isinstance(each, Start) for each in outcome.decisions)
                 is_fresh = self._is_current() and timeouts.now_s() < stale_s
                 if not (outcome.busy and has_started and is_fresh):
@@ -296,12 +296,13 @@ class Planning:
         ]
 
     def _propose(
-        self, generation: int, seen: int, decisions: list[Decision], was_loading: bool
+        self, generation: int, seen: int, outcome: PlannerReply, was_loading: bool
     ) -> list[Awaitable[Result]]:
-        propose = self._proposals.propose
+        propose, decisions = self._proposals.propose, outcome.decisions
+        last = 0 if outcome.busy or self.plainly else len(decisions)
         return [
-            propose(Decided(generation, _bounded(decision), seen, was_loading), None)
-            for decision in (decisions if self._is_current() else ())
+            propose(Decided(generation, _bounded(decision), seen, was_loading, n == last), None)
+            for n, decision in enumerate(decisions if self._is_current() else (), 1)
         ]
 
 

@@ -3,6 +3,9 @@
 A greeting that was delayed makes its sender's clock look slow, and never fast. So each clock is
 taken at the most that it has lately shown. The last greeting before that time counts too, since a
 replica that was paused reads only old ones at first.
+
+While a bare majority is in reach, none of them could be outvoted. Then the servers have one vote.
+It can only choose among the replicas' dates, or lie between them.
 """
 
 from collections import defaultdict, deque
@@ -23,10 +26,12 @@ class Clocks:
         while len(heard) > 1 and heard[1][0] < at_s - CLOCKS_KEPT_S:
             heard.popleft()
 
-    def corrected_s(self, own_s: float, peers: Iterable[int], at_s: float) -> float:
+    def corrected_s(
+        self, own_s: float, peers: Iterable[int], at_s: float, *votes_s: float
+    ) -> float:
         """This replica's date, unless most replicas say that it is later, or most earlier."""
         told_s = (at_s + max(ahead_s for _, ahead_s in self._heard[peer]) for peer in peers)
-        if len(dates_s := sorted((own_s, *told_s))) <= self._majority:
+        if len(dates_s := sorted((own_s, *told_s, *votes_s))) <= self._majority:
             return own_s
         nearest_s = min(max(own_s, dates_s[-self._majority]), dates_s[self._majority - 1])
         return own_s if abs(nearest_s - own_s) <= CLOCKS_AGREE_S else nearest_s

@@ -12,7 +12,7 @@ from hocket.model import words
 from hocket.model.detours import cable_name, cable_of, links_of
 from hocket.model.planning import LinkChanged
 from hocket.model.topology import Link
-from hocket.scheduler.core.attempts import bad_servers, detours, moves
+from hocket.scheduler.core.attempts import bad_servers, detours, moves, overdue_plans
 from hocket.scheduler.core.state.commands import HashAgain, LeaveLinks, LinkFound
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.links import Finding
@@ -76,7 +76,7 @@ def try_again(state: State) -> None:
 def _tell_planner(state: State, cable: Link) -> None:
     cluster, changed = state.ledger.cluster, state.ledger.changed_gbps()
     for link in links_of(cluster.topology, cable):
-        state.changes.facts.append(LinkChanged(link, changed.get(link, cluster.link_gbps[link])))
+        overdue_plans.tell(state, LinkChanged(link, changed.get(link, cluster.link_gbps[link])))
 
 
 def leave(state: State, command: LeaveLinks) -> None:

@@ -7,6 +7,7 @@ from itertools import chain
 
 from hocket.model import planning
 from hocket.model.arrays import id_order
+from hocket.scheduler.core.attempts import overdue_plans
 from hocket.scheduler.core.attempts.lifecycle import lingering
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import introduce
@@ -28,6 +29,7 @@ def overdue_switches(state: State) -> list[planning.Fact]:
     """
     stale = (j for j in state.placed() if j.latest.untimed or (j.plan.turns and not j.timing))
     facts: list[planning.Fact] = [planning.TimingSwitched(job.id, job.timing) for job in stale]
+    facts += overdue_plans.facts(state)
     return facts if state.ledger.timing else [*facts, planning.TimingSwitched(None, on=False)]
 
 

@@ -27,6 +27,7 @@ from hocket.scheduler.core.attempts import (
     gang_ports,
     hangs,
     holds,
+    overdue_plans,
     resources,
     rooms,
     save_advice,
@@ -61,6 +62,7 @@ _STOP_REASONS: dict[StopReason, str] = {
 def carry_out(state: State, command: Decided) -> None:
     if command.generation != state.ledger.generation:
         return
+    overdue_plans.note_decision(state, command)
     if isinstance(command.decision, RecipeLearned):
         recipes.remember(state, command.decision)
         return

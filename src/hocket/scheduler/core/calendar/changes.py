@@ -232,7 +232,7 @@ def share_a_pool(state: State, entry: Reservation, rival: Reservation) -> bool:
 
 def _listed(state: State, servers: str) -> set[int]:
     try:
-        names = hostlist.expand(servers, max(hostlist.MOST_NAMES, len(state.servers)))
+        names = pools.hosts_in(state, servers, max(hostlist.MOST_NAMES, len(state.servers)))
     except ValueError as error:
         raise Refused("malformed", f"servers: {error}") from None
     for name in names:

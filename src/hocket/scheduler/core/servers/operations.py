@@ -9,7 +9,13 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.api import Done
 from hocket.model.planning import ClusterGrew, LinkChanged, TimingSwitched
-from hocket.scheduler.core.attempts import bad_links, bad_servers, gang_ports, stop_proposals
+from hocket.scheduler.core.attempts import (
+    bad_links,
+    bad_servers,
+    gang_ports,
+    overdue_plans,
+    stop_proposals,
+)
 from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.scheduler.core.calendar.changes import follow_servers
 from hocket.scheduler.core.servers import layout, power_orders
@@ -147,7 +153,7 @@ def set_link(state: State, command: commands.SetLink) -> Done:
     else:
         ledger.link_gbps[link] = command.gbps
     gbps = ledger.link_gbps.get(link, ledger.cluster.link_gbps[link])
-    state.changes.facts.append(LinkChanged(link, gbps))
+    overdue_plans.tell(state, LinkChanged(link, gbps))
     what = f"carries {gbps:g} Gbit/s" if gbps else "is down"
     return Done(f"The link {ledger.cluster.link_name(link)} {what}.")
 
@@ -211,7 +217,7 @@ def switch_timing(state: State, command: commands.SwitchTiming) -> Done:
         raise Refused("conflict", f"job {job.id} is an array; name one of its elements")
     else:
         state.put_job(replace(job, timing=command.on), f"had its timing switched {word}")
-    state.changes.facts.append(TimingSwitched(command.job, command.on))
+    overdue_plans.tell(state, TimingSwitched(command.job, command.on))
     return Done(f"Timing is {word} for {f'job {command.job}' if command.job else 'the cluster'}.")
 
 

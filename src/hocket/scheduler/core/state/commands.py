@@ -211,6 +211,7 @@ class Decided(_Command, frozen=True):
     decision: Decision
     seen: int | None = None  # the position in the log up to which it had been told the facts
     while_loading: bool = False  # so best-fit stood in, which gives no turns
+    is_last: bool = False  # that planner had then answered all that it had seen
 
 
 class AbortGang(_Command, frozen=True):

@@ -373,6 +373,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             pool=spec.pool,
             exclude=spec.exclude,
             learned=None if self.profile == spec.declared else self.profile,
+            learned_size=self.latest.accelerators * spec.resizable,
             cores=spec.cores or 0,
             memory_gib=spec.memory_gib or 0.0,
             sorted_ranks=spec.sorted_ranks,

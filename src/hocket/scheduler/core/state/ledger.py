@@ -9,6 +9,7 @@ from hocket.model.detours import links_of
 from hocket.model.job import RecipeStats
 from hocket.model.planning import CalendarSet
 from hocket.model.resources import ServerSize
+from hocket.model.topology import Link
 from hocket.model.usage import FairShare
 from hocket.scheduler.core.state.announcements import Announcements
 from hocket.scheduler.core.state.fault_rate import FaultRate
@@ -38,6 +39,14 @@ class FormerSizes(Struct, frozen=True, array_like=True):
 
     next_job: int
     by_pool: dict[str, ServerSize]
+
+
+class Unanswered(Struct, frozen=True, array_like=True):
+    """A change of this link, of this job's timing, or else of the site's. See `overdue_plans`."""
+
+    position: int
+    link: Link | None = None
+    job: str | None = None
 
 
 class Ledger(Struct):
@@ -92,6 +101,7 @@ class Ledger(Struct):
     cancelled_orphans: tuple[str, ...] = ()  # see `forgotten_jobs`
     bereaved_orphans: tuple[tuple[str, int], ...] = ()  # likewise: attempts that have lost a task
     former_sizes: FormerSizes | None = None
+    unanswered: tuple[Unanswered, ...] = ()
 
     @property
     def tenants(self) -> set[str]:

@@ -1,6 +1,7 @@
 """Pools in the state: adding and changing them, and whether one could ever hold a job."""
 
 from collections import Counter
+from collections.abc import Collection
 
 from msgspec import ValidationError, convert, to_builtins
 from msgspec.structs import replace
@@ -11,6 +12,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.pool import MOST_POOLS, Pool
 from hocket.model.spec import Hostlist, JobSpec
 from hocket.scheduler.core.state.commands import Refused, SetPool
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 
@@ -63,16 +65,23 @@ def check_fit(state: State, spec: JobSpec) -> None:
             )
 
 
-def excluded_names(exclude: str) -> frozenset[str]:
+@replaceable
+def hosts_in(state: State, hosts: str, most: int) -> Collection[str]:
+    return (
+        hostlist.excluded(hosts) if most == hostlist.MOST_EXCLUDED else hostlist.expand(hosts, most)
+    )
+
+
+def excluded_names(state: State, exclude: str) -> frozenset[str]:
     try:
-        return hostlist.excluded(exclude)
+        return frozenset(hosts_in(state, exclude, hostlist.MOST_EXCLUDED))
     except ValueError as error:
         raise Refused("malformed", f"exclude: {error}") from None
 
 
 def by_server_names(state: State, exclude: str) -> str:
     """Jobs and Slurm's commands know a server by its address, so a list may have those too."""
-    names = excluded_names(exclude)
+    names = excluded_names(state, exclude)
     if not (unknown := names.difference(state.server_numbers)):
         return exclude
     found = {n: it.address for n, it in enumerate(state.servers) if it.address in unknown}
@@ -89,7 +98,7 @@ def by_server_names(state: State, exclude: str) -> str:
 
 def _excluded_from(state: State, pool: Pool, exclude: str) -> list[int]:
     """Names of other pools' servers and of removed ones are let by. Others must be mistyped."""
-    names = excluded_names(exclude)
+    names = excluded_names(state, exclude)
     if unknown := names.difference(state.server_numbers):
         raise Refused("impossible", f"exclude: there is no server {min(unknown)}")
     numbers, cluster = map(state.server_numbers.__getitem__, names), state.ledger.cluster
