@@ -262,7 +262,15 @@ class Planner(ABC):
             return jobs
         jobs.sort(key=lambda each: not each.reserved)
         return list(
-            contenders(jobs, slots, self._promises, self.calendar, self.within_quota, now_s)
+            contenders(
+                jobs,
+                slots,
+                self._promises,
+                self.calendar,
+                self.within_quota,
+                self._quota_could_hold,
+                now_s,
+            )
         )
 
     def _in_time(self, request: Request) -> Request:

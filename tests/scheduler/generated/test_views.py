@@ -105,6 +105,8 @@ def test_the_views_agree(seed):
         until_s = random.choice([*at_readings])
         assert_same(views.usage_s(None, until_s), at_readings[until_s])
         held.clear()
+        for forgotten in (each for server in state.servers for each in server.holdings):
+            held[forgotten.user, "accelerators"] += forgotten.accelerators
         for job in state.placed():
             held[job.user, "accelerators"] += job.held_accelerators
             held[job.user, "cores"] += job.cores * len(job.latest.live_servers) / job.latest.width

@@ -28,6 +28,7 @@ from hocket.model.planning import (
     LinkChanged,
     ServerChanged,
     ServersSized,
+    Standing,
     Start,
     StoppableChanged,
     TaskLeft,
@@ -79,6 +80,8 @@ class CpuPlanner:
                     self._pool_for(request).add(request)
             case JobGone(name) if name in self._requests:
                 self._pool_for(self._requests.pop(name)).forget(name)
+            case Standing(name, next_s=next_s) if is_own and next_s is not None:
+                self._pool_for(self._requests[name]).next_s[name] = next_s
             case CpuTaskGone(name, server) if is_own:
                 self._pool_of(server).free(name, server)
             case LimitChanged(name, time_limit_s) if is_own:
@@ -99,7 +102,7 @@ class CpuPlanner:
                 request = self._requests[each.job]
                 self._pool_for(request).run(request, each.placement, now_s)
 
-    def decide(self, now_s: float) -> list[Start]:
+    def decide(self, now_s: float) -> list[Start | Standing]:
         for pool in self._pools.values() if self._is_relinked else ():
             pool.relink(replace(self._cluster, link_gbps=tuple(self._link_gbps)))
         self._is_relinked = False

@@ -21,7 +21,7 @@ from hocket.model.calendar import Reservation
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.plan import Placement, Plan
-from hocket.model.planning import Start, UsageCounted, Waiting
+from hocket.model.planning import Standing, Start, UsageCounted, Waiting
 from hocket.model.pool import Pool
 from hocket.model.resources import ServerSize
 from hocket.model.usage import cores_of
@@ -85,6 +85,7 @@ class CpuPool:
         self._site = UsageCounted(False, math.inf, math.inf, {}, {})
         self._cores: Counter[User] = Counter()  # that running CPU jobs hold
         self._relinked: Cluster | None = None  # as it is now, if its links have changed
+        self.next_s: dict[str, float] = {}  # by job, since when it has been its user's next
         self._keepers: dict[str | None, _Keeper] = {}  # by reservation
         self._sought_s: dict[str | None, float] = {}  # likewise, if one was sought just now
 
@@ -145,12 +146,13 @@ class CpuPool:
     def forget(self, name: str) -> None:
         self.queue.discard(name)
         self._calendar.forget(name)
+        self.next_s.pop(name, None)
         if holder := self._holders.pop(name, None):
             self._count(holder, holder.servers, -1)
         self._keepers = {key: it for key, it in self._keepers.items() if it.request.name != name}
         self.is_due = True
 
-    def decide(self, now_s: float) -> list[Start]:
+    def decide(self, now_s: float) -> list[Start | Standing]:
         for due in filter(
             None, map(self.queue.get, self._calendar.advance(now_s, self.queue.names))
         ):
@@ -168,7 +170,7 @@ class CpuPool:
             self._review([request], now_s)
         starts: list[Start] = []
         passed, unheard = set[object](), list[Request]()  # the latter may yet keep servers
-        for request in self._in_order():
+        for request in self._in_order(now_s):
             if self._likeness(request, now_s) in passed or self._is_shut_out(request):
                 continue
             servers = self._room.find(request, self._barred(request, now_s))
@@ -184,7 +186,17 @@ class CpuPool:
             starts.append(Start(request.name, placement, Plan(), None))
             if len(starts) == STARTS_A_CALL:
                 break
-        return starts
+        return [*starts, *self._note_next(now_s)]
+
+    def _note_next(self, now_s: float) -> Iterator[Standing]:
+        """Begins the maximum wait of each user's foremost job."""
+        for user in self.queue.users if self._site.on else ():
+            if (name := self._front_of(user)[0].name) not in self.next_s:
+                self.next_s[name] = now_s
+                yield Standing(name, next_s=now_s)
+
+    def _front_of(self, user: User) -> list[Request]:
+        return self.queue.front(DEPTH, CONSIDERED // len(self.queue.users), user)
 
     def explain(self, request: Request) -> Waiting:
         self._update_room()
@@ -278,10 +290,10 @@ class CpuPool:
                 self._keepers[reservation] = _Keeper(each, servers, emptied_s, now_s)
                 return
 
-    def _in_order(self) -> Iterator[Request]:
+    def _in_order(self, now_s: float) -> Iterator[Request]:
         """The foremost jobs. Their order follows the starts that are made meanwhile."""
         queue, site, users = self.queue, self._site, list(self.queue.users)
-        fronts = {user: queue.front(DEPTH, CONSIDERED // len(users), user)[::-1] for user in users}
+        fronts = {user: self._front_of(user)[::-1] for user in users}
         advance_s, pool = min(ADVANCE_S, site.half_life_s / 10), cores_of(self._name)
         levels_s = Counter[object]()  # by user, and by tenant
 
@@ -291,7 +303,9 @@ class CpuPool:
 
         def place(user: User) -> tuple[object, ...]:
             job, tenant_s = fronts[user][-1], levels_s[user[0]] / site.shares.get(user[0], 1)
-            return -job.priority, tenant_s, levels_s[user], queue.place(job)
+            next_s = self.next_s.get(job.name, math.inf)
+            owed_s = next_s if next_s <= now_s - site.max_wait_s else math.inf
+            return -job.priority, owed_s, tenant_s, levels_s[user], queue.place(job)
 
         for (of, tenant, name), used_s in site.usage_s.items() if site.on else ():
             charge((tenant, name), used_s * (of == pool))

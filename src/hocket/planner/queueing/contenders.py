@@ -4,12 +4,15 @@ A job that it shuts out for now does not, unless the job is first and will be le
 That one has a latest start, which later jobs must keep.
 
 A reservation has a queue of its own, which goes before the common one. It has plain backfill: a job
-passes one that lacks room only if it will be gone before that has it.
+passes one that lacks room only if it will be gone before that has it, or on servers which that
+cannot use. One that waits for its quota holds back only its own tenant's jobs.
 """
 
 import math
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+
+from msgspec.structs import replace
 
 from hocket.model.job import Request
 from hocket.planner.queueing.calendar import Calendar
@@ -23,11 +26,12 @@ def contenders(
     promises: Promises,
     calendar: Calendar,
     within_quota: Callable[[Request], bool],
+    quota_could_hold: Callable[[Request], bool],
     now_s: float,
 ) -> Iterator[Request]:
     """Of these, which are in order."""
     has_first, hopeless_s = False, dict[object, float]()  # by kind, a lead that is too long
-    claimed, sure_s = Counter[str | None](), dict[str | None, float]()  # by reservation
+    queues = defaultdict[str | None, _Backfill](lambda: _Backfill(slots, promises, now_s))
     for job in jobs:
         if slots.is_shut_out(job):
             if has_first or slots.is_choosy(job):
@@ -38,15 +42,41 @@ def contenders(
             if not promises.is_let_in_soon(job, now_s):
                 hopeless_s[kind] = lead_s
                 continue
-        elif job.reserved and within_quota(job):
-            if job.reservation in sure_s:
-                if job.killed_s(now_s) > sure_s[job.reservation] or job.time_limit_s is None:
-                    continue
-            elif not _has_room(job, claimed[job.reservation], slots):
-                sure_s[job.reservation] = promises.sure_s(job, now_s)
-            claimed[job.reservation] += job.accelerators
+        elif job.reserved:
+            if job.tenant in (queue := queues[job.reservation]).short_of_quota:
+                continue
+            if within_quota(job):
+                yield from queue.admit(job)
+                continue
+            if quota_could_hold(job):
+                queue.short_of_quota.add(job.tenant)
         has_first |= not slots.is_choosy(job)
         yield job
+
+
+class _Backfill:
+    """Goes through one reservation's queue."""
+
+    def __init__(self, slots: Slots, promises: Promises, now_s: float) -> None:
+        self.short_of_quota: set[str] = set()  # tenants
+        self._slots, self._promises, self._now_s = slots, promises, now_s
+        self._claimed = 0
+        self._sure_s: float | None = None  # when the first job that lacks room will have it
+        self._awaited = frozenset[int]()  # all servers but those that it leaves, if it leaves any
+
+    def admit(self, job: Request) -> list[Request]:
+        slots = self._slots
+        if self._sure_s is None:
+            if not _has_room(job, self._claimed, slots):
+                self._sure_s = self._promises.sure_s(job, self._now_s)
+                if (job.exclude or job.too_small) and (left := slots.barred(job) - job.closed):
+                    self._awaited = frozenset(range(len(slots.rack_of))) - left
+        elif job.killed_s(self._now_s) > self._sure_s or job.time_limit_s is None:
+            aside = replace(job, closed=self._awaited)
+            has_room = bool(self._awaited) and slots.has_room_for(aside.least)
+            return [aside] if has_room and job.closed <= self._awaited else []
+        self._claimed += job.accelerators
+        return [job]
 
 
 def _kind(job: Request) -> object:

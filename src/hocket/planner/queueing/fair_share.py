@@ -67,14 +67,15 @@ class FairShare:
         return self._passed_over(now_s) + jobs
 
     def note_next(self, jobs: Iterable[Request], now_s: float) -> None:
-        """Begins the maximum wait of each user's foremost job.
+        """Begins the maximum wait of each user's foremost job, also in each reservation.
 
         That is before quotas are claimed, since a job can lose those by fair share alone.
         """
-        seen = set[User]()
+        seen = set[tuple[User, str | None]]()
         for job in jobs if self._site.on else ():
-            if user_of(job) not in seen and not self._slots.is_choosy(job):
-                seen.add(user_of(job))
+            queue = user_of(job), job.reservation if job.reserved else None
+            if queue not in seen and (job.reserved or not self._slots.is_choosy(job)):
+                seen.add(queue)
                 if self._promises.standing(job.name).next_s is None:
                     self._promises.change(job.name, next_s=now_s)
 
@@ -90,10 +91,21 @@ class FairShare:
         self._weigh(own, now_s)
         owed = self._promises.promised(self._queue) + self._passed_over(now_s)
         owed += (job for job in jobs if job.name in have_rooms)
-        return self._admitted(jobs, own, depth, {job.name for job in owed})
+        return self._admitted(
+            self._without_rivals(jobs, now_s), own, depth, {job.name for job in owed}
+        )
+
+    def _without_rivals(self, jobs: list[Request], now_s: float) -> Iterator[Request]:
+        """A reservation has no first job, so packing could pass over an overdue one for ever."""
+        overdue, taken = {job.name for job in self._passed_over(now_s)}, set[str | None]()
+        for job in jobs:
+            if not (job.reserved and job.reservation in taken):
+                yield job
+                if job.reserved and job.name in overdue and self._slots.has_wanted_room(job):
+                    taken.add(job.reservation)
 
     def _admitted(
-        self, jobs: list[Request], own: _ByUser, depth: int, exempt: set[str]
+        self, jobs: Iterable[Request], own: _ByUser, depth: int, exempt: set[str]
     ) -> Iterator[Request]:
         """The first few of each line and every user's next, unless their user must give way."""
         excessive, room = self._excessive(own), self._slots.free_accelerators

@@ -11,6 +11,7 @@ from hocket.scheduler.core.attempts import (
     bad_links,
     bad_servers,
     checkpoints,
+    forgotten_jobs,
     hangs,
     lifecycle,
     resources,
@@ -153,6 +154,7 @@ def apply(state: State, entry: Entry) -> Changes:
         ledger.generation += 1
         changes.resized.update(pool.name for pool in ledger.cluster.pools if state.servers)
     save_advice.count_time(state, entry.uptime_s)
+    forgotten_jobs.charge(state, entry.uptime_s - ledger.uptime_s)
     ledger.position, ledger.at_s, ledger.uptime_s = entry.position, entry.at_s, entry.uptime_s
     if has_clock_moved := abs(ledger.date_of(entry.uptime_s) - entry.at_s) > DATE_SLACK_S:
         ledger.origin_s = entry.at_s - entry.uptime_s

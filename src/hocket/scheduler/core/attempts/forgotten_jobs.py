@@ -12,8 +12,10 @@ from hocket.model.messages import Holding, TaskStatus
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import Cancel
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.ledger import Account
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import Server
+from hocket.scheduler.core.state.spent import Spent
 from hocket.scheduler.core.state.state import State
 
 CANCELLATIONS_KEPT = 10_000
@@ -36,6 +38,27 @@ def is_cancelled(state: State, orphan: str) -> bool:
 def must_end(state: State, server: Server, orphan: str) -> bool:
     attempts = {(orphan, it.attempt) for it in server.holdings if it.job == orphan}
     return is_cancelled(state, orphan) or not attempts.isdisjoint(state.ledger.bereaved_orphans)
+
+
+def may_have_begun(state: State, job: Job) -> bool:
+    """Whether a restore holds it, or any of its elements, since it may have run."""
+    own = elements.held_by_restore(state, job) if job.array else [job]
+    return any(each.may_have_run for each in own)
+
+
+def running_of(state: State, job: Job) -> set[str]:
+    """The job, or those of its elements, that agents run though the log does not know it."""
+    return {it for jobs in state.orphans.values() for it in jobs if job.id in names_of(it)}
+
+
+@replaceable
+def charge(state: State, passed_s: float) -> None:
+    """For their accelerators, since the last entry."""
+    for holder, slots in sorted(state.orphans_holders.items()):
+        _, tenant, user = holder
+        spent = state.ledger.accounts.setdefault(user, Account()).spent
+        spent[tenant] = spent.get(tenant, Spent()).charged(slots * passed_s, 0.0)
+        state.ledger.fair_share.add(holder, slots * passed_s)
 
 
 def runs_again(state: State, job: Job) -> bool:

@@ -171,6 +171,7 @@ def _under_tenant(state: State, user: str, spec: JobSpec) -> JobSpec:
     """
     members, settings = state.ledger.members, _tenant_settings(state)
     is_known = spec.tenant == DEFAULT_TENANT or any(spec.tenant in each for each in settings)
+    is_known |= spec.tenant in state.ledger.lifted_tenants
     if (any(settings) or state.ledger.fair_share.on) and not is_known:
         lists = "`hocket usage` and `hocket shares` list them"
         raise Refused("forbidden", f"there is no tenant {spec.tenant}; {lists}")
@@ -194,7 +195,7 @@ def tenants_open_to(state: State, user: str) -> tuple[str, ...]:
     found, settings = set[str](), _tenant_settings(state)
     if any(settings) or state.ledger.fair_share.on:
         own = {tenant for tenant, users in state.ledger.members.items() if user in users}
-        found = own or {DEFAULT_TENANT}.union(*settings).difference(state.ledger.members)
+        found = own or {DEFAULT_TENANT, *state.ledger.tenants}.difference(state.ledger.members)
     return tuple(sorted(found))
 
 

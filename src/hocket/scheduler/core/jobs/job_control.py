@@ -3,7 +3,7 @@
 A command for an array reaches all of its elements in one entry, so none can start in between.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
@@ -21,6 +21,7 @@ from hocket.scheduler.core.jobs import (
 from hocket.scheduler.core.state import commands, credentials, elements
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 
@@ -32,14 +33,28 @@ def cancel(state: State, command: commands.Cancel) -> Done | None:
     job, states = elements.shown(state, command.job), STATES_NAMED[command.only]
     if job.is_finished or job.cancelled:
         return None
+    spared = () if "running" in states else begun_since_the_backup(state, job, states)
     if job.array:
-        _cancel_array(state, job, states, command.by)
-    elif job.state in states:
+        _cancel_array(state, job, states, command.by, spared)
+    elif job.state in states and not spared:
         lifecycle.cancel(state, elements.find(state, job.id), f"{command.by} cancelled it")
     return Done(f"What was {command.only} of job {job.id} is cancelled.") if command.only else None
 
 
-def _cancel_array(state: State, array: Job, states: frozenset[JobState], by: str) -> None:
+@replaceable
+def begun_since_the_backup(state: State, job: Job, states: frozenset[JobState]) -> Collection[str]:
+    """Of the job or its elements, those that are shown as held, but are running."""
+    if "held" not in states or not forgotten_jobs.may_have_begun(state, job):
+        return ()
+    if server := state.unheard_server():
+        advice = "try again later, or cancel it whatever its state"
+        raise Refused("conflict", f"job {job.id} may be running on {server}; {advice}")
+    return forgotten_jobs.running_of(state, job)
+
+
+def _cancel_array(
+    state: State, array: Job, states: frozenset[JobState], by: str, spared: Collection[str]
+) -> None:
     """Cancelling a whole array is never put off, unless unusually many of its records wait."""
     reason, is_whole = f"{by} cancelled it", states >= STATES_NAMED["active"]
     by_state = state.arrays[array.id].by_state
@@ -51,7 +66,8 @@ def _cancel_array(state: State, array: Job, states: frozenset[JobState], by: str
         array = arrays.drop_unmade(state, array, reason)
     stored = states | PENDING if array.state in states else states
     for element in reached(state, array, stored):
-        if not element.cancelled and (array.state if element.is_ready else element.state) in states:
+        shown = array.state if element.is_ready else element.state
+        if shown in states and not (element.cancelled or element.id in spared):
             lifecycle.cancel(state, element, reason)
 
 
@@ -122,10 +138,19 @@ def _end_holds(state: State, job: Job, command: commands.Release) -> None:
     left = tuple(why for why in job.holds if why != "user") if command.by_user else ()
     if left == job.holds:
         raise Refused("forbidden", f"only an operator may release job {job.id}: {job.reason}")
+    if command.by_user:
+        check_membership(state, job)
     if "revocation" in job.holds and not command.by_user:
         job = credentials.approved(state, job)
     job = replace(job, holds=left, queued_uptime_s=state.ledger.uptime_s)
     holds.reconsider(state, job, f"was released by {command.by}")
+
+
+@replaceable
+def check_membership(state: State, job: Job) -> None:
+    """Its user may have been taken out of its tenant since the submission."""
+    if job.user not in state.ledger.members.get(tenant := job.spec.tenant, [job.user]):
+        raise Refused("forbidden", f"{job.user} is not a member of the tenant {tenant}")
 
 
 def _release_restored(state: State, held: list[Job], command: commands.Release) -> Done:

@@ -22,7 +22,7 @@ from hocket.model.job_control import JobUpdate
 from hocket.model.messages import AGENT_SILENT_S
 from hocket.model.planning import LimitChanged
 from hocket.model.spec import LONGEST_LIMIT_S, JobSpec
-from hocket.scheduler.core.attempts import lifecycle, stop_proposals
+from hocket.scheduler.core.attempts import forgotten_jobs, lifecycle, stop_proposals
 from hocket.scheduler.core.jobs import admission, dependencies, job_control, pacing
 from hocket.scheduler.core.state import calendar, elements
 from hocket.scheduler.core.state.commands import Refused, Update
@@ -39,10 +39,8 @@ def update(state: State, command: Update) -> Done:
     if change == JobUpdate():
         raise Refused("malformed", "give a priority, a time limit, a name or a trainer")
     job, others = _reached(state, command)
-    if change.priority is not None and command.limited:
-        admission.check_priority(state, job.spec.tenant, change.priority)
     if command.limited:
-        admission.check_time_limit(state, job.spec, change.time_limit_s)
+        _check_rights(state, job, change)
     if job.is_placed and change.time_limit_s is not None:
         _check_running(state, job, change.time_limit_s, command.limited)
     for each in job, *others:
@@ -65,7 +63,25 @@ def update(state: State, command: Update) -> Done:
     if silent := sorted(state.silent.intersection(servers)):
         names = words.listing(list(map(state.server_name, silent)))
         sequel = f" But the old limit holds on {names}, until the agent there is heard again."
+    sequel += caveat_of_a_restore(state, job)
     return Done(f"Job {job.id} has {_in_words(change)}.{_at_its_size(job, change)}{sequel}")
+
+
+@replaceable
+def caveat_of_a_restore(state: State, job: Job) -> str:
+    if not forgotten_jobs.may_have_begun(state, job):
+        return ""
+    if servers := forgotten_jobs.servers_of(state, job.id):
+        return f" But that does not reach its present run, on {state.server_name(min(servers))}."
+    return " But that reaches no run that began after the backup." * bool(state.unheard_server())
+
+
+def _check_rights(state: State, job: Job, change: JobUpdate) -> None:
+    if change.priority is not None:
+        admission.check_priority(state, job.spec.tenant, change.priority)
+        if change.priority > job.spec.priority:
+            job_control.check_membership(state, job)
+    admission.check_time_limit(state, job.spec, change.time_limit_s)
 
 
 def _with_whole_limit(state: State, command: Update) -> JobUpdate:

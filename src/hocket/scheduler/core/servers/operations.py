@@ -160,14 +160,14 @@ def set_link(state: State, command: commands.SetLink) -> Done:
 
 def set_quota(state: State, command: commands.SetQuota) -> Done:
     quotas, tenant = state.ledger.quotas, command.tenant
-    _set_for_tenant(quotas, tenant, command.accelerators)
+    _set_for_tenant(state, quotas, tenant, command.accelerators)
     state.changes.facts.append(state.quota_fact(tenant))
     return Done(f"The tenant {tenant} may hold {quotas.get(tenant, 'any number of')} accelerators.")
 
 
 def set_priority_limit(state: State, command: commands.SetPriorityLimit) -> Done:
     ledger, tenant = state.ledger, command.tenant
-    _set_for_tenant(ledger.priority_limits, tenant, command.priority or None)
+    _set_for_tenant(state, ledger.priority_limits, tenant, command.priority or None)
     who = "its members" if tenant in ledger.members else "anyone, since it has no members"
     return Done(f"Priorities up to {command.priority} in the tenant {tenant} are open to {who}.")
 
@@ -175,13 +175,13 @@ def set_priority_limit(state: State, command: commands.SetPriorityLimit) -> Done
 def set_members(state: State, command: commands.SetMembers) -> Done:
     removed = sorted(set(state.ledger.members.get(command.tenant, ())) - set(command.users))
     but = f", and no longer for {', '.join(removed)}" if removed and command.users else ""
-    _set_for_tenant(state.ledger.members, command.tenant, command.users or None)
+    _set_for_tenant(state, state.ledger.members, command.tenant, command.users or None)
     return Done(f"The tenant {command.tenant} is for {', '.join(command.users) or 'anyone'}{but}.")
 
 
 def set_shares(state: State, command: commands.SetShares) -> Done:
     kept, tenant = state.ledger.fair_share, command.tenant
-    _set_for_tenant(kept.shares, tenant, command.shares)
+    _set_for_tenant(state, kept.shares, tenant, command.shares)
     state.changes.facts.append(kept.fact())
     but = "" if kept.on else ", but fair share is off"
     return Done(f"The tenant {tenant} has {words.count(command.shares or 1, 'share')}{but}.")
@@ -198,9 +198,18 @@ def set_fair_share(state: State, command: commands.SetFairShare) -> Done:
     )
 
 
-def _set_for_tenant(settings: dict[str, Setting], tenant: str, setting: Setting | None) -> None:
+@replaceable
+def keep_tenant(state: State, tenant: str) -> None:
+    if tenant not in (known := state.ledger.lifted_tenants):
+        state.ledger.lifted_tenants = (*known, tenant)[-MOST_TENANTS:]
+
+
+def _set_for_tenant(
+    state: State, settings: dict[str, Setting], tenant: str, setting: Setting | None
+) -> None:
     if setting is None:
-        settings.pop(tenant, None)
+        if settings.pop(tenant, None) is not None:
+            keep_tenant(state, tenant)
     elif tenant in settings or len(settings) < MOST_TENANTS:
         settings[tenant] = setting
     else:

@@ -83,6 +83,7 @@ class Ledger(Struct):
     quotas: dict[str, int] = {}
     priority_limits: dict[str, int] = {}  # by tenant, where it is not 0
     members: dict[str, tuple[str, ...]] = {}  # by tenant
+    lifted_tenants: tuple[str, ...] = ()  # that have lost a setting, and so may have none
     accounts: dict[str, Account] = {}
     fair_share: FairShare = field(default_factory=FairShare)
     fault_rate: FaultRate = field(default_factory=FaultRate)
@@ -106,7 +107,8 @@ class Ledger(Struct):
     @property
     def tenants(self) -> set[str]:
         """Those that an operator has set up."""
-        return {*self.members, *self.quotas, *self.priority_limits, *self.fair_share.shares}
+        names = {*self.members, *self.quotas, *self.priority_limits, *self.fair_share.shares}
+        return names.union(self.lifted_tenants) if names or self.fair_share.on else names
 
     def changed_gbps(self) -> dict[int, float]:
         """By link, the rates that are not as built: as reported or as found, whichever is less."""

@@ -96,6 +96,7 @@ class State:
         self.counters = ServerCounters()
         self.held_by: Counter[str] = Counter()  # accelerators, by tenant
         self.held_by_orphans: Counter[str] = Counter()  # and those that a restore forgot
+        self.orphans_holders: dict[Holder, int] = {}  # the same, by pool and user too
         self.queued_for: Counter[str | None] = Counter()  # jobs, by the pool that they name
         self.active_bytes = 0
         self.active_bytes_of: Counter[str] = Counter()  # by user
@@ -253,7 +254,7 @@ class State:
             self._count_orphans(server, +1)
         self._index_orphans_port(number, old, server)
         if server.holdings != old.holdings:
-            self._count_holdings(old, server)
+            self._count_holdings(number, old, server)
         self.orphans.pop(number, None)
         if server.orphans:
             self.orphans[number] = server.orphans
@@ -360,10 +361,14 @@ class State:
                 if not self.dependents[other]:
                     del self.dependents[other]
 
-    def _count_holdings(self, old: Server, server: Server) -> None:
+    def _count_holdings(self, number: int, old: Server, server: Server) -> None:
+        pool = self.ledger.cluster.pool_of(number).name
         for sign, holdings in (-1, old.holdings), (+1, server.holdings):
             for each in holdings:
                 self.held_by_orphans[each.tenant] += sign * each.accelerators
+                holder = pool, each.tenant, each.user
+                if held := self.orphans_holders.pop(holder, 0) + sign * each.accelerators:
+                    self.orphans_holders[holder] = held
         tenants = {each.tenant for each in (*old.holdings, *server.holdings)}
         self.changes.facts += map(self.quota_fact, sorted(tenants & self.ledger.quotas.keys()))
 

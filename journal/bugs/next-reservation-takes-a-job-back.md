@@ -1,0 +1,10 @@
+# Next week's reservation takes back a job that had joined the common queue (open)
+
+**How it showed.** It then waited for a week on an idle site. An independent test of the running system found it.
+
+**The cause.** A job found its reservation by the name alone.
+
+**A fix that was undone.** An entry noted the number of the next job as it was made, and had no earlier ones. Then a job that names an entry ran outside it
+whenever an operator had removed the entry and added it again. Five tests failed, three of them random streams that judge P18, and 0.3 lets such jobs join.
+
+**The test.** `test_a_job_stays_in_the_common_queue_once_its_reservation_is_over` in `tests/scheduler/queueing/test_starving_jobs.py`.
