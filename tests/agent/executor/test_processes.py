@@ -235,14 +235,28 @@ def test_agents_that_share_a_machine_keep_to_their_own(
     assert all(map(is_alive, processes))
 
 
+# Job 2 gets no second try, so that its cancellation comes between tries, and never in one.
+TRIES_ONCE = """
+from hocket.agent.executor.runner import ProcessRunner
+async def put_off(self, task, error, usual=ProcessRunner._put_off):
+    if task.name.job == "2":
+        open("{}/tried", "w")
+        await self._call_off(task.name)
+    await usual(self, task, error)
+ProcessRunner._put_off = put_off
+"""
+
+
 def test_jobs_wait_for_a_disk_that_takes_no_record(
-    agent: AgentProcess, scheduler: Scheduler, tmp_path: Path
+    unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
 ) -> None:
+    unstarted.program = TRIES_ONCE.format(tmp_path) + unstarted.program
+    (agent := unstarted).start(scheduler)
     (agent.data / "held").rmdir()
     (agent.data / "held").touch()
     first, second = (launch(job, f"echo {job} >>{tmp_path}/ran", slots=(int(job),)) for job in "12")
     scheduler.desire(first, second)
-    eventually(lambda: '"job":"2"' in (agent.data / "audit.jsonl").read_text())
+    eventually((tmp_path / "tried").exists)
     scheduler.desire(first, replace(second, stop=True))
     assert scheduler.exit_of("2") == Exit("unstarted")
     assert not (tmp_path / "ran").exists()

@@ -113,8 +113,10 @@ def test_a_job_s_number_is_not_enough(scheduler: Scheduler, other: dict[str, Any
 @pytest.mark.usefixtures("agent")
 def test_no_step_starts_once_the_shim_has_begun_to_end_the_task(scheduler: Scheduler) -> None:
     """At a time limit, neither the scheduler nor the agent knows yet."""
-    script = f"trap 'echo warned' TERM; {LOOP}"
-    step = run(scheduler, launch("1", script, time_limit_s=1, grace_s=600))
+    script = f"trap 'echo warned' TERM; echo ready; {LOOP}"
+    step = run(scheduler, launch("1", script, grace_s=600))
+    eventually(lambda: scheduler.log("1"))
+    scheduler.desire(launch("1", script, time_limit_s=1, grace_s=600, limit_version=2))
     eventually(lambda: "warned" in scheduler.log("1"))
     assert step.start("true") == Problem("conflict", "the job is ending")
 
