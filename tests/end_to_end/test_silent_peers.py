@@ -9,7 +9,7 @@ import pytest
 
 from hocket.agent.timeouts import PEERS_WAIT_S
 from hocket.lab.lab import Lab, lab_cluster
-from tests.end_to_end.test_interruptions import end_jobs_for_a_shutdown, is_frozen
+from tests.end_to_end.test_interruptions import is_frozen
 from tests.end_to_end.test_peers import TRAIN, WRAPPED, Pair, client, is_alive, is_fenced, paused
 from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
@@ -176,7 +176,8 @@ def test_a_shutdown_in_a_proposed_stop_leaves_the_other_server_its_save_limit(
         eventually(lambda: log.read_text().count("has prepared") > answers)
         (tmp_path / "later").write_text("before saving")
         (tmp_path / "later").replace(tmp_path / "moment")
-        end_jobs_for_a_shutdown(job.nodes[1].data)
+        job.shim(1).terminate()  # as a shutdown does
+        job.await_no_processes(1)
     time.sleep(3)  # beyond its grace
     has_lived = is_alive(trainer)
     client.cancel(job.id)
