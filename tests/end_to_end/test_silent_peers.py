@@ -9,6 +9,7 @@ import pytest
 
 from hocket.agent.timeouts import PEERS_WAIT_S
 from hocket.lab.lab import Lab, lab_cluster
+from hocket.slurm.batch import batch_job
 from tests.end_to_end.test_interruptions import is_frozen
 from tests.end_to_end.test_peers import TRAIN, WRAPPED, Pair, client, is_alive, is_fenced, paused
 from tests.known_bugs import known_bug, the_bug
@@ -110,23 +111,38 @@ def test_a_signal_to_it_still_runs_its_trap(lab, client, tmp_path):
     assert job.end().state == "succeeded"
 
 
-@pytest.mark.parametrize(("end", "goes_on"), [(signal.SIGABRT, False), (signal.SIGUSR1, True)])
-def test_it_is_then_paused_again_until_its_trainer_acts_on_that(
-    lab, client, tmp_path, end, goes_on
-):
-    script = f"ulimit -c 0; trap ': >told' USR1; {TRAIN} & wait; wait; touch published"
-    (job := Pair(lab, client, tmp_path, script, grace_s=1.0, save_limit_s=0.0)).await_training()
+def test_a_notice_that_is_not_for_the_script_leaves_it_paused(lab, client, tmp_path):
+    script = f"srun true; SLURM_PROCID=1 {TRAIN} & {TRAIN}; touch published"
+    header = "#!/bin/bash\n#SBATCH -N2 --gpus=2 --time=10 --signal=USR1@599\n"
+    (file := tmp_path / "noticed.sh").write_text(header + script)
+    batch = batch_job(file, client.pools()).batch
+    job = Pair(lab, client, tmp_path, script, batch=batch, time_limit_s=600.0, grace_s=1.0)
+    job.await_training()
+    trainers = [it for it in job.script(0).children() if "train.py" in it.cmdline()]
+    with cut_off(lab, job):
+        eventually(lambda: is_frozen(trainers[0].parent()))
+        client.cancel(job.id)
+        for trainer in trainers:
+            trainer.kill()
+        eventually(lambda: not any(map(is_alive, trainers)))
+    assert (job.end().state, job.has_published) == ("cancelled", False)
+
+
+@known_bug("torchrun fails after a good save too, and the next command may keep that")
+def test_a_script_that_has_had_a_signal_does_not_go_on_either(lab, client, tmp_path):
+    script = f"trap ': >told' USR1; {TRAIN} & wait; wait; touch published"
+    (job := Pair(lab, client, tmp_path, script, grace_s=1.0)).await_training()
     (trainer,) = (shell := job.script(0)).children()
     with cut_off(lab, job):
         eventually(lambda: is_frozen(shell))
         shell.send_signal(signal.SIGUSR1)
         eventually((tmp_path / "told").exists)
-        eventually(lambda: is_frozen(shell))
         client.cancel(job.id)
-        job.await_no_processes(1)
-        trainer.send_signal(end)
-        eventually(lambda: not is_alive(shell if goes_on else trainer))
-    assert (job.end().state, job.has_published) == ("cancelled", goes_on)
+        trainer.kill()
+        eventually(lambda: not is_alive(shell))
+    assert job.end().state == "cancelled"
+    with the_bug():
+        assert not job.has_published
 
 
 def test_it_goes_on_in_the_cut_if_its_trainer_ends_well(lab, client, tmp_path):

@@ -102,7 +102,9 @@ class Ending:
         if self._cut_off.is_time_to_ask() and (self._cut_off or self._survey().waiting_shells()):
             self._cut_off.ask()
         if self._cut_off:
-            self._scripts.pause(self._survey(), self._stop_orders.limit.has_given_notice)
+            batch, was_given = self._orders["batch"], self._stop_orders.limit.has_given_notice
+            notice = batch["notice"] if batch and was_given else None
+            self._scripts.pause(self._survey(), notice["signal"] if notice else 0)
         elif not self._is_told_to_end():
             self._scripts.let_go()
 
