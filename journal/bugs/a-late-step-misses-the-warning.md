@@ -8,3 +8,5 @@
 The job then kept its servers for its whole grace.
 
 **The fix.** `srun` remembers the warning for later steps, as it already did for other signals.
+
+**The test.** `test_each_step_is_warned_once_whenever_it_was_added` in `tests/slurm/test_late_steps.py`.

@@ -7,7 +7,7 @@
 **The fix.** A leader that most replicas contradict by over 5 s dates its entries by their clocks. A plain median would set the date
 back whenever a paused replica reads old greetings, so each clock counts at the most that it has shown in 10 s.
 
-**Still open.** With one of three replicas down, nothing shows which of the other two is right.
+**What was left.** With one of three replicas down, nothing showed which of the other two was right. That has [its own page](one-of-two-clocks-decides.md).
 
 **What it cost.** If most clocks are wrong in one direction, a leader whose own is right now follows them.
 

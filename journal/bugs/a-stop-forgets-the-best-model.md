@@ -11,3 +11,5 @@ paths are kept. Moving the callback back to the old folder would overrule a scri
 **What it cost.** Lightning deletes nothing outside its present folder, so an earlier attempt's best models stay when they are beaten.
 
 **The test.** `test_a_stop_keeps_the_best_model_when_its_folder_changes` in `tests/gate/test_whole_scripts.py`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_whole_scripts.py`.

@@ -22,3 +22,5 @@ each epoch, and saved. With `restore_callback_states_from_checkpoint` the Traine
 **What was left.** [What a step sets for one attempt](temporary-folder-comes-back.md) was given to the next.
 
 **The test.** `tests/gate/test_scripts_that_set_up_late.py`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_scripts_that_set_up_late.py`.

@@ -10,3 +10,5 @@ as they train. Each stop was `saved`, and the job succeeded with other weights.
 | sets up something else that is unseen, behind a global flag | That fix restores such flags, where they were refused. | [Partly open](state-inside-a-library.md). |
 
 **The test.** `test_no_flag_is_restored_without_its_hook_on_a_parameter` in `tests/gate/test_scripts_that_set_up_late.py`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_scripts_that_set_up_late.py`.

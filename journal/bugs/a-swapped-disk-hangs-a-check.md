@@ -11,3 +11,5 @@ that check, and a test of this order of events hung in the same way.
 
 **An independent check** swapped real members' disks at four moments, in five ways. The old code was stuck after 40 s, and the new rejoined all 20 times with every write.
 Deleting the socket alone still hangs the wait, and is a known issue. 500 removals of the whole folder at random moments never did.
+
+**The test.** `test_the_reading_fails_instead_of_waiting_for_ever` in `tests/store/test_swapped_scratch.py`. The socket alone [was mended later](a-deleted-socket-hangs-a-member.md).

@@ -12,3 +12,5 @@ after each batch](stop-between-two-steps.md).
 **Still open:** a module that changes its weights with no optimizer's step never saves, since nothing shows where its step ends. Its test is expected to fail.
 
 **The test.** `tests/gate/test_lightning_habits.py`: `test_a_module_that_steps_its_bare_optimizers_is_stopped`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_lightning_habits.py`.

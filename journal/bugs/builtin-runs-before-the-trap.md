@@ -10,3 +10,5 @@ starts, but lets its own calls through, and a builtin with a redirection starts 
 left out, which loses the copies that such traps make. It was found after the code was frozen for the release, so neither was tried.
 
 **The test.** `tests/agent/shim/test_trap_watch.py`: `test_no_builtin_writes_what_a_stopped_trainer_printed`. Two cases are expected to fail.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_trap_watch.py`.

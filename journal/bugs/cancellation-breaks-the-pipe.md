@@ -10,3 +10,5 @@ A trainer that then prints gets a broken pipe, before its save. One that saves f
 them from going on. It was found after the code was frozen for the release, and most changes to who is warned have caused other bugs, so it was not tried.
 
 **The test.** `tests/agent/shim/test_trap_watch.py`: `test_a_cancelled_trainer_may_print_before_it_saves`. Four cases are expected to fail.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_trap_watch.py`.

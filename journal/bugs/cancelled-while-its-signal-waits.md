@@ -9,3 +9,5 @@ A cancellation or a shutdown now ends the delay, and that of a script whose trap
 cancellation does not.
 
 Test: `test_a_cancellation_ends_that_delay` in `tests/agent/shim/test_wrappers.py`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_a_cancellation_ends_that_delay`.

@@ -12,3 +12,5 @@ never saves. So Megatron's recipe touches its checkpoint after its last validati
 
 Tests: `test_a_file_at_any_depth_shows_a_save_but_a_log_does_not` and
 `test_the_checkpoint_is_looked_at_through_the_launcher_however_slow_that_is` in `tests/agent/shim/test_wrappers.py`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_a_file_at_any_depth_shows_a_save_but_a_log_does_not` and `test_the_checkpoint_is_looked_at_through_the_launcher_however_slow_that_is`.

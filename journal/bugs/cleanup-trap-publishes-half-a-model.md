@@ -14,3 +14,5 @@ Wrapping `trap` through `BASH_ENV` would serve only bash, and sites use that var
 Tests: `test_no_wrapper_goes_on_and_none_spoils_the_save` in `tests/agent/shim/test_wrappers.py`, `test_traps_run` there, and
 `tests/agent/shim/test_traps.py`.
 A review found one way left: [a trap whose `exit` is not reached](trap-falls-through.md).
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_traps_run`.

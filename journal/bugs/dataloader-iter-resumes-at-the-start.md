@@ -10,3 +10,5 @@ the number of steps say how many were drawn.
 callback, even with no stop.
 
 **The test.** `tests/gate/test_lightning_habits.py`: `test_a_step_that_draws_its_own_batches_is_refused`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_lightning_habits.py`.

@@ -10,4 +10,4 @@
 
 **Test.** `tests/scheduler/core/test_calendar_loans.py`.
 
-**Cost.** Such a job now runs into the entry, and `hocket calendar` names it. An attempt that 0.3 placed keeps its date, and can still be ended.
+**Cost.** Such a job now runs into the entry, and `hocket calendar` names it. An attempt that 0.3 placed [needed another fix](loan-survives-the-upgrade.md).

@@ -10,3 +10,5 @@ shims have answered.
 before. A trainer under a script still stands still.
 
 **The test.** `test_a_bare_trainer_goes_on_while_a_silent_shim_is_awaited` in `tests/end_to_end/test_peers.py`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_a_bare_trainer_goes_on_while_a_silent_shim_is_awaited`.

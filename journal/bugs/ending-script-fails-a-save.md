@@ -9,3 +9,5 @@ that had left without saving.
 **The fix.** One that has ended is still known for a shell, by an earlier look or by its name.
 
 **The test.** `tests/agent/shim/test_ending_shell.py`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_ending_shell.py`.

@@ -10,3 +10,5 @@ Nothing bounded the draws.
 cost nothing.
 
 **The test.** `tests/gate/test_ordinary_scripts.py`: `test_a_count_may_begin_far_from_the_last_attempt_s`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_ordinary_scripts.py`.

@@ -10,3 +10,5 @@ An independent tester of two fixes found it: [one](closed-port-publishes-half-a-
 during the whole grace may miss the word, and then needs the scheduler's.
 
 **The test** is in `tests/agent/shim/test_farewell.py`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_farewell.py`.

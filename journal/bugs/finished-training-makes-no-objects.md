@@ -11,3 +11,5 @@ saved or named as lost, since an attempt that resumes within the training makes 
 work on the weights has not been tried. Make such an object before the training.
 
 **The test.** `test_a_second_training_has_an_object_that_a_hook_of_the_first_made` in `tests/gate/test_whole_scripts.py` is expected to fail.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_whole_scripts.py`.

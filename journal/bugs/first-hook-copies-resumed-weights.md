@@ -13,3 +13,5 @@ starts an average from them or notes the step that this attempt began at. Both o
 **The way round.** Take the copy in the constructor, as a buffer.
 
 **The test.** `tests/gate/test_whole_scripts.py`: `test_a_first_hook_does_not_take_the_resumed_weights_for_the_first`, which is expected to fail.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_whole_scripts.py`.

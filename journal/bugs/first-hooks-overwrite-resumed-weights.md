@@ -20,3 +20,5 @@ The first must be undone and the second must not. A refusal would fail the secon
 
 **The tests.** In `tests/gate/test_whole_scripts.py`: `test_a_first_hook_does_not_overwrite_the_resumed_weights`, which is expected to fail,
 `test_a_finder_is_refused` and `test_the_tuner_may_search_before_training`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_whole_scripts.py`.

@@ -10,3 +10,5 @@ set a flag. After a stop the flag was back and the hook was not, and the job suc
 **What it cost.** Nothing new. Such a hook whose handle is not kept is still [unseen](state-inside-a-library.md).
 
 **The test.** `test_no_flag_is_restored_without_its_hook_beside_the_model` in `tests/gate/test_ordinary_scripts.py`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_ordinary_scripts.py`.

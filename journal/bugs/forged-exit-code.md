@@ -9,3 +9,5 @@ The same fix kept `out=$(train)` from assigning. A test written while mending th
 Both are undone, and traps see what bash gives them. To forge only for `EXIT` would still delete the checkpoint. The cost: the older bugs are open again.
 
 Test: `test_a_trap_keeps_the_save` in `tests/agent/shim/test_trap_watch.py`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_trap_watch.py`.

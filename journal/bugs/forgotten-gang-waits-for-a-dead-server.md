@@ -12,3 +12,5 @@ reported after the fence, or died before it had reported. Lost work is worse tha
 **The way round.** Such a job ends at its time limit, or when its processes are killed by hand.
 
 **The test.** `tests/scheduler/core/test_forgotten_gangs.py`, which is expected to fail.
+
+**Since then.** Such a job [can be cancelled](forgotten-job-cannot-be-cancelled.md), and [mostly ends with its server](forgotten-gang-outlives-a-server.md).

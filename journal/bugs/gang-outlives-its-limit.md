@@ -10,3 +10,5 @@ warns a trainer with no wrapper.
 still waits for as long as its grace, unless the silent shim [had vouched](silent-shim-costs-the-warning.md): that is [a known issue](../../docs/known-issues.md).
 
 **The test.** `test_a_silent_server_puts_off_a_time_limit_by_a_second_at_most` in `tests/agent/shim/test_standstill.py`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_standstill.py`.

@@ -9,3 +9,5 @@ Now a server that the guard awaits, and that the scheduler has as lost, counts a
 It costs nothing more, since such an attempt cannot succeed.
 
 Test: `test_a_guard_that_awaits_a_lost_server_ends_its_task` in `tests/agent/shim/test_farewell.py`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_farewell.py`.

@@ -12,3 +12,5 @@ That is the new key `is_idle` of the word "guard". Otherwise it is awaited for 5
 and that shim then stays silent for 5 s, a wrapper elsewhere goes on. A server that is lost within a second or so of its trainer's end is still awaited.
 
 Tests, in `tests/end_to_end/test_guard_limits.py`: `test_a_silent_server_that_only_waits_for_steps_holds_up_no_script` and the one after it.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_guard_limits.py`.

@@ -16,3 +16,5 @@ reached each other, scripts wait until it is open again, or until the time limit
 Tests, in `tests/end_to_end/test_guard.py`: `test_a_finished_script_is_reported_though_a_shim_that_once_guarded_is_silent` and
 `test_it_takes_the_schedulers_word_if_it_has_missed_that_the_other_has_finished`.
 `test_so_does_one_that_is_blocked_during_the_training` is expected to fail.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_guard.py`.

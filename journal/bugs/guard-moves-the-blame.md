@@ -10,3 +10,5 @@ signal or SIGTERM is no failure here, since many trainers save and leave with it
 **The cost.** After a shutdown without the jobs' unit, `train; publish` goes on if its trainer crashes, as it does after any crash.
 
 Tests, in `tests/end_to_end/test_guard.py`: `test_a_script_whose_trainer_has_failed_waits_for_nobody` and the one after it.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_guard.py`.

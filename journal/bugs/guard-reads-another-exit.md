@@ -11,3 +11,5 @@ Now the shim keeps a pidfd for each child that it watches, and asks that for the
 peer's failure ends the held script before it can fail. Letting it go on with an unknown code would let it publish half a model.
 
 Test: `test_a_script_whose_trainer_has_failed_waits_for_nobody_after_a_background_command` in `tests/end_to_end/test_guard_limits.py`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_guard_limits.py`.

@@ -10,3 +10,5 @@ Test: `test_its_trap_runs_after_a_cancellation_though_its_trainer_has_dropped_it
 **Open.** The same tester found that a trainer with no handler, whose helper has one, is traced, so that no debugger can attach to it. It looks just like a Python
 driver above its trainer, which must be guarded. Processor time does not tell them apart, since a driver that has imported a framework is ahead of its new trainer too.
 A trainer that sets any handler for SIGTERM is not traced. `test_a_trainer_with_no_handler_is_not_traced_though_its_helper_has_one` is expected to fail.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_guard.py`.

@@ -10,3 +10,5 @@ A first run is still guarded at once, since a shutdown may strike a trainer at a
 **The cost.** Each such program still costs one wait. A trainer that is run again after a brief first run has no guard for 10 s, and its shim does not vouch meanwhile.
 
 Test: `test_a_loop_of_brief_commands_waits_only_after_the_first` in `tests/end_to_end/test_guard.py`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_guard.py`.

@@ -15,3 +15,5 @@ the scripts that add a hook whenever it is missing. The rule about flags is gone
 changes the result. Two habits were [since let pass](new-refusals-hit-ordinary-scripts.md). Hooks are told apart by their functions' names, and one that the first step adds again is taken to be in time.
 
 **The test.** `test_no_run_goes_on_with_other_hooks` in `tests/gate/test_scripts_that_set_up_late.py`, and two of its `HABITS`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_scripts_that_set_up_late.py`.

@@ -12,3 +12,5 @@ with each epoch.
 **The cost.** An endless generator of random data has no place to lose, and used to resume exactly. It now needs that trust too.
 
 **The test.** `tests/gate/test_lightning_habits.py`: `test_an_iterator_for_a_loader_is_refused_once_earlier_epochs_have_moved_it`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_lightning_habits.py`.

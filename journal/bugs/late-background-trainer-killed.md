@@ -9,3 +9,5 @@ service's exit, and never again.
 They now begin anew whenever another trainer has come and left. It costs nothing.
 
 Test: `test_a_background_trainer_is_seen_to_save_long_after_a_service_has_left` in `tests/agent/shim/test_wrappers.py`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_a_background_trainer_is_seen_to_save_long_after_a_service_has_left`.

@@ -20,3 +20,5 @@ mended, and has a test. The GPUs were made up.
 
 Found sound: `srun --gpus-per-task` and `--gpu-bind` with UUIDs, and the login of a batch job with an
 image that an earlier release queued.
+
+The tests of the GPUs are in `tests/agent/executor/test_devices.py`.

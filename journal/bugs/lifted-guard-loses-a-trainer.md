@@ -8,3 +8,5 @@ this was the cause is inferred from the code.
 **The fix.** A stop that finds every trainer alive makes the guard forget them first.
 
 **The test.** `tests/agent/shim/test_lifting_the_guard.py`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_lifting_the_guard.py`.

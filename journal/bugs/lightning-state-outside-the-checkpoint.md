@@ -17,3 +17,5 @@ harmless objects and of workers that draw nothing, until the script names them i
 
 **The test.** `tests/gate/test_lightning_attributes.py`, and in `tests/gate/test_lightning_epochs.py`,
 `test_a_stop_keeps_state_that_is_outside_the_checkpoint` and `test_loaders_that_a_stop_would_change_are_refused_at_the_start`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_loaders_that_a_stop_would_change_are_refused_at_the_start`.

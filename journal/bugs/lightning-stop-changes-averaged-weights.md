@@ -13,3 +13,5 @@
 
 **The test.** In `tests/gate/test_state_outside_checkpoints.py`, `test_a_stop_keeps_it_under_lightning` and
 `test_a_callback_that_cannot_resume_is_refused_at_the_start`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_state_outside_checkpoints.py`.

@@ -10,3 +10,5 @@ name only if no file was open above descriptor 9. The lock, or the loop's saved 
 shell's script, whose traps are not theirs. It costs nothing.
 
 **The test.** `test_an_open_file_does_not_hide_a_login_scripts_trap` in `tests/agent/shim/test_wrappers.py`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_an_open_file_does_not_hide_a_login_scripts_trap`.

@@ -20,3 +20,5 @@ To pass over what is missing would not do: one `on_train_end` never looks at the
 **The tests.** `test_a_run_that_is_killed_in_its_last_hook_is_not_trained_again` in `tests/gate/test_scripts_that_set_up_late.py`. In
 `test_ordinary_scripts.py`, `test_a_kill_in_the_last_hook_changes_no_weight`, and `test_no_run_that_is_killed_in_its_last_hook_is_trained_again`,
 which is expected to fail.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_ordinary_scripts.py` and `test_scripts_that_set_up_late.py`.

@@ -8,3 +8,5 @@ collection has one too, by its members' names, so each member was to be replaced
 **The fix.** Only the members are saved and restored. It costs nothing.
 
 **The test.** `tests/gate/test_lightning_attributes.py::test_a_stop_keeps_a_collection_of_metrics`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_a_stop_keeps_a_collection_of_metrics`.

@@ -13,3 +13,5 @@ attempt, or a limit that a hook sets, for more. A checkpoint of an earlier relea
 
 **The test.** `tests/gate/test_lightning_habits.py`: `test_a_training_that_stopped_early_goes_on_only_if_it_is_given_more`, and
 the two after it.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_lightning_habits.py`.

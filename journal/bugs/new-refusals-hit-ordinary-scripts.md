@@ -24,3 +24,5 @@ hook that returns nothing prints its part's result, and another changes it in it
 another's that it is hard. The sample is a choice of cost. A `cycle` or a generator that serves only a log is still refused until it is `trusted`.
 
 **The tests.** `tests/gate/test_ordinary_scripts.py`. Its `test_nothing_is_lost_in_silence` is expected to fail, once for each part that was undone.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_ordinary_scripts.py`.

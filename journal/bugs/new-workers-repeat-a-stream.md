@@ -12,3 +12,5 @@ off too.
 
 **The test.** `tests/gate/test_fresh_draws.py::test_lightning_refuses_a_stream_whose_workers_may_hold_its_place`, and
 `test_the_trainer_refuses_workers_that_may_hold_a_state`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_lightning_refuses_a_stream_whose_workers_may_hold_its_place`.

@@ -13,3 +13,5 @@ keep nothing must turn the setting off too, and then starts them for each epoch.
 
 **The test.** `tests/gate/test_fresh_draws.py::test_lightning_refuses_workers_that_may_hold_a_dataset_s_own_generator`, and
 `test_the_trainer_refuses_workers_that_may_hold_a_state`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_lightning_refuses_workers_that_may_hold_a_dataset_s_own_generator`.

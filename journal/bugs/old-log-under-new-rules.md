@@ -13,3 +13,5 @@ are found by a retry, and a new leader works out the servers' sizes and which co
 format 1 is read. What the old rules got wrong before the upgrade stays as it was told.
 
 `tests/scheduler/core/test_earlier_rules.py`, which applies twelve stored logs that the old code wrote.
+
+**Since then.** af862605 moved the old rules, and their tests, which are in `tests/scheduler/upgrade`.

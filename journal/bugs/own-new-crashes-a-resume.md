@@ -8,3 +8,5 @@
 **The fix.** They are made by that of their nearest built-in base.
 
 **The test.** `test_an_object_is_made_again_without_its_own_new` in `tests/gate/test_filled.py`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_filled.py`.

@@ -14,3 +14,5 @@ reads if it is there looks the same, and going on without it gives other weights
 
 **The tests.** In `tests/gate/test_whole_scripts.py`: `test_a_hook_that_lasts_for_one_training_is_not_awaited_in_the_next`,
 `test_no_second_training_goes_on_with_a_hook_that_the_first_removed`, and `test_what_a_finished_training_left_unread_is_not_refused`, which is expected to fail.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_whole_scripts.py`.

@@ -10,3 +10,5 @@ A save is now over when its trainers have left. Wrappers are then ended from the
 up to 5 s to finish. If the trainer ran in the background and something runs in the foreground, a changed checkpoint decides.
 
 Tests: `test_traps_run` and `test_no_wrapper_goes_on_and_none_spoils_the_save` in `tests/agent/shim/test_wrappers.py`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_traps_run`.

@@ -20,3 +20,5 @@ both, as Ctrl-C does, has `subprocess.run` kill its child after a quarter of a s
 
 Tests, in `tests/agent/shim/test_wrappers.py`: `test_a_python_wrapper_does_not_spoil_a_save_on_sigint`,
 `test_a_trainer_may_save_on_a_keyboard_interrupt`, and the expected failure after it.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_a_python_wrapper_does_not_spoil_a_save_on_sigint` and `test_a_trainer_may_save_on_a_keyboard_interrupt`.

@@ -12,3 +12,5 @@ A program that is no shell still sees the end of its input, and one that watches
 
 Tests: `test_a_shell_that_reads_the_trainers_output_gets_all_of_it_and_does_not_go_on` and
 `test_no_wrapper_goes_on_and_none_spoils_the_save` in `tests/agent/shim/test_wrappers.py`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_a_shell_that_reads_the_trainers_output_gets_all_of_it_and_does_not_go_on`.

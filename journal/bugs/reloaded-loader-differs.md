@@ -15,3 +15,5 @@ choose an epoch's data by the epoch's number.
 
 **The test.** `tests/gate/test_lightning_habits.py`: `test_a_stop_keeps_a_loader_that_each_epoch_makes_anew`. Three of its cases
 are expected to fail, and two guard against those fixes.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_lightning_habits.py`.

@@ -10,3 +10,5 @@ optimizer from the model, and so trains it. The checkpoint has values by name, a
 It was found after the code was frozen for the release, and new refusals have failed sound scripts before, so that was not tried.
 
 **The test.** `tests/gate/test_lightning_habits.py`: `test_a_parameter_that_a_hook_replaced_is_not_trained_after_a_stop` is expected to fail.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_lightning_habits.py`.

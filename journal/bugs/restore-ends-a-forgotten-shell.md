@@ -12,3 +12,6 @@ user as ever. While a server has yet to report, the answer is `unavailable`, whi
 **What is left.** A shell on a server that the backup lacks still ends. So did a `hocket exec` on another of the job's servers, until agents reported their node ranks too.
 
 **The tests.** `test_the_shell_of_a_forgotten_job_can_still_be_reached` in `tests/scheduler/core/test_restores.py`, and `tests/end_to_end/test_forgotten_shell.py`.
+
+**Since then.** The second test is `test_a_shell_that_began_after_the_backup_outlives_the_restore` in `tests/end_to_end/test_maintenance.py`.
+The shell on a server that the backup lacks [is mended too](a-restore-ends-a-shell-on-a-new-server.md).

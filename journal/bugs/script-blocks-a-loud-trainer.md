@@ -11,3 +11,5 @@ terminal. The cost: what the trainer prints there during a stop is lost. Where n
 and keeps all output.
 
 Test: `test_a_terminal_of_its_own_blocks_no_trainer_that_prints_much` in `tests/agent/shim/test_wrappers.py`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_a_terminal_of_its_own_blocks_no_trainer_that_prints_much`.

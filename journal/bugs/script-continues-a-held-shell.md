@@ -13,3 +13,5 @@ That left [a trainer blocked under `script -e`](script-blocks-a-loud-trainer.md)
 
 Tests: `test_no_wrapper_goes_on_and_none_spoils_the_save` in `tests/agent/shim/test_wrappers.py`, and
 `test_a_terminal_of_its_own_hides_no_trainer_that_crashes` there.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_a_terminal_of_its_own_hides_no_trainer_that_crashes`.

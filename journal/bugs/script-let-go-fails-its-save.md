@@ -13,3 +13,5 @@ chosen. Whatever had a handler next, even bash itself, was taken for the trainer
 **The cost.** The older bug is open again.
 
 **The test.** `test_a_script_that_is_stopped_in_an_srun_with_no_handler_has_not_failed_to_save` in `tests/slurm/test_outcomes.py`.
+
+**Since then.** ee0158ea removed that test. The case is in `test_a_script_whose_limit_comes_in_a_staging_srun_runs_again`, in the same file.

@@ -10,3 +10,5 @@ whose end it may miss, it also gets SIGTERM, on which it prints a line and takes
 still there after five, which is the most that this adds to a stop.
 
 **The test.** `test_a_terminal_keeps_its_record_of_what_was_printed_before_the_stop`, in `tests/agent/shim/test_wrappers.py`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_a_terminal_keeps_its_record_of_what_was_printed_before_the_stop`.

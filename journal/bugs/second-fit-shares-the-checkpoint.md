@@ -10,3 +10,5 @@ beyond its epochs. Otherwise it trains nothing, and the second `fit` makes a new
 stopped. It was found after the code was frozen for the release, so neither was tried.
 
 **The test.** `tests/gate/test_lightning_habits.py`: `test_a_stop_in_a_second_fit_of_one_trainer_does_not_matter` is expected to fail.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_lightning_habits.py`.

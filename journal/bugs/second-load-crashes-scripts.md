@@ -12,3 +12,5 @@ strictly and with the script's own load hooks.
 
 **The tests.** `test_a_first_hook_causes_no_second_load` in `tests/gate/test_whole_scripts.py`.
 `test_an_epoch_s_start_causes_no_second_load` shows what is left, and is expected to fail.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_whole_scripts.py`.

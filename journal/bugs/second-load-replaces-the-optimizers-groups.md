@@ -11,3 +11,5 @@ and set the rate through it. After a stop the job succeeded with other weights. 
 
 **The tests.** `test_a_first_hook_may_keep_the_optimizer_s_groups` in `tests/gate/test_whole_scripts.py`.
 `test_an_epoch_s_start_may_keep_the_optimizer_s_groups` shows what is left, and is expected to fail.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_whole_scripts.py`.

@@ -10,3 +10,5 @@ all that it held.
 barrier in such a save.
 
 **The test.** `tests/gate/test_huggingface_second_save.py`: `test_it_keeps_what_others_put_in_the_checkpoint`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_huggingface_second_save.py`.

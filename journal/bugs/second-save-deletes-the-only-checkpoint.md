@@ -12,3 +12,5 @@ leaves behind is not deleted by the limit.
 
 **The test.** `tests/gate/test_huggingface_second_save.py`: `test_it_costs_no_checkpoint`, and
 `test_the_first_save_serves_if_the_second_is_cut_short`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_huggingface_second_save.py`.

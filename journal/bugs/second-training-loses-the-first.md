@@ -17,3 +17,5 @@ restores nor refuses anything, since the script may have set new values, and no 
 make is missing afterwards. To refuse it would fail every script that makes a meter in each epoch.
 
 **The tests.** The first three in `tests/gate/test_whole_scripts.py`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_whole_scripts.py`.

@@ -9,3 +9,5 @@ attempt's first batch, and that epoch has none left.
 **Open.** `Logged` would have to put its stand-ins back before the epoch's end too. It was found after the code was frozen for the release, so that was not tried.
 
 **The test.** `tests/gate/test_lightning_habits.py`: `test_a_stop_keeps_the_metrics_of_a_stream_that_is_shorter_than_its_length` is expected to fail.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_lightning_habits.py`.

@@ -39,3 +39,5 @@ found that weaker: if the shim's signal comes late, and the struck script outliv
 `test_a_script_that_outlives_a_shutdown_s_signal_waits_for_its_shim_to_get_it` in `test_guard.py` is expected to fail for that.
 
 A review found it.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_guard.py` and `test_nor_does_a_shutdown_that_signals_the_trainers_itself`.

@@ -28,3 +28,5 @@ Tests: `tests/agent/shim/test_standstill.py`, and in `tests/end_to_end/test_peer
 `test_a_bare_trainer_is_warned_if_it_is_cancelled_while_a_stop_waits_for_a_silent_shim`,
 `test_a_task_that_is_continued_while_it_waits_is_paused_again`, `test_it_is_warned_instead_if_that_shim_has_vouched`, and
 `test_a_wrapped_trainer_is_warned_though_a_shim_stays_silent`, one case of which is expected to fail.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_standstill.py`, `test_a_wrapped_trainer_is_warned_though_a_shim_stays_silent` and `test_it_is_warned_instead_if_that_shim_has_vouched`.

@@ -14,3 +14,5 @@ Tests: `test_a_sample` in `tests/end_to_end/test_interruptions.py`,
 `test_a_held_task_is_not_signalled_and_a_new_agent_learns_that_it_is_held` in `tests/agent/shim/test_wrappers.py`, and
 `test_no_server_signals_until_each_holds_its_wrappers_or_is_gone` in `tests/scheduler/core/test_stops.py`. For a shutdown, see
 `shutdown-publishes-half-a-model.md`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_a_held_task_is_not_signalled_and_a_new_agent_learns_that_it_is_held`.

@@ -13,3 +13,5 @@ Tests: `test_a_slow_look_at_the_checkpoint_still_shows_that_what_is_left_is_no_t
 and the one after it.
 
 A review found it.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_a_slow_look_at_the_checkpoint_still_shows_that_what_is_left_is_no_trainer`.

@@ -23,3 +23,5 @@ that has done more than its trainer loses that tenth. A start that takes longer,
 Tests: `test_wandbs_service_is_not_taken_for_a_trainer_that_has_no_handler_yet` in `tests/agent/shim/test_saving_races.py`. In
 `tests/agent/shim/test_wrappers.py`, `test_a_trainer_is_signalled_though_its_child_had_a_handler_first`, the two tests and the
 expected failure after it, and for the other parent `test_a_wrapper_does_not_go_on_though_its_trainer_saved_nothing`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_saving_races.py` and `test_a_trainer_is_signalled_though_its_child_had_a_handler_first`.

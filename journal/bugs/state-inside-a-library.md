@@ -34,3 +34,5 @@ passes looks at the fields of the objects in large containers, at a sample if th
 
 **The tests.** `tests/gate/test_state_outside_checkpoints.py`. Its `test_a_stop_keeps_what_a_library_s_object_changes_in_itself` is expected to
 fail, as is `test_what_a_flag_stands_for_is_not_lost_in_silence` in `test_scripts_that_set_up_late.py`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_scripts_that_set_up_late.py` and `test_state_outside_checkpoints.py`.

@@ -19,3 +19,5 @@ Under the Trainer, a dataset's own generator gives other numbers than without th
 `hocket_RANK_of_SIZE.pt`. [Some state is still lost](state-inside-a-library.md).
 
 **The test.** `tests/gate/test_state_outside_checkpoints.py`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_state_outside_checkpoints.py`.

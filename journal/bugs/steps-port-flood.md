@@ -15,3 +15,5 @@ stop somebody who can watch the job's traffic, and no port can stand a flood tha
 `tests/agent/shim/test_step_port.py`: `test_strangers_can_end_no_handshake_of_the_job_s_and_get_no_thread`,
 `test_only_so_many_greetings_without_the_name_get_through` and
 `test_silent_strangers_push_out_only_each_other`.
+
+**Since then.** Every greeting needs the name, and the second test is `test_no_greeting_without_the_name_gets_through`.

@@ -16,3 +16,5 @@ exit has a new field, `cut_short`.
 A review found that a refused step also hid a sound save, as when a script's trap calls `srun`, so that two time limits
 failed the job. A refusal now counts only if the checkpoint did not change. The test is
 `test_a_step_that_is_refused_beside_a_sound_save_does_not_spoil_it`, in `tests/scheduler/core/test_verdicts.py`.
+
+**Since then.** Such a stop is declined, and ee0158ea replaced that test by `test_a_script_that_is_still_staging_declines_a_stop_and_goes_on` in `tests/slurm/test_outcomes.py`.

@@ -9,3 +9,5 @@ released.
 **The fix.** It waits for an optimizer's step again.
 
 **The test.** `tests/gate/test_lightning_habits.py`: `test_a_stop_waits_for_the_step_of_a_module_that_sums_its_losses`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_lightning_habits.py`.

@@ -10,3 +10,5 @@ found it.
 over a group of its own is synced over all processes.
 
 **The test.** `tests/gate/test_lightning_habits.py`: `test_a_stop_keeps_a_metric_that_few_steps_log`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_lightning_habits.py`.

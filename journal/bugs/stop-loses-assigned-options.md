@@ -12,3 +12,5 @@ Restoring the accumulation was tried, and does not help, since the Trainer has f
 other change was weighed, and would fail scripts that make theirs in each epoch, and resume rightly today.
 
 **The test.** `tests/gate/test_assigned_options.py`. Two of its tests are expected to fail.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_assigned_options.py`.

@@ -9,3 +9,5 @@ The requeue is now the first row of [the table](../../docs/outcomes.md), and rep
 part of a save still leaves the job its place in the queue. It costs nothing.
 
 `tests/slurm/test_outcomes.py`: `test_a_script_that_requeues_itself_during_a_stop_runs_again`.
+
+**Since then.** ee0158ea replaced the test of a real script by `test_a_script_that_requeues_itself_after_a_declined_stop_runs_again` in `tests/slurm/test_outcomes.py`.

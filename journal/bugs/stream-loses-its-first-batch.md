@@ -14,3 +14,5 @@ so was lost or refused at a stop. Earlier checkpoints resumed in another order t
 **The test.** `tests/gate/test_whole_scripts.py`: `test_a_stream_that_cannot_be_rewound_loses_no_batch`, which is expected to
 fail. `tests/gate/test_lightning_habits.py`: `test_a_stop_keeps_a_generator_that_a_stream_makes_at_its_first_batch` guards against
 that fix.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_lightning_habits.py` and `test_whole_scripts.py`.

@@ -17,3 +17,5 @@ is needed either way: kept for a budget of the whole run, and forgotten for a ra
 
 **The tests.** In `tests/gate/test_scripts_that_set_up_late.py`, `test_a_temporary_folder_that_is_gone_is_refused`, and
 `test_a_number_that_belongs_to_one_attempt_does_not_come_back`, which is expected to fail.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_scripts_that_set_up_late.py`.

@@ -11,3 +11,5 @@ The best is an ordinary checkpoint, without the [state outside it](../../docs/fr
 `save_total_limit=2` avoids it.
 
 **The test.** `test_the_last_checkpoint_outlasts_a_better_one` in `tests/gate/test_whole_scripts.py` is expected to fail with a limit of 1.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_whole_scripts.py`.

@@ -11,3 +11,5 @@
 **What it cost.** One more save at such a stop, and at the end of a run with its own `on_epoch_end`. A second load for a run with its own `on_epoch_begin`.
 
 **The test.** In `tests/gate/test_state_outside_checkpoints.py`, `test_a_stop_keeps_it_under_the_trainer` and `test_a_stop_keeps_it`.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_state_outside_checkpoints.py`.

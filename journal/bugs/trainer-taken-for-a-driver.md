@@ -21,3 +21,5 @@ have the same handlers, stacks and system calls until the signal comes. The firs
 kill its child. With TERM or USR1 a handler shows who means to save.
 
 Test: `test_such_a_trainer_is_told_though_its_busier_worker_has_a_handler` in `tests/agent/shim/test_wrappers.py`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_a_driver_that_only_names_the_interrupt_is_not_taken_for_the_trainer`, `test_such_a_trainer_is_told_though_a_library_catches_the_interrupt` and `test_such_a_trainer_is_told_though_its_busier_worker_has_a_handler`.

@@ -17,3 +17,5 @@ One that reads bash's own state does, and [such a trap is now run there](trap-no
 
 Tests: `test_a_script_does_not_go_on_though_its_trap_fails_before_its_exit` in `tests/agent/shim/test_wrappers.py`, and
 `tests/agent/shim/test_traps.py`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_a_script_does_not_go_on_though_its_trap_fails_before_its_exit`.

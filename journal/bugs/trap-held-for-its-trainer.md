@@ -13,3 +13,5 @@ a lone `EXIT` trap has half the grace, where it once had all. Without that wait 
 
 Tests, in `tests/agent/shim/test_trap_watch.py`: `test_a_trap_that_tells_the_trainer_to_save_runs_at_once_after_a_plain_warning` and the one
 after it. The case `trapped` of the one before it is expected to fail.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_trap_watch.py`.

@@ -12,3 +12,5 @@ And a trap on `EXIT` gets that output too. So one that publishes whatever `$(tra
 independent tester showed. That is a known issue of such traps. The fix was kept, since the old bug lost a sound script's save.
 
 **The test** is `test_a_trap_keeps_the_save` in `tests/agent/shim/test_trap_watch.py`. Its case "named a while before" forces the order, and no case may fail any more.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_trap_watch.py`.

@@ -34,3 +34,5 @@ once with `to=out` and once with it empty. The text is the same, and so are the 
 the second is the next command. Only the shell's variables tell them apart, and dash does not show where it keeps them.
 
 Tests: `tests/agent/shim/test_trap_watch.py`, where `test_such_a_trap_runs_in_any_shell` is expected to fail.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_trap_watch.py`.

@@ -8,3 +8,5 @@ It is undone: at a stop such a trap is not run, and the one on `EXIT` runs once.
 function, and no text shows that a command will end. The cost: an `EXIT` trap again misses a flag that `trap 'stopped=1' TERM` would have set.
 
 Test: `test_only_the_trap_on_exit_runs_if_the_other_has_no_exit` in `tests/agent/shim/test_trap_watch.py`.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_trap_watch.py`.

@@ -29,3 +29,5 @@ The review also found that the tracer read a program's symbols before it opened 
 first and once, so a job cannot have it write to a program that was started in between.
 
 Tests, in `tests/agent/shim/test_trap_watch.py`: `test_the_trap_on_exit_does_not_take_a_stopped_trainer_for_a_finished_one`, which is expected to fail, and all after it.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_trap_watch.py`.

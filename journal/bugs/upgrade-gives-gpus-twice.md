@@ -10,3 +10,5 @@ them. An independent tester of the operator's tools found it.
 **What it cost.** One more lock for each GPU.
 
 **The test.** `tests/slurm/test_shares_across_an_upgrade.py`.
+
+**Since then.** 12b45d8e removed that test.

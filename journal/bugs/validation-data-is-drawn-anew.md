@@ -11,3 +11,5 @@ with them, without disturbing the training's. Draw the subset from a generator w
 
 **The test.** `tests/gate/test_lightning_habits.py`: `test_a_stop_keeps_data_for_validation_that_was_drawn`, which is expected to
 fail.
+
+**Since then.** [Two checks](../two-checks-for-frameworks.md) replaced this design in f788d1ca, which removed `test_lightning_habits.py`.

@@ -13,3 +13,5 @@ exit in 35 of 100 tries, against none.
 
 Test: `test_a_plain_warning_reaches_the_trainer_and_its_script_does_not_go_on` in `tests/agent/shim/test_wrappers.py`,
 and `test_a_trainer_under_timeout_is_warned_only_by_timeout` there.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_a_plain_warning_reaches_the_trainer_and_its_script_does_not_go_on` and `test_a_trainer_under_timeout_is_warned_only_by_timeout`.

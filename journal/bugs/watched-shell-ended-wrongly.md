@@ -19,3 +19,5 @@ watched, first leaves a trainer a tenth of the save limit to appear.
 An assignment that holds the trainer, as `out=$(train)`, is the present command. It is still made, and [an `EXIT` trap sees it](traps-around-a-stopped-trainer.md).
 
 Tests, in `tests/agent/shim/test_trap_watch.py`: `test_the_trap_on_exit_runs_after_a_trap_that_has_returned` and the three after it.
+
+**Since then.** [One procedure for every end](../one-procedure-for-every-end.md) replaced this design in 5a53f0d9, which removed `test_trap_watch.py`.
