@@ -11,3 +11,5 @@ attempt, which needs a new agent protocol and a new rule. It was found after the
 The checkpoint is whole, so the job can be submitted again.
 
 **The test.** `tests/slurm/test_outcomes.py`: `test_a_script_with_a_trap_does_not_fail_if_its_limit_comes_after_its_training` is expected to fail.
+
+**Since then.** `test_a_script_with_a_trap_does_not_fail_if_its_limit_comes_after_its_training` passes.

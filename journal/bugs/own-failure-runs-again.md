@@ -13,3 +13,5 @@ then too [did more harm](cut-off-script-is-not-restarted.md). The next attempt o
 
 **The test.** `tests/scheduler/core/test_order_of_exits.py`: `test_a_failure_is_the_job_s_own_if_the_silent_server_was_not_lost`.
 `test_but_not_if_only_its_agent_was_away` is expected to fail.
+
+**Since then.** `test_but_not_if_only_its_agent_was_away` passes.

@@ -25,3 +25,5 @@ one without. The only safe answer would be to start no job until every server is
 `test_a_gang_that_a_restore_forgot_keeps_its_port` is expected to fail, and
 `test_a_new_agent_says_where_a_job_that_it_adopts_meets` in `tests/agent/test_inheritance.py`.
 For `srun`, `tests/slurm/test_scripts.py::test_srun_in_a_shell_meets_at_the_gang_s_own_port_on_the_first_server`.
+
+**Since then.** `test_a_gang_that_a_restore_forgot_keeps_its_port` passes.

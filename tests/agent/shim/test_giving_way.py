@@ -32,3 +32,23 @@ def test_a_kill_on_a_full_server_is_not_its_own_fault(
     (tmp_path / "own/memory.oom_control").write_text("oom_kill 1")
     (tmp_path / "hocket-training/memory.stat").write_text(f"total_rss {training_gib << 30}")
     assert ended(tmp_path, monkeypatch)[0].has_killed == was_crowded
+
+
+@pytest.mark.parametrize(("neighbour_borrows", "is_killed"), [(True, False), (False, True)])
+def test_one_in_the_margin_is_not_killed_for_a_borrower_s_memory(
+    tmp_path, monkeypatch, neighbour_borrows, is_killed
+):
+    monkeypatch.setattr(Cgroup, "twins", lambda it: {"memory": it})
+    monkeypatch.setattr(Cgroup, "kill", kill := Mock())
+    monkeypatch.setattr(giving_way, "_free_shared_memory", Mock())
+    borrowers = ["hocket-neighbour"] * neighbour_borrows
+    monkeypatch.setattr(giving_way, "_goes_first", lambda task: task.folder.name in borrowers)
+    for name, use in ("own", f"total_shmem {1 << 30}"), ("neighbour", f"total_rss {8 << 30}"):
+        (tmp_path / f"hocket-{name}").mkdir()
+        (tmp_path / f"hocket-{name}/memory.stat").write_text(use)
+    own = tmp_path / "hocket-own"
+    limits = {"memory_gib": 1, "server_memory_gib": 8, "in_margin": True}
+    watch = giving_way.GivingWay({"private_shm": True, "cgroup": own, "limits": limits})
+    monkeypatch.setattr(watch._is_over, "wait", Mock(side_effect=[False, True]))
+    watch._watch(Cgroup(own))
+    assert kill.called == is_killed
