@@ -16,8 +16,8 @@ come on one that is unheard. Choosing by the date only moves the odds. Placing n
 Another would leave a mark of each removal among the revocations, which outlast a restore. But a mark can arrive late, after its number has been used again,
 and would then declare running jobs gone. And a restore would no longer bring back a server that was removed by mistake.
 
-**The counts lack elements that were cancelled under 0.3** (`core/test_true_answers.py`). They come from the marks in the state, which no rule can check against
-the history's records. Those marks expire within a year.
+**A job's own crash uses no restart beside a lossy link that its bursts do not cross** (`telemetry/test_links.py`). Only the paths of its bursts are measured.
+Its acknowledgements, its rendezvous and its storage may cross that link all the same, so a crash that the link caused leaves the same record.
 
 ## Compared with the promises, and left as they are
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from hocket.cli import job_control
 from hocket.client import Client
 from hocket.model.api import JobQuery
+from hocket.model.batch import Batch
 from hocket.model.job_control import Cancellation
 from hocket.model.messages import Exit, Holding, Meeting, Status, TaskStatus
 from hocket.model.spec import JobSpec
@@ -136,3 +137,13 @@ def test_a_success_is_not_believed_while_a_later_attempt_runs(site, attempt, sta
     runs(site, 1, job, attempt)
     register(site, 0, finished=(TaskStatus(job, 1, OK),))
     assert site.state_of(job) == state
+
+
+@known_bug("a success does not wait for every server")
+def test_nor_if_that_attempt_is_heard_of_last(site):
+    job = site.run(JobSpec(("train",), 8, batch=Batch("#!/bin/sh", requeue=True)), 0)
+    site.do(commands.Restored(RESTORED_S))
+    register(site, 0, finished=(TaskStatus(job, 1, OK),))
+    runs(site, 1, job)
+    with the_bug():
+        assert site.state_of(job) == "held"

@@ -18,19 +18,20 @@ from hocket.model.resources import Machine
 from hocket.scheduler.api import jobs
 from hocket.scheduler.api.jobs import cancel, detail
 from hocket.scheduler.core.jobs import job_control
+from hocket.scheduler.core.jobs.history import KEPT_S
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import (
     AddServer,
     Cancel,
     Drain,
     MoveJobs,
+    Recounted,
     Requeue,
     Reserve,
     Submit,
     Update,
 )
 from hocket.scheduler.history import recall
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core import driver
 from tests.scheduler.core.storing import store
 from tests.scheduler.core.test_resources import declare, refusal, reserved, restart_agent, spec
@@ -111,14 +112,19 @@ def test_so_does_one_that_ended_under_0_3():
     assert (shown.cores, shown.memory_gib) == (128, 1024)
 
 
-@known_bug("0.3 counted only the jobs that had records")
 def test_the_elements_that_were_cancelled_under_0_3_are_counted(site):
     with under_0_3():
         site.do(Cancel(site.submit(spec(array="1-500")), "alice"))
         store(site)
-    assert not site.state.jobs
-    with the_bug():
-        assert site.state.count("cancelled") == 500
+    last = site.state.ledger.history.last_uncounted
+    site.do(Cancel(site.submit(spec(array="1-300")), "alice"))
+    store(site)
+    assert not site.state.jobs and site.state.count("cancelled") == 400
+    for _ in range(2):
+        site.do(Recounted(1, last, {last: 400}))
+        assert site.state.count("cancelled") == 800
+    site.wait(2 * KEPT_S)
+    assert site.state.count("cancelled") == 0
 
 
 def test_a_cpu_gang_pays_for_a_server_only_until_its_task_there_has_ended(site):

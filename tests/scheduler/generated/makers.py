@@ -116,6 +116,7 @@ class Makers:
             c.Announced: (1, self._announced),
             c.GiveUpHistory: (0.3, lambda: (ledger().history.days[0].link.serial, Link())),
             c.RegainHistory: (0.3, lambda: (max(ledger().history.holes, default=0),)),
+            c.Recounted: (0.3, lambda: (1, ledger().history.last_uncounted, {})),
             c.Revoke: (0.5, lambda: ({"user-bob": int(self._site.date_s * 1000)},)),
             c.HandOver: (1, lambda: (1,)),
             c.LinkFound: (1, lambda: (self._cable(), one(1.0, 100.0), one(0.0, 0.5))),

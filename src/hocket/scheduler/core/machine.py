@@ -78,6 +78,7 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.Announced: history.note_announced,
     commands.GiveUpHistory: history.give_up,
     commands.RegainHistory: history.regain,
+    commands.Recounted: history.recount,
     commands.Decided: validator.carry_out,
     commands.Cancel: job_control.cancel,
     commands.PutOnHold: job_control.hold,

@@ -134,6 +134,7 @@ class Keeper:
             tasks.create_task(self._agree())
             await self._log_follower.barrier()
             tasks.create_task(self._mend_scripts())
+            tasks.create_task(self._recount())
             while True:
                 self._has_work.clear()
                 if not await self._work():
@@ -341,6 +342,16 @@ class Keeper:
                 name = await self._disk.write(partial(Database.lacking_script, after=name))
                 if name and (sealed := await self.sound_script(name)):
                     await self.take(Page([], {name: sealed}))
+
+    async def _recount(self) -> None:
+        """A restore may bring back uncounted records at any time."""
+        while True:
+            await asyncio.sleep(HISTORY_ROUND_S)
+            last, me = self.state.ledger.history.last_uncounted, self._peers.me
+            if last > self.span.expired and self.state.ledger.leader == me and not self.trouble(me):
+                with suppress(Refused):
+                    command = await self.ask("surveys", partial(Queries.recount, last=last))
+                    await self._proposals.propose(command, REQUEST_S)
 
     def _take(self, page: Page, span: Span, database: Database) -> Wanted | None:
         self._disk.check_room(database)

@@ -12,12 +12,15 @@ from msgspec.structs import replace
 from hocket.model.api import STATES_NAMED, JobQuery, JobSummary
 from hocket.model.arrays import id_order, split_id
 from hocket.scheduler.core.state import elements, scripts
+from hocket.scheduler.core.state.commands import Recounted
 from hocket.scheduler.core.state.history_marks import Reading
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.history import records, summaries
 from hocket.scheduler.history.database import BLOCK_JOBS, Database, state_bits
 from hocket.scheduler.history.records import DamagedFile, DamagedRecord, Span
 from hocket.scheduler.replication.peers import Page
+
+RECOUNTED = 2_000  # records at a time
 
 Place = tuple[int, int]  # a job's number and element
 _NUMBER = re.compile("[1-9][0-9]{0,17}")
@@ -93,6 +96,15 @@ class Queries:
         select += " WHERE user = ? AND serial IN (SELECT value FROM json_each(?))"
         stored = dict(self._sql.execute(select, [user, json.dumps(serials)]))
         return {serial: summaries.opened(serial, stored.get(serial)) for serial in serials}
+
+    def recount(self, last: int) -> Recounted:
+        """Of some records up to this one."""
+        first = max(1, last - RECOUNTED + 1)
+        select = f"SELECT serial FROM jobs WHERE serial BETWEEN ? AND ? AND {self._counts}"
+        select += " AND +element < 0 AND states & ?"
+        rows = self._sql.execute(select, [first, last, state_bits(["cancelled"])]).fetchall()
+        arrays = {serial: _job_in(self._envelope(serial)).array for (serial,) in rows}
+        return Recounted(first, last, {n: it.dropped_count for n, it in arrays.items() if it})
 
     def dates_of_readings(self) -> dict[int, float]:
         """By serial."""

@@ -9,7 +9,13 @@ from msgspec.structs import replace
 
 from hocket.model.api import Done
 from hocket.scheduler.core.jobs.admission import credible_date_s
-from hocket.scheduler.core.state.commands import Announced, GiveUpHistory, RegainHistory, Stored
+from hocket.scheduler.core.state.commands import (
+    Announced,
+    GiveUpHistory,
+    Recounted,
+    RegainHistory,
+    Stored,
+)
 from hocket.scheduler.core.state.costs import Cost, cost_of
 from hocket.scheduler.core.state.history_marks import KeyDates, Link, Mark, Reading
 from hocket.scheduler.core.state.job import Job
@@ -75,7 +81,24 @@ def drop_stored(state: State, command: Stored) -> None:
     days = marks.days[:-1] if head.uptime_s // day_s == now_s // day_s else marks.days
     readings = {serial: one for serial, one in marks.readings.items() if serial > last}
     days += (Mark(command.link, now_s, head.keys.including(dates_s), dict(ended)),)
-    state.ledger.history = replace(marks, days=days, readings=readings)
+    state.ledger.history = replace(marks, days=days, readings=readings, uncounted=uncounted(state))
+
+
+@replaceable
+def uncounted(state: State) -> int | None:
+    return state.ledger.history.last_uncounted
+
+
+def recount(state: State, command: Recounted) -> None:
+    def amended(mark: Mark) -> Mark:
+        more = sum(count for serial, count in command.dropped.items() if serial <= mark.link.serial)
+        return replace(
+            mark, ended={**mark.ended, "cancelled": mark.ended.get("cancelled", 0) + more}
+        )
+
+    if (marks := state.ledger.history).last_uncounted == command.last:
+        marks = replace(marks, days=tuple(map(amended, marks.days)), expired=amended(marks.expired))
+        state.ledger.history = replace(marks, uncounted=command.first - 1)
 
 
 @replaceable

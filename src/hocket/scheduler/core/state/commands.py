@@ -137,6 +137,14 @@ class RegainHistory(_Command, frozen=True):
     rest: Link | None = None  # the record before those that stay given up, if any do
 
 
+class Recounted(_Command, frozen=True):
+    """Adds the dropped elements of the arrays in these records, which 0.3 did not count."""
+
+    first: int
+    last: int
+    dropped: dict[int, int]  # by serial
+
+
 class Submit(_Command, frozen=True):
     user: str
     key: str
@@ -477,6 +485,7 @@ Command = (
     | Announced
     | GiveUpHistory
     | RegainHistory
+    | Recounted
     | Submit
     | Cancel
     | PutOnHold

@@ -71,11 +71,17 @@ class HistoryMarks(Struct, frozen=True):
     hour: int = -1  # of the last reading
     unread_until_s: float = 0.0  # an uptime before which no reading is taken
     forks: tuple[int, ...] = ()  # the head's serial at each restore; other records once followed
+    # The last record whose array's dropped elements may be missing from the marks, as under 0.3.
+    uncounted: int | None = None  # none: the head
 
     @property
     def head(self) -> Mark:
         """Of the last record that has left the state."""
         return self.days[-1] if self.days else self.expired
+
+    @property
+    def last_uncounted(self) -> int:
+        return self.head.link.serial if self.uncounted is None else self.uncounted
 
     def count(self, state: JobState) -> int:
         return self.head.ended.get(state, 0) - self.expired.ended.get(state, 0)

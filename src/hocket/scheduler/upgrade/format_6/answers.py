@@ -16,5 +16,6 @@ RULES: Rules = {
     transitions.stop_date_s: lambda state: 0.0,
     arrays.terms_to_keep: lambda state, array: None,
     rooms.giving_way: lambda state, job: None,
+    history.uncounted: lambda state: None,
     history.dropped_elements: lambda state, job: 0,
 }
