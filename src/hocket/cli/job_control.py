@@ -220,4 +220,6 @@ def _after_cancelling(job: JobSummary, state: StateFilter | None) -> str:
         return f"The elements of array {job.job} that were {state} are cancelled."
     if job.state in FINISHED:
         return f"Job {job.job} had already {job.state}."
+    if "restore" in job.holds and state in ("pending", "held"):
+        return f"Job {job.job} began after the backup that was restored, so it was not cancelled."
     return f"Job {job.job} is {job.state}, so it was not cancelled."
