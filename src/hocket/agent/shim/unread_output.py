@@ -72,6 +72,12 @@ def _copy(source: int, sink: int) -> None:
                     data = data[os.write(sink, data) :]
 
 
+def has_draining_reader(members: list[Member], groups: set[int]) -> bool:
+    """Whether a process of these groups reads a pipe to which nothing writes any more."""
+    fed = {end.pipe for member in members for end in member.pipe_ends if not end.reads}
+    return any(it.process.group in groups and it.input and it.input not in fed for it in members)
+
+
 def say_in_output(member: Member, line: str) -> None:
     """Prints a line as this process would, if it prints to a pipe that has room."""
     for end in sorted(member.outputs, key=lambda it: it.number)[-1:]:
