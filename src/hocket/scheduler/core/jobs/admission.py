@@ -17,6 +17,7 @@ from hocket.model import size_range, words
 from hocket.model.api import Acknowledgement, Problem
 from hocket.model.arrays import parse_array
 from hocket.model.job_control import JobUpdate
+from hocket.model.launchers import MEETS_VARIABLE, STARTS_VARIABLE
 from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s, key_restored_s
 from hocket.scheduler.core.attempts import holds, resources
 from hocket.scheduler.core.jobs import dependencies, forgotten_keys, pacing
@@ -125,11 +126,17 @@ def duplicate(job: Job, command: Submit) -> Acknowledgement:
     first, spec = job.submitted_spec.without_secrets(), command.spec.without_secrets()
     if command.shared and scripts.name_in(first) != scripts.name_in(spec):
         first, _ = scripts.split(job.user, first)
-    spec = replace(spec, flow_factor=first.flow_factor)  # which may come of the environment
+    first, spec = _without_guesses(first), _without_guesses(spec)
     if spec not in (first, replace(first, tenant=DEFAULT_TENANT)):
         raise Refused("conflict", f"the key {job.key} already made job {job.id}, which differs")
     for_its_key = job.may_repeat and job.state == "held" and key_restored_s(job.key) is None
     return Acknowledgement(job.id, True, job.spare_slots, for_its_key)
+
+
+def _without_guesses(spec: JobSpec) -> JobSpec:
+    """A client takes these from its environment and from files, which may differ between tries."""
+    env = {name: spec.env[name] for name in spec.env.keys() - {MEETS_VARIABLE, STARTS_VARIABLE}}
+    return replace(spec, env=env, flow_factor=0, sorted_ranks=False)
 
 
 def check_time_limit(state: State, spec: JobSpec, limit_s: float | None) -> None:

@@ -1,0 +1,14 @@
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.launchers import MEETS_VARIABLE, STARTS_VARIABLE
+from hocket.model.spec import JobSpec
+
+
+@pytest.mark.parametrize(
+    "guess",
+    [{"sorted_ranks": True}, {"env": {STARTS_VARIABLE: "2,0"}}, {"env": {MEETS_VARIABLE: "1"}}],
+)
+def test_what_a_client_has_read_in_scripts_makes_no_other_job(site, guess):
+    spec = JobSpec(("bash", "run.sh"), 2)
+    assert site.submit(spec, "sweep") == site.submit(replace(spec, **guess), "sweep")
