@@ -196,5 +196,6 @@ def test_a_log_keeps_at_least_what_is_promised(tmp_path: Path) -> None:
 @pytest.mark.parametrize("code", [0, 1])
 def test_a_script_s_own_logger_passes_on_its_last_lines(start, tmp_path, code):
     logger = "cat >kept; sleep 0.1; cat kept"
-    start(f"exec > >({logger}); echo last; exit {code}", 0, output=str(tmp_path / "out")).end()
+    script = f"exec > >({logger}); until [ -e kept ]; do sleep 0.01; done; echo last; exit {code}"
+    start(script, 0, output=str(tmp_path / "out")).end()
     assert (tmp_path / "out").read_text() == "last\n"
