@@ -15,7 +15,7 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.api import cluster_views
 from hocket.scheduler.core.jobs import admission, history
 from hocket.scheduler.core.state import elements, snapshot
-from hocket.scheduler.core.state.commands import Cancel, Recalled, Refused, Submit
+from hocket.scheduler.core.state.commands import Cancel, Recalled, Refused, SetMembers, Submit
 from hocket.scheduler.core.state.digest import hash_record
 from hocket.scheduler.core.state.history_marks import KeyDates, Link
 from hocket.scheduler.history import recall, records, usage
@@ -47,6 +47,13 @@ def test_an_old_key_is_taken_only_if_the_history_is_known_to_lack_it():
     assert site.state.count("cancelled") == 0
     again = Submit("alice", dated_key(START_S), SPEC, recalled=Recalled(head))
     assert site.refusal(again) == "key_expired"
+
+
+def test_a_stored_key_is_looked_up_though_its_user_has_left_the_tenant():
+    site, key = Driver(), dated_key(START_S)
+    site.do(Cancel(site.submit(SPEC, key), "alice"), SetMembers("default", ("bob",)))
+    store(site)
+    assert site.refusal(Submit("alice", key, SPEC)) == "key_expired"  # so the history is asked
 
 
 def test_a_clock_that_was_years_ahead_erases_nothing_and_refuses_no_new_key():

@@ -62,10 +62,10 @@ def submit(state: State, command: Submit) -> Acknowledgement:
         return duplicate(replace(first, stored_spec=state.scripts.whole(first.spec)), command)
 
     account = ledger.accounts.get(user) or Account()
+    _check_key(state, account, key, command.recalled.serial)
     spec = _under_tenant(state, user, spec)
     size_bytes, script = size_of(state, spec), scripts.name_in(spec)
     shared_bytes = shared_by_elements(state, spec, size_bytes)
-    _check_key(state, account, key, command.recalled.serial)
     _check_shared(state, command, script)
     _check_tenant_is_named(state, spec)
     pools.check_fit(state, spec)
