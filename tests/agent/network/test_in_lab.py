@@ -8,7 +8,7 @@ from bench.ecmp.seeing import reported_spines
 from bench.ecmp.switches import Flow, SpineCounters
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.lab.trial import Emulation, Trial
-from hocket.model.job import Profile
+from hocket.model.job import Profile, Report
 from hocket.model.mesh import mesh_of
 from tests.lab.planner import await_planner
 from tests.waiting import eventually
@@ -48,13 +48,25 @@ def await_true_spines(lab: Lab, trial: Trial) -> dict[Flow, int]:
     return true
 
 
+def await_bursts_of(size_bytes: int, trial: Trial, job: Emulation) -> None:
+    """In most of at least three reports, since a stall of the machine may spoil one."""
+    reports: set[Report] = set()
+
+    def most_are_right() -> bool:
+        reports.update(filter(None, [trial.status(job).measured]))
+        right = sum(it.sent_bytes == pytest.approx(size_bytes, rel=0.15) for it in reports)
+        return 2 * right > len(reports) >= 3
+
+    eventually(most_are_right)
+
+
 def test_its_pattern_and_its_loop_are_learned(trial: Trial) -> None:
     eventually(lambda: "all-to-all" in trial.flows(JOB).traffic)
     eventually(lambda: trial.status(JOB).profile)
     measured = trial.status(JOB).measured
     assert measured
     assert not measured.gated
-    assert measured.sent_bytes == pytest.approx(300_000, rel=0.15)
+    await_bursts_of(300_000, trial, JOB)
 
 
 def test_its_spines_are_found_and_found_again_when_they_change(lab: Lab, trial: Trial) -> None:

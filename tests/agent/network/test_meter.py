@@ -24,6 +24,7 @@ from hocket.model.job import Outflows, Report
 from hocket.model.messages import Peer
 from tests.agent.launches import launch
 from tests.known_bugs import known_bug, the_bug
+from tests.scheduler.simulation.loops import Loop, Timeline
 
 
 def to(server: int) -> Ends:
@@ -47,8 +48,11 @@ def test_probes_are_few_until_a_flow_moves_and_an_old_answer_expires() -> None:
 
 @pytest.mark.parametrize("reports", [False, True])
 def test_an_rdma_job_gets_a_loop_from_its_port_and_flows_only_from_its_own_report(
-    tmp_path: Path, reports: bool
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, reports: bool
 ) -> None:
+    loop = Loop(timeline := Timeline(0))
+    for module in "agent.network.meter", "gate.sent_counter":
+        monkeypatch.setattr(f"hocket.{module}.time", Mock(monotonic=loop.time, time=loop.time))
     counter = tmp_path / "mlx5_0/ports/1/counters/port_xmit_data"
     counter.parent.mkdir(parents=True)
     counter.write_text("5000000000\n")
@@ -67,7 +71,9 @@ def test_an_rdma_job_gets_a_loop_from_its_port_and_flows_only_from_its_own_repor
         measuring.cancel()
         return seen[0]
 
-    assert asyncio.run(train()).sent_bytes == 4_000_000
+    training = loop.create_task(train())
+    timeline.run_until(121)
+    assert training.result().sent_bytes == 4_000_000
     assert meter.outflows == (Outflows(0, (7,), (1.0,), (-1,), ANY) if reports else None)
 
 

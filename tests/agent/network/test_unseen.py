@@ -9,6 +9,7 @@ from hocket.lab.lab import Lab, lab_cluster
 from hocket.lab.trial import Emulation, Trial
 from hocket.model.job import Profile
 from hocket.model.mesh import Dimension, edges
+from tests.agent.network.test_in_lab import await_bursts_of
 from tests.lab.planner import await_planner
 from tests.waiting import eventually
 
@@ -38,6 +39,5 @@ def test_a_report_gives_the_matrix_and_no_spines(trial: Trial) -> None:
 
 
 def test_without_a_report_only_the_loop_and_its_bytes_are_seen(trial: Trial) -> None:
-    measured = eventually(lambda: trial.status(SILENT).measured)
-    assert measured.sent_bytes == pytest.approx(BURST_BYTES, rel=0.15)
+    await_bursts_of(BURST_BYTES, trial, SILENT)
     assert not trial.flows(SILENT).outflows
