@@ -93,6 +93,13 @@ CASES = {
         "save": "[it.state_dict() for it in self.parts]",
         "load": "for it, place in zip(self.parts, saved): it.load_state_dict(place)",
     },
+    "beside a function that cannot be pickled": {
+        "first": "collections.defaultdict(lambda: 0)",
+        "save": "dict(self.parts)",
+        "load": "self.parts.update(saved)",
+        "step": "holder.parts[rank] += 1 + rank",
+        "result": "dict(holder.parts), holder.parts['new']",
+    },
     "shared, beside a number": {
         "first": "[(data, rank)]",
         "save": "self.parts[0][1]",

@@ -103,3 +103,23 @@ def test_the_unused_original_of_a_head_that_is_trained_may_differ(tmp_path):
     )
     job = run(tmp_path, text, [9])
     assert (job.error, job.attempts) == ("", 3)
+
+
+@needs("peft")
+@pytest.mark.parametrize("seed", ["torch.seed()", "torch.manual_seed(1)"])
+def test_but_not_one_that_is_used_with_the_adapter_disabled(tmp_path, seed):
+    base = UNSEEDED_BASE.replace('"CAUSAL_LM"', '"CAUSAL_LM", modules_to_save=["lm_head"]')
+    habit = """
+def with_reference(self, model, inputs, usual=transformers.Trainer.compute_loss, **more):
+    with torch.no_grad(), model.disable_adapter():
+        reference = model(**inputs).loss
+    return reference * usual(self, model, inputs, **more)
+transformers.Trainer.compute_loss = with_reference
+crash_at, options = 5, dict(save_steps=4)
+"""
+    text = language_model(habit).replace("\narguments =", base.replace("torch.seed()", seed))
+    job = run(tmp_path, text, [9])
+    if seed == "torch.seed()":
+        assert "lm_head.original_module.weight is frozen" in job.error
+    else:
+        assert (job.error, job.attempts) == ("", 3)

@@ -16,7 +16,7 @@ import zlib
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import is_dataclass
-from types import SimpleNamespace
+from types import FunctionType, SimpleNamespace
 from typing import Any, NamedTuple
 
 import torch
@@ -240,7 +240,8 @@ class _Place:
         return self.read()
 
     def _is_apart(self, it: Any) -> bool:
-        return id(it) in self._shared or is_object(it)
+        is_local = type(it) is FunctionType and "<" in it.__qualname__  # and has no pickle
+        return id(it) in self._shared or is_local or is_object(it)
 
     def _is_uncopied(self, it: Any) -> bool:
         return id(it) in self._uncopied or is_data(it)

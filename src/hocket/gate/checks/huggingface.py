@@ -1,6 +1,7 @@
 """What is watched under the Hugging Face Trainer, and what its checkpoint is known to restore."""
 
 from dataclasses import fields
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -34,8 +35,13 @@ class TrainerWatch(Watch):
         snapshot.leave_out_weights(model, lambda tensor: tensor.requires_grad or not has_adapters)
         snapshot.excuse(trainer, f"{_OF_THE_TRAINER} {HOOKED}".split())
         snapshot.excuse(trainer.state, (it.name for it in fields(trainer.state)))
-        for part in model.modules():
+        self._used = set(saved.get("frozen", ()))  # weights, among which may be PEFT's originals
+        for name, part in model.named_modules(prefix="model"):
             snapshot.excuse(part, ["training"])  # which each step sets
+            if has_adapters and name.endswith(".original_module"):  # as `disable_adapter` calls
+                note = partial(_note_use, self._used, [it for it, _ in part.named_parameters(name)])
+                snapshot.leave_out([note])
+                self._guards.enter_context(part.register_forward_pre_hook(note))
         for name, each in callbacks.items():
             is_exported = any(it.__name__ == "ExportableState" for it in type(each).__mro__)
             exported = each.state().get("attributes", ()) if is_exported else ()
@@ -110,8 +116,11 @@ class TrainerWatch(Watch):
 
     def _frozen(self) -> dict[str, Any]:
         has_adapters = hasattr(self.model, "peft_config")
-        named = used_weights(self.model).items() if has_adapters else ()
-        return {name: fingerprint(it) for name, it in named if not it.requires_grad}
+        used = self._used.union(used_weights(self.model))
+        named = self.model.named_parameters(prefix="model") if has_adapters else ()
+        return {
+            name: fingerprint(it) for name, it in named if name in used and not it.requires_grad
+        }
 
     def _options(self) -> Parts:
         trainer = self._trainer
@@ -122,3 +131,7 @@ class TrainerWatch(Watch):
         inner = [(it.param_groups, list(it.state.values())) for it in self.optimizers]
         others = vars(self._trainer.state), self._trainer.lr_scheduler.state_dict()
         return {"all": [*self.model.parameters(), *self.model.buffers(), inner, others]}
+
+
+def _note_use(used: set[str], names: list[str], *unused: object) -> None:
+    used.update(names)

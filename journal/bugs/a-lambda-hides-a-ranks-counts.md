@@ -1,0 +1,9 @@
+# Every rank resumed with the first's `defaultdict`
+
+**How it showed.** An audit of the known limits led to it. Counts that a Lightning callback saves from a `defaultdict(lambda: 0)` became the first rank's.
+
+**The cause.** A value that cannot be pickled is left to the script, and a lambda cannot be.
+
+**The fix.** A local function stays the script's own, like an object. A value that holds a lock or the like is still left to the script.
+
+**The test.** `tests/gate/test_by_rank.py`, with "beside a function that cannot be pickled". The lock is an expected failure in `tests/gate/test_unseen_state.py`.
