@@ -10,7 +10,6 @@ import typer
 
 from hocket.cli.options import SiteFolder
 from hocket.cli.output import AsJson, after_a_change, print_json, print_table
-from hocket.model import words
 from hocket.model.errors import HocketError
 from hocket.site.config import find_site
 
@@ -60,12 +59,11 @@ def backup(file: Path, site: SiteFolder = None) -> None:
         raise HocketError(f"there is no folder {file.parent}; make it first")
     if file.is_dir():
         raise HocketError(f"{file} is a folder; name a file")
-    lost_scripts = _run(site, lambda operator: back_up(operator, file))
+    lacks = _run(site, lambda operator: back_up(operator, file))
     with after_a_change():
         typer.echo(f"Saved and checked {file}. It holds users' commands and environments.")
-        if lost_scripts:
-            why = "of which no replica that answered has a sound copy"
-            typer.echo(f"It lacks {words.count(lost_scripts, 'old script')}, {why}.", err=True)
+        for what in lacks:
+            typer.echo(f"It lacks {what}.", err=True)
 
 
 @store.command()

@@ -14,6 +14,7 @@ from pathlib import Path
 
 from msgspec import msgpack
 
+from hocket.model import words
 from hocket.model.errors import HocketError
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import snapshot
@@ -28,10 +29,10 @@ from hocket.store.managed.disk import sync
 from hocket.store.operator import Operator
 
 
-async def back_up(operator: Operator, target: Path) -> int:
+async def back_up(operator: Operator, target: Path) -> list[str]:
     """Writes a backup, which holds all that was acknowledged before this call.
 
-    Returns the number of finished jobs' scripts of which it found no sound copy.
+    Returns what it lacks of the history, in words.
     """
     target = target.resolve()  # noqa: ASYNC240 (nothing else runs meanwhile)
     with tempfile.TemporaryDirectory(dir=target.parent) as private:
@@ -63,7 +64,13 @@ async def back_up(operator: Operator, target: Path) -> int:
                 f"{kept} is a plain copy of the store, without the history"
             ) from error
         _publish(draft, target)
-    return lost_scripts
+    lacks = []
+    if any(last > span.expired for last in span.holes):
+        lacks.append("the records that were given up; keep any older backup that has them")
+    if lost_scripts:
+        why = "of which no replica that answered has a sound copy"
+        lacks.append(f"{words.count(lost_scripts, 'old script')}, {why}")
+    return lacks
 
 
 async def restore(operator: Operator, backup: Path, without: frozenset[int]) -> None:

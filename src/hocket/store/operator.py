@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from hocket.model.errors import HocketError
 from hocket.model.formats import FormatMismatch
+from hocket.site.authority import expires_s
 from hocket.site.config import Site
 from hocket.site.tls import store_context
 from hocket.store.client import Delete, Range, Store, StoreReplaced
@@ -73,7 +74,13 @@ async def operate(site: Site, replica: int | None = None) -> AsyncIterator["Oper
         raise HocketError(
             f"{site.folder} has no store credentials; run this on a replica's machine"
         )
-    gateway = Gateway(store_context(site, replica))
+    context, credentials = store_context(site, replica), site.store_credentials_file(replica)
+    if not site.store_endpoints and expires_s(credentials) < time.time():
+        raise HocketError(
+            f"{credentials} has expired by this machine's clock, so no member would answer; "
+            f"renew it with `hocket issue replica {replica}`"
+        )
+    gateway = Gateway(context)
     async with gateway.session:
         yield Operator(site, replica, gateway)
 

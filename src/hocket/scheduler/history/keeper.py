@@ -226,7 +226,8 @@ class Keeper:
                 why = held.fault or "the replicas are still passing records to each other"
                 raise Refused("conflict", f"replica {replica} may have more of the history: {why}")
         if (lacking := holdings[0].lacking) is None:
-            raise Refused("conflict", "the history is whole, so there is nothing to give up")
+            how = "lacks only what was given up before" if self.span.holes else "is whole"
+            raise Refused("conflict", f"the history {how}, so there is nothing to give up")
         rest = max((held.rest for held in holdings.values()), key=lambda link: link.serial)
         return GiveUpHistory(lacking.serial, rest)
 
