@@ -310,6 +310,7 @@ class Charged(Record, frozen=True):
     accelerator_s: float
     held: int = 0
     on: bool = True
+    of_cores: bool = False  # for its CPU jobs, in place of accelerators
 
 
 class SwitchedOff(Record, frozen=True):

@@ -4,6 +4,7 @@ import time
 from collections import deque
 from contextlib import suppress
 from functools import partial
+from itertools import product
 
 from msgspec.structs import replace
 
@@ -190,9 +191,11 @@ class SharedLoad(Load):
         sent_s = time.monotonic()
         with suppress(Refused, OutcomeUnknown):
             shown, answered_s = self.clients.operator.shares(), time.monotonic()
-            own = (row for row in shown.rows if row.user is None and "/" not in row.pool)
-            rows = grouped(own, lambda row: row.tenant)
-            for tenant in SHARES:
-                used_s = 3600 * sum(row.accelerator_hours for row in rows[tenant])
-                held = sum(row.held_accelerators for row in rows[tenant])
-                self._usage.append(Charged(tenant, sent_s, answered_s, used_s, held, shown.on))
+            own = (row for row in shown.rows if row.user is None)
+            rows = grouped(own, lambda row: (row.tenant, "/" in row.pool))
+            for tenant, of_cores in product(SHARES, (False, True)):
+                used_s = 3600 * sum(row.accelerator_hours for row in rows[tenant, of_cores])
+                held = sum(row.held_accelerators for row in rows[tenant, of_cores])
+                self._usage.append(
+                    Charged(tenant, sent_s, answered_s, used_s, held, shown.on, of_cores)
+                )

@@ -15,6 +15,7 @@ from tests.faults.records import (
     Charged,
     Exec,
     Exited,
+    Fault,
     Looped,
     Order,
     Record,
@@ -76,6 +77,10 @@ SENT = input_of("step")
 STEP = Exec("step", "1", 2.5, 4.0, "ended", code_of("step"), taken(SENT), taken(SENT[::EVERY]))
 SIGNS = [sign(2.6, "started"), sign(3.9, "exited")]
 CHARGED = Charged("default", 102.0, 102.1, 4.0)
+OF_CORES = replace(CHARGED, accelerator_s=6.0, of_cores=True)
+CPU_DONE = shown("2", 5.5, "succeeded", attempt=1)
+OUTAGE = Fault("kill", 2.5, 4.5, replicas=(0, 1, 2))
+REBOOT = Fault("power cut", 4.0, 6.0, servers=(0,))
 
 # The checker, what it must say, and the history. With no words it must say nothing.
 CASES: list[tuple[str, str, Sequence[Record]]] = [
@@ -138,6 +143,11 @@ CASES: list[tuple[str, str, Sequence[Record]]] = [
     ("P11", "", [Window("tolerable", 0.5, 30.0), submit("1"), *ran("1", 2, 5)]),
     ("P11", "with a quorum", [Window("tolerable", 0.5, 30.0), *cpu_job("1", 2, 2, 5)]),
     ("shares", "", [*PARENT, ENDING, CHARGED]),
+    ("shares", "", [*PARENT, *cpu_job("2", 2, 2, 5), CPU_DONE, ENDING, CHARGED, OF_CORES]),
+    ("shares", "was charged 6", [*cpu_job("2", 4, 2, 5), CPU_DONE, ENDING, OF_CORES]),
+    ("shares", "was charged 6", [*PARENT, ENDING, CHARGED, OF_CORES]),
+    ("shares", "was charged 1", [*PARENT, OUTAGE, ENDING, replace(CHARGED, accelerator_s=1.0)]),
+    ("shares", "", [*PARENT, OUTAGE, REBOOT, ENDING, replace(CHARGED, accelerator_s=1.0)]),
     ("shares", "as off", [replace(CHARGED, on=False)]),
     ("shares", "usage fell", [Charged("default", 9.0, 9.1, 5.0), CHARGED]),
     ("shares", "still charged", [*PARENT, ENDING, replace(CHARGED, held=1)]),

@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from collections.abc import Iterable
 
 from hocket.model.planning import Decision, Standing, Start
 from hocket.model.pool import DEFAULT_POOL
@@ -77,27 +78,34 @@ class Referee:
         """Jobs that started in this round count against it only if they were ahead of it."""
         if job.standing and job.standing.latest_start_s is not None:
             return
-        if self._may_be_kept_for_ever(job):
-            return
         state = self._site.state
         claims = self._claims if self._starts else claims_in(state)
+        waiting = list(state.by_state["queued"].values())
         for other, found in reversed(self._starts):
             if self._may_have_been_ahead(other, job):
                 break
-            claims = found
+            claims, waiting = found, [*waiting, other]
+        claims = self._with_keepers(job, claims, waiting)
         bound_s = sure_room_s(state, job, claims) + state.ledger.cluster.max_delay_s
         assert latest_start_s <= bound_s + 1e-3, "P14: a latest start is later than limits give"
         self.counts["promises"] += 1
 
-    def _may_be_kept_for_ever(self, first: Job) -> bool:
-        """A failed job with no limit has kept its servers, and is in the way as if it ran."""
-        state = self._site.state
-        others = (*state.by_state["queued"].values(), *(job for job, _ in self._starts))
-        return any(
-            job.keeps_until_s and not job.spec.time_limit_s and job.id != first.id
-            for job in others
-            if pool_of(state, job) == self._pool
-        )
+    def _with_keepers(self, first: Job, claims: Claims, waiting: Iterable[Job]) -> Claims:
+        """A failed job with no limit that has kept its servers is in the way as if it ran.
+
+        For each that it has lost, it takes the next that comes free.
+        """
+        state, endless = self._site.state, (it for it in waiting if not it.spec.time_limit_s)
+        pool, pool_of_server = state.ledger.cluster.pool(self._pool), state.ledger.cluster.pool_of
+        own = {n for n in range(len(claims)) if pool_of_server(n).name == pool.name}
+        kept = own & {
+            n for it in endless if it.keeps_until_s and it.id != first.id for n in it.room
+        }
+        usable = {n for n in own if state.servers[n].usable}
+        next_free = sorted(usable - kept, key=lambda n: max(claims[n], default=(0.0, 0)))
+        kept.update(next_free[: len(kept - usable)])
+        for_ever = [(math.inf, pool.accelerators_per_server)]
+        return [for_ever if n in kept else tasks for n, tasks in enumerate(claims)]
 
     def _may_have_been_ahead(self, started: Job, job: Job) -> bool:
         """Under fair share a job's age says nothing, and nearly every job has a standing."""
@@ -132,7 +140,8 @@ class Referee:
             self.excuse()
         sure_s = sure_room_s(site.state, job, claims_in(site.state))
         if latest_s is None:
-            is_unsure = sure_s == math.inf or self._may_be_kept_for_ever(job)
+            claims = self._with_keepers(job, claims_in(site.state), queued.values())
+            is_unsure = sure_room_s(site.state, job, claims) == math.inf
             assert is_unsure and self._due_s == math.inf, "P14: a latest start is missing"
             return
         assert latest_s <= max(self._due_s, site.now_s), "P14: a latest start was put off"

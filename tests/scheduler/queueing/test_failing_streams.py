@@ -1,17 +1,22 @@
 """Random streams in which looping jobs crash and lose servers, and keep the rest."""
 
+import math
 from random import Random
 
 import pytest
 from msgspec.structs import replace
 
+from hocket.model.cluster import Cluster
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Exit
 from hocket.model.planning import Start
+from hocket.model.spec import JobSpec
+from hocket.planner.queueing.promise import Promises
 from hocket.planner.stops.mending import Mender
 from hocket.scheduler.core.attempts.rooms import KEEP_S
 from hocket.scheduler.core.state import commands
-from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct
+from tests.scheduler.queueing.referee import Referee
+from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct, Site
 from tests.scheduler.queueing.test_every_feature import USERS, Everything
 from tests.scheduler.queueing.test_hostile_streams import Adversary
 from tests.scheduler.queueing.test_segments_and_pods import Segments
@@ -106,3 +111,24 @@ def test_a_restart_that_ignores_the_promise_is_caught(monkeypatch):
     with pytest.raises(AssertionError, match="P14"):
         for seed in range(200):
             OnePool(seed).play()
+
+
+def test_a_keeper_whose_servers_are_not_needed_excuses_no_missing_latest_start(monkeypatch):
+    def never(promises, first, free_s):
+        return math.inf if real(promises, first, free_s) > -math.inf else -math.inf
+
+    real = Promises._after_restarts_s
+    monkeypatch.setattr(Promises, "_after_restarts_s", never)
+    site = Site(Cluster.regular(1, 6))
+    keeper = site.submit(JobSpec(("train",), 16, restarts=1), Conduct(DAY_S, loops=True))
+    site.submit(JobSpec(("train",), 32, time_limit_s=DAY_S), Conduct(DAY_S))
+    site.run(HOUR_S)
+    site.end_task(lost := site.state.jobs[keeper].placement.servers[0], keeper, Exit("lost"))
+    site.settle()
+    site.silence(lost)
+    site.run(60)
+    assert site.state.jobs[keeper].keeps_until_s
+    Referee(site)
+    with pytest.raises(AssertionError, match="a latest start is missing"):
+        site.submit(JobSpec(("train",), 16, priority=1), Conduct(60))
+        site.run(60)
