@@ -35,7 +35,7 @@ shorter ones fail the job only if it did nothing else. An independent check then
 | torch 2.1 meeting at `localhost` | hung | It does not change its process's title, so a TCP socket also marks the start of a rendezvous. |
 
 Copies that differ by a random number still look like shards, and are missed. Workers that take their shards from a queue look like copies, and fail
-unless [their main file shows it](bugs/queue-worker-is-failed-as-a-copy.md) or they export `HOCKET_SEPARATE_WORLDS=1`. Three other ways to spare them were weighed, and none was built:
+unless they export `HOCKET_SEPARATE_WORLDS=1`. [One try](bugs/queue-worker-is-failed-as-a-copy.md) was undone. Three other ways to spare them were weighed, and none was built:
 
 | way | what is wrong with it |
 | --- | --- |

@@ -4,7 +4,7 @@
 
 **The cause.** Hocket gave it the total for two machines, and it took that as each server's.
 
-**The fix.** The total is for the number of machines that its own options name.
+**The fix.** The total is for the number of machines that its own options name. The first try ended those at `./config.yaml`.
 In a script it still takes `num_processes` for each server, and the manual now says so. A shell function could add the options, but would override a number that is right today.
 
 **The test.** `tests/agent/executor/test_launcher_options.py`, where that of a script is expected to fail.

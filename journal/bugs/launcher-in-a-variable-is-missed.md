@@ -14,8 +14,9 @@ That holds only if no program comes before it: the first try took `$PYTHON $SCRI
 
 A comparison with 0.3's parser, on 8,120 generated lines, showed that over two in five of those were still missed. They were chosen to be hard, as
 `conda run -n ml --no-capture-output mpirun train` is: its `-n` passed for mpirun's. An option's value is no longer taken for a program, the wrappers'
-common switches are known, and a value with an option in it is read as a command. `$(which mpirun)` counts too, but not in a script with branches,
+common switches are known, and a value with `mpirun` and more in it is read as a command. `$(which mpirun)` counts at the start of a line, but not in a script with branches,
 where 0.3 may have been right to miss it. A launcher of a program with no suffix, after a switch that is not listed, can still be missed.
+The first try was wider, and an independent test had it imagine launchers in `uv sync --no-build-isolation-package deepspeed`, a list of packages and a `[[ ]]`.
 
 `tests/client/test_scripts.py`: `test_a_launcher_is_found_behind_variables_and_switches` and
 `test_a_launcher_of_any_program_is_found_after_a_wrapper_s_switch`.

@@ -181,6 +181,11 @@ def test_a_launcher_must_fit_every_size_of_a_range(folder: Path, command: str, f
         "NAME=deepspeed; conda activate $NAME; conda run -n $NAME ./check",
         'declare -a ALL=("deepspeed" "fsdp")',
         "uv run --with deepspeed check.py",
+        "uv sync --no-build-isolation-package deepspeed --extra gpu",
+        'DEPS=(deepspeed ninja --no-deps); pip install "${DEPS[@]}"',
+        'DEPS="deepspeed --no-build-isolation"; pip install $DEPS',
+        '[[ $A && $(which mpirun) != "" ]] && echo found',
+        'RUN=$(which mpirun); [[ $A && $RUN != "" ]] && echo found',
     ],
 )
 def test_a_script_that_only_names_a_launcher_runs_for_each_accelerator(tmp_path, line):
@@ -253,7 +258,7 @@ def test_so_does_one_whose_label_begins_with_a_launcher_s_name(tmp_path):
         ('CMD="mpirun train"; run $CMD', "job"),
         ('CMD=(mpirun -v train); time -p "${CMD[@]}"', "job"),
         ("$(which mpirun) -np 4 train", "job"),
-        ('RUN=`command -v torchrun`; "$RUN" train.py', "server"),
+        ("exec `command -v torchrun` train.py", "server"),
         ("time -p accelerate-launch --multi_gpu $PROGRAM", "server"),
         ('CMD="deepspeed --no_local_rank $PROGRAM"; run $CMD', "server"),
         ("MPI=$(dirname $(which mpirun)); python train.py", "accelerator"),

@@ -36,7 +36,7 @@ _SORTS_SERVERS = re.compile(
 )
 _STARTS_A_STEP = re.compile(r"(?<![\w.-])(srun|sbcast)\s")
 _MAY_BE_CODE = re.compile(r"(?<![\w./-])([\w./-]+\.(?:sh|bash|py)|\./[\w/-]+)(?![\w./-])")
-_IN_THE_BACKGROUND = re.compile(r"(?<![&<>|])&(?![&>])")
+_IN_THE_BACKGROUND = re.compile(r"(?<![&<>|])&(?![&>])|\b(xargs|parallel|tmux|screen|setsid)\s")
 _SAYS_WHERE_TO_MEET = re.compile(r"--(rdzv.endpoint|standalone|main.process.port)")
 _COMMENT = re.compile(r"(^|\s)#.*")
 _USES_LOCAL_RANK = re.compile(r"LOCAL_RANK|^\s*(from|import) (accelerate|transformers)\b", re.M)

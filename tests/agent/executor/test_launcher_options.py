@@ -20,7 +20,12 @@ def launched(line, servers=1):
 
 @pytest.mark.parametrize(
     ("words", "processes"),
-    [("train.py", 4), ("--num_machines 1 train.py", 2), ("train.py --num-machines 1", 4)],
+    [
+        ("train.py", 4),
+        ("--config_file ./c.yaml --num_machines 1 train.py", 2),
+        ("--num_machines 1 train.py", 2),
+        ("train.py --num-machines 1", 4),
+    ],
 )
 def test_accelerate_s_processes_fit_the_machines_that_it_believes_in(words, processes):
     command = job_command(launched(f"accelerate launch {words}", servers=2))
@@ -43,6 +48,7 @@ def test_accelerate_in_a_script_gets_the_job_s_size_too():
         ("torchrun --master-port 6000 train.py", 1, None),
         ("sh -c 'accelerate launch a.py & accelerate launch b.py'", 1, None),
         ("sh -c 'accelerate launch --main_process_port 6000 a.py'", 1, None),
+        ("sh -c 'go() { accelerate launch a.py; }; ls | xargs -P2 bash -c go'", 1, None),
         ("sh -c 'accelerate launch train.py'", 2, None),
     ],
 )

@@ -133,9 +133,8 @@ def test_a_random_number_makes_no_other_work():
 
 
 @known_bug("copies would look the same")
-def test_a_module_may_take_its_shard_from_a_queue(job, tmp_path):
-    (tmp_path / "shards.py").write_text("evaluate(queue.get())")
-    (program := tmp_path / "main.py").write_text("import shards")
+def test_a_program_may_take_its_shard_from_a_queue(job, tmp_path):
+    (program := tmp_path / "main.py").write_text("evaluate(queue.get())")
     for server in range(2):
         job.run(server, str(program), rank=0)
     with the_bug():
@@ -153,9 +152,7 @@ def test_a_cache_for_each_server_makes_no_other_work():
         ("shard = os.environ['SLURM_PROCID']", False),
         ("init_process_group(rank=os.getenv('RANK') or os.getenv('SLURM_PROCID'))", True),
         ("train()", True),
-        ("evaluate(queue.get())", False),
-        ("os.open(f'{shard}.taken', os.O_CREAT | os.O_EXCL)", False),
-        ("Trainer().fit(Model(queue.get()))", True),
+        ("prefetch(queue := Queue()); evaluate(queue.get())", True),
     ],
 )
 def test_a_program_may_pick_its_own_shard(job, tmp_path, source, is_a_copy):

@@ -16,10 +16,6 @@ _DIFFERS_BY_SERVER = re.compile(  # without the user's meaning to give each othe
 _PICKS_A_SHARD = re.compile(
     r"SLURM_(NODE|PROC|LOCAL)ID|SLURMD_NODENAME|(?!(LOCAL|GROUP|ROLE|CROSS)_)\w+_RANK"
 )
-_CLAIMS_WORK = re.compile(
-    r"(?i)queue\w*\.(get|pop|claim)|\.(b?[lrs]pop|receive_messages?)\(|O_EXCL|flock\(|lockf\("
-)
-_TRAINS = re.compile(r"(?i)train(?!ed)|\.fit\(|backward|optimizer|init_process_group")
 _TASK_S_NAME = r"hocket-[0-9a-f]{16}"  # in the paths of its files in /dev/shm
 _LOCAL_RANK_OPTION = re.compile(r"--local[-_]rank=\d+")
 _STAMP_MINUTES = range(-10, 2)  # from now
@@ -30,11 +26,8 @@ def work_digest(arguments: list[str], variables: dict[str, str], source: str = "
     """Of a command line, its step and the user's own variables, without any time stamp of now.
 
     A server's number counts too if the program's `source` reads it. One that makes its own process
-    group reads it for that purpose, and torchrun's variables then prevail. One that claims its
-    work from a queue or by a lock, and trains nothing, is like no other.
+    group reads it for that purpose, and torchrun's variables then prevail.
     """
-    if _CLAIMS_WORK.search(source) and not _TRAINS.search(source):
-        return os.urandom(8).hex()
     read = set() if "init_process_group" in source else set(re.findall(r"\w+", source))
     own = sorted(
         (name, value)
