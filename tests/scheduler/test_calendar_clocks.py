@@ -18,8 +18,10 @@ from tests.scheduler.simulation.nodes import START_S
 from tests.scheduler.simulation.world import World
 
 
-@pytest.mark.parametrize(("jumping", "is_ended"), [(1, False), (2, True)])
-def test_a_job_is_ended_only_once_most_clocks_say_that_it_is_time(jumping, is_ended):
+@pytest.mark.parametrize(
+    ("jumping", "down", "is_ended"), [(1, 0, False), (1, 1, False), (2, 0, True)]
+)
+def test_a_job_is_ended_only_once_most_clocks_say_that_it_is_time(jumping, down, is_ended):
     with closing(World(seed=0)) as world:
         site = Site(world)
         start_s = site.state.ledger.date_s + 2 * LOAN_S
@@ -32,6 +34,9 @@ def test_a_job_is_ended_only_once_most_clocks_say_that_it_is_time(jumping, is_en
         assert job.latest.leaves_by_s == start_s
         if is_ended:  # the checks know no calendar
             world.checks._harmed.add((job.id, 1))
+        if down:
+            site.nodes[site.state.ledger.leader - 1].crash()
+            site.wait(10.0)
         for number in range(jumping):
             site.nodes[site.state.ledger.leader - number].clock_error_s = 2 * LOAN_S
         site.wait(20.0)
@@ -83,12 +88,14 @@ def test_no_job_leaves_early_though_most_clocks_jump_ahead(site):
         assert not is_asked_to_leave(site, in_s=3660)
 
 
+@known_bug("nothing shows which are right")
 def test_nor_late_though_one_of_two_lags(site):
     run_a_job_that_can_save(site)
     site.nodes[site.state.ledger.leader - 1].crash()
     site.nodes[site.state.ledger.leader - 2].clock_error_s = -3600
     site.wait(10.0)
-    assert is_asked_to_leave(site, in_s=60)
+    with the_bug():
+        assert is_asked_to_leave(site, in_s=60)
 
 
 @pytest.mark.parametrize(("error_s", "down"), [(-3600, 0), (7200, 0), (-3600, 1), (7200, 1)])
@@ -101,6 +108,19 @@ def test_a_leader_whose_clock_is_wrong_places_no_job_into_a_maintenance(site, er
     site.write(commands.Submit("alice", "key", JobSpec(("sleep", "1000"), 8, time_limit_s=600)))
     site.wait(10.0)
     assert site.state.jobs["1"].state == "queued"
+
+
+@known_bug("its agents have not noticed the step")
+def test_not_even_in_the_first_seconds():
+    with closing(World(seed=0)) as world:
+        maintain(site := Site(world), in_s=0)
+        site.nodes[site.state.ledger.leader - 1].crash()
+        site.wait(10.0)
+        site.nodes[site.state.ledger.leader].clock_error_s = -3600
+        site.write(commands.Submit("alice", "key", JobSpec(("sleep", "1000"), 8, time_limit_s=600)))
+        site.wait(5.0)
+        with the_bug():
+            assert site.state.jobs["1"].state == "queued"
 
 
 @pytest.mark.parametrize("error_s", [-3600, 3600])

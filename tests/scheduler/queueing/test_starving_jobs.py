@@ -100,3 +100,14 @@ def test_a_job_that_its_quota_could_never_hold_delays_no_other():
     small = site.submit(RESERVED, Conduct(10))
     site.run(5)
     assert list(site.started_s) == [small]
+
+
+def test_a_brief_job_passes_one_that_lacks_both_room_and_quota():
+    site = site_with_a_reservation(2)
+    site.do(commands.SetQuota("default", 16))
+    site.submit(RESERVED, Conduct(8000))
+    site.run(5)
+    site.submit(replace(RESERVED, accelerators=16), Conduct(10))
+    brief = site.submit(replace(RESERVED, time_limit_s=60), Conduct(10))
+    site.run(5)
+    assert brief in site.started_s

@@ -43,13 +43,14 @@ def contenders(
                 hopeless_s[kind] = lead_s
                 continue
         elif job.reserved:
-            if job.tenant in (queue := queues[job.reservation]).short_of_quota:
+            queue = queues[job.reservation]
+            if queue.would_delay(job, queue.short_of_quota.get(job.tenant)):
                 continue
             if within_quota(job):
                 yield from queue.admit(job)
                 continue
-            if quota_could_hold(job):
-                queue.short_of_quota.add(job.tenant)
+            if quota_could_hold(job) and job.tenant not in queue.short_of_quota:
+                queue.short_of_quota[job.tenant] = promises.sure_s(job, now_s)
         has_first |= not slots.is_choosy(job)
         yield job
 
@@ -58,11 +59,16 @@ class _Backfill:
     """Goes through one reservation's queue."""
 
     def __init__(self, slots: Slots, promises: Promises, now_s: float) -> None:
-        self.short_of_quota: set[str] = set()  # tenants
+        self.short_of_quota: dict[str, float] = {}  # by tenant, when its first such job has room
         self._slots, self._promises, self._now_s = slots, promises, now_s
         self._claimed = 0
         self._sure_s: float | None = None  # when the first job that lacks room will have it
         self._awaited = frozenset[int]()  # all servers but those that it leaves, if it leaves any
+
+    def would_delay(self, job: Request, sure_s: float | None) -> bool:
+        if sure_s is None:
+            return False
+        return job.time_limit_s is None or job.killed_s(self._now_s) > sure_s
 
     def admit(self, job: Request) -> list[Request]:
         slots = self._slots
@@ -71,7 +77,7 @@ class _Backfill:
                 self._sure_s = self._promises.sure_s(job, self._now_s)
                 if (job.exclude or job.too_small) and (left := slots.barred(job) - job.closed):
                     self._awaited = frozenset(range(len(slots.rack_of))) - left
-        elif job.killed_s(self._now_s) > self._sure_s or job.time_limit_s is None:
+        elif self.would_delay(job, self._sure_s):
             aside = replace(job, closed=self._awaited)
             has_room = bool(self._awaited) and slots.has_room_for(aside.least)
             return [aside] if has_room and job.closed <= self._awaited else []

@@ -4,8 +4,9 @@ A greeting that was delayed makes its sender's clock look slow, and never fast. 
 taken at the most that it has lately shown. The last greeting before that time counts too, since a
 replica that was paused reads only old ones at first.
 
-While a bare majority is in reach, none of them could be outvoted. Then the servers have one vote.
-It can only choose among the replicas' dates, or lie between them.
+While a bare majority is in reach, none of them could be outvoted. Then the leader's agents have one
+vote, which can only move its date towards the others'. For a few pings after its clock has stepped
+they seem to agree with it, so they have no vote on whether a job must leave.
 """
 
 from collections import defaultdict, deque

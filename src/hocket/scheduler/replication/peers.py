@@ -39,7 +39,6 @@ class Greeting(Struct, frozen=True, tag=True):
     relays: tuple[int, ...] = ()  # whose home it is, as holders
     announces: bool = False  # it has a command that hears of finished jobs
     date_s: float = 0.0  # by its clock
-    agents_date_s: float | None = None  # by the median of its agents' clocks
 
 
 class Forward(Struct, frozen=True, tag=True):
@@ -171,7 +170,7 @@ class Peers:
         self.digests: dict[tuple[int, int], int] = {}  # this one's latest
         self.relays: tuple[int, ...] = ()  # whose home this one is, as holders
         self.date_s = 0.0  # by this one's clock, at its last greeting
-        self.agents_date_s: float | None = None  # likewise
+        self.agents_date_s: float | None = None  # by the median of its agents' clocks
         self.greetings: dict[int, Greeting] = {}
         self._clocks = Clocks(replicas)
         self._heard_s: dict[int, float] = {}
@@ -188,7 +187,7 @@ class Peers:
         reaches = tuple(filter(self.reaches, hears))
         own = self.switches_off, self.digests, tuple(self._hung_up_s), self.relays
         news = position, hears, reaches, clock_errors_ms, racks, ready
-        self.broadcast(Greeting(*news, *own, self.announces, self.date_s, self.agents_date_s))
+        self.broadcast(Greeting(*news, *own, self.announces, self.date_s))
 
     def greeted(self, peer: int, greeting: Greeting) -> None:
         self.greetings[peer] = greeting
@@ -249,8 +248,7 @@ class Peers:
     def agreed_date_s(self) -> float:
         """The latest that most replicas' clocks have reached, or all that are in reach."""
         told = (self.greetings[peer].date_s for peer in self.others if self.reaches(peer))
-        dates_s = sorted((self.date_s, *told, *self._casting_vote_s()), reverse=True)
-        return dates_s[: self.replicas // 2 + 1][-1]
+        return sorted((self.date_s, *told), reverse=True)[: self.replicas // 2 + 1][-1]
 
     def corrected_s(self, date_s: float) -> float:
         reached = filter(self.reaches, self.others)
@@ -258,9 +256,8 @@ class Peers:
 
     def _casting_vote_s(self) -> list[float]:
         """The servers' date, if they have a vote. See `clocks`."""
-        told_s = [self.greetings[peer].agents_date_s for peer in self.others if self.reaches(peer)]
-        known_s = list(filter(None, (self.agents_date_s, *told_s)))
-        return known_s[:1] if 0 < len(told_s) == self.replicas // 2 else []
+        is_bare = 0 < sum(map(self.reaches, self.others)) == self.replicas // 2
+        return [self.agents_date_s] if self.agents_date_s and is_bare else []
 
     def listening(self) -> set[int]:
         """The others that would now hear a report, and know what it is about."""
