@@ -4,12 +4,13 @@ import asyncio
 import resource
 import secrets
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from bench.scale.replicas import Replicas
-from bench.scale.rig import in_bulk, say
+from bench.scale.rig import PATIENCE_S, in_bulk, say
 from bench.scale.users import Users
 from hocket.lab.reaper import Reaper
 from hocket.model import api, routes
@@ -41,7 +42,14 @@ async def queue(folder: Path, reaper: Reaper, count: int) -> dict[str, float]:
     async def view() -> api.ClusterView:
         return (await shells[0].call(routes.CLUSTER)).result
 
-    epoch, began_s, before_s = (await view()).epoch, time.time(), replicas.cpu_s()
+    async def first_view() -> api.ClusterView:
+        """The store's first start may outlast a call."""
+        async with asyncio.timeout(PATIENCE_S):
+            while True:
+                with suppress(RuntimeError):
+                    return await view()
+
+    epoch, began_s, before_s = (await first_view()).epoch, time.time(), replicas.cpu_s()
     calls = await in_bulk(
         lambda n: shells[n % 3].submit(USER, replace(spec, command=("train.sh", f"--seed={n}"))),
         range(count),

@@ -19,6 +19,7 @@ MARKUP = "<img src=x onerror=alert(1)>"
 
 
 def emulated(name: str, loop_ms: float) -> JobSpec:
+    """Loops must be long, or a busy machine's delays are learned, and turns no longer pay."""
     options = f"--loops=-1 --iteration-ms={loop_ms} --comm-fraction=0.4 --gbps=0.01"
     script = f"echo '{MARKUP}' on $HOCKET_SERVER; exec hocket-emulate {options}"
     profile = Profile(loop_ms, 0.4, 0.01)
@@ -30,8 +31,8 @@ def lab(browser: Browser, tmp_path_factory: pytest.TempPathFactory) -> Iterator[
     cluster, folder = lab_cluster(3, 2, link_gbps=0.01), tmp_path_factory.mktemp("web") / "site"
     with Lab(cluster, folder, loopback=True, replicas=1, users=["alice", "bob"]) as lab:
         with lab.client("alice") as alice, lab.client("bob") as bob:
-            alice.submit(emulated("speech", 400))
-            bob.submit(emulated(MARKUP, 410))
+            alice.submit(emulated("speech", 4000))
+            bob.submit(emulated(MARKUP, 4100))
             eventually(lambda: alice.status("1").attempt and bob.status("2").attempt)
             alice.submit(JobSpec(("true",), 48, "waiting"))
         yield lab
