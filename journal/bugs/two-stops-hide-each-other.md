@@ -10,6 +10,9 @@ outside Hocket so was its SIGTERM.
 holds under shims of earlier releases too. If another has been used since this one first was, the stop is declined with that cause: only one
 `save` has run. Letting the shim take either's answer would have shown that as saved.
 
+At first that held at a forced end too, and an independent test showed a job with one whole `save` failing at its time limit. There the newest's save
+now counts, as before, with a line in the log. If the two save different things, that is still wrong.
+
 **The cost.** A script that uses two in turn, with the same `save`, now declines until it uses one. Threads that agree by `any_of` are left as they were.
 
 **The test.** `tests/gate/test_several_stops.py`.

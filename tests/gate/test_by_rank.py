@@ -5,6 +5,7 @@ import pytest
 from tests.gate.attempts import judge, run
 from tests.gate.corpus import script
 from tests.installed import needs
+from tests.known_bugs import known_bug, the_bug
 
 pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
 
@@ -100,6 +101,13 @@ CASES = {
         "step": "holder.parts[rank] += 1 + rank",
         "result": "dict(holder.parts), holder.parts['new']",
     },
+    "functions in another order": {
+        "first": "{it: lambda it=it: it for it in (rank, 1 - rank)}",
+        "save": "sorted(self.parts)",
+        "load": "self.parts = {it: lambda it=it: it for it in saved}",
+        "step": "pass",
+        "result": "holder.parts[0]()",
+    },
     "shared, beside a number": {
         "first": "[(data, rank)]",
         "save": "self.parts[0][1]",
@@ -176,6 +184,22 @@ def test_a_rank_gets_back_its_own_pick_among_lasting_objects(tmp_path, case):
     shards = "SHARDS = [Shard(number=it, place=0) for it in range(7)]\n"
     habit = HOLDER.format(**PICKS[case]).replace("class Reader", shards + "class Reader")
     assert judge(tmp_path, script("habits", "Lightning", habit), [[3, 5]], ranks=2) == ("exact", "")
+
+
+@pytest.mark.parametrize("at", ["1", pytest.param("rank", marks=known_bug("it is only refused"))])
+def test_and_its_own_pick_from_a_pool_that_the_load_makes_anew(tmp_path, at):
+    habit = HOLDER.format(
+        first=f"[Shard(number=it + 2 * rank) for it in range(2)]; self.one = self.parts[{at}]",
+        save="(self.parts, self.parts.index(self.one))",
+        load="self.parts = saved[0]; self.one = self.parts[saved[1]]",
+        step="pass",
+        result="holder.parts, holder.one",
+    )
+    job = run(tmp_path / "stopped", text := script("habits", "Lightning", habit), [3], ranks=2)
+    is_exact = job.results == run(tmp_path / "whole", text, ranks=2).results
+    assert is_exact or "harmless=['Holder.one']" in job.error
+    with the_bug():
+        assert is_exact
 
 
 def test_a_checkpoint_that_holds_bare_pickles_still_resumes(tmp_path):

@@ -2,11 +2,13 @@
 
 import signal
 import sys
+from contextlib import suppress
 
 import pytest
 
 from hocket.gate.stops import Stops
 from tests.gate.fake_shim import FakeShim
+from tests.known_bugs import known_bug, the_bug
 
 
 @pytest.fixture(autouse=True)
@@ -24,7 +26,7 @@ def shim(monkeypatch):
         yield shim
 
 
-def answer(shim, stops, monkeypatch):
+def answer(shim, stops, monkeypatch, force=False):
     heard = []
 
     def call_off_once_parked(connection):
@@ -34,8 +36,10 @@ def answer(shim, stops, monkeypatch):
         connection.receive()
 
     monkeypatch.setattr(stops, "_hear_while_parked", call_off_once_parked)
-    shim.ask()
-    stops.save_if_asked(list)
+    monkeypatch.setattr(stops, "_answer_until_killed", lambda *unused: sys.exit())
+    shim.ask(force)
+    with suppress(SystemExit):
+        stops.save_if_asked(list)
     return heard[0] if heard else shim.said[-1]
 
 
@@ -55,6 +59,23 @@ def test_two_that_take_turns_decline_since_only_one_has_saved(shim, monkeypatch,
     assert said["state"] == "failed" and "two `Stops`" in said["error"]
     both[1 - asked].close()
     assert answer(shim, both[asked], monkeypatch)["state"] == "parked"
+
+
+def test_at_a_forced_end_the_save_of_the_newer_counts(shim, monkeypatch):
+    both = Stops(), Stops()
+    for stops in both * 2:
+        stops.save_if_asked(list)
+    assert answer(shim, both[1], monkeypatch, force=True)["state"] == "parked"
+
+
+@known_bug("nothing shows whether the two save the same")
+def test_but_not_if_the_older_saves_something_else(shim, monkeypatch):
+    older, newer, saves = Stops(), Stops(), []
+    newer.save_if_asked(list)
+    older.save_if_asked(lambda: saves.append(1))
+    said = answer(shim, newer, monkeypatch, force=True)
+    with the_bug():
+        assert saves or said["state"] == "failed"
 
 
 def test_the_objection_of_either_stands_until_it_is_closed(shim):

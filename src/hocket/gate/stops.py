@@ -78,6 +78,7 @@ class Stops:
         self._saved_from_s = 0.0  # while it is parked after a save that began unasked
         self._archives: list[Any] = []  # which it has open while it is parked
         self._signal = WarningSignal()
+        self._made_s = time.monotonic()
         self._first_used_s, self._last_used_s = math.inf, -math.inf
         self._thread = threading.get_ident()  # that used it last
         self._register()
@@ -172,9 +173,11 @@ class Stops:
         A `failure`, as "cause; cure", declines the stop for all processes. If the ask was forced
         they wait all the same, and the save is shown as failed.
         """
-        if any(it._last_used_s > self._first_used_s for it in self._others()):
-            failure = failure or _TWO_IN_USE
+        if in_use := [it for it in self._others() if it._last_used_s > self._first_used_s]:
             print(f"hocket: {_TWO_IN_USE}", file=sys.stderr)
+            # Its save may be whole, so the newest's counts where a failure would end the job.
+            if not self._is_forced or in_use[-1]._made_s > self._made_s:
+                failure = failure or _TWO_IN_USE
         flush_output()
         self._archives = find_archives()
         if not (shim := self._shim):

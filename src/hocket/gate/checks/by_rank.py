@@ -13,6 +13,7 @@ import math
 import pickle
 import sys
 import zlib
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import is_dataclass
@@ -37,6 +38,7 @@ from hocket.gate.checks.snapshot import Snapshot, bookkeeping_of
 
 _FEW_ITEMS = 1000
 _MOST_DEPTH = 4
+_ALIASES = "<aliases>"  # in a state, beside the attributes
 
 # Each attribute's checksum and its objects' ids before the load, by its dictionary's id and key.
 Made = dict[tuple[int, str], tuple[int, list[int]]]
@@ -97,11 +99,17 @@ class ByRank:
                 with suppress(Exception):  # only the script knows how to save it
                     saved = place.save(first_sum, not kinds <= {first_kinds})
                     state[name] = (*saved[:4], self._is_as_made(place), picks.get(name))
-        return state
+        filled = set[str]().union(*map(_above, state))
+        aliases = {name: it for name, it in _aliases(places).items() if name in filled}
+        return state | ({_ALIASES: aliases} if aliases else {})
 
-    def restore(self, state: dict[str, Any], restored: Collection[Any], watched: Snapshot) -> None:
-        if not state:
-            return
+    def restore(
+        self, state: dict[str, Any], restored: Collection[Any], watched: Snapshot
+    ) -> list[str]:
+        """Returns the attributes that now hold another member of a pool, and have spoilt it."""
+        if not (state := dict(state)):
+            return []
+        aliases, places = state.pop(_ALIASES, {}), {}
         # Earlier checkpoints hold bare pickles, under names that number no objects.
         bare: dict[str, Any] = {
             key.replace(".0", ""): (it, [], None, None)
@@ -117,6 +125,7 @@ class ByRank:
         named = self._places(restored, (), only_named=True)
         lasting = self._lasting(dict(named), watched, picked) if picked else {}
         for name, place in self._places(restored, watched.things()):
+            places[name] = place
             if not (saved := find(name)):
                 continue
             if saved.was_as_made and self._is_as_made(place):
@@ -134,6 +143,7 @@ class ByRank:
             for key in words - vars(owner).keys():
                 if (saved := find(f"{name}.{key}")) and (saved.copies or not saved.kinds):
                     vars(owner)[key] = saved.load([])
+        return _moved(aliases, _aliases(places))
 
     def _is_as_made(self, place: "_Place") -> bool:
         return self.made.get(place.address) == place.content
@@ -240,8 +250,10 @@ class _Place:
         return self.read()
 
     def _is_apart(self, it: Any) -> bool:
-        is_local = type(it) is FunctionType and "<" in it.__qualname__  # and has no pickle
-        return id(it) in self._shared or is_local or is_object(it)
+        is_factory = isinstance(self._value, defaultdict) and it is self._value.default_factory
+        if is_factory and type(it) is FunctionType and "<" in it.__qualname__:  # it has no pickle
+            return True
+        return id(it) in self._shared or is_object(it)
 
     def _is_uncopied(self, it: Any) -> bool:
         return id(it) in self._uncopied or is_data(it)
@@ -299,6 +311,24 @@ def _picks(places: dict[str, _Place], lasting: dict[str, Any]) -> dict[str, list
         if type(place) is _Place and place.is_named and 0 < len(place.objects) <= _FEW_ITEMS
     }
     return {name: it for name, it in found.items() if all(it)}
+
+
+def _aliases(places: dict[str, _Place]) -> dict[str, list[str]]:
+    """The further names of each object that has several, by its first."""
+    names: dict[int, list[str]] = {}
+    for name, place in places.items():
+        for at, it in enumerate(place.objects):
+            names.setdefault(id(it), []).append(f"{name}.{at}")
+    return {first: more for first, *more in names.values() if more}
+
+
+def _moved(before: dict[str, list[str]], now: dict[str, list[str]]) -> list[str]:
+    found = []
+    for name in before.keys() & now.keys():
+        old, new = set(before[name]), set(now[name])
+        if {_above(it)[-1] for it in old - new} & {_above(it)[-1] for it in new - old}:
+            found.append(_above(name)[-1])
+    return found
 
 
 def _above(name: str) -> list[str]:
