@@ -15,7 +15,6 @@ from msgspec.structs import replace
 from hocket.client.errors import Refused
 from hocket.model import size_range
 from hocket.model.launchers import (
-    MEETS_VARIABLE,
     MPIRUN_VARIABLE,
     SEPARATE_VARIABLE,
     SORTED_VARIABLE,
@@ -36,8 +35,6 @@ _SORTS_SERVERS = re.compile(
 )
 _STARTS_A_STEP = re.compile(r"(?<![\w.-])(srun|sbcast)\s")
 _MAY_BE_CODE = re.compile(r"(?<![\w./-])([\w./-]+\.(?:sh|bash|py)|\./[\w/-]+)(?![\w./-])")
-_IN_THE_BACKGROUND = re.compile(r"(?<![&<>|])&(?![&>])|\b(xargs|parallel|tmux|screen|setsid)\s")
-_SAYS_WHERE_TO_MEET = re.compile(r"--(rdzv.endpoint|standalone|main.process.port)")
 _COMMENT = re.compile(r"(^|\s)#.*")
 _USES_LOCAL_RANK = re.compile(r"LOCAL_RANK|^\s*(from|import) (accelerate|transformers)\b", re.M)
 _USES_LIGHTNING = re.compile(r"^\s*(from|import) (pytorch_)?lightning\b", re.M)
@@ -56,8 +53,6 @@ def fit_to_launchers(spec: JobSpec, accelerators_per_server: Callable[[], int]) 
         return spec
     if launchers := find_launchers(spec.command, read_shell_script):
         _check_servers(spec, launchers[0], accelerators_per_server)
-        if _needs_an_endpoint(spec, launchers, accelerators_per_server):
-            spec = replace(spec, env=spec.env | {MEETS_VARIABLE: "1"})
         if spec.process_per == "auto" and all(it.kind == "mpirun" for it in launchers):
             return replace(spec, process_per="job", env=spec.env | {MPIRUN_VARIABLE: "1"})
         if find_launchers(spec.command):
@@ -93,25 +88,6 @@ def called_code(spec: JobSpec) -> dict[str, str]:
             found[name] = text
             names += [] if name.endswith(".py") else dict.fromkeys(_MAY_BE_CODE.findall(text))
     return found
-
-
-def _needs_an_endpoint(
-    spec: JobSpec, launchers: Sequence[Launcher], accelerators_per_server: Callable[[], int]
-) -> bool:
-    """The c10d rendezvous meets at a fixed port, and so does Accelerate in a script.
-
-    An endpoint beats any other port, so launchers that may run side by side get none.
-    """
-    for it in launchers:
-        options = it.own_options()
-        is_fixed = not it.is_direct if it.kind == "accelerate" else "c10d" in options
-        if not is_fixed or _SAYS_WHERE_TO_MEET.search(" ".join(it.arguments)):
-            return False
-    if launchers[0].is_direct:
-        return True
-    scripts = (text for name, text in called_code(spec).items() if not name.endswith(".py"))
-    may_overlap = any(map(_IN_THE_BACKGROUND.search, [spec.code, *scripts]))
-    return not may_overlap and spec.servers_of(accelerators_per_server()) == 1
 
 
 def _readers(spec: JobSpec) -> tuple[ReadScript, ReadScript]:

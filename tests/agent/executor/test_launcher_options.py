@@ -39,18 +39,15 @@ def test_accelerate_in_a_script_gets_the_job_s_size_too():
         assert "--num_processes" in " ".join(command)
 
 
-@pytest.mark.parametrize(
-    ("line", "servers", "endpoint"),
-    [
-        ("torchrun --rdzv-backend c10d train.py", 1, "localhost:29504"),
-        ("torchrun --rdzv_backend=c10d train.py", 2, "10.0.0.1:29504"),
-        ("sh -c 'cd . && accelerate launch train.py 2>&1'", 1, "localhost:29504"),
-        ("torchrun --master-port 6000 train.py", 1, None),
-        ("sh -c 'accelerate launch a.py & accelerate launch b.py'", 1, None),
-        ("sh -c 'accelerate launch --main_process_port 6000 a.py'", 1, None),
-        ("sh -c 'go() { accelerate launch a.py; }; ls | xargs -P2 bash -c go'", 1, None),
-        ("sh -c 'accelerate launch train.py'", 2, None),
-    ],
-)
-def test_a_launcher_that_would_meet_at_a_fixed_port_gets_the_job_s(line, servers, endpoint):
-    assert default_variables(launched(line, servers)).get("PET_RDZV_ENDPOINT") == endpoint
+@pytest.mark.parametrize(("servers", "host"), [(1, "localhost"), (2, "10.0.0.1")])
+def test_c10d_gets_the_job_s_port_by_an_option_which_no_worker_inherits(servers, host):
+    one = launched("torchrun --rdzv-backend c10d train.py", servers)
+    assert job_command(one)[1] == f"--rdzv_endpoint={host}:29504"
+    assert "PET_RDZV_ENDPOINT" not in default_variables(one)
+
+
+@known_bug("it meets at 29500, and a variable would beat every other port")
+def test_accelerate_in_a_script_gets_that_port_too():
+    one = launched("sh -c 'accelerate launch train.py'")
+    with the_bug():
+        assert "29504" in str([job_command(one), default_variables(one)])
