@@ -3,8 +3,9 @@
 import signal
 import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
+import psutil
 import pytest
 
 from hocket.agent.timeouts import PEERS_WAIT_S
@@ -140,6 +141,21 @@ def test_a_script_that_has_had_a_signal_does_not_go_on_either(lab, client, tmp_p
         client.cancel(job.id)
         trainer.kill()
         eventually(lambda: not is_alive(shell))
+    assert job.end().state == "cancelled"
+    with the_bug():
+        assert not job.has_published
+
+
+@known_bug("without cgroups, only SIGSTOP holds it")
+def test_nor_does_one_that_somebody_continues(lab, client, tmp_path):
+    (job := Pair(lab, client, tmp_path, f"{TRAIN}; touch published", grace_s=1.0)).await_training()
+    (trainer,) = (shell := job.script(0)).children()
+    with cut_off(lab, job):
+        eventually(lambda: is_frozen(shell))
+        client.cancel(job.id)
+        trainer.kill()
+        with suppress(psutil.NoSuchProcess):
+            eventually(lambda: shell.resume() or not is_alive(shell))
     assert job.end().state == "cancelled"
     with the_bug():
         assert not job.has_published

@@ -124,6 +124,16 @@ def test_a_trap_keeps_the_checkpoint_though_it_expects_another_end(start, traps)
         assert job.has("kept")
 
 
+@known_bug("bash would first finish its command, with half a value")
+@pytest.mark.parametrize("work", ["loss=$(TRAIN)", "TRAIN & port=$(: >ready; sleep 600)"])
+def test_a_substitution_that_is_under_way_costs_no_trap(start, work):
+    job = start(written_out(f"trap 'COPY' EXIT; {work}; publish"), trainers=1 + ("ready" in work))
+    fault = job.cancel().fault
+    assert job.has("saves/weights") and (job.has("kept") or "$(...)" in fault)
+    with the_bug():
+        assert job.has("kept/weights")
+
+
 @known_bug("to the shim that is a trainer which has finished")
 def test_a_script_does_not_go_on_if_another_has_signalled_its_trainer(start):
     job = start(f"{TRAIN} && publish")
