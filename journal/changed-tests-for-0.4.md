@@ -74,3 +74,27 @@ A third reader read, but did not run, what changed in tests, benchmarks and the 
 | Upkeep: real objects for mocks, a test's own jobs, a site begun under 0.3, a shared reader of recipes, a new benchmark's row | As strict | No assertion changed. |
 | Promise P18 goes by most replicas' clocks; a trainer is killed unwarned only after a longer silence | Stricter | Both promise more. |
 | The upgrade benchmark retries a refused submission, after it failed in CI under load | Looser with good reason | The brief allows that refusal, and no promise ends an outage within 15 s. Any other error, or a wrong job, still fails it. But it is a limit widened after a failure, and the slow cold start is not mended. |
+
+A fourth reader, who wrote none of them, read the third pass's changes to tests, benchmarks and the promises, from 9d07b6d1 to 8321758e. None was looser without reason.
+
+| What changed | Verdict | Why |
+| --- | --- | --- |
+| In the bare shutdown of handlers, the shims are 10 s late, not 0 s | Stricter | It is a fault test's timing, but made harsher, and in that schedule alone. The expected failure no longer needs luck in a race. Its seed and check are the same, and the bug showed when the reader ran it. |
+| The fault run's bounds on usage take in CPU jobs and outages | Stricter | Every process that counted still does. Two campaigns of four episodes, with outages and random faults, raised no false alarm. But the bounds lay below half of each charge and above 2.8 times it, so they would miss a doubled one. |
+| The referee counts a keeper only on its own servers | Stricter | Any keeper with no limit used to excuse its whole pool. A planted bug is caught, and 42 further seeds raised no false alarm. |
+| Two meters in labs need most of at least three reports to be right | Looser with good reason | A stall spoils one report, and the tolerance is still 15%. They wait for that majority, so a meter that is wrong half the time would pass. The test of an RDMA job still demands an exact first report. |
+| The tutorial's line on shared links may come from the `why` that was waited for | Looser with good reason | It is the same command and the same exact sentence. The test no longer shows that the answer lasts until the next `why`. |
+| The jobs that take turns, and the dashboard's, have loops of 4 s, not 400 ms | Looser with good reason | After a stall the planner lets a short loop run free, by design. The bounds are scaled exactly. These two no longer show turns with short loops. |
+| Hypothesis has fixed examples everywhere | Looser with good reason | A run has as many, but later runs try no new ones unless asked. |
+| The history's benchmark waits up to 180 s for the store's first start | Looser with good reason | It measures nothing before that. The slow cold start is still not mended. |
+| An independent test's scene of a cut-off script continues only the agent, and not its job too | Looser with good reason | It had never paused the job, and no real agent's return sends SIGCONT. With a notice it fails on the old code and passes on the new. Without one it passes on both, so that half shows no fix. The original still fails either way, so the reader kept its scene as an expected failure, `test_nor_does_one_that_somebody_continues`. |
+| Promise P18 gives the leader's agents a vote in a bare majority | Stricter promise | The leader's clock used to count alone. The first seconds after a step have an expected failure. |
+| The views' test expects usage for forgotten jobs | As strict | They hold accelerators, and are now charged. The sum and its tolerance are the same. It takes their holdings from the state, as it does other jobs'. |
+| Memory: a training beside a CPU job gets 462 ± 8 MiB, not 448 to 480 | Stricter | The scene that was dropped is back, on a machine with room. On a full one the training still dies. |
+| The gate's log names datasets that are made anew | As strict | The old scene is kept, and must now resume exactly. |
+| A cut-off relay's events come from the real agent, and pings have their clocks' errors | As strict | The fixes read those. Both have a case of the opposite. |
+| A script that finds no `srun` has `PATH=/nowhere` | As strict | A job now has one in `/usr/bin`, which a new test shows. |
+| Orders are forced for a waiting job, a late step and a long check; two tests have simulated clocks; a status has the usual patience | As strict | Every assertion remains. A cancellation during a try of a start is no longer met there by chance. |
+| Tests of ports claim their own, and PyTorch under `srun` has its own network | As strict | No assertion changed. |
+| Marks of expected failure taken off mended bugs; more cases of traps, launchers, picks, loops and divergence | Stricter | Four expected failures of traps became rows of tables. `kill -0` keeps its own. |
+| Upkeep: holdings have attempts, `why` goes by the last end, readings have new queries, and mocks have new fields | As strict | The comparisons are still exact. Where a test now sends the recount itself, a new one has a real replica do so. |
