@@ -8,6 +8,8 @@ replica's machine did a moment later. With over 15 s of silence, `behind_a_cut` 
 
 **The fix.** Only a replica's machine counts. A server that is cut off tries one after its relays, and its unheard failures are marked then.
 
+**What failed.** At first a silent relay also ended a cut that a replica had shown, so a late crash in a real cut failed its job. An independent test of the fix found that.
+
 **Not traced.** That job's last reason came from `silent_at_the_crash`.
 
 **The test.** `test_nor_does_a_relay_that_is_cut_off_while_the_replicas_machines_answer` in `tests/scheduler/core/test_dead_time.py`.

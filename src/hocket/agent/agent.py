@@ -241,7 +241,7 @@ class Agent:
             return False
         finally:
             connection.close("the agent is done with it")
-            self._handle(Disconnected(is_cut and not door.relay))
+            self._handle(Disconnected(None if is_cut and door.relay else is_cut))
 
     async def _converse(self, connection: Connection) -> str:
         """Pings and reports until the connection ends, and says why it did."""

@@ -1,5 +1,6 @@
 """The commands that make a site folder and its credentials."""
 
+import re
 import socket
 from pathlib import Path
 from typing import Annotated, Literal
@@ -56,8 +57,8 @@ def init(
     """Make a site folder for real machines: settings, an authority and everyone's credentials."""
     from hocket.site.create import create_site
 
+    hosts = _plain_hosts(replicas)
     shape = load_cluster(cluster)
-    hosts = host_names(replicas)
     if len(set(hosts)) < len(hosts):
         raise HocketError("each replica needs a host of its own; for one machine, try `hocket up`")
     made = create_site(
@@ -67,7 +68,7 @@ def init(
         operators=[_identity("operator", operator).name],
         store_endpoints=store_endpoint or (),
         trust_disks=trust_disks,
-        relays=[RelayAddress(host) for host in host_names(relays)] if relays else (),
+        relays=[RelayAddress(host) for host in _plain_hosts(relays)] if relays else (),
     )
     made.new_store_file.unlink()  # copies of it could empty a store whose disks are only unmounted
     write_unissued(made, {shape.server_name(number): number for number in range(shape.servers)})
@@ -203,6 +204,14 @@ def _is_listening(replica: ReplicaAddress) -> bool:
     except OSError:
         return False
     return True
+
+
+def _plain_hosts(listed: str) -> list[str]:
+    """A list also takes servers' names, which may have what no host's has."""
+    for host in (hosts := host_names(listed)):
+        if not re.fullmatch(r"[\w.-]{1,63}", host):
+            raise HocketError(f"{host!r} is not a host name")
+    return hosts
 
 
 def _is_numbers(name: str) -> bool:

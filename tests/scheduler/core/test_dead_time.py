@@ -153,3 +153,17 @@ def test_nor_does_a_relay_that_is_cut_off_while_the_replicas_machines_answer(
     site.do(commands.Detached(0, (0,)))
     site.wait(30)
     assert as_its_agent_tells(site, news[0], CRASH, *news[1:]) == state
+
+
+def test_a_silent_relay_does_not_end_a_cut(site, monkeypatch):
+    news = []
+    monkeypatch.setattr(Connection, "open", AsyncMock(side_effect=TimeoutError))
+    monkeypatch.setattr(Agent, "_handle", lambda _, event: news.append(event))
+    agent = Agent([], Mock(), "host0", 9000, Mock(), Mock())
+    for door in Door("replica", 1, Mock()), Door("relay", 1, Mock(), Identity.relay(0)):
+        asyncio.run(agent._visit(door))
+    site.run(SAVING, 0)
+    site.do(commands.Detached(0, (0,)))
+    site.wait(30)
+    state = as_its_agent_tells(site, *news, CRASH)
+    assert state == "queued"

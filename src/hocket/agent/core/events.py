@@ -32,7 +32,7 @@ class Survivor(Struct, frozen=True):
 
 
 class Disconnected(Struct, frozen=True):
-    is_cut: bool = False  # a replica's machine did not answer; a relay may be cut off alone
+    is_cut: bool | None = False  # a replica's machine did not answer; none: a relay's did not
 
 
 class TaskStarted(Struct, frozen=True):

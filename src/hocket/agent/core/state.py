@@ -226,7 +226,7 @@ class AgentState:
                 instructions += self._hear_desired(event)
             case Disconnected(is_cut):
                 self._replaces = self._sent = None
-                self._is_cut = is_cut
+                self._is_cut = self._is_cut if is_cut is None else is_cut
             case _ if isinstance(event, TaskEvent):
                 self._hear_of_task(event)
             case Unready(why, lacks_a_gpu):
