@@ -4,6 +4,6 @@
 
 **The cause.** A tenant was known only by its settings.
 
-**The fix.** The last 1,000 tenants that have lost a setting stay known. A quota of 0 closes one.
+**The fix.** The last 1,000 tenants that have lost a setting stay known. `hocket members TENANT nobody` closes one.
 
 **The test.** `test_a_tenant_outlasts_its_quota` in `tests/scheduler/core/test_tenants_outages_and_restores.py`.

@@ -44,6 +44,8 @@ def test_a_tenant_outlasts_its_quota():
     site.submit(VISION)
     site.do(commands.SetQuota("vision", None))
     assert not site.refusal(commands.Submit("alice", "again", VISION))
+    site.do(commands.SetMembers("vision", ("nobody",)))
+    assert site.refusal(commands.Submit("alice", "closed", VISION)) == "forbidden"
 
 
 def test_a_former_member_cannot_use_the_tenants_priority():
