@@ -54,3 +54,19 @@ def test_a_cache_that_is_not_yet_full_hides_no_other_split(tmp_path, draw):
     assert job.attempts == 2
     with the_bug():
         assert "other rows" in job.error
+
+
+@known_bug("they are found again by their places, which the load has changed")
+def test_a_rank_gets_back_its_own_order_of_a_list_that_the_load_sorts(tmp_path):
+    habit = HOLDER.format(
+        first="SHARDS",
+        save="[it.number for it in self.parts]",
+        load="self.parts.sort(key=lambda it: saved.index(it.number))",
+        step="pass",
+        result="holder.parts",
+    )
+    shards = "SHARDS = [Shard(number=it, weight=it) for it in (rank, 1 - rank)]\n"
+    text = script("habits", "Lightning", habit.replace("class Reader", shards + "class Reader"))
+    verdict, _ = judge(tmp_path, text, [[3]], ranks=2)
+    with the_bug():
+        assert verdict != "wrong"
