@@ -15,7 +15,14 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.api import cluster_views
 from hocket.scheduler.core.jobs import admission, history
 from hocket.scheduler.core.state import elements, snapshot
-from hocket.scheduler.core.state.commands import Cancel, Recalled, Refused, SetMembers, Submit
+from hocket.scheduler.core.state.commands import (
+    Cancel,
+    Recalled,
+    Refused,
+    Restored,
+    SetMembers,
+    Submit,
+)
 from hocket.scheduler.core.state.digest import hash_record
 from hocket.scheduler.core.state.history_marks import KeyDates, Link
 from hocket.scheduler.history import recall, records, usage
@@ -222,3 +229,32 @@ def test_what_ran_in_an_outage_is_of_that_time():
     for _ in range(12):
         site.wait(600)
     assert [hours_until(site, None, hour) for hour in (3, 5, 6)] == pytest.approx([24, 40, 48])
+
+
+def test_a_backup_of_the_day_of_a_restore_is_known_for_this_history_s():
+    site, database = Driver(), Platter().database
+    site.do(Restored(int(site.now_s)))
+    for _ in range(3):
+        backed_up = site.state.ledger.history.head.link
+        site.do(Cancel(site.submit(SPEC), "alice"))
+        store_in(database, site)
+    marks = site.state.ledger.history
+    known = [mark.link for mark in marks.days]
+    assert database.rest_before(marks.head.link.serial, known, marks.forks) == backed_up
+    assert len(known) == 2
+
+
+def test_records_that_were_in_the_restored_state_confirm_no_forgotten_ones():
+    forgotten, site, database = Driver(), Driver(), Platter().database
+    for each in forgotten, site:
+        each.do(Cancel(each.submit(SPEC, "both"), "alice"))
+    site.do(Restored(int(site.now_s)))
+    store_in(Platter().database, site)
+    common = site.state.ledger.history.head.link
+    for each in forgotten, site, site:
+        each.do(Cancel(each.submit(SPEC), "alice"))
+    store_in(database, forgotten)
+    store(site)
+    marks = site.state.ledger.history
+    known = [mark.link for mark in marks.days]
+    assert database.rest_before(marks.head.link.serial, known, marks.forks) == common

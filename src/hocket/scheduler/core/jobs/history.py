@@ -17,7 +17,7 @@ from hocket.scheduler.core.state.commands import (
     Stored,
 )
 from hocket.scheduler.core.state.costs import Cost, cost_of
-from hocket.scheduler.core.state.history_marks import KeyDates, Link, Mark, Reading
+from hocket.scheduler.core.state.history_marks import HistoryMarks, KeyDates, Link, Mark, Reading
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
@@ -78,7 +78,8 @@ def drop_stored(state: State, command: Stored) -> None:
             dates_s += _note_key(state, job, serial)
     state.changes.side_effects += len(records)
     day_s = KEPT_S / MARKS
-    days = marks.days[:-1] if head.uptime_s // day_s == now_s // day_s else marks.days
+    is_same_day = head.uptime_s // day_s == now_s // day_s
+    days = marks.days[:-1] if is_same_day and not _is_first_after_a_fork(marks) else marks.days
     readings = {serial: one for serial, one in marks.readings.items() if serial > last}
     days += (Mark(command.link, now_s, head.keys.including(dates_s), dict(ended)),)
     state.ledger.history = replace(marks, days=days, readings=readings, uncounted=uncounted(state))
@@ -99,6 +100,12 @@ def recount(state: State, command: Recounted) -> None:
     if (marks := state.ledger.history).last_uncounted == command.last:
         marks = replace(marks, days=tuple(map(amended, marks.days)), expired=amended(marks.expired))
         state.ledger.history = replace(marks, uncounted=command.first - 1)
+
+
+def _is_first_after_a_fork(marks: HistoryMarks) -> bool:
+    """Whether the head's mark is. It tells this history's records from a forgotten one's."""
+    before = (marks.expired, *marks.days[:-1])[-1]
+    return any(before.link.serial <= fork < marks.head.link.serial for fork in marks.forks)
 
 
 @replaceable
@@ -123,7 +130,7 @@ def _note_key(state: State, job: Job, serial: int) -> list[float]:
 @replaceable
 def note_fork(state: State) -> None:
     marks = state.ledger.history
-    state.ledger.history = replace(marks, forks=(*marks.forks, marks.head.link.serial))
+    state.ledger.history = replace(marks, forks=(*marks.forks, last_serial(state)))
 
 
 def give_up(state: State, command: GiveUpHistory) -> Done:

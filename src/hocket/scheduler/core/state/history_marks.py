@@ -70,7 +70,7 @@ class HistoryMarks(Struct, frozen=True):
     readings: dict[int, Reading] = {}  # that are still in the state, by serial
     hour: int = -1  # of the last reading
     unread_until_s: float = 0.0  # an uptime before which no reading is taken
-    forks: tuple[int, ...] = ()  # the head's serial at each restore; other records once followed
+    forks: tuple[int, ...] = ()  # the last serial at each restore; other records once followed
     # The last record whose array's dropped elements may be missing from the marks, as under 0.3.
     uncounted: int | None = None  # none: the head
 
