@@ -21,6 +21,7 @@ from hocket.scheduler.core.state.commands import (
     Refused,
     Restored,
     SetMembers,
+    Stored,
     Submit,
 )
 from hocket.scheduler.core.state.digest import hash_record
@@ -147,11 +148,11 @@ def test_the_finished_jobs_of_earlier_formats_go_into_the_history(version):
 
 
 def store_in(database, site):
-    link = Link()
+    link = site.state.ledger.history.head.link
     for _, one in history.unstored(site.state):
         database.put([record := records.after(link, one)], {})
         link = record.envelope.link
-    store(site)
+    site.do(Stored(link))
 
 
 @pytest.mark.parametrize("stored", [False, True])
