@@ -161,6 +161,21 @@ def test_nor_does_one_that_somebody_continues(lab, client, tmp_path):
         assert not job.has_published
 
 
+@known_bug("its input is a pipe, so it is taken for a reader of the trainer's output")
+def test_a_step_s_wrapper_is_paused_too(lab, client, tmp_path):
+    (tmp_path / "step.sh").write_text(f"bash -c '{TRAIN}; :' </dev/null; touch published")
+    (job := Pair(lab, client, tmp_path, "srun bash step.sh")).await_training()
+    (trainer,) = (it for it in job.shim(0).children(recursive=True) if "train.py" in it.cmdline())
+    inner, wrapper, *_ = trainer.parents()
+    with cut_off(lab, job):
+        eventually(lambda: is_frozen(inner))
+        is_paused = is_frozen(wrapper)
+    (tmp_path / "go").touch()
+    assert job.end().state == "succeeded"
+    with the_bug():
+        assert is_paused
+
+
 def test_it_goes_on_in_the_cut_if_its_trainer_ends_well(lab, client, tmp_path):
     (job := Pair(lab, client, tmp_path, WRAPPED)).await_training()
     shell = job.script(0)

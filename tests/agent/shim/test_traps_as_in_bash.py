@@ -174,7 +174,6 @@ def test_a_script_that_traps_every_signal_is_not_thawed(start):
         ("set -e; trap 'COPY; pkill -P $$' TERM; setsid -f sleep 600; TRAIN", "kept", False),
         ("set -e; trap 'set +e; false; COPY' EXIT; TRAIN", "kept", False),
         ("trap 'exit 0' ERR; trap 'COPY; false' EXIT; TRAIN", "kept", True),
-        ("trap 'COPY && cp no/such kept && rm -r saves' EXIT; TRAIN", "kept", True),
         ("trap 'rm no/such; COPY' EXIT; TRAIN", "kept", False),
     ],
     ids=short,

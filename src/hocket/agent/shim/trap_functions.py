@@ -64,8 +64,8 @@ _hocket_judge() {  # what is to follow an error, which is $2 functions up
         _hocket_then+=$'\n\n''[[ $- != *e* ]] || exit '$1
     fi
     ((BASHPID == $$)) || return "$1"  # its parent may test it
-    if [[ $_hocket_then || ($1 != 143 && $_hocket_heeds_errors && ! ${_hocket_keeps_guards+so}) ]]
-    then
+    (($1 != 143)) || return "$1"  # a trap may return the `$?` that it was given
+    if [[ $_hocket_then || ($_hocket_heeds_errors && ! ${_hocket_keeps_guards+so}) ]]; then
         _hocket_note_failure
     fi
     return "$1"
@@ -80,6 +80,7 @@ _hocket_wrap_commands() {
         pkill:seek killall:seek pgrep:seek pidof:seek ps:seek scancel:seek xargs:seek
     do
         set -- "$1" "${_hocket_it%:*}" "${_hocket_it#*:}"
+        [[ $3 != copy || ${_hocket_is_in_error-} ]] || continue
         if ! declare -F "$2" && type "$2"; then
             eval "function $2 { _hocket_$3 $2 \"\$@\"; }"
         fi >/dev/null
@@ -93,6 +94,7 @@ _hocket_missed() {  # its true status, and options with an e if `set -e` is to p
     local _hocket_tested; _hocket_ask_if_tested
     [[ ! $_hocket_tested ]] || return "$1"
     [[ $2 != *e* ]] || return 0
+    [[ $- != *e* || $BASHPID != $$ ]] || _hocket_note_failure  # the trap ends here
     [[ ! ${_hocket_heeds_errors-} ]] || return 143
     return "$1"
 }
@@ -100,11 +102,11 @@ _hocket_missed_work() {
     [[ ${_hocket_on-} != signal ]] || set -- "$1" "$-"
     _hocket_missed "$1" "${2-}"
 }
+# If the trainer's end had begun the trap on ERR, all this runs inside it, and bash omits it.
 _hocket_copy() {
     command "$@" && return 0
-    local _hocket_code=$? _hocket_tested; _hocket_ask_if_tested; _hocket_note_failure
-    # If the trainer's end had begun the trap on ERR, all this runs inside it, and bash omits it.
-    if [[ ${_hocket_is_in_error-} && ! $_hocket_tested ]]; then
+    local _hocket_code=$? _hocket_tested; _hocket_ask_if_tested
+    if [[ ! $_hocket_tested ]]; then
         _hocket_judge "$_hocket_code" 2 && :; eval "$_hocket_then"
     fi
     return "$_hocket_code"
