@@ -1,5 +1,6 @@
 """From agents' checks of links to what is done about a bad one, on the real state machine."""
 
+from collections import Counter
 from unittest.mock import Mock
 
 import pytest
@@ -89,7 +90,8 @@ def test_a_slow_link_is_found_and_its_job_starts_again_round_it():
     site.check(0.7, times=1)
     assert site.found == {CABLE: pytest.approx(GBPS / 10, rel=0.35)}
     assert site.state.asked_to_stop == {job} and other not in site.links.hindering
-    assert sum(isinstance(fact, LinkChanged) for fact in briefing(site.state)) == 2
+    told = Counter(fact.link for fact in briefing(site.state) if isinstance(fact, LinkChanged))
+    assert [*told.values()] == [2, 2]  # as a rate, and as a change that no planner has answered
     site.measured.reset_mock()
     site.loop(job, 2000)
     site.measured.assert_not_called()
