@@ -75,7 +75,7 @@ A third reader read, but did not run, what changed in tests, benchmarks and the 
 | Promise P18 goes by most replicas' clocks; a trainer is killed unwarned only after a longer silence | Stricter | Both promise more. |
 | The upgrade benchmark retries a refused submission, after it failed in CI under load | Looser with good reason | The brief allows that refusal, and no promise ends an outage within 15 s. Any other error, or a wrong job, still fails it. But it is a limit widened after a failure, and the slow cold start is not mended. |
 
-A fourth reader, who wrote none of them, read the third pass's changes to tests, benchmarks and the promises, from 9d07b6d1 to 8321758e. None was looser without reason.
+A fourth reader, who wrote none of them, read the third pass's changes to tests, benchmarks and the promises, from 9d07b6d1 to b5576292. None was looser without reason.
 
 | What changed | Verdict | Why |
 | --- | --- | --- |
@@ -98,3 +98,6 @@ A fourth reader, who wrote none of them, read the third pass's changes to tests,
 | Tests of ports claim their own, and PyTorch under `srun` has its own network | As strict | No assertion changed. |
 | Marks of expected failure taken off mended bugs; more cases of traps, launchers, picks, loops and divergence | Stricter | Four expected failures of traps became rows of tables. `kill -0` keeps its own. |
 | Upkeep: holdings have attempts, `why` goes by the last end, readings have new queries, and mocks have new fields | As strict | The comparisons are still exact. Where a test now sends the recount itself, a new one has a real replica do so. |
+| A launcher's port in a script, and a trap's `cp && rm` that fails half way, became expected failures | Looser with good reason | Both fixes were new, broke other jobs, and were undone. Both bugs are open again. c10d in a script has no test of its own. |
+| A briefing tells of each of two slow links twice, not once | As strict | The second is a change that no planner has answered. The count is still exact, and now by link. |
+| The history's tests store records from the state's own head, and confirm the real link | As strict | No assertion changed, and the chain now holds over several calls. |
