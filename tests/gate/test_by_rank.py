@@ -186,20 +186,48 @@ def test_a_rank_gets_back_its_own_pick_among_lasting_objects(tmp_path, case):
     assert judge(tmp_path, script("habits", "Lightning", habit), [[3, 5]], ranks=2) == ("exact", "")
 
 
-@pytest.mark.parametrize("at", ["1", pytest.param("rank", marks=known_bug("it is only refused"))])
-def test_and_its_own_pick_from_a_pool_that_the_load_makes_anew(tmp_path, at):
-    habit = HOLDER.format(
-        first=f"[Shard(number=it + 2 * rank) for it in range(2)]; self.one = self.parts[{at}]",
-        save="(self.parts, self.parts.index(self.one))",
-        load="self.parts = saved[0]; self.one = self.parts[saved[1]]",
-        step="pass",
-        result="holder.parts, holder.one",
-    )
-    job = run(tmp_path / "stopped", text := script("habits", "Lightning", habit), [3], ranks=2)
-    is_exact = job.results == run(tmp_path / "whole", text, ranks=2).results
-    assert is_exact or "harmless=['Holder.one']" in job.error
+POOL = {
+    "first": "[Shard(number=it + 3 * rank) for it in range(3)]; self.ONE = self.parts[rank]",
+    "save": "(self.parts, self.ONE)",
+    "load": "self.parts, self.ONE = saved",
+    "step": "holder.ONE.number += 10",
+    "result": "holder.parts, holder.ONE",
+}
+POOLS = {
+    "by its index": POOL
+    | {
+        "save": "([vars(it) for it in self.parts], self.parts.index(self.ONE))",
+        "load": "self.parts = [Shard(**it) for it in saved[0]]; self.ONE = self.parts[saved[1]]",
+    },
+    "of other lengths": POOL
+    | {"first": "[Shard(number=it) for it in range(2 + rank)]; self.ONE = self.parts[-1]"},
+    "that holds only the first rank's": POOL
+    | {"first": POOL["first"] + " if not rank else Shard(number=9)"},
+    "all of it in the first rank": POOL
+    | {"first": POOL["first"].replace("[rank]", "[rank:]"), "step": "holder.ONE[0].number += 10"},
+    "in another object": POOL
+    | {
+        "first": "Shard(all=[Shard(number=it + 3 * rank) for it in range(3)]); "
+        "self.ONE = self.parts.all[rank]"
+    },
+}
+
+
+@pytest.mark.parametrize("case, name", [*((it, "one") for it in POOLS), ("by its index", "taken")])
+def test_and_its_own_pick_from_a_pool_that_the_load_makes_anew(tmp_path, case, name):
+    habit = HOLDER.format(**POOLS[case]).replace("ONE", name)  # before or after "parts"
+    assert judge(tmp_path, script("habits", "Lightning", habit), [[3, 5]], ranks=2) == ("exact", "")
+
+
+@known_bug("of two attributes that hold one object, nothing shows which picks the other")
+def test_and_its_own_pick_among_attributes_that_the_load_makes_anew(tmp_path):
+    first = "Shard(left=Shard(number=1), right=Shard(number=2)); "
+    first += "self.ONE = self.parts.right if rank else self.parts.left"
+    text = script("habits", "Lightning", HOLDER.format(**POOL | {"first": first}))
+    job, whole = run(tmp_path / "job", text, [3], ranks=2), run(tmp_path / "whole", text, ranks=2)
+    assert (job.error, whole.error, job.attempts) == ("", "", 2)
     with the_bug():
-        assert is_exact
+        assert job.results == whole.results
 
 
 def test_a_checkpoint_that_holds_bare_pickles_still_resumes(tmp_path):

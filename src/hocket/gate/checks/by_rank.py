@@ -7,13 +7,14 @@ in it stay those that the script has made, and their attributes are put right in
 
 An attribute that neither training nor the load has changed is each attempt's own, as a scratch path
 is. One that only *picks* among objects that are also kept elsewhere finds them again by name.
+If the load makes their *pool* anew, it finds them by their numbers in that.
 """
 
 import math
 import pickle
 import sys
 import zlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import is_dataclass
@@ -38,10 +39,12 @@ from hocket.gate.checks.snapshot import Snapshot, bookkeeping_of
 
 _FEW_ITEMS = 1000
 _MOST_DEPTH = 4
-_ALIASES = "<aliases>"  # in a state, beside the attributes
+_POOLS = "<pools>"  # in a state, beside the attributes
 
 # Each attribute's checksum and its objects' ids before the load, by its dictionary's id and key.
 Made = dict[tuple[int, str], tuple[int, list[int]]]
+# An object's name, itself, the keys to look at, its hooks' words, and its depth.
+_Due = tuple[str, Any, set[str], set[str], int]
 
 
 class _Saved(NamedTuple):
@@ -80,12 +83,20 @@ class ByRank:
             return {}
         places, state = dict(self._places(restored, watched.things())), {}
         picks = _picks(places, self._lasting(places, watched))
+        pools = _pools(places)
+        if pools := of_first_rank(pools) | pools:
+            places = dict(self._places(restored, watched.things(), last=pools))
+        members = {
+            name: (pool, len(places[pool].objects), places[name].numbers_in(places[pool]))
+            for name, pool in pools.items()
+            if name in places and pool in places
+        }
         sums = {name: (it.sum, _sum(it.kinds)) for name, it in places.items()}
-        for name in picks:  # so that one with other objects differs
-            sums[name] = _sum([str(sums[name]), str(picks[name])]), sums[name][1]
+        for name in sums.keys() & (picks | members):  # so that one with other objects differs
+            sums[name] = _sum([str(it.get(name)) for it in (sums, picks, members)]), sums[name][1]
         first = of_first_rank({name: (*it, places[name].sum) for name, it in sums.items()})
         own = {name: it for name, it in sums.items() if it != first.get(name, ())[:2]}
-        distributed.all_gather_object(others := [own] * distributed.get_world_size(), own)
+        others = _of_all_ranks(own)
         differing = set[str]().union(*others)
         picked = picks.keys() & differing.union(*map(_above, differing))
         for name, place in places.items():
@@ -99,17 +110,13 @@ class ByRank:
                 with suppress(Exception):  # only the script knows how to save it
                     saved = place.save(first_sum, not kinds <= {first_kinds})
                     state[name] = (*saved[:4], self._is_as_made(place), picks.get(name))
-        filled = set[str]().union(*map(_above, state))
-        aliases = {name: it for name, it in _aliases(places).items() if name in filled}
-        return state | ({_ALIASES: aliases} if aliases else {})
+        return state | ({_POOLS: dict.fromkeys(pools) | members} if state and pools else {})
 
-    def restore(
-        self, state: dict[str, Any], restored: Collection[Any], watched: Snapshot
-    ) -> list[str]:
-        """Returns the attributes that now hold another member of a pool, and have spoilt it."""
+    def restore(self, state: dict[str, Any], restored: Collection[Any], watched: Snapshot) -> None:
         if not (state := dict(state)):
-            return []
-        aliases, places = state.pop(_ALIASES, {}), {}
+            return
+        members = state.pop(_POOLS, {})
+        pools = _Pools(members, self._places(restored, watched.things(), last=members))
         # Earlier checkpoints hold bare pickles, under names that number no objects.
         bare: dict[str, Any] = {
             key.replace(".0", ""): (it, [], None, None)
@@ -124,14 +131,14 @@ class ByRank:
         picked = {kind for it in map(find, state) if it and it.picks for kind in it.kinds}
         named = self._places(restored, (), only_named=True)
         lasting = self._lasting(dict(named), watched, picked) if picked else {}
-        for name, place in self._places(restored, watched.things()):
-            places[name] = place
+        for name, place in self._places(restored, watched.things(), last=members):
+            pools.note(name, place)
             if not (saved := find(name)):
                 continue
             if saved.was_as_made and self._is_as_made(place):
                 if place.sum != saved.first_sum:  # or else the load may have set it after all
                     continue
-            elif place.pick_again(saved, lasting):
+            elif place.pick_again(saved, lasting) or pools.pick_again(name, saved):
                 continue
             if not place.restore(saved):
                 print(
@@ -143,7 +150,6 @@ class ByRank:
             for key in words - vars(owner).keys():
                 if (saved := find(f"{name}.{key}")) and (saved.copies or not saved.kinds):
                     vars(owner)[key] = saved.load([])
-        return _moved(aliases, _aliases(places))
 
     def _is_as_made(self, place: "_Place") -> bool:
         return self.made.get(place.address) == place.content
@@ -160,31 +166,47 @@ class ByRank:
         return found
 
     def _places(
-        self, restored: Iterable[Any], watched: Iterable[Any], only_named: bool = False
+        self,
+        restored: Iterable[Any],
+        watched: Iterable[Any],
+        only_named: bool = False,
+        last: Collection[str] = (),
     ) -> Iterator[tuple[str, "_Place"]]:
-        """The caller may restore each, and then gets those in the objects that it has now."""
+        """The caller may restore each, and then gets those in the objects that it has now.
+
+        The objects in those that come `last` are gone through again, under these names too.
+        """
         shared = set(map(id, restored))
         uncopied = shared | {id(it) for it in watched if _is_large(it)}
-        seen = {(id(owner), id(words)) for _, owner, words in self._owners}
-        due = [(name, owner, words, words, 0) for name, owner, words in self._owners]
-        for above, owner, keys, words, depth in due:
-            for key in sorted(keys & vars(owner).keys()):
-                place = _Place(vars(owner), key, words, shared, uncopied)
-                if place.read():
-                    yield f"{above}.{key}", place
-                for at, it in enumerate(place.objects):
-                    name = f"{above}.{key}.{at}"
-                    if id(it) in uncopied or (id(it), id(words)) in seen:
+        roots = {(id(owner), id(words)) for _, owner, words in self._owners}
+        later: list[_Due] = []
+
+        def walk(due: list[_Due], put_off: Collection[str]) -> Iterator[tuple[str, _Place]]:
+            seen = set(roots)
+            for above, owner, keys, words, depth in due:
+                for key in sorted(keys & vars(owner).keys()):
+                    if f"{above}.{key}" in put_off:
+                        later.append((above, owner, {key}, words, depth))
                         continue
-                    seen.add((id(it), id(words)))
-                    if has_state(it):
-                        if not only_named and (inner := _OwnState(it, shared)).read():
-                            yield name, inner
-                    elif depth < _MOST_DEPTH and hasattr(it, "__dict__"):
-                        is_near = not depth or is_dataclass(it) or type(it) is SimpleNamespace
-                        is_whole = is_near and not only_named and _is_saved_whole(it, words)
-                        inner_keys = set(vars(it)) if is_whole else words
-                        due.append((name, it, inner_keys, words, depth + 1))
+                    place = _Place(owner.__dict__, key, words, shared, uncopied)
+                    if place.read():
+                        yield f"{above}.{key}", place
+                    for at, it in enumerate(place.objects):
+                        name = f"{above}.{key}.{at}"
+                        if id(it) in uncopied or (id(it), id(words)) in seen:
+                            continue
+                        seen.add((id(it), id(words)))
+                        if has_state(it):
+                            if not only_named and (inner := _OwnState(it, shared)).read():
+                                yield name, inner
+                        elif depth < _MOST_DEPTH and hasattr(it, "__dict__"):
+                            is_near = not depth or is_dataclass(it) or type(it) is SimpleNamespace
+                            is_whole = is_near and not only_named and _is_saved_whole(it, words)
+                            inner_keys = set(vars(it)) if is_whole else words
+                            due.append((name, it, inner_keys, words, depth + 1))
+
+        yield from walk([(name, it, words, words, 0) for name, it, words in self._owners], last)
+        yield from walk(later, ())
 
 
 class _Place:
@@ -243,7 +265,18 @@ class _Place:
         if not saved.picks or set(map(id, self.objects)).difference(map(id, lasting.values())):
             return False
         found = ([lasting[it] for it in names if it in lasting] for names in saved.picks)
-        objects = [it[0] for it in found if it]
+        return self.put_objects(saved, [it[0] for it in found if it])
+
+    def numbers_in(self, pool: "_Place") -> list[int] | None:
+        numbers = {id(it): at for at, it in enumerate(pool.objects)}
+        with suppress(KeyError):
+            return [numbers[id(it)] for it in self.objects]
+        return None
+
+    def copies(self) -> list[Any]:
+        return list(pickle.loads(dump_copies(self.objects, self._uncopied)))
+
+    def put_objects(self, saved: _Saved, objects: list[Any]) -> bool:
         if [type(it).__qualname__ for it in objects] != saved.kinds:
             return False
         self._put(saved.load(objects))
@@ -285,6 +318,37 @@ class _OwnState(_Place):
         self._owner.load_state_dict(value)
 
 
+class _Pools:
+    """The load has picked the first rank's members, which must not get this rank's attributes."""
+
+    def __init__(self, members: dict[str, Any], loaded: Iterable[tuple[str, _Place]]) -> None:
+        """`members` has each pick's pool, the size of that, and the pick's numbers in it."""
+        self._members = {name: it for name, it in members.items() if it}
+        self._noted: dict[str, tuple[_Place, set[int]]] = {}
+        self._copies: dict[str, list[Any]] = {}  # to fill, if this rank's are outside the pool
+        outside = {name for name, (*_, numbers) in self._members.items() if numbers is None}
+        for name, place in loaded if outside else ():
+            if name in outside:
+                with suppress(Exception):
+                    self._copies[name] = place.copies()
+
+    def note(self, name: str, place: _Place) -> None:
+        """Call it before the place is restored."""
+        self._noted[name] = place, set(map(id, place.objects))
+
+    def pick_again(self, name: str, saved: _Saved) -> bool:
+        """False unless the load too has picked from the pool."""
+        pool_name, size, numbers = self._members.get(name, ("", 0, None))
+        if pool_name not in self._noted:
+            return False
+        (place, picked), (pool, loaded) = self._noted[name], self._noted[pool_name]
+        if not picked <= loaded or len(pool.objects) != size:
+            return False
+        if numbers is None:
+            return place.put_objects(saved, self._copies.get(name, []))
+        return place.put_objects(saved, [pool.objects[at] for at in numbers])
+
+
 def _merged(old: Any, new: Any, above: Collection[int] = ()) -> Any:
     """In place as far as it can be, since others may refer to its parts."""
     if old is new or is_object(old) or is_constant(new):
@@ -313,26 +377,29 @@ def _picks(places: dict[str, _Place], lasting: dict[str, Any]) -> dict[str, list
     return {name: it for name, it in found.items() if all(it)}
 
 
-def _aliases(places: dict[str, _Place]) -> dict[str, list[str]]:
-    """The further names of each object that has several, by its first."""
-    names: dict[int, list[str]] = {}
-    for name, place in places.items():
-        for at, it in enumerate(place.objects):
-            names.setdefault(id(it), []).append(f"{name}.{at}")
-    return {first: more for first, *more in names.values() if more}
-
-
-def _moved(before: dict[str, list[str]], now: dict[str, list[str]]) -> list[str]:
-    found = []
-    for name in before.keys() & now.keys():
-        old, new = set(before[name]), set(now[name])
-        if {_above(it)[-1] for it in old - new} & {_above(it)[-1] for it in new - old}:
-            found.append(_above(name)[-1])
+def _pools(places: dict[str, _Place]) -> dict[str, str]:
+    """For each attribute whose objects are all among several in another, that other."""
+    ids = {name: set(map(id, it.objects)) for name, it in places.items() if type(it) is _Place}
+    sizes: Counter[str] = Counter()  # over all ranks, so that they agree on which is the pool
+    for each in _of_all_ranks({name: len(it) for name, it in ids.items() if it}):
+        sizes.update(each)
+    homes: dict[int, str] = {}
+    found = {}
+    for name, own in sorted(ids.items(), key=lambda it: -sizes[it[0]]):
+        if own and (pool := homes.get(id(places[name].objects[0]))) and own <= ids[pool]:
+            found[name] = pool
+        elif len(own) > 1:
+            homes |= dict.fromkeys(own.difference(homes), name)
     return found
 
 
 def _above(name: str) -> list[str]:
     return [name[:at] for at, letter in enumerate(name) if letter == "."]
+
+
+def _of_all_ranks(own: Any) -> list[Any]:
+    distributed.all_gather_object(found := [own] * distributed.get_world_size(), own)
+    return found
 
 
 def _has_peers() -> bool:

@@ -118,9 +118,7 @@ class Watch:
         first_hooks = [name for name, why in self.lasting.items() if why == FIRST_HOOK]
         hooks = first_hooks if saved and "attributes" not in saved else []
         self.refuse([*saved.get("unsaved", ()), *hooks])
-        self.refuse(
-            self._by_rank.restore(saved.get("by_rank", {}), self._restored(), self.snapshot)
-        )
+        self._by_rank.restore(saved.get("by_rank", {}), self._restored(), self.snapshot)
         self.kept.restore(saved.get("kept", {}))
         restore_tensors(self.model, saved.get("tensors", {}))
         files.compare(saved.get("files", {}), self.harmless)
