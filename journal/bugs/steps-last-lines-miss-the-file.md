@@ -4,7 +4,7 @@
 
 **The cause.** Only `srun` wrote to the file, and it was killed when the save limit ran out.
 
-**The fix.** `srun` tells each task's shim which files its streams lead to. A shim that ends with output in hand adds it there, by a process of the job's account.
+**The fix.** `srun` tells each task's shim which of the job's files its streams lead to. A shim that ends with output in hand adds it there, by a process of the job's account.
 Waiting for the cut to end was no way out: `srun` must be gone by the job's deadline.
 
 The shim cannot know whether its last answer arrived, so a heading says that the first lines may be repeats. For that reason nothing is added to a file

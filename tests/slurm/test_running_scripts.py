@@ -175,3 +175,21 @@ def test_a_script_whose_wrapper_found_no_srun_does_not_succeed(client, commands)
     done = shell("sbatch --wait --wrap 'PATH=/nowhere; /usr/bin/nice srun /bin/touch trained; :'")
     with the_bug():
         assert done.returncode or Path("trained").exists()
+
+
+def test_a_killed_step_adds_nothing_to_the_file_of_a_later_one(client):
+    script = """
+#SBATCH -N1 -n1
+srun -o rows sh -c ': >began; until [ -e go ]; do sleep 0.1; done; echo stale; : >printed' &
+until [ -e began ]; do sleep 0.1; done
+kill -KILL $!; wait; : >go
+until [ -e printed ]; do sleep 0.1; done
+srun -o rows echo fresh"""
+    output(client, submit(script))
+    assert Path("rows").read_text() == "fresh\n"
+
+
+def test_long_names_of_its_tasks_files_do_not_make_a_step_too_large(client):
+    folder = Path(*["é" * 100] * 15)
+    output(client, submit(f"\n#SBATCH -N1\nsrun -n16 -O -o {folder}/%t true"))
+    assert len(list(folder.iterdir())) == 16

@@ -69,7 +69,7 @@ def srun(arguments: Sequence[str]) -> int:
             tasks, streams = lay_out(options, shared, has_input, has_terminal), Streams(options)
             for task in tasks:
                 streams.open(task.rank, task.pattern_values())
-                task.variables.update(streams.variables_of(task.rank))
+            wanted = replace(wanted, env=wanted.env | streams.variables())
         if has_terminal:
             return _leave_to_caller(options, wanted, min(tasks, key=lambda task: task.rank))
         try:

@@ -118,7 +118,6 @@ class Streams:
         self._has_complained = False
         self.has_lost_stdout = False  # its own, which a script may take for a result
         self._by_path: dict[Path, int] = {}
-        self._paths = {own: file_behind(own) for own in (_STDOUT, _STDERR)}  # by descriptor
         self._targets: dict[tuple[int, str], int] = {}
         self._unfinished: dict[tuple[int, str], bytearray] = {}
         most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -129,9 +128,13 @@ class Streams:
         for own, (stream, pattern) in enumerate(self._patterns.items(), start=1):
             self._targets[task, stream] = self._open(pattern, values) if pattern else own
 
-    def variables_of(self, task: int) -> dict[str, str]:
-        """Tell the task's shim where to put any output that it cannot hand over."""
-        paths = {stream: self._paths[self._targets[task, stream]] for stream in self._patterns}
+    def variables(self) -> dict[str, str]:
+        """Tell the tasks' shims which of the job's files get any output that they cannot hand over.
+
+        The step's own files are left out, since a later step may have written those anew.
+        """
+        streams = enumerate(self._patterns.items(), start=1)
+        paths = {stream: file_behind(own) for own, (stream, pattern) in streams if not pattern}
         return {TASK_FILES_VARIABLE: packed(paths)}
 
     def write(self, task: int, stream: str, data: bytes) -> None:
@@ -180,5 +183,4 @@ class Streams:
             path.parent.mkdir(parents=True, exist_ok=True)
             flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND | (0 if self._appends else os.O_TRUNC)
             self._by_path[path] = os.open(path, flags, 0o666)
-            self._paths[self._by_path[path]] = str(path.absolute())
         return self._by_path[path]
