@@ -181,6 +181,10 @@ def test_a_launcher_must_fit_every_size_of_a_range(folder: Path, command: str, f
         "NAME=deepspeed; conda activate $NAME; conda run -n $NAME ./check",
         'declare -a ALL=("deepspeed" "fsdp")',
         "uv run --with deepspeed check.py",
+        "uv -n add deepspeed ninja",
+        "uv run -n check -n deepspeed ./data",
+        "conda create -n create deepspeed ninja",
+        "conda run -n create pip install deepspeed ninja",
         "uv sync --no-build-isolation-package deepspeed --extra gpu",
         'DEPS=(deepspeed ninja --no-deps); pip install "${DEPS[@]}"',
         'DEPS="deepspeed --no-build-isolation"; pip install $DEPS',
@@ -205,6 +209,10 @@ def test_a_script_that_only_names_a_launcher_runs_for_each_accelerator(tmp_path,
         "uv run --frozen -- torchrun train.py",
         "uv run --no-sync torchrun train.py",
         "uv run --python $PYTHON --no-sync torchrun train.py",
+        "uv run -n torchrun train.py",
+        "~/bin/uv run --frozen -n torchrun train.py",
+        "conda run -n create torchrun train.py",
+        "RUN=torchrun; micromamba run --name create $RUN train.py",
         "stdbuf -oL torchrun train.py",
         "conda run -n deepspeed deepspeed train.py",
         'CMD=torchrun; CMD+=" --nproc-per-node 2 train.py"; $CMD',
@@ -316,3 +324,10 @@ def test_mpirun_beside_torchrun_is_not_started_on_each_server(tmp_path):
     spec = fitted(tmp_path, "bash run.sh")
     with the_bug():
         assert spec.runs_once
+
+
+@known_bug("after an unknown switch, a launcher of a bare name is taken for the switch's value")
+def test_a_launcher_of_a_bare_name_is_found_after_any_switch(tmp_path):
+    spec = fitted(tmp_path, "uv run --no-editable torchrun train")
+    with the_bug():
+        assert spec.one_process_for_each() == "server"
