@@ -8,6 +8,7 @@ import pytest
 from hocket.cli.main import run
 from hocket.client import Client, JobSpec, OutcomeUnknown, Unavailable
 from hocket.slurm import main
+from tests.known_bugs import known_bug, the_bug
 from tests.slurm.test_scripts import output, printed, shell, submit
 from tests.waiting import DEADLINE_S
 
@@ -128,3 +129,19 @@ def test_the_log_of_an_early_attempt_is_found(client: Client) -> None:
 def test_a_locale_that_is_not_utf_8_changes_no_bytes(client: Client) -> None:
     job = printed("LC_ALL=C PYTHONUTF8=0 hocket submit --hold touch größe")
     assert client.status(job).spec.command == ("touch", "größe")
+
+
+LATIN_1_NAME = r"LC_ALL=C hocket submit --hold --name $(printf 'caf\351') true"
+
+
+def test_a_byte_that_is_not_utf_8_is_shown_in_its_refusal() -> None:
+    assert r"'caf\xe9' is not UTF-8" in shell(LATIN_1_NAME).stderr
+
+
+@known_bug("a name must be UTF-8 in any locale")
+def test_a_name_may_be_in_the_encoding_of_its_locale() -> None:
+    shell("localedef -i en_US -f ISO-8859-1 ./latin")
+    done = shell(LATIN_1_NAME.replace("LC_ALL=C", "LOCPATH=$PWD LC_ALL=latin"))
+    with the_bug():
+        assert "is not UTF-8" not in done.stderr
+    assert done.returncode == 0

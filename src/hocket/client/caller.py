@@ -128,6 +128,10 @@ def _encode(
         body = json.dumps(
             fields, allow_nan=False, ensure_ascii=False, separators=(",", ":")
         ).encode()
+    except UnicodeEncodeError as error:
+        text = ascii(error.object[: error.end].rpartition('"')[2][-40:]).replace(r"\udc", r"\x")
+        why = f"{text} is not UTF-8; convert it with iconv"
+        raise Refused("malformed", f"the request cannot be written, since {why}") from None
     except ValueError as error:
         raise Refused("malformed", f"the request cannot be written: {error}") from None
     if len(body) > MAX_BODY_BYTES:

@@ -4,6 +4,7 @@ import errno
 import fcntl
 import os
 import shutil
+import signal
 import subprocess
 import time
 from collections.abc import Iterator
@@ -14,12 +15,15 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.agent.shim import logs, output_files
+from hocket.agent.shim.family import family_of
 from hocket.agent.shim.logs import Log, copy_to_logs
+from hocket.agent.shim.unread_output import has_draining_reader
 from hocket.agent.timeouts import OUTPUT_FLUSH_S, WATCHDOG_S
 from hocket.model.messages import Exit, Launch
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler
 from tests.agent.shim.test_steps import run
+from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 LINES = 5000
@@ -199,3 +203,15 @@ def test_a_script_s_own_logger_passes_on_its_last_lines(start, tmp_path, code):
     script = f"exec > >({logger}); until [ -e kept ]; do sleep 0.01; done; echo last; exit {code}"
     start(script, 0, output=str(tmp_path / "out")).end()
     assert (tmp_path / "out").read_text() == "last\n"
+
+
+@known_bug("whatever reads a pipe with no writer is taken for a logger")
+def test_a_failed_script_s_loop_over_a_list_is_not_awaited():
+    script = "seq 9 | while read it; do echo $BASHPID; sleep 600; done & exit 1"
+    with subprocess.Popen(["bash", "-c", script], stdout=subprocess.PIPE, process_group=0) as shell:
+        try:
+            assert (left := family_of([int(shell.stdout.readline())]))
+            with the_bug():
+                assert not has_draining_reader(left, {shell.pid})
+        finally:
+            os.killpg(shell.pid, signal.SIGKILL)
