@@ -85,7 +85,7 @@ class ByRank:
         picks = _picks(places, self._lasting(places, watched))
         pools = _pools(places)
         if pools := of_first_rank(pools) | pools:
-            places = dict(self._places(restored, watched.things(), last=pools))
+            places = dict(self._places(restored, watched.things(), last=pools, again=True))
         members = {
             name: (pool, len(places[pool].objects), places[name].numbers_in(places[pool]))
             for name, pool in pools.items()
@@ -171,10 +171,11 @@ class ByRank:
         watched: Iterable[Any],
         only_named: bool = False,
         last: Collection[str] = (),
+        again: bool = False,
     ) -> Iterator[tuple[str, "_Place"]]:
         """The caller may restore each, and then gets those in the objects that it has now.
 
-        The objects in those that come `last` are gone through again, under these names too.
+        The objects in those that come `last` may be gone through `again`, under these names too.
         """
         shared = set(map(id, restored))
         uncopied = shared | {id(it) for it in watched if _is_large(it)}
@@ -182,7 +183,7 @@ class ByRank:
         later: list[_Due] = []
 
         def walk(due: list[_Due], put_off: Collection[str]) -> Iterator[tuple[str, _Place]]:
-            seen = set(roots)
+            seen = set(roots) if again else roots
             for above, owner, keys, words, depth in due:
                 for key in sorted(keys & vars(owner).keys()):
                     if f"{above}.{key}" in put_off:
@@ -325,6 +326,7 @@ class _Pools:
         """`members` has each pick's pool, the size of that, and the pick's numbers in it."""
         self._members = {name: it for name, it in members.items() if it}
         self._noted: dict[str, tuple[_Place, set[int]]] = {}
+        self._pooled: set[int] = set()  # what the load has put elsewhere than in a pick
         self._copies: dict[str, list[Any]] = {}  # to fill, if this rank's are outside the pool
         outside = {name for name, (*_, numbers) in self._members.items() if numbers is None}
         for name, place in loaded if outside else ():
@@ -335,14 +337,16 @@ class _Pools:
     def note(self, name: str, place: _Place) -> None:
         """Call it before the place is restored."""
         self._noted[name] = place, set(map(id, place.objects))
+        if name not in self._members:
+            self._pooled.update(map(id, place.objects))
 
     def pick_again(self, name: str, saved: _Saved) -> bool:
-        """False unless the load too has picked from the pool."""
+        """False unless the load too has picked from a pool, which may be another."""
         pool_name, size, numbers = self._members.get(name, ("", 0, None))
         if pool_name not in self._noted:
             return False
-        (place, picked), (pool, loaded) = self._noted[name], self._noted[pool_name]
-        if not picked <= loaded or len(pool.objects) != size:
+        (place, picked), (pool, _) = self._noted[name], self._noted[pool_name]
+        if not picked <= self._pooled or len(pool.objects) != size:
             return False
         if numbers is None:
             return place.put_objects(saved, self._copies.get(name, []))

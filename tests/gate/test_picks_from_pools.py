@@ -1,0 +1,46 @@
+"""A rank's pick does not spoil the member that the load has picked for the first rank."""
+
+import pytest
+
+from tests.gate.attempts import judge, run
+from tests.gate.corpus import script
+from tests.gate.test_by_rank import HOLDER
+from tests.installed import needs
+from tests.known_bugs import known_bug, the_bug
+
+pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
+
+CASES = {
+    "another pool than the first rank's": {
+        "first": "[Shard(number=0), Shard(number=1)]; "
+        "self.more = [Shard(number=2), Shard(number=3)]; "
+        "self.taken = (self.more if rank else self.parts)[0]",
+        "result": "holder.parts, holder.more, holder.taken",
+    },
+    "a pool within a pick": {
+        "first": "[Shard(all=[Shard(number=at), Shard(number=at + 1)]) for at in (0, 2)]; "
+        "self.more = self.parts[0]; self.taken = self.more.all[rank]",
+    },
+}
+WHOLE = {
+    "save": "(self.parts, self.more, self.taken)",
+    "load": "self.parts, self.more, self.taken = saved",
+    "step": "pass",
+    "result": "holder.parts, holder.more",
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_no_pool_is_spoilt_by_a_pick_from(tmp_path, case):
+    text = script("habits", "Lightning", HOLDER.format(**WHOLE | CASES[case]))
+    assert judge(tmp_path, text, [[3, 5]], ranks=2) == ("exact", "")
+
+
+@known_bug("the pick is restored before that pool, so it stays the first rank's")
+def test_a_rank_gets_back_its_pick_from_a_pool_within_a_pick(tmp_path):
+    case = WHOLE | CASES["a pool within a pick"] | {"result": "holder.taken"}
+    text = script("habits", "Lightning", HOLDER.format(**case))
+    job, whole = run(tmp_path / "job", text, [3], ranks=2), run(tmp_path / "whole", text, ranks=2)
+    assert (job.error, whole.error, job.attempts) == ("", "", 2)
+    with the_bug():
+        assert job.results == whole.results
