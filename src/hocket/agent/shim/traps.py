@@ -30,9 +30,10 @@ FINISH_TRAP = signal.SIGRTMAX - 1
 _BEGINNING = r"""# Hocket ends this script by SIGRTMAX, so that only its traps run.
 { _hocket_last=$_ _hocket_options=$-; set +a; } 2>/dev/null  # `bash -x` shows none of this file
 """
+# Without the `eval`, bash 5.2 spins if `set -e` ends it while its trap on ERR is under way.
 _MIDDLE = r"""
 _hocket_set_traps() {  # without -E, no function sees the trap on ERR
-    trap $'_hocket_options=$-; set -E; _hocket_end "$@"\nexit 143' RTMAX
+    trap $'_hocket_options=$-; set -E; eval \'_hocket_end "$@"\'\nexit 143' RTMAX
     trap _hocket_finish_trap RTMAX-1
 }
 {"""
