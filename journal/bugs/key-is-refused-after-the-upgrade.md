@@ -6,4 +6,4 @@
 
 **The fix.** None. Nothing runs twice, and the changelog says to find the job with `hocket jobs --key KEY`.
 
-**The test.** There is none.
+**The test.** `tests/scheduler/core/test_keys_of_0_3.py`, as an expected failure.

@@ -20,6 +20,7 @@ from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands, snapshot
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import OK, START_S, Driver
 
 STOPPABLE = JobSpec(("train",), 16, stoppable=True, checkpoint="/run")
@@ -408,3 +409,14 @@ def test_the_history_says_once_what_a_cancellation_left_out(site: Driver) -> Non
         site.report(server, job, Exit("exited", 137, cut_short="told", fault="a trap was not run"))
     (told,) = (event.what for event in site.state.jobs[job].history if "trap" in event.what)
     assert told == "did not end attempt 1 cleanly: on server0, a trap was not run"
+
+
+@known_bug("a client of 0.3 would refuse a new word")
+def test_a_stop_that_is_under_way_is_not_called_finished():
+    site = Driver()
+    job = site.run(JobSpec(("train",), 8, stoppable=True), 0)
+    site.do(commands.Requeue(job, "alice"))
+    (stop,) = site.state.jobs[job].stops
+    assert stop.took_s is None
+    with the_bug():
+        assert stop.outcome != "finished"

@@ -97,3 +97,12 @@ def test_only_an_operator_releases_a_former_member_s_job():
     site.do(commands.SetMembers("vision", ("alice",)))
     assert site.refusal(commands.Release(job, "bob", by_user=True)) == "forbidden"
     assert not site.refusal(commands.Release(job, "admin"))
+
+
+@known_bug("its record says that it is held")
+def test_cancelling_running_jobs_reaches_one_that_began_since_the_backup():
+    site = Driver()
+    job = begun_since_the_backup(site)
+    site.do(commands.Cancel(job, "alice", "running"))
+    with the_bug():
+        assert not desired(site.state, 0).spared
