@@ -414,8 +414,7 @@ def test_the_history_says_once_what_a_cancellation_left_out(site: Driver) -> Non
 @known_bug("a client of 0.3 would refuse a new word")
 def test_a_stop_that_is_under_way_is_not_called_finished():
     site = Driver()
-    job = site.run(JobSpec(("train",), 8, stoppable=True), 0)
-    site.do(commands.Requeue(job, "alice"))
+    job = stopped(site)
     (stop,) = site.state.jobs[job].stops
     assert stop.took_s is None
     with the_bug():
