@@ -17,6 +17,7 @@ from hocket.model.planning import (
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts import checkpoints
 from hocket.scheduler.core.attempts.briefing import briefing
+from hocket.scheduler.core.attempts.checkpoints import stops_of
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands, snapshot
@@ -415,7 +416,7 @@ def test_the_history_says_once_what_a_cancellation_left_out(site: Driver) -> Non
 def test_a_stop_that_is_under_way_is_not_called_finished():
     site = Driver()
     job = stopped(site)
-    (stop,) = site.state.jobs[job].stops
+    (stop,) = stops_of(site.state, site.state.jobs[job])
     assert stop.took_s is None
     with the_bug():
         assert stop.outcome != "finished"
