@@ -102,27 +102,57 @@ Busy sites of 0.2 and 0.3 were upgraded with their jobs running, and judged by e
 CI failed one test at 47559959. Under a load of about 130, the cold start in `bench/run upgrade_site` outlasted a command's 15 s of patience. Slow cold starts are a known
 issue, and that time is the benchmark's figure, so it now measures beyond 15 s. CI passed at c5ce4217, in 17 minutes. The last change to the source was 921f6bb8.
 
-Nobody has tried these: systemd, limits under cgroups of version 2, credentials that really expire, Nextflow, Enroot with GPUs, and the runbook's
-procedures for a halted or diverged replica, a full store and a move to wholly new addresses.
+CI then failed at 9d07b6d1 on another machine, in [the test of taking turns](bugs/one-stall-ends-turns.md).
+
+## The third pass
+
+| an independent test of | found | of those, caused by fixes | left open, wholly or in part |
+| --- | --- | --- | --- |
+| the core, with the outside check | 13 | not judged | 3 |
+| the clients, HTTP and launchers | 11 | not judged | 3 |
+| the runbook's procedures and expiring credentials | 7 | not judged | 0 |
+| the fixes to the core and the history | 5 | 5 | 0 |
+| the fixes to traps | 5 | 4 | 3 |
+| the fixes to the commands and the library | 14 | 12 | 2 |
+| the cures of those | 5 | 5 | 4 |
+| all | 60 | at least 26 | 15 |
+
+Fourteen known issues and about 15 leads were mended too. A [search for tests that fail by chance](tests-that-fail-by-chance.md) mended about a dozen.
+These fixes were undone, since they did harm: passing copies that read a queue, a port for launchers in scripts, adding unsent output to `srun`'s own files,
+noting every failed `cp` in a trap, and marking disks in `store stop`. No independent test has read the last two fixes, to a trap's spin and to picks from pools.
+
+Traps are the weak spot. No simpler design was found, and the list of commands whose failure is excused has grown. On 36 shapes from public scripts, neither 0.3 nor
+cde8fe9e lost a checkpoint. On 20 harder variants 0.3 lost 2 and cde8fe9e lost 7; on 32 traps that had already begun, 22 and 10. The sweep was not repeated after the cures.
+
+| run | commit | seed | result |
+| --- | --- | --- | --- |
+| the outside check, 5 minutes each: 3 replicas, 5, and losing unsynced writes | 9d07b6d1 | 930101 to 930103 | 0, 1 and 0 violations. The one was the check's: its load removed the server of a log that it followed. |
+| a copy with quotas, rights and revocations | 9d07b6d1 | 930104 | 2, of a key that was refused once its user had left the tenant. That is mended. |
+| that copy with stepped clocks | 9d07b6d1 | 930105 | 20: that bug twice, the relays' documented fallback 10 times, 4 of the harness, 3 of timing, and a lead on the calendar. Both runs first showed hundreds, for refusals that the new load provoked. |
+| `bench/run faults`, whole | 2144e074 | 930201 | No violation in 1,231 faults. It failed, since schedule 16 missed its scene three times: all 3,020 agents were back within 0.3 to 0.8 s, before it had killed the leader. That order must be forced. |
+| the outside check, 4 minutes each, likewise | 5ec91a32 | 930301 to 930303 | The first had 3 violations, and the others no violation. |
+| the 176 scripts of known bugs: parts 1 and 2, and then 3 and 4 | b5576292, 5ec91a32 | | 175 passed, and 0.2's `wait` still fails. One could not set its scene beside CI, and passed at the later commit. |
+| `bench/run stops`, twice, before the last cures of traps | | | No wrong result, and 78 and 82 declines against 0.3's 77. The second is over a twentieth more. About half were stopped as they started, so the count may follow the load. |
+
+CI passed at b5576292. At 5ec91a32 it failed one new expected failure, whose scene was wrong and is mended. The last change to the source was 6a915bcc. No GPU was to be had.
+
+Nobody has tried these: systemd, limits under cgroups of version 2, Nextflow, DeepSpeed's launcher, and Enroot with GPUs. No record judges fair share's order.
+The fault run's bounds on usage are so wide that they would miss a doubled charge.
 
 Leads that nobody has followed:
 
-- An outage during a save, or after a server has died, may count against the time limit.
-- A peer's exit at its time limit may be taken for a missed extension, if the first server is then lost.
-- After a restore, a job of two servers may be shown as succeeded though a requeue raced with its end.
-- A stop that is under way has the outcome `finished` in the API.
-- `conda run --no-capture-output mpirun train` is not taken for a launcher. A trap that exits with 130 after a good copy makes its stop `unconfirmed`.
-- One run of pytest, with a draft of a test on real replicas, hung for ten minutes. It did not recur in 50 runs.
-- Two `Stops` in one process hide each other.
-- A script that is only `#` and 32 hexadecimal digits is shown as lost once its job is in the history.
-- No exclusion or reservation can name a server with a colon in its name.
-- With over 1,000 core switches, placing a job of 2,048 servers can outlast the limit on a planner's round. A failover once changed a job's pins.
-- A wide gang with a large environment may overflow a relay's link.
+- `--env RANK=64` is ignored, and a plain job does not get its submitter's umask.
+- `hocket submit python - <<END` succeeds with nothing run. A queued `hocket shell` that is killed in an outage runs later.
+- A backup is compared with no digest, so one that other code replays is "saved and checked".
+- While the store is full, a job that has ended shows as running. A full store's file grew by 600 to 900 MiB as a member joined.
+- `why` does not name a link that is down. Under a quota of 0, a job is accepted and waits for ever.
+- `give-up-history` may race with a restore. `check-nvidia` has no rule for recovered errors.
+- In the prelude of traps, `_hocket_go_on` lacks the `eval` that cured the spin.
 
 ## What the fixes cost
 
 `bench/run scale --servers 12000 --parts acks --seed 4101` ran alternately on a fresh machine of 32 cores, with no violation. Only memory differs beyond the noise.
-No other part was measured. Why one run timed fewer jobs is not known.
+No other part was measured: five of six runs of `starts`, of both commits, outlasted the 4 minutes that they were given. Why one run timed fewer jobs is not known.
 
 | | 123313d3 | e83db4ee |
 | --- | --- | --- |
@@ -148,6 +178,8 @@ These are the largest other costs. Only those in milliseconds were measured.
 - After a cut, a true hang is found up to 120 s later. Switching a server off waits 16 s after a replica falls silent.
 - Beside a dead server that nobody fences, a cancelled job can keep its other servers for its save limit.
 - A training's submission costs a replica about 0.14 ms more for each KB of script.
+- Checking its indexes takes a replica 4.5 to 6 s of a core every 6 minutes and 80 MiB, with pauses of up to 170 ms, at 140,000 jobs and 100,000 servers.
+- A task's end can take up to 5 s more, for unsent output. `/usr/bin` is read-only to a script that names `srun` and sets its `PATH` anew.
 - Lists of old jobs are slower until the summaries that 0.3 stored have been rewritten.
 
 ## What 0.3 stored
