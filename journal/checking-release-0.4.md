@@ -130,7 +130,7 @@ cde8fe9e lost a checkpoint. On 20 harder variants 0.3 lost 2 and cde8fe9e lost 7
 | a copy with quotas, rights and revocations | 9d07b6d1 | 930104 | 2, of a key that was refused once its user had left the tenant. That is mended. |
 | that copy with stepped clocks | 9d07b6d1 | 930105 | 20: that bug twice, the relays' documented fallback 10 times, 4 of the harness, 3 of timing, and a lead on the calendar. Both runs first showed hundreds, for refusals that the new load provoked. |
 | `bench/run faults`, whole | 2144e074 | 930201 | No violation in 1,231 faults. It failed, since schedule 16 missed its scene three times: all 3,020 agents were back within 0.3 to 0.8 s, before it had killed the leader. That order must be forced. |
-| the outside check, 4 minutes each, likewise | 5ec91a32 | 930301 to 930303 | The first had 3 violations, and the others no violation. |
+| the outside check, 4 minutes each, likewise | 5ec91a32 | 930301 to 930303 | The first had 3 violations, and the others no violation. Three jobs were still queued at the end: two gangs each kept two idle servers and waited for a third. That is open, untraced, and has no test. |
 | the 176 scripts of known bugs: parts 1 and 2, and then 3 and 4 | b5576292, 5ec91a32 | | 175 passed, and 0.2's `wait` still fails. One could not set its scene beside CI, and passed at the later commit. |
 | `bench/run stops`, twice, before the last cures of traps | | | No wrong result, and 78 and 82 declines against 0.3's 77. The second is over a twentieth more. About half were stopped as they started, so the count may follow the load. |
 
