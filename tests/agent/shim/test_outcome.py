@@ -216,3 +216,14 @@ shim.main()
             failed_s.append(schedulers[rank].exit_of("1").failed_s)
             assert schedulers[rank].exit_of("1").unreached == ()
     assert failed_s == sorted(failed_s)
+
+
+@pytest.mark.parametrize(("peak_mib", "has_reached"), [(63, False), (64, True)])
+def test_a_limit_is_seen_to_be_reached_where_no_failure_is_counted(
+    tmp_path, monkeypatch, peak_mib, has_reached
+):
+    monkeypatch.setattr(Cgroup, "twins", lambda _: {"memory": Cgroup(tmp_path)})
+    (tmp_path / "memory.memsw.failcnt").write_text("0\n")
+    (tmp_path / "memory.limit_in_bytes").write_text(f"{64 << 20}\n")
+    (tmp_path / "memory.memsw.max_usage_in_bytes").write_text(f"{peak_mib << 20}\n")
+    assert Cgroup(tmp_path).has_reached_memory_limit() == has_reached

@@ -18,6 +18,7 @@ from functools import cache
 from pathlib import Path
 
 _TWINNED = ("memory", "cpuset", "cpu")
+_LAST_REQUEST_BYTES = 8 * os.sysconf("SC_PAGE_SIZE")  # the kernel kills for no larger one
 
 
 class Cgroup:
@@ -73,6 +74,10 @@ class Cgroup:
     def has_reached_memory_limit(self) -> bool:
         """If it has not, any such kill was for the whole machine's lack of memory."""
         if twin := self.twins().get("memory"):
+            with suppress(OSError, ValueError):  # new kernels count no failure at this limit
+                peak_bytes = int(twin.read("memory.memsw.max_usage_in_bytes"))
+                if peak_bytes + _LAST_REQUEST_BYTES >= self.memory_limit_gib() * (1 << 30):
+                    return True
             counts = twin.folder.glob("memory*.failcnt")
             return any(twin.read(count.name).strip() not in ("", "0") for count in counts)
         return bool(re.search(r"^oom [1-9]", self.read("memory.events"), re.MULTILINE))
