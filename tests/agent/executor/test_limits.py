@@ -294,6 +294,20 @@ def test_otherwise_a_new_training_gets_all_but_what_that_job_uses(alone, schedul
     assert not scheduler.task("1").exit
 
 
+def test_it_gets_all_while_another_training_leaves_that_much_unused(alone, scheduler):
+    need(scheduler, "memory")
+    scheduler.desire(loader := cpu_job("1", LOADS, memory_gib=1 / 16))
+    eventually(lambda: scheduler.log("1"))
+    [cgroup] = alone.job_cgroups()
+    eventually(lambda: cgroup.memory_bytes()[1] >= 49 << 20)
+    launches = [loader]
+    for slot, number in enumerate("23"):
+        launches.append(job(number, "echo; exec sleep 600", slots=(slot,)))
+        scheduler.desire(*launches)
+        eventually(partial(scheduler.log, number))
+    assert sorted(it.memory_limit_gib() for it in alone.job_cgroups()) == [1 / 16, 1 / 4, 1 / 4]
+
+
 def test_a_running_training_s_limit_only_rises_also_across_agents(alone, scheduler):
     need(scheduler, "memory")
     scheduler.desire(loader := cpu_job("1", LOADS, memory_gib=1 / 16))
@@ -327,10 +341,13 @@ def test_a_training_that_uses_the_margin_keeps_it_and_the_cpu_job_is_handed_back
     ("limit", "used", "room", "new_limit", "is_refused"),
     [
         pytest.param(64, 63, 120, 64, False, id="idle slots have the memory"),
-        pytest.param(64, 58, 63, 63, False, id="a small job fits beside a nearly full training"),
-        pytest.param(64, 52, 56, 58, False, id="a job fits the margin while that is unused"),
-        pytest.param(64, 60, 56, 62, True, id="but not once it is in use"),
+        pytest.param(64, 58, 63, 64, False, id="a small job fits beside a nearly full training"),
+        pytest.param(64, 52, 56, 64, False, id="a job fits the margin while that is unused"),
+        pytest.param(64, 60, 56, 64, True, id="but not once it is in use"),
         pytest.param(56, 55, 56, 56, False, id="what it has given up stays so"),
+        pytest.param(0, 0, 60, 60, False, id="a new one goes without what is in use"),
+        pytest.param(0, 0, 50, 56, False, id="but has what it holds"),
+        pytest.param(56, 55, 62, 62, False, id="and gets what is freed"),
     ],
 )
 def test_what_a_training_gives_back(limit, used, room, new_limit, is_refused):

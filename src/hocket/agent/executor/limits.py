@@ -93,15 +93,14 @@ class Limits:
         whole_gib = max((its["server_memory_gib"] for its in in_margin.values()), default=math.inf)
         held_gib = sum(its["memory_gib"] for its in in_margin.values())
         used_gib = sum(sum(cgroup.memory_bytes()) for cgroup in in_margin) / GIB
-        seen = [_as_training(*each) for each in trainings.items()]
+        seen = [_as_training(cgroup, its, its is new) for cgroup, its in trainings.items()]
         if new and new.get("in_margin") and lent_memory.use_too_much(seen, whole_gib - held_gib):
             raise Crowded("trainings there use the memory that it needs")
         limits_gib = lent_memory.limits_gib(seen, whole_gib - used_gib)
         for cgroup, it, gib in zip(trainings, seen, limits_gib, strict=True):
             if it.lent_gib and cgroup.folder.exists():
-                given_gib = 0.0 if trainings[cgroup] is new else min(it.limit_gib, it.share_gib)
                 with suppress(OSError):  # it may be ending
-                    _limit_memory(cgroup, max(gib, given_gib))
+                    _limit_memory(cgroup, gib)
 
     def arrange_cores(self, tasks: Mapping[str, TaskLimits]) -> None:
         """Gives each CPU job its cores anew. `tasks` has all the server's, by cgroup."""
@@ -234,9 +233,10 @@ def _make_idle(holder: Cgroup) -> None:
         holder.write(name, least[name])
 
 
-def _as_training(cgroup: Cgroup, limits: TaskLimits) -> lent_memory.Training:
+def _as_training(cgroup: Cgroup, limits: TaskLimits, is_new: bool) -> lent_memory.Training:
     given = limits["memory_gib"], limits.get("lent_memory_gib", 0.0)
-    return lent_memory.Training(*given, cgroup.memory_limit_gib(), sum(cgroup.memory_bytes()) / GIB)
+    limit_gib = 0.0 if is_new else cgroup.memory_limit_gib()
+    return lent_memory.Training(*given, limit_gib, sum(cgroup.memory_bytes()) / GIB)
 
 
 def _limit_memory(cgroup: Cgroup, memory_gib: float) -> None:
