@@ -15,7 +15,7 @@ from hocket.model import api, routes
 from hocket.model.errors import HocketError
 from hocket.scheduler.api import history_pages, restored_history
 from hocket.scheduler.core.restore import begin_again
-from hocket.scheduler.core.state.commands import Refused, Restored
+from hocket.scheduler.core.state.commands import GiveUpHistory, Refused, Restored
 from hocket.scheduler.core.state.history_marks import Link, Mark, Reading
 from hocket.scheduler.history import backup_file, copying, database, disk, keeper, records
 from hocket.scheduler.history.database import Database
@@ -69,6 +69,17 @@ def test_they_do_so_too_after_an_older_gap_was_given_up_for_good(site, monkeypat
     finish(site, monkeypatch, 1)
 
     asyncio.run(copying.restore(site.site, 0, backup, backup_file.extent(backup)))
+    for replica in range(3):
+        assert all(site.client("alice", replica).status(job).job == job for job in made)
+
+
+def test_a_give_up_that_lands_after_its_records_have_come_back_loses_none(site, monkeypatch):
+    made = finish(site, monkeypatch, 3)
+    late = GiveUpHistory(site.store.truth.ledger.history.head.link.serial, Link())
+    monkeypatch.setattr(keeper.Keeper, "giving_up", AsyncMock(return_value=late))
+    site.client().call(routes.GIVE_UP_HISTORY, api.Input())
+    monkeypatch.setattr(keeper, "HISTORY_QUOTA_S", 0.0)
+    eventually(lambda: not site.store.truth.ledger.history.holes)
     for replica in range(3):
         assert all(site.client("alice", replica).status(job).job == job for job in made)
 

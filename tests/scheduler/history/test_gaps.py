@@ -46,8 +46,8 @@ def test_a_history_with_a_gap_is_not_called_whole(site, monkeypatch, tmp_path):
     assert "whole" not in said[-1] and "given up" in str(lacks)
 
 
-@known_bug("nothing is left to compare them with")
-def test_a_site_that_has_lost_everything_adopts_no_other_site_s_records(tmp_path):
+@known_bug("0.3 kept no mark before the end of a site's first day")
+def test_a_site_from_0_3_that_has_lost_everything_adopts_no_other_site_s_records(tmp_path):
     file, span, jobs = written(tmp_path, 3)
     foreign = records.after(Link(), replace(jobs[0], user="mallory"))
     with closing(Database.open(file, "rwc")) as opened, opened.transaction():

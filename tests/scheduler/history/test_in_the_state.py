@@ -245,6 +245,24 @@ def test_a_backup_of_the_day_of_a_restore_is_known_for_this_history_s():
     assert len(known) == 2
 
 
+@pytest.mark.parametrize("is_its_own", [False, True])
+def test_a_site_that_has_lost_all_its_records_knows_a_backup_of_its_first_day(is_its_own):
+    site, other = Driver(), Driver()
+    other.wait(HOUR_S)
+    own, foreign = Platter().database, Platter().database
+    for each, database, user in [(site, own, "alice"), (other, foreign, "mallory")] * 2:
+        each.do(Cancel(each.submit(SPEC, user=user), user))
+        store_in(database, each)
+    backed_up = site.state.ledger.history.head.link
+    for _ in range(5):
+        site.do(Cancel(site.submit(SPEC), "alice"))
+        store(site)
+    marks = site.state.ledger.history
+    known, given = [mark.link for mark in marks.days], own if is_its_own else foreign
+    rest = given.rest_before(marks.head.link.serial, known, marks.forks)
+    assert rest == (backed_up if is_its_own else Link())
+
+
 def test_records_that_were_in_the_restored_state_confirm_no_forgotten_ones():
     forgotten, site, database = Driver(), Driver(), Platter().database
     for each in forgotten, site:

@@ -79,7 +79,8 @@ def drop_stored(state: State, command: Stored) -> None:
     state.changes.side_effects += len(records)
     day_s = KEPT_S / MARKS
     is_same_day = head.uptime_s // day_s == now_s // day_s
-    days = marks.days[:-1] if is_same_day and not _is_first_after_a_fork(marks) else marks.days
+    is_kept = is_first_of_all(state) or _is_first_after_a_fork(marks)
+    days = marks.days[:-1] if is_same_day and not is_kept else marks.days
     readings = {serial: one for serial, one in marks.readings.items() if serial > last}
     days += (Mark(command.link, now_s, head.keys.including(dates_s), dict(ended)),)
     state.ledger.history = replace(marks, days=days, readings=readings, uncounted=uncounted(state))
@@ -100,6 +101,13 @@ def recount(state: State, command: Recounted) -> None:
     if (marks := state.ledger.history).last_uncounted == command.last:
         marks = replace(marks, days=tuple(map(amended, marks.days)), expired=amended(marks.expired))
         state.ledger.history = replace(marks, uncounted=command.first - 1)
+
+
+@replaceable
+def is_first_of_all(state: State) -> bool:
+    """Whether the head's mark is. It tells this site's records from another's."""
+    marks = state.ledger.history
+    return len(marks.days) == 1 and not marks.expired.link.serial
 
 
 def _is_first_after_a_fork(marks: HistoryMarks) -> bool:

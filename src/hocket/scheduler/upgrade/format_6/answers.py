@@ -16,6 +16,7 @@ RULES: Rules = {
     transitions.stop_date_s: lambda state: 0.0,
     arrays.terms_to_keep: lambda state, array: None,
     rooms.giving_way: lambda state, job: None,
+    history.is_first_of_all: lambda state: False,
     history.uncounted: lambda state: None,
     history.dropped_elements: lambda state, job: 0,
 }
