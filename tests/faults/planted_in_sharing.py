@@ -15,6 +15,7 @@ from hocket.agent.executor.steps import ask_shim
 from hocket.model.api import Done
 from hocket.model.messages import AskStep
 from hocket.scheduler.core import machine
+from hocket.scheduler.core.attempts import tasks
 from hocket.scheduler.core.state import commands, elements
 from hocket.scheduler.core.state.state import State
 from tests.faults.planted import Bug
@@ -56,6 +57,11 @@ def forget_usage_with_the_leader(_: Path) -> None:
     patch("hocket.scheduler.replication.log_follower.apply", forgetful_apply).start()
 
 
+def charge_outages_twice(_: Path) -> None:
+    unseen_s = tasks.newly_unseen_s
+    patch.object(tasks, "newly_unseen_s", lambda *arguments: 2 * unseen_s(*arguments)).start()
+
+
 def start_steps_beside_the_shim_too(_: Path) -> None:
     async def ask_twice(shim: Any, ask: AskStep) -> bytes:
         if ask.verb == "start":
@@ -93,6 +99,9 @@ SHARING_BUGS = {
     "no-updates": Bug(only_say_yes_to(commands.Update), "racing-holds", r"P15: .* old time limit"),
     "no-exclusions": Bug(drop_from_specs("exclude"), "racing-holds", r"P16: .* that it excludes"),
     "usage-forgotten": Bug(forget_usage_with_the_leader, "racing-holds", r"shares: .* usage fell"),
+    "outages-twice": Bug(
+        charge_outages_twice, "dependencies-in-outage", r"shares: \d\S+ was charged"
+    ),
     "steps-outside": Bug(
         start_steps_beside_the_shim_too,
         "step-and-restarts",

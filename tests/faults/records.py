@@ -114,6 +114,8 @@ class Seen(Struct, frozen=True, omit_defaults=True):
     elements: dict[JobState, int] | None = None  # of an array
     holds: tuple[Hold, ...] = ()
     time_limit_s: float | None = None
+    accelerator_s: float = 0.0  # charged for the attempts that have ended
+    lasted_s: float | None = None  # by its dates, from its last placement until its end
 
 
 Verb = Literal[
@@ -311,6 +313,7 @@ class Charged(Record, frozen=True):
     held: int = 0
     on: bool = True
     of_cores: bool = False  # for its CPU jobs, in place of accelerators
+    usage_s: float = 0.0  # as `hocket usage` showed it just afterwards
 
 
 class SwitchedOff(Record, frozen=True):

@@ -13,6 +13,7 @@ from hocket.model.api import FINISHED
 from hocket.model.cluster import Cluster
 from hocket.model.pool import Pool
 from hocket.model.sharing import YEAR_S
+from tests.faults.checkers.usage import agrees_with_usage
 from tests.faults.clients import Clients
 from tests.faults.execs import run_step
 from tests.faults.history import element_of, grouped
@@ -27,7 +28,7 @@ from tests.faults.records import (
     Seen,
     Window,
 )
-from tests.faults.rig import expect
+from tests.faults.rig import Missed, expect
 
 NARROW, NARROW_SLOTS, NARROW_SERVERS = "narrow", 2, 5  # so one rack has both pools
 SHARES = {"vision": 3, "speech": 1}
@@ -63,7 +64,8 @@ class SharedLoad(Load):
 
     def end(self) -> Window:
         ending = super().end()
-        self._read_usage()
+        with suppress(Missed):  # the checker says so
+            expect("fair share's next count", self._read_usage)
         return ending
 
     def look(self, job: Job, replica: int | None = None) -> Seen | None:
@@ -187,15 +189,22 @@ class SharedLoad(Load):
                     time.sleep(draws.choice([0.0, 0.3]))
                 run_step(clients, job.key, job.job, partial(time.sleep, draws.uniform(0, 0.6)))
 
-    def _read_usage(self) -> None:
-        sent_s = time.monotonic()
-        with suppress(Refused, OutcomeUnknown):
+    def _read_usage(self) -> bool:
+        """Returns whether fair share has counted all that was used."""
+        sent_s, charges = time.monotonic(), []
+        try:
             shown, answered_s = self.clients.operator.shares(), time.monotonic()
-            own = (row for row in shown.rows if row.user is None)
-            rows = grouped(own, lambda row: (row.tenant, "/" in row.pool))
-            for tenant, of_cores in product(SHARES, (False, True)):
-                used_s = 3600 * sum(row.accelerator_hours for row in rows[tenant, of_cores])
-                held = sum(row.held_accelerators for row in rows[tenant, of_cores])
-                self._usage.append(
-                    Charged(tenant, sent_s, answered_s, used_s, held, shown.on, of_cores)
-                )
+            usage = grouped(self.clients.operator.usage().rows, lambda row: row.tenant)
+        except (Refused, OutcomeUnknown):
+            return False
+        own = (row for row in shown.rows if row.user is None)
+        rows = grouped(own, lambda row: (row.tenant, "/" in row.pool))
+        for tenant, of_cores in product(SHARES, (False, True)):
+            used_s = 3600 * sum(row.accelerator_hours for row in rows[tenant, of_cores])
+            held = sum(row.held_accelerators for row in rows[tenant, of_cores])
+            hours = sum(it.core_hours if of_cores else it.accelerator_hours for it in usage[tenant])
+            charges.append(
+                Charged(tenant, sent_s, answered_s, used_s, held, shown.on, of_cores, 3600 * hours)
+            )
+            self._usage.append(charges[-1])
+        return all(map(agrees_with_usage, charges))

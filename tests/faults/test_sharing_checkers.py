@@ -57,13 +57,23 @@ def sign(at_s: float, what: Any) -> Stepped:
     return Stepped("step", at_s, what, "1", 1, 0, (0,))
 
 
+def charged(used_s: float, **more: Any) -> Charged:
+    return Charged("default", 102.0, 102.1, used_s, usage_s=used_s, **more)
+
+
+def costing(used_s: float, at_s: float = 6.0, **more: Any) -> list[Record]:
+    """A job of 3 s, on whose charge all the books agree."""
+    end = shown("1", at_s, "succeeded", accelerator_s=used_s, **more)
+    return [*JOB, end, ENDING, charged(used_s)]
+
+
 def taken(data: bytes) -> tuple[int, int]:
     return len(data), zlib.crc32(data)
 
 
 RESERVED = Setting("reserved", 0, 1, 0.1, 0.2)
 JOB = [submit("1"), *ran("1", 2, 5)]
-PARENT = [*JOB, shown("1", 6, "succeeded")]
+PARENT = [*JOB, shown("1", 6, "succeeded", accelerator_s=4.0)]
 NOT_OK = [*PARENT, submit("2", after=(("afternotok", "1"),))]
 OK = [*PARENT, submit("2", after=(("afterok", "1"),))]
 GIVEN_UP = shown("2", 100.5, "cancelled", cancelled=True)
@@ -76,8 +86,7 @@ SHORT, UPDATE = submit("1", time_limit_s=4.0), asked("update", 1.2, time_limit_s
 SENT = input_of("step")
 STEP = Exec("step", "1", 2.5, 4.0, "ended", code_of("step"), taken(SENT), taken(SENT[::EVERY]))
 SIGNS = [sign(2.6, "started"), sign(3.9, "exited")]
-CHARGED = Charged("default", 102.0, 102.1, 4.0)
-OF_CORES = replace(CHARGED, accelerator_s=6.0, of_cores=True)
+CHARGED, OF_CORES = charged(4.0), charged(6.0, of_cores=True)
 CPU_DONE = shown("2", 5.5, "succeeded", attempt=1)
 OUTAGE = Fault("kill", 2.5, 4.5, replicas=(0, 1, 2))
 REBOOT = Fault("power cut", 4.0, 6.0, servers=(0,))
@@ -146,13 +155,18 @@ CASES: list[tuple[str, str, Sequence[Record]]] = [
     ("shares", "", [*PARENT, *cpu_job("2", 2, 2, 5), CPU_DONE, ENDING, CHARGED, OF_CORES]),
     ("shares", "was charged 6", [*cpu_job("2", 4, 2, 5), CPU_DONE, ENDING, OF_CORES]),
     ("shares", "was charged 6", [*PARENT, ENDING, CHARGED, OF_CORES]),
-    ("shares", "was charged 1", [*PARENT, OUTAGE, ENDING, replace(CHARGED, accelerator_s=1.0)]),
-    ("shares", "", [*PARENT, OUTAGE, REBOOT, ENDING, replace(CHARGED, accelerator_s=1.0)]),
+    ("shares", "was charged 1", [*costing(1.0), OUTAGE]),
+    ("shares", "", [*costing(1.0), OUTAGE, REBOOT]),
     ("shares", "as off", [replace(CHARGED, on=False)]),
     ("shares", "usage fell", [Charged("default", 9.0, 9.1, 5.0), CHARGED]),
     ("shares", "still charged", [*PARENT, ENDING, replace(CHARGED, held=1)]),
-    ("shares", "was charged 6", [*PARENT, ENDING, replace(CHARGED, accelerator_s=6.0)]),
-    ("shares", "was charged 2", [*PARENT, ENDING, replace(CHARGED, accelerator_s=2.0)]),
+    ("shares", "was charged 6", costing(6.0)),
+    ("shares", "was charged 2", costing(2.0)),
+    ("shares", "", costing(3.2, at_s=60.0, lasted_s=3.2)),
+    ("shares", "1 was charged 3.4", costing(3.4, at_s=60.0, lasted_s=3.2)),
+    ("shares", "default was charged 4.2", [*PARENT, ENDING, charged(4.2)]),
+    ("shares", "default was charged 3.8", [*PARENT, ENDING, charged(3.8)]),
+    ("shares", "4.2 s in `usage`", [*PARENT, ENDING, replace(CHARGED, usage_s=4.2)]),
     ("steps", "", [*PARENT, STEP, *SIGNS, sign(5.5, "lingered")]),
     ("steps", "started 2 times", [*JOB, *SIGNS, sign(3.0, "started")]),
     ("steps", "shown as over", [*PARENT, *SIGNS, sign(6.5, "lingered")]),

@@ -17,6 +17,7 @@ from tests.faults.checkers import (
     steps,
     stops,
     trainings,
+    usage,
     waits,
 )
 from tests.faults.history import History
@@ -42,7 +43,7 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "cores": sharing.cpu_jobs_keep_to_the_margin,
     "steps": steps.steps_belong_to_their_attempts,
     "sizes": sharing.sizes_are_of_the_range,
-    "shares": sharing.usage_is_charged_once,
+    "shares": usage.usage_is_charged_once,
     "saves": stops.saves_are_real,
     "declines": declines.declined_stops_harm_nothing,
     "sound saves": trainings.sound_saves_count,

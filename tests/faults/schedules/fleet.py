@@ -20,6 +20,7 @@ import msgspec
 import uvloop
 
 from hocket.agent.agent import Agent
+from hocket.agent.connection import Door
 from hocket.agent.core.events import Event, StartTask, Survivor, TaskGone, TaskId, TaskInstruction
 from hocket.agent.executor.disk import AuditFile
 from hocket.model import api, routes
@@ -35,6 +36,7 @@ from tests.faults.schedules.scene import BRIEF, TIMEOUTS_S, Scene
 
 AGENTS_A_PROCESS = 1000
 GATHERING_S = 120.0
+HOLD_SIGN = "fleet.held"  # while this is among the records, a third of the fleet does not connect
 
 
 def reconnection_storm(scene: Scene) -> None:
@@ -60,12 +62,25 @@ def reconnection_storm(scene: Scene) -> None:
 
 
 def _storm(scene: Scene) -> None:
+    """The whole fleet may be back before a kill can land, so the second time a third waits."""
     rig, faults, lab = scene.rig, scene.faults, scene.rig.lab
-    servers, epoch = lab.cluster.servers, rig.view().epoch
     faults.lose_telemetry()
     for node in *lab.replicas, *scene.draws.sample(lab.agents, 3):
         faults.step_clock(node, scene.draws.uniform(-30, 30))
     faults.stutter(rig.replicas, "member", stopped_s=0.15)
+    _kill_amid_reconnections(scene)
+    (rig.records / HOLD_SIGN).touch()
+    try:
+        if not _kill_amid_reconnections(scene):
+            raise Missed("a reconnection that is still going on")
+    finally:
+        (rig.records / HOLD_SIGN).unlink(missing_ok=True)
+
+
+def _kill_amid_reconnections(scene: Scene) -> bool:
+    """Returns whether over a tenth of the agents, but not all, were back as the leader died."""
+    rig, faults, lab = scene.rig, scene.faults, scene.rig.lab
+    servers, epoch = lab.cluster.servers, rig.view().epoch
     faults.drop_every_agent()
     faults.restart(*lab.replicas)
 
@@ -76,15 +91,22 @@ def _storm(scene: Scene) -> None:
     before_s = time.monotonic()
     with faults.window("failover"):
         faults.kill_replica(leader, "scheduler")
-    scene.helpers.submit(scene.submit, BRIEF)  # the load may be waiting for its jobs to end
+    after_s = time.monotonic()
+    (rig.records / HOLD_SIGN).unlink(missing_ok=True)
+    submitted = scene.helpers.submit(scene.submit, BRIEF)  # the load may be waiting for its jobs
     least, most = (
-        _under_later_epoch(rig, range(servers), epoch, by_s)
-        for by_s in (before_s, time.monotonic())
+        _under_later_epoch(rig, range(servers), epoch, by_s) for by_s in (before_s, after_s)
     )
-    if not servers / 10 < least <= most < servers:
-        raise Missed("a reconnection that is still going on")
+    print(f"{least} to {most} of {servers} agents were back at the kill", flush=True)
     scene.successor(leader)
     expect("the fleet again", lambda: rig.view().servers.get("up") == servers, GATHERING_S)
+    submitted.result()  # which ends the failover, before any other fault
+    expect(
+        "every agent's own word",
+        lambda: _under_later_epoch(rig, range(servers), epoch) == servers,
+        GATHERING_S,
+    )
+    return servers / 10 < least <= most < servers
 
 
 def _under_later_epoch(rig: Rig, servers: range, epoch: int, by_s: float = math.inf) -> int:
@@ -146,13 +168,24 @@ class FakeRunner:
         self._tell(TaskGone(TaskId(launch.job, launch.attempt), Exit("exited", code)))
 
 
+class Straggler(Agent):
+    sign: Path
+
+    async def _visit(self, door: Door) -> bool:
+        while self.sign.exists():  # noqa: ASYNC110 (another process's)
+            await asyncio.sleep(0.1)
+        return await super()._visit(door)
+
+
 async def _serve(site: Site, records: Path, servers: range) -> None:
     replicas = [(replica.host, replica.agent_port) for replica in site.replicas]
+    Straggler.sign = records / HOLD_SIGN
     async with asyncio.TaskGroup() as tasks:
         for server in servers:
             tls = client_context(site, Identity.server(server))
             audit = AuditFile(records / f"audit-{server}.jsonl", server)
-            agent = Agent(replicas, tls, "nowhere", 1, FakeRunner(server, records), audit.append)
+            kind = Agent if server % 3 else Straggler
+            agent = kind(replicas, tls, "nowhere", 1, FakeRunner(server, records), audit.append)
             tasks.create_task(agent.run())
 
 

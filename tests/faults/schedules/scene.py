@@ -70,6 +70,16 @@ class Scene:
     def cancel(self, job: Job) -> None:
         expect("a cancellation", lambda: self.rig.clients.cancel(job.key, job.job).seen)
 
+    def release(self, job: Job) -> None:
+        """A try whose answer is lost may have worked, and then the next is refused."""
+
+        def is_released() -> bool:
+            if self.rig.clients.release(job.key, job.job).outcome == "done":
+                return True
+            return bool((seen := self.load.look(job)) and not seen.holds)
+
+        expect("a release", is_released)
+
     def switch(self, job: Job, on: bool) -> None:
         clients = self.rig.clients
         expect("a switch", lambda: clients.switch(job.key, job.job, on).outcome == "done")

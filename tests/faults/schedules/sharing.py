@@ -44,11 +44,14 @@ def array_and_failovers(scene: Scene) -> None:
 
 def dependencies_in_outage(scene: Scene) -> None:
     """Jobs succeed and fail while there is no scheduler. A chain of each kind waits for each."""
-    parents = [scene.submit(replace(BRIEF, life_s=6.0, failures=failures)) for failures in (0, 1)]
+    order = replace(BRIEF, life_s=6.0, hold=True)  # or it might end before its chains are there
+    parents = [scene.submit(replace(order, failures=failures)) for failures in (0, 1)]
     for parent in parents:
         for kind in "afterok", "afternotok", "afterany":
             child = scene.submit(replace(BRIEF, after=((kind, parent.job),)))
             scene.submit(replace(BRIEF, elements=3, after=((kind, child.job),)))
+    for parent in parents:
+        scene.release(parent)
     for parent in parents:
         scene.until(parent, "running")
     _blackout(scene, for_s=TIMEOUTS_S)
@@ -147,9 +150,7 @@ def array_and_restore(scene: Scene) -> None:
         scene.submit(replace(BRIEF, after=(("afterany", limited.job),)))
         sweep = scene.submit(replace(SWEEP, hold=True))
         back_up(scene)
-        expect(
-            "a release", lambda: scene.rig.clients.release(sweep.key, sweep.job).outcome == "done"
-        )
+        scene.release(sweep)
         scene.until_finished(sweep)
         restore_backup(scene)
     scene.until(limited, "queued", "held", "running")
