@@ -228,6 +228,73 @@ def test_of_two_that_want_one_spare_one_gets_it_and_the_other_what_comes_next(is
         assert sum(site.state.jobs[job].state == "running" for job in jobs) == running
 
 
+def gangs_that_fail_together(stands_in, *specs, spare=0):
+    """They fill the site. Yields the site once for each, as its job, with no time in between."""
+    site = Breaking(Cluster.regular(1, sum(spec.accelerators for spec in specs) // 8 + spare))
+    jobs = [site.submit(spec, LONG, f"user{n}") for n, spec in enumerate(specs)]
+    site.run(60)
+    site.fill(spare, replace(SMALL, time_limit_s=3 * HOUR_S))
+    site.stands_in = stands_in
+    site.elect()
+    for site.job in jobs:
+        yield site
+
+
+def states(site):
+    return [job.state for _, job in sorted(site.state.jobs.items())]
+
+
+@pytest.mark.parametrize("stands_in", [False, True])
+def test_two_that_each_avoid_a_server_exchange_those(stands_in):
+    gang = replace(TRAINING, accelerators=24)
+    *_, site = gangs_that_fail_together(stands_in, gang, gang)
+    site.submit(SMALL, LONG, "bob")
+    before = {job.id: job.placement.servers for job in site.state.placed()}
+    for _ in range(2):
+        for site.job in before:
+            site.crash()
+        site.run(5)
+    assert states(site) == ["running", "running", "queued"]
+    for site.job, servers in before.items():
+        assert (site.record.attempt, changed(servers, site.servers)) == (3, [2])
+
+
+@pytest.mark.parametrize("stands_in", [False, True])
+@pytest.mark.parametrize("gangs", [2, 3, 6])
+def test_those_that_each_lack_a_server_do_not_wait_for_each_other(stands_in, gangs):
+    for site in gangs_that_fail_together(stands_in, *[replace(TRAINING, accelerators=24)] * gangs):
+        site.kill(site.servers[0])
+    site.run(5)
+    assert states(site).count("running") == 2 * gangs // 3
+    site.elect()
+    site.run(5)
+    assert all(job.keeps_until_s for job in site.state.by_state["queued"].values())
+
+
+@pytest.mark.parametrize("stands_in", [False, True])
+@pytest.mark.parametrize(("priority", "state"), [(0, "running"), (1, "queued")])
+def test_one_that_cannot_be_made_whole_gives_way_but_not_to_a_lower_priority(
+    stands_in, priority, state
+):
+    specs = replace(TRAINING, priority=priority), replace(TRAINING, accelerators=16)
+    for site in gangs_that_fail_together(stands_in, *specs, spare=2):
+        site.kill(*site.servers[: len(site.servers) // 2])
+    site.run(5)
+    assert states(site)[:2] == ["queued", state] and site.state.jobs["1"].keeps_until_s
+
+
+@pytest.mark.parametrize("stands_in", [False, True])
+def test_one_that_lacks_nothing_loses_nothing_to_one_that_does(stands_in):
+    site, _ = gangs_that_fail_together(stands_in, TRAINING, TRAINING)
+    site.kill(site.servers[0])
+    site.run(5)
+    site.job = "1"
+    before = site.servers
+    site.crash()
+    site.run(5)
+    assert (states(site), site.servers) == (["running", "queued"], before)
+
+
 @pytest.mark.parametrize("barred_by", ["exclude", "pool"])
 def test_no_server_that_it_may_not_use_replaces_one(barred_by):
     cluster, spec = Cluster.regular(1, 6), replace(TRAINING, exclude="server4,server5")

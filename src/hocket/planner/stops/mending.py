@@ -7,9 +7,11 @@ would lose there for the rest of its run, and what the stops and the wait for th
 - it is placed afresh, on any of those and its own. That is dear to work out, so it is tried only if
   no swap gives a fair place.
 
-If none is to be had, it waits, and takes servers as they come free, before any other job.
+If none is to be had, it starts on what other such jobs keep. Failing that too, it waits, and takes
+servers as they come free, before any other job.
 """
 
+import math
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
@@ -23,8 +25,8 @@ from hocket.planner.queueing.promise import Promise
 from hocket.planner.stops.eviction import Evictor
 from hocket.planner.stops.mover import URGENT_RETRY_S, Mover
 from hocket.planner.stops.occupants import Occupant
-from hocket.planner.stops.rooms import Rooms
-from hocket.planner.stops.swaps import Offers
+from hocket.planner.stops.rooms import Rooms, urgency
+from hocket.planner.stops.swaps import Offers, gather
 
 
 class _Option(NamedTuple):
@@ -43,24 +45,58 @@ class Mender:
         self._evictor = Evictor(network, self._placer)
         self._promise: Promise | None = None  # as of the last start
         self._most_effort = 0  # in this call, for finding jobs to stop
+        self._tried: tuple[object, float] = None, -math.inf  # where and when no takeover was found
 
     def starts(self) -> Iterator[Choice]:
-        """The highest priority first, and then the largest job, whose wait idles most."""
+        self._most_effort = self._window.effort + EFFORT
+        self._promise = self._selector.review() if self._rooms.kept else None
+        while True:
+            for entry in self._waiting():
+                if candidate := self._mend(entry):
+                    yield Choice(entry, candidate)
+                    self._promise = self._selector.review()
+            if not (choice := self._take_over()):
+                return
+            yield choice
+            for entry in self._waiting():  # before what that job has left is promised to another
+                gather(entry.request, self._rooms, self._slots, self._network.cluster)
+            self._promise = self._selector.review()
+
+    def _waiting(self) -> list[Entry]:
         entries = (
             self._window.up_to(entry, len(self._rooms.servers_of(name)))
             for name in self._rooms.kept
             if (entry := self._window.get(name))
         )
-        self._most_effort = self._window.effort + EFFORT
-        self._promise = self._selector.review() if self._rooms.kept else None
-        for entry in sorted(entries, key=lambda each: (-each.request.priority, -each.servers)):
-            if candidate := self._mend(entry):
-                yield Choice(entry, candidate)
-                self._promise = self._selector.review()
+        return sorted(entries, key=lambda each: urgency(each.request))
+
+    def _take_over(self) -> Choice | None:
+        window, (tried, tried_s) = self._window, self._tried
+        waiting = {entry.request.name: entry for entry in self._waiting()}
+        scene = self._slots.changes, list(waiting)
+        is_due = scene != tried or abs(window.now_s - tried_s) >= URGENT_RETRY_S
+        if len(waiting) < 2 or not is_due:
+            return None
+        requests = (entry.request for entry in waiting.values())
+        for job, sound, vacant, offered in self._rooms.takeovers(requests):
+            entry, offers = waiting[job.name], Offers(self._network.cluster, offered)
+            options = self._swapped(entry, offers, vacant)
+            if not options and window.effort < self._most_effort:
+                window.effort += LEAST_EFFORT + entry.servers
+                options += self._afresh(entry, sound, offered, [])
+            if options:
+                return Choice(entry, options[0].candidate)
+        self._tried = scene, window.now_s
+        return None
+
+    def _swapped(self, entry: Entry, offers: Offers, vacant: set[int]) -> list[_Option]:
+        servers, segment = self._rooms.servers_of(entry.request.name), entry.request.segment
+        whole = (swap for swap in offers.swaps(servers, vacant, segment) if swap.is_whole)
+        return list(filter(None, (self._priced(entry, s.servers, s.occupants) for s in whole)))
 
     def _mend(self, entry: Entry) -> Candidate | None:
         name, servers = entry.request.name, self._rooms.servers_of(entry.request.name)
-        vacant = self._rooms.vacancies(name, self._avoided(entry))
+        vacant = self._rooms.vacancies(entry.request)
         sound = [server for rank, server in enumerate(servers) if rank not in vacant]
         if entry.servers != len(servers) or not self._is_allowed(entry, sound):
             self._rooms.give_up(name)
@@ -80,11 +116,10 @@ class Mender:
         if not (is_thorough or has_news):
             return None
         occupants = self._occupants(entry) if is_thorough else []
-        idle = self._slots.idle_but(self._avoided(entry))
+        idle = self._slots.idle_but(self._rooms.avoided(entry.request))
         cluster, servers = self._network.cluster, self._rooms.servers_of(name)
         offers, segment = Offers(cluster, idle, occupants), entry.request.segment
-        whole = (swap for swap in offers.swaps(servers, vacant, segment) if swap.is_whole)
-        options = list(filter(None, (self._priced(entry, s.servers, s.occupants) for s in whole)))
+        options = self._swapped(entry, offers, vacant)
         is_worth_it = bool(options) or (is_thorough and len(offers) >= len(vacant))
         if is_worth_it and not any(self._is_fair(entry, each) for each in options):
             options += self._afresh(entry, sound, idle, occupants)
@@ -97,9 +132,6 @@ class Mender:
                 self._rooms.mend(name, swap.servers)
         entry.mended_at = self._slots.changes
         return None
-
-    def _avoided(self, entry: Entry) -> frozenset[int]:
-        return self._window.avoided(entry) | self._rooms.ceded(entry.request.name)
 
     def _occupants(self, entry: Entry) -> list[Occupant]:
         """Those that are expected to have left before the room expires."""

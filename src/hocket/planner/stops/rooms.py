@@ -6,6 +6,9 @@ not be ready: when one of its servers fails, or a job on it is not leaving after
 But a room of servers that a job has *kept* has *vacancies* then, which `mending` fills. It is in
 the order of the job's ranks, and the log says when it has expired. A server that the calendar
 closes to the job is *ceded*: it still marks its rank, but other jobs may have it.
+
+Jobs with vacancies must not wait for each other. So one that can thereby start at once takes the
+empty servers of the others, unless they have a higher priority.
 """
 
 from collections import Counter
@@ -33,6 +36,20 @@ class Leaving(NamedTuple):
     @property
     def killed_s(self) -> float:
         return self.since_s + max(self.job.request.grace_s, self.job.request.save_limit_s)
+
+
+class Takeover(NamedTuple):
+    """What a job with vacancies could start on now, at the cost of others like it."""
+
+    job: Request
+    sound: list[int]  # its own servers
+    vacant: set[int]  # ranks
+    offered: list[list[int]]  # by rack
+
+
+def urgency(job: Request) -> tuple[int, int]:
+    """The highest priority is mended first, and then the largest job, whose wait idles most."""
+    return -job.priority, -job.accelerators
 
 
 @dataclass(slots=True)
@@ -119,11 +136,12 @@ class Rooms:
                 self._slots.set_kept(server, server not in ceded)
             room.ceded = ceded
 
-    def ceded(self, name: str) -> frozenset[int]:
-        return self._rooms[name].ceded
+    def avoided(self, job: Request) -> frozenset[int]:
+        return self._slots.avoided(job) | self._rooms[job.name].ceded
 
-    def vacancies(self, name: str, avoided: frozenset[int]) -> set[int]:
+    def vacancies(self, job: Request) -> set[int]:
         """The ranks whose servers the job cannot use, or that are not being left."""
+        name, avoided = job.name, self.avoided(job)
         slots, servers = self._slots, self._rooms[name].servers
         being_left = Counter[int]() if self.is_empty(name) else self.slots_being_left()
         return {
@@ -135,7 +153,35 @@ class Rooms:
         }
 
     def is_empty(self, name: str) -> bool:
-        return all(self._slots.free_on(s) == self._slots.width for s in self._rooms[name].servers)
+        return all(map(self._is_free, self._rooms[name].servers))
+
+    def takeovers(self, waiting: Iterable[Request]) -> Iterator[Takeover]:
+        """A job is first offered only the servers that the others cannot use, and then all."""
+        slots, lacking = self._slots, [(j, ranks) for j in waiting if (ranks := self.vacancies(j))]
+        empty = [
+            (server, job, rank in vacant)
+            for job, vacant in lacking
+            for rank, server in enumerate(self.servers_of(job.name))
+            if self._is_free(server) and slots.are_usable((server,))
+            if server not in self._rooms[job.name].ceded
+        ]
+        for job, vacant in sorted(lacking, key=lambda each: urgency(each[0])):
+            sound = [s for rank, s in enumerate(self.servers_of(job.name)) if rank not in vacant]
+            avoided = self.avoided(job)
+            is_spare = {
+                server: is_useless
+                for server, other, is_useless in empty
+                if other is not job and other.priority <= job.priority and server not in avoided
+            }
+            for more in filter(None, (list(filter(is_spare.get, is_spare)), list(is_spare))):
+                offered = [list(own) for own in slots.idle_but(avoided)]
+                for server in more:
+                    offered[slots.rack_of[server]].append(server)
+                if sum(map(len, offered)) >= len(vacant) and all(map(self._is_free, sound)):
+                    yield Takeover(job, sound, vacant, offered)
+
+    def _is_free(self, server: int) -> bool:
+        return self._slots.free_on(server) == self._slots.width
 
     def mend(self, name: str, servers: tuple[int, ...]) -> None:
         if servers != (old := self._rooms[name]).servers:

@@ -8,8 +8,11 @@ from typing import NamedTuple
 import numpy as np
 
 from hocket.model.cluster import Cluster
+from hocket.model.job import Request
 from hocket.planner.compiled import Ints
+from hocket.planner.slots import Slots
 from hocket.planner.stops.occupants import Occupant
+from hocket.planner.stops.rooms import Rooms
 
 MOST_DAMAGED = 16  # racks or segments; a job that has lost servers of more is placed afresh
 
@@ -94,3 +97,11 @@ class Offers:
         distances[own_racks[pod_of[own_racks] == pod_of[home]]] = _RACK_OF_THE_JOB
         distances[home] = _SAME_RACK
         return distances
+
+
+def gather(job: Request, rooms: Rooms, slots: Slots, cluster: Cluster) -> None:
+    """Fills what it can of a job's vacancies with the nearest idle servers."""
+    if slots.idle_servers and (vacant := rooms.vacancies(job)):
+        offers = Offers(cluster, slots.idle_but(rooms.avoided(job)))
+        for swap in offers.swaps(rooms.servers_of(job.name), vacant, job.segment):
+            rooms.mend(job.name, swap.servers)

@@ -1,0 +1,14 @@
+# Two failed gangs kept idle servers, and waited for each other
+
+**How it showed.** At the end of an outside check, with seed 930301 and all faults healed, three jobs were still queued in a pool of six idle servers.
+Two gangs of three each kept two servers, avoided the third, and waited for another. Its records are gone, but two crashes of each give the same picture with the real planner.
+
+**The cause.** A job that lacked a server was offered only idle ones, and a kept server is never idle. That held even for one that its own job avoided.
+So they waited for 5 minutes. Gangs that had each lost a server waited for 10, though together they had enough for all but one.
+
+**The fix.** A job that can thereby start at once takes the empty servers of other jobs that lack one, unless they have a higher priority. It first takes those that
+they cannot use. The stand-in does the same. No server passes between two jobs that both go on waiting, so this cannot go in circles.
+
+**Also considered.** A server that its job avoids could be free for everybody. But on a full site the job would then lose its restart in place, once the avoidance has ended.
+
+**The tests.** The four that use `gangs_that_fail_together` in `tests/scheduler/queueing/test_kept_servers.py`.
