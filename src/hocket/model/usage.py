@@ -52,6 +52,11 @@ class FairShare(Struct):
         """Usage for which no uptime passed."""
         self.uses.setdefault(holder, Use()).correction_s += more_s
 
+    def leave_out(self, passed_s: float) -> None:
+        """Nobody is charged for so much of the uptime since the last count."""
+        for use in self.uses.values():
+            use.correction_s -= use.held * passed_s
+
     def count(self, now_s: float) -> list[UsageCounted]:
         """Brings usage up to date if that is due, and returns the news for the planner."""
         if (passed_s := now_s - self.counted_s) < COUNT_S:

@@ -45,7 +45,7 @@ class Driver:
         for server in range(cluster.servers):
             self.report(server)
 
-    def do(self, *some: Command) -> Result:
+    def do(self, *some: Command, ends_an_outage: bool = False) -> Result:
         position = self.state.ledger.position + 1
         entry = Entry(
             self.epoch,
@@ -54,6 +54,7 @@ class Driver:
             self.now_s + self.clock_error_s,
             tuple(Proposal(1, c) for c in self._with_witnesses(some)),
             self.now_s,
+            ends_an_outage,
         )
         self.entries.append(STATE.encode(entry))
         changes = apply(self.state, decode_entry(self.entries[-1]))
@@ -72,6 +73,11 @@ class Driver:
     def wait(self, seconds: float) -> None:
         self.now_s += seconds
         self.do()
+
+    def outage(self, seconds: float) -> None:
+        """One that the next leader has lived through."""
+        self.now_s += seconds
+        self.do(ends_an_outage=True)
 
     def refusal(self, command: Command) -> str | None:
         result = self.do(command)

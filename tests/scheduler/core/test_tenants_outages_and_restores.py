@@ -1,5 +1,6 @@
 """Where restores meet filters and limits, outages meet usage, and tenants change."""
 
+import pytest
 from msgspec.structs import replace
 
 from hocket.model.job_control import JobUpdate
@@ -56,15 +57,49 @@ def test_a_former_member_cannot_use_the_tenants_priority():
     assert site.refusal(commands.Update(job, "bob", JobUpdate(priority=9), True))
 
 
-@known_bug("a task's age can only add to its usage")
-def test_a_job_does_not_pay_for_an_outage_after_its_end():
+def charged_s(site):
+    """For each of 8 accelerators, once all jobs have ended. Fair share must agree."""
+    site.wait(10)
+    ledger = site.state.ledger
+    spent_s = ledger.accounts["alice"].spent["default"].accelerator_s
+    assert sum(ledger.fair_share.fact().usage_s.values()) == pytest.approx(spent_s, rel=0.01)
+    return spent_s / 8
+
+
+@pytest.mark.parametrize(("age_s", "paid_s"), [(10, 10), (3599, 3599), (9999, 3600), (0, 3600)])
+def test_a_job_does_not_pay_for_an_outage_after_its_end(age_s, paid_s):
     site = Driver()
     job = site.run(TRAIN, 0)
-    site.now_s += 3600
-    site.say(0, job, exit=OK, age_s=10)
-    assert site.state_of(job) == "succeeded"
-    with the_bug():
-        assert site.state.ledger.accounts["alice"].spent["default"].accelerator_s < 8 * 60
+    site.outage(3600)
+    site.say(0, job, exit=OK, age_s=age_s)
+    assert site.state_of(job) == "succeeded" and charged_s(site) == paid_s
+
+
+def test_it_pays_once_for_each_that_it_runs_through_and_not_for_earlier_ones():
+    site = Driver()
+    site.outage(500)
+    job = site.run(replace(TRAIN, accelerators=16), 0, 1)
+    for age_s in 100, 200:
+        site.outage(100)
+        site.say(0, job, age_s=age_s - 99)  # a report that was on its way
+        site.say(0, job, age_s=age_s)
+        site.say(1, job, age_s=age_s)
+    site.outage(100)
+    site.say(0, job, exit=OK, age_s=210)
+    site.do(commands.PartialRelease(job, 1))
+    site.say(1, job, exit=OK, age_s=250)
+    assert charged_s(site) == 210 + 250
+
+
+def test_a_launch_that_waited_for_the_end_of_an_outage_does_not_pay_for_it():
+    site = Driver()
+    site.place(job := site.submit(TRAIN), 0)
+    site.outage(3600)
+    site.say(0, job, age_s=1)
+    site.wait(3600)
+    *_, reading = site.state.ledger.history.readings.values()
+    site.say(0, job, exit=OK, age_s=3601)
+    assert charged_s(site) == 3601 == reading.spent["alice"]["default"].accelerator_s / 8
 
 
 def test_a_job_that_began_since_the_backup_pays_for_what_it_runs_after_the_restore():

@@ -160,7 +160,7 @@ def _finished_job_command(replica: Replica) -> api.FinishedJobCommand | None:
 async def usage(
     replica: Replica, only_user: str | None, period: api.Period | None = None
 ) -> api.Usage:
-    ledger, uptime_s = replica.state.ledger, replica.state.ledger.uptime_s
+    ledger, billing_s = replica.state.ledger, replica.state.ledger.billing_s
     totals = {
         (tenant, user): spent
         for user, account in ledger.accounts.items()
@@ -172,7 +172,7 @@ async def usage(
         for job in jobs:
             if (key := (job.spec.tenant, job.user)) in totals:
                 loss = replica.telemetry.loss(job.id) or 0.0
-                accelerator_s, core_s = cost_of(job, uptime_s)
+                accelerator_s, core_s = cost_of(job, billing_s)
                 totals[key] = totals[key].charged(accelerator_s, loss, core_s)
                 held[key] += job.held_accelerators
     for number in replica.state.orphans:

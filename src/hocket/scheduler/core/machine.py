@@ -155,8 +155,12 @@ def apply(state: State, entry: Entry) -> Changes:
         ledger.generation += 1
         changes.resized.update(pool.name for pool in ledger.cluster.pools if state.servers)
     save_advice.count_time(state, entry.uptime_s)
-    forgotten_jobs.charge(state, entry.uptime_s - ledger.uptime_s)
+    forgotten_jobs.charge(state, passed_s := entry.uptime_s - ledger.uptime_s)
     ledger.position, ledger.at_s, ledger.uptime_s = entry.position, entry.at_s, entry.uptime_s
+    if entry.ends_an_outage:
+        ledger.outages_s += passed_s
+        ledger.fair_share.leave_out(passed_s)
+        history.put_off_reading(state)
     if has_clock_moved := abs(ledger.date_of(entry.uptime_s) - entry.at_s) > DATE_SLACK_S:
         ledger.origin_s = entry.at_s - entry.uptime_s
         history.put_off_reading(state)

@@ -76,10 +76,16 @@ class Keys(Protocol):
 
 
 def encode_entry(
-    epoch: int, position: int, leader: int, at_s: float, uptime_s: float, batch: list[Raw]
+    epoch: int,
+    position: int,
+    leader: int,
+    at_s: float,
+    uptime_s: float,
+    batch: list[Raw],
+    ends_an_outage: bool = False,
 ) -> bytes:
     """An `Entry`, from proposals that are already encoded."""
-    return STATE.encode((epoch, position, leader, at_s, batch, uptime_s))
+    return STATE.encode((epoch, position, leader, at_s, batch, uptime_s, ends_an_outage))
 
 
 def position_of(data: bytes) -> int:

@@ -242,7 +242,7 @@ def _settle(state: State, job: Job) -> Job:
 
 @replaceable
 def with_its_charge(state: State, job: Job) -> Job:
-    charged_s = job.latest.charged_s + cost_of(job, state.ledger.uptime_s).accelerator_s
+    charged_s = job.latest.charged_s + cost_of(job, state.ledger.billing_s).accelerator_s
     return job.with_attempt(charged_s=charged_s)
 
 
@@ -275,7 +275,7 @@ def finish(state: State, job: Job, event: Event, at_s: float | None = None) -> N
 
 def stop_billing(state: State, job: Job, tasks: int) -> Job:
     attempt = job.latest
-    taken = tasks * len(job.placement.slots) * attempt.held_s(state.ledger.uptime_s)
+    taken = tasks * len(job.placement.slots) * attempt.billed_s(state.ledger.billing_s)
     return job.with_attempt(freed_accelerator_s=attempt.freed_accelerator_s + taken)
 
 
@@ -283,11 +283,11 @@ def stop_billing(state: State, job: Job, tasks: int) -> Job:
 def stop_billing_cores(state: State, job: Job) -> Job:
     """For one task of a CPU job, whose cores others may have at once."""
     attempt, cores = job.latest, job.cores // job.latest.width
-    taken = attempt.freed_core_s + cores * attempt.held_s(state.ledger.uptime_s)
+    taken = attempt.freed_core_s + cores * attempt.billed_s(state.ledger.billing_s)
     return job.with_attempt(freed_cores=attempt.freed_cores + cores, freed_core_s=taken)
 
 
 def _charge(state: State, job: Job) -> None:
     spent = state.ledger.accounts[job.user].spent
-    accelerator_s, core_s = cost_of(job, state.ledger.uptime_s)
+    accelerator_s, core_s = cost_of(job, state.ledger.billing_s)
     spent[job.spec.tenant] = spent[job.spec.tenant].charged(accelerator_s, job.latest.loss, core_s)

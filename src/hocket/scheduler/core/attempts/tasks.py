@@ -84,11 +84,26 @@ def newly_unseen_s(state: State, task: Task, age_s: float) -> float:
     return more_s if more_s >= DRIFT_S else 0.0
 
 
+def newly_vouched_s(state: State, task: Task, age_s: float) -> float:
+    """How much more it has run of the outages that the uptime counts. With no age, all of them."""
+    ledger, attempt = state.ledger, state.jobs[task.job].latest
+    more_s = ledger.outages_s - attempt.vouched_s
+    if age_s or not state.row_of(task).started:
+        more_s = min(more_s, age_s - attempt.billed_s(ledger.billing_s))
+    return more_s if more_s >= DRIFT_S else 0.0
+
+
+def _add_to_its_share(state: State, job: Job, more_s: float) -> None:
+    held = job.held_accelerators or job.held_cores
+    state.ledger.fair_share.add(state.holder_of(job), held * more_s)
+
+
 def aged(state: State, task: Task, age_s: float) -> None:
+    if more_s := newly_vouched_s(state, task, age_s):
+        _add_to_its_share(state, job := state.jobs[task.job], more_s)
+        state.put_job(job.with_attempt(vouched_s=job.latest.vouched_s + more_s))
     if more_s := newly_unseen_s(state, task, age_s):
-        job = state.jobs[task.job]
-        held = job.held_accelerators or job.held_cores
-        state.ledger.fair_share.add(state.holder_of(job), held * more_s)
+        _add_to_its_share(state, job := state.jobs[task.job], more_s)
         attempt, unseen_s = job.latest, job.latest.unseen_s + more_s
         waited_s = attempt.early_outage_s * (attempt.width > 1)  # a shim's age includes that
         run_s = max(0.0, unseen_s - waited_s) * attempt.all_started

@@ -243,6 +243,7 @@ def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> 
         charged_s=job.latest.charged_s,
         placed_s=ledger.at_s,
         placed_uptime_s=ledger.uptime_s,
+        vouched_s=ledger.outages_s,
         standby=is_gang,
         limit_version=1,
         in_kept_room=bool(job.keeps_until_s),

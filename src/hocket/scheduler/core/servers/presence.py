@@ -185,6 +185,7 @@ def _differs(state: State, task: Task, seen: TaskStatus) -> bool:
         return True
     row = state.row_of(task)
     unseen_s = tasks.newly_unseen_s(state, task, seen.age_s)
+    unseen_s += tasks.newly_vouched_s(state, task, seen.age_s)
     if seen.limit_version > row.limit_version or unseen_s >= tasks.LEAST_UNSEEN_S:
         return True
     if seen.success and not row.success:

@@ -222,6 +222,7 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     placed_s: float = 0.0
     placed_uptime_s: float = 0.0
     late_launch_s: float = 0.0  # by so much at most, a lost connection put off a task's start
+    vouched_s: float = 0.0  # of `Ledger.outages_s`, what came before it or it is known to have run
     unseen_s: float = 0.0  # it ran so long, by its agents' count, while the uptime stood still
     early_outage_s: float = 0.0  # it stood still for so long before the last start was heard of
     unseen_run_s: float = 0.0  # the rest of `unseen_s`, which has surely used up its time limit
@@ -286,9 +287,12 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
         """What counts against its quota: all its accelerators, until it is partly released."""
         return self.live_accelerators if self.partly_released else self.accelerators
 
-    def accelerator_s(self, uptime_s: float) -> float:
-        """The accelerator-seconds that it has used by this uptime."""
-        return self.freed_accelerator_s + self.held_accelerators * self.held_s(uptime_s)
+    def accelerator_s(self, billing_s: float) -> float:
+        """The accelerator-seconds that it has used by this `Ledger.billing_s`."""
+        return self.freed_accelerator_s + self.held_accelerators * self.billed_s(billing_s)
+
+    def billed_s(self, billing_s: float) -> float:
+        return self.held_s(billing_s) + self.vouched_s
 
     def held_s(self, uptime_s: float) -> float:
         """For how long it has had its place."""

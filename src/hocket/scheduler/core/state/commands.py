@@ -553,6 +553,7 @@ class Entry(Struct, frozen=True, array_like=True):
     at_s: float  # the date, by the leader's wall clock
     proposals: tuple[Proposal, ...] = ()
     counted_s: float | None = None  # see `Leadership.uptime_s`; older entries have only a date
+    ends_an_outage: bool = False  # jobs are charged for the time since the last as agents vouch
 
     @property
     def uptime_s(self) -> float:

@@ -10,7 +10,7 @@ class Cost(NamedTuple):
     core_s: float  # of a CPU job
 
 
-def cost_of(job: Job, uptime_s: float) -> Cost:
+def cost_of(job: Job, billing_s: float) -> Cost:
     attempt = job.latest
-    core_s = attempt.freed_core_s + job.held_cores * attempt.held_s(uptime_s)
-    return Cost(attempt.accelerator_s(uptime_s), core_s)
+    core_s = attempt.freed_core_s + job.held_cores * attempt.billed_s(billing_s)
+    return Cost(attempt.accelerator_s(billing_s), core_s)

@@ -59,6 +59,7 @@ class Ledger(Struct):
     at_s: float = 0.0  # the date, to be shown to people; the leader's clock may be wrong
     uptime_s: float = 0.0  # for the planner, and all else that measures time, since it never jumps
     origin_s: float = 0.0  # the date less the uptime
+    outages_s: float = 0.0  # the part of the uptime in which no job's end could be recorded
     generation: int = 0  # rises whenever the planner must be built anew
     next_job: int = 1
     first_version: int = 1
@@ -125,6 +126,11 @@ class Ledger(Struct):
     def date_s(self) -> float:
         """The present, as the calendar and the planner count it."""
         return self.date_of(self.uptime_s)
+
+    @property
+    def billing_s(self) -> float:
+        """The time that usage goes by. Agents' ages add what ran in an outage."""
+        return self.uptime_s - self.outages_s
 
     def calendar_fact(self) -> CalendarSet:
         shift_s = self.origin_s
