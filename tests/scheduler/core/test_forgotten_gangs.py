@@ -139,11 +139,45 @@ def test_a_success_is_not_believed_while_a_later_attempt_runs(site, attempt, sta
     assert site.state_of(job) == state
 
 
-@known_bug("a success does not wait for every server")
-def test_nor_if_that_attempt_is_heard_of_last(site):
-    job = site.run(JobSpec(("train",), 8, batch=Batch("#!/bin/sh", requeue=True)), 0)
+SCRIPT = JobSpec(("train",), 8, batch=Batch("#!/bin/sh", requeue=True))
+
+
+def ended_since_the_backup(site, spec=SCRIPT):
+    job = site.submit(spec) + "_0" * bool(spec.array)
+    site.place(job, 0)
+    site.report(0, job)
+    site.wait(100)
     site.do(commands.Restored(RESTORED_S))
-    register(site, 0, finished=(TaskStatus(job, 1, OK),))
+    register(site, 0, finished=(TaskStatus(job, 1, OK, age_s=50),))
+    return job
+
+
+def test_nor_if_that_attempt_is_heard_of_last(site):
+    job = ended_since_the_backup(site)
+    register(site, 2)
+    register(site, 3)
     runs(site, 1, job)
-    with the_bug():
-        assert site.state_of(job) == "held"
+    assert site.state_of(job) == "held"
+    site.report(1, boot=site.state.servers[1].incarnation)
+    assert site.state_of(job) == "held" and not site.refusal(commands.Release(job, "admin"))
+
+
+@pytest.mark.parametrize("array", [None, "0"])
+def test_a_script_has_succeeded_as_of_its_end_once_every_server_is_heard_or_fenced(site, array):
+    job = ended_since_the_backup(site, replace(SCRIPT, array=array))
+    register(site, 1)
+    register(site, 2)
+    assert site.refusal(commands.Release(job, "admin")) and site.state_of(job) == "held"
+    site.fence(3)
+    record = site.state.jobs[job]
+    assert (record.state, record.reason, site.state_of("1")) == ("succeeded", "", "succeeded")
+    assert record.finished_s == record.latest.placed_s + 50
+
+
+def test_a_script_that_was_heard_to_run_since_the_restore_succeeds_at_once(site):
+    job = site.run(SCRIPT, 0)
+    site.do(commands.Restored(RESTORED_S))
+    register(site, 0, TaskStatus(job, 1))
+    site.wait(1)
+    site.say(0, job, exit=OK)
+    assert site.state_of(job) == "succeeded"

@@ -69,6 +69,15 @@ def runs_again(state: State, job: Job) -> bool:
 
 
 @replaceable
+def may_run_again_unheard(state: State, job: Job) -> bool:
+    """Whether a script that ended well may have been requeued just then, onto an unheard server."""
+    if not (job.restored and job.may_requeue and state.unheard):
+        return False
+    script = job.latest.rows[0]
+    return script.gone_s <= state.servers[script.server].connected_s
+
+
+@replaceable
 def is_forgotten(state: State, job_id: str) -> bool:
     return not elements.known(state, job_id) and bool(servers_of(state, job_id))
 

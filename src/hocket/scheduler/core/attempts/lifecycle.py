@@ -20,6 +20,7 @@ from hocket.scheduler.core.attempts import (
     bad_servers,
     checkpoints,
     crowding,
+    forgotten_jobs,
     hardware,
     holds,
     outages,
@@ -65,13 +66,17 @@ def cancel(state: State, job: Job, reason: str) -> None:
 
 
 def finish_held(state: State, job_ids: Iterable[str]) -> None:
-    """Finishes those of these held jobs that are cancelled and now known to run nowhere.
+    """Finishes those of these held jobs that had only to be known to run nowhere.
 
     They are sorted, so that every replica does it in the same order.
     """
     for job in filter(None, map(state.by_state["held"].get, sorted(job_ids))):
         if job.cancelled and not state.why_it_may_run(job.id):
             finish(state, job, "cancel")
+        elif (succeeded_s := job.latest.succeeded_s) and not job.cancelled:
+            job = state.put_job(job.with_attempt(succeeded_s=0.0))
+            if not forgotten_jobs.runs_again(state, job):
+                finish(state, replace(job, reason=""), "succeed", succeeded_s)
 
 
 def release_partly(state: State, command: PartialRelease) -> None:
@@ -163,6 +168,8 @@ def end_attempt(state: State, job: Job) -> None:
             holds.hold(state, job, "restore")
         case "hold_cancelled":
             holds.hold_cancelled(state, job)
+        case "hold_succeeded":
+            holds.hold(state, job.with_attempt(succeeded_s=ended_s), "restore")
         case "recover":
             job = backoff.before_recovery(state, _after_a_fault(job))
             sentence = "is queued again with no restart used, since its hardware failed"

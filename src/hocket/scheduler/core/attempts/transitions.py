@@ -67,7 +67,7 @@ TRANSITIONS: dict[JobState, dict[Event, JobState]] = {
         "requeue": "queued",
         "hold": "held",
     },
-    "held": {"release": "queued", "cancel": "cancelled", "hold": "held"},
+    "held": {"release": "queued", "cancel": "cancelled", "hold": "held", "succeed": "succeeded"},
     "succeeded": {},
     "failed": {},
     "cancelled": {},
@@ -94,6 +94,7 @@ Ending = Literal[
     "cancel",
     "hold",
     "hold_cancelled",  # it becomes `cancelled` once it is known to run nowhere
+    "hold_succeeded",  # likewise `succeeded`
     "recover",  # from a fault of the hardware, after a backoff
     "restart",  # uses one of its restarts, after a backoff
     "renew",  # with a new time limit, at the back of the queue
@@ -172,7 +173,11 @@ _AFTER_FAILURE: list[tuple[Condition, Ending]] = [
 
 # By the cause of the stop, if there was one. The first row whose condition holds applies.
 ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
-    None: [(forgotten_jobs.runs_again, "hold"), (_always, "succeed")],
+    None: [
+        (forgotten_jobs.runs_again, "hold"),
+        (forgotten_jobs.may_run_again_unheard, "hold_succeeded"),
+        (_always, "succeed"),
+    ],
     "cancellation": [(_may_still_be_running, "hold_cancelled"), (_always, "cancel")],
     "time_limit": [
         (_saved_to_go_on, "renew"),

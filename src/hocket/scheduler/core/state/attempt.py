@@ -254,6 +254,7 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     stopped_uptime_s: float = 0.0  # when its tasks were told to stop
     stopped_s: float = 0.0  # the date of that, or of the latest proposal to
     dead_s: float = 0.0  # for so long before that, one of its servers had been dead
+    succeeded_s: float = 0.0  # the date of a success that counts once every server has reported
 
     loss: float = 0.0  # the share of its time that it lost to the network
     partly_released: bool = False  # some tasks linger, and the servers of the rest are free again
