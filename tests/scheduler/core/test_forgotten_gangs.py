@@ -107,6 +107,7 @@ def client_of(site, user):
     def page(query):
         replica = Mock(state=site.state, read=AsyncMock(return_value=site.state))
         call = Mock(input=replace(query, limit=1), is_operator=False, replica=replica, caller=me)
+        call.job = AsyncMock(side_effect=site.state.job)
         return asyncio.run(job_lists.list_jobs(call))
 
     me = SimpleNamespace(name=user, operator=False)
@@ -128,6 +129,23 @@ def test_cancelling_all_of_its_user_s_jobs_reaches_it(site):
     assert not job_control._to_cancel(alice, JobQuery(tenant="speech"))
     assert not job_control._to_cancel(client_of(site, "bob"), JobQuery("active"))
     assert [job.job for job in alice.all_jobs(JobQuery())] == [new, held]
+
+
+def test_cancelling_running_jobs_reaches_those_and_only_those_that_are_shown_as_held(site):
+    spec = JobSpec(("train",))
+    begun, _, array = map(site.submit, [spec, spec, replace(spec, array="0-2")])
+    site.do(commands.Restored(RESTORED_S))
+    for server, job in enumerate(["999", begun, f"{array}_0", f"{array}_2"]):
+        runs(site, server, job)
+    alice = client_of(site, "alice")
+    assert job_control._to_cancel(alice, JobQuery("running")) == ["999", array, begun]
+    assert not job_control._to_cancel(client_of(site, "bob"), JobQuery("running"))
+    by_scancel = control._chosen(alice, {"states": "R"}, [], "active")
+    assert set(by_scancel) == {"999", begun, f"{array}_0", f"{array}_2"}
+    for job in "123":
+        site.do(commands.Cancel(job, "alice", "running"))
+    cancelled = {job.id for job in site.state.jobs.values() if job.cancelled}
+    assert cancelled == {begun, f"{array}_0", f"{array}_2"}
 
 
 @pytest.mark.parametrize(("attempt", "state"), [(2, "held"), (0, "succeeded")])

@@ -8,7 +8,6 @@ from hocket.model.messages import Holding, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import OK, Driver
 from tests.scheduler.core.test_restores import register
 
@@ -134,10 +133,10 @@ def test_only_an_operator_releases_a_former_member_s_job():
     assert not site.refusal(commands.Release(job, "admin"))
 
 
-@known_bug("its record says that it is held")
 def test_cancelling_running_jobs_reaches_one_that_began_since_the_backup():
     site = Driver()
     job = begun_since_the_backup(site)
     site.do(commands.Cancel(job, "alice", "running"))
-    with the_bug():
-        assert not desired(site.state, 0).spared
+    assert not desired(site.state, 0).spared
+    site.report(0, boot="again")
+    assert site.state_of(job) == "cancelled"

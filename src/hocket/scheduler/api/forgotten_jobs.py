@@ -1,6 +1,7 @@
 """Listing and cancelling the jobs that a restore forgot, from what their agents have told."""
 
 from collections import defaultdict
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -32,6 +33,16 @@ async def of_user(state: State, user: str | None) -> list[Job]:
     async for names in in_slices(tasks):
         jobs += (_as_told(state, name, tasks[name]) for name in names)
     return jobs
+
+
+async def shown_as_held(state: State, user: str | None) -> list[Job]:
+    """As running: the jobs and elements that began after the backup, which has them waiting."""
+    found = dict[str, Job]()
+    async for lists in in_slices(state.orphans.values()):
+        for job in filter(None, map(state.jobs.get, chain.from_iterable(lists))):
+            if job.may_have_run and not job.cancelled and user in (None, job.user):
+                found[job.id] = replace(job, state="running")
+    return list(found.values())
 
 
 async def cancel(call: Call[Cancellation]) -> JobSummary | None:

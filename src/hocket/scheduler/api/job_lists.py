@@ -40,8 +40,9 @@ async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
         recent = await _elements(state := call.replica.state, query, array)
     else:
         recent = await _jobs(state, query)
-    if query.forgotten and not (query.idle or query.array or query.key):
-        recent += await _forgotten(state, query)
+    if query.forgotten and not (query.idle or query.key):
+        recent += [] if query.array else await _forgotten(state, query)
+        recent = list({one.job: one for one in recent + await _begun(state, query)}.values())
         recent.sort(key=lambda one: id_order(one.job), reverse=True)
     # The history is read last, so that a job which moves there meanwhile is not missed.
     found = {one.job: one for one in recent}
@@ -77,6 +78,25 @@ async def _forgotten(state: State, query: api.JobQuery) -> list[api.JobSummary]:
     jobs = await forgotten_jobs.of_user(state, query.user)
     jobs.sort(key=lambda job: id_order(job.id), reverse=True)
     return await _first(state, jobs, listed, query.limit)
+
+
+async def _begun(state: State, query: api.JobQuery) -> list[api.JobSummary]:
+    """The held jobs that are running. An array stands for its elements, unless it was asked for."""
+
+    def listed(job: Job) -> Job | None:
+        array = state.jobs.get(split_id(job.id)[0], job)
+        if not query.array and job.spec.name == array.spec.name:
+            job, shown = replace(job, id=array.id), array if array.array else job
+        elif query.array in (None, array.id):
+            shown = job
+        else:
+            return None
+        return shown if _matches(state, query, job) else None
+
+    jobs = dict[str, Job]()
+    async for some in in_slices(await forgotten_jobs.shown_as_held(state, query.user)):
+        jobs.update((job.id, job) for job in map(listed, some) if job)
+    return await _first(state, sorted(jobs, key=id_order, reverse=True), jobs.get, query.limit)
 
 
 def _may_be_stored(state: State, query: api.JobQuery, recent: list[api.JobSummary]) -> bool:

@@ -38,6 +38,8 @@ def cancel(state: State, command: commands.Cancel) -> Done | None:
         _cancel_array(state, job, states, command.by, spared)
     elif job.state in states and not spared:
         lifecycle.cancel(state, elements.find(state, job.id), f"{command.by} cancelled it")
+    for each in running_though_held(state, job) if command.only == "running" else ():
+        lifecycle.cancel(state, each, f"{command.by} cancelled it")
     return Done(f"What was {command.only} of job {job.id} is cancelled.") if command.only else None
 
 
@@ -50,6 +52,12 @@ def begun_since_the_backup(state: State, job: Job, states: frozenset[JobState]) 
         advice = "try again later, or cancel it whatever its state"
         raise Refused("conflict", f"job {job.id} may be running on {server}; {advice}")
     return forgotten_jobs.running_of(state, job)
+
+
+@replaceable
+def running_though_held(state: State, job: Job) -> list[Job]:
+    found = map(state.jobs.get, sorted(forgotten_jobs.running_of(state, job)))
+    return [each for each in found if each and each.may_have_run and not each.cancelled]
 
 
 def _cancel_array(
