@@ -84,14 +84,12 @@ async def _begun(state: State, query: api.JobQuery) -> list[api.JobSummary]:
     """The held jobs that are running. An array stands for its elements, unless it was asked for."""
 
     def listed(job: Job) -> Job | None:
-        array = state.jobs.get(split_id(job.id)[0], job)
-        if not query.array and job.spec.name == array.spec.name:
-            job, shown = replace(job, id=array.id), array if array.array else job
-        elif query.array in (None, array.id):
-            shown = job
-        else:
-            return None
-        return shown if _matches(state, query, job) else None
+        array = state.jobs.get(split_id(job.id)[0]) if job.is_element else None
+        if query.array:
+            is_its_own = array and array.id == query.array
+            return job if is_its_own and _matches(state, query, job) else None
+        shown = array if array and array.spec.name == job.spec.name else job
+        return shown if _matches(state, query, replace(job, id=shown.id)) else None
 
     jobs = dict[str, Job]()
     async for some in in_slices(await forgotten_jobs.shown_as_held(state, query.user)):

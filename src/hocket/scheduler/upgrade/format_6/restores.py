@@ -8,6 +8,8 @@ from hocket.scheduler.core.state.state import State
 
 RULES: Rules = {
     job_control.begun_since_the_backup: lambda state, job, states: (),
+    job_control.running_though_held: lambda state, job: [],
+    forgotten_jobs.may_run_again_unheard: lambda state, job: False,
     updates.caveat_of_a_restore: lambda state, job: "",
     forgotten_jobs.charge: lambda state, passed_s: None,
     restore.table_to_compare: lambda state, server: "",
