@@ -34,6 +34,10 @@ class Reservation(Struct, frozen=True, omit_defaults=True, gc=False):
     reason: str = ""
     pod: int | None = None  # it takes in any server that joins this pod,
     pod_pool: str | None = None  # if that is of this pool; none: of any
+    first_job: int = 0  # an earlier job that names it meant another of that name
+
+    def is_meant_by(self, request: Request) -> bool:
+        return request.reservation == self.name and request.number >= self.first_job
 
     def admits(self, tenant: str, user: str) -> bool:
         return tenant in self.tenants or user in self.users
@@ -58,7 +62,7 @@ def numbers_in(servers: str) -> frozenset[int]:
 
 def own_of(request: Request, calendar: Iterable[Reservation], now_s: float) -> Reservation | None:
     """That in which a job runs. Once it is over, or is no longer for the job, there is none."""
-    named = (each for each in calendar if each.name == request.reservation and now_s < each.end_s)
+    named = (each for each in calendar if each.is_meant_by(request) and now_s < each.end_s)
     return next((each for each in named if each.admits(request.tenant, request.user)), None)
 
 

@@ -7,7 +7,7 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
-from hocket.model.api import Acknowledgement, Done
+from hocket.model.api import Acknowledgement, Done, Done
 from hocket.model.calendar import Reservation
 from hocket.model.calendar_api import NewReservation, ReservationChange
 from hocket.model.cluster import Cluster
@@ -269,6 +269,8 @@ class WithCalendar(PoolsAdversary):
         self._urgent *= not self._is_calm
         self._promised: dict[str, tuple[str, float]] = {}  # by pool: a job, and its latest start
         self._facts: object = None  # a replaced server or a failed save may put a promise off
+        self._cut_short_s: dict[str, float] = {}  # by a removed entry's name: when it was to end
+        self._strangers: dict[str, set[str]] = {}  # by name: the jobs that are older than the entry
         self.site.do(commands.SetShares("vision", 2))
         self.site.do(commands.SetFairShare(FairShareSettings(seed % 4 == 1)))
 
@@ -290,13 +292,18 @@ class WithCalendar(PoolsAdversary):
         )
         start_s = self.site.now_s + random.choice([0, 500, 2000, 6000])
         where |= {"duration_s": random.choice([600, 4000]), "tenants": ("vision",)}
-        self.site.do(commands.Reserve(NewReservation(random.choice("abc"), start_s, **where)))
+        name = random.choice("abc")
+        if isinstance(self.site.do(commands.Reserve(NewReservation(name, start_s, **where))), Done):
+            is_new = start_s >= self._cut_short_s.pop(name, 0.0)
+            self._strangers.setdefault(name, set()).update(self.site.state.jobs if is_new else ())
 
     def _change(self) -> None:
         random, moved = self._random, ReservationChange(self.site.now_s + 1000)
         for entry in self.site.state.ledger.calendar[:1]:
             some = commands.Unreserve(entry.name), commands.ChangeReservation(entry.name, moved)
-            self.site.do(random.choice(some))
+            self.site.do(command := random.choice(some))
+            if isinstance(command, commands.Unreserve):
+                self._cut_short_s[entry.name] = entry.end_s
 
     def _extend(self) -> None:
         for job in list(self.site.state.placed())[:3]:
@@ -336,6 +343,8 @@ class WithCalendar(PoolsAdversary):
         servers = set(placement.servers)
         ledger, spec, now_s = self.site.state.ledger, job.spec, self.site.now_s
         own = next((each for each in ledger.calendar if each.name == spec.reservation), None)
+        if job.id.partition("_")[0] in self._strangers.get(spec.reservation or "", ()):
+            own = None
         assert not own or (own.start_s <= now_s and servers <= self._servers(own)), "P18: outside"
         gone_s = killed_s(job, now_s, placement)
         if ledger.stops and spec.stoppable:

@@ -10,7 +10,6 @@ from hocket.model.sharing import FairShareSettings
 from hocket.model.spec import JobSpec
 from hocket.planner.cpu.planner import WithCpuJobs
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.queueing.site import DAY_S, Conduct, Site
 
 RESERVED = JobSpec(("train",), 8, reservation="paper", time_limit_s=9000)
@@ -68,17 +67,27 @@ def test_an_exclusion_delays_no_other_job_of_a_reservation():
     assert job in site.started_s
 
 
-@known_bug("a job finds its reservation by the name alone")
-def test_a_job_stays_in_the_common_queue_once_its_reservation_is_over():
+@pytest.mark.parametrize(
+    ("is_removed", "next_day", "is_its_own"),
+    [(False, 14, False), (True, 9, False), (True, 7, True)],
+)
+def test_a_job_stays_in_the_common_queue_once_its_reservation_is_over(
+    is_removed, next_day, is_its_own
+):
+    """The first was to last for 9 days. To add it again for that time is only to edit it."""
     site = site_with_a_reservation(1)
     job = site.submit(replace(RESERVED, hold=True), Conduct(10))
-    site.do(commands.Unreserve("paper"))
-    start_s = site.state.ledger.date_s + 7 * DAY_S
+    start_s = site.state.ledger.date_s + next_day * DAY_S
+    if is_removed:
+        site.do(commands.Unreserve("paper"))
+    else:
+        site.now_s += 10 * DAY_S
     entry = NewReservation("paper", start_s=start_s, duration_s=DAY_S, users=("alice",))
     site.do(commands.Reserve(entry), commands.Release(job, "alice"))
+    later = site.submit(RESERVED, Conduct(10))
+    site.elect()
     site.run(600)
-    with the_bug():
-        assert job in site.started_s
+    assert (job in site.started_s, later in site.started_s) == (not is_its_own, False)
 
 
 def test_a_job_that_passes_an_exclusion_takes_no_server_that_is_awaited():

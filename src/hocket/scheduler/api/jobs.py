@@ -8,6 +8,7 @@ from msgspec.structs import asdict, replace
 from hocket.model import api, routes
 from hocket.model.arrays import split_id
 from hocket.model.batch import LOST_SCRIPT
+from hocket.model.calendar import own_of
 from hocket.model.flow_settings import job_factor
 from hocket.model.flows import describe_outflows
 from hocket.model.job_control import (
@@ -238,6 +239,7 @@ async def why(call: Call[api.Input]) -> api.Why:
         has_pools=len(cluster.pools) > 1,
         unheard_server=replica.state.unheard_server() if replica.state.quotas_in_doubt else None,
         last_end=job.stop_cause,
+        has_its_reservation=bool(own_of(job.request, ledger.calendar, ledger.date_s)),
     )
     return replace(answer, words=(*explain(answer, now), *calendar.explain(replica.state, job)))
 

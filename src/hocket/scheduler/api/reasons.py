@@ -33,6 +33,7 @@ class Circumstances(NamedTuple):
     has_pools: bool = False
     unheard_server: str | None = None  # since a restore
     last_end: StopCause | None = None  # of the job's latest attempt
+    has_its_reservation: bool = True  # and not only another of that name
 
 
 def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
@@ -232,7 +233,7 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
         return f"{opening} {cpu_reasons.waiting(job, explanation)}"
     needs = words.count(least := job.fewest_accelerators, "accelerator")
     if name := job.awaits_reservation:
-        verb = "begin" if name == job.reservation else "end"
+        verb = "begin" if name == job.reservation and cluster.has_its_reservation else "end"
         return f"{opening} for {name}, in the calendar, to {verb}."
     match explanation:
         case Waiting("slots"):

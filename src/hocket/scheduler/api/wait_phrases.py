@@ -6,6 +6,7 @@ from hocket.model.planning import Waiting
 from hocket.model.sharing import Waits, WaitsQuery
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.job_lists import summary
+from hocket.scheduler.core.state import calendar
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
@@ -46,7 +47,8 @@ def _phrase(state: State, job: Job, waiting: Waiting | None) -> str:
     if (left_s := job.backoff.until_s - state.ledger.uptime_s) > 0:
         return f"{words.duration(left_s)} more after a failure"
     if reservation := summary(state, job).awaits_reservation:
-        return f"for {reservation} to {'begin' if reservation == job.spec.reservation else 'end'}"
+        own = calendar.own(state, job.request)
+        return f"for {reservation} to {'begin' if own and own.name == reservation else 'end'}"
     if job.keeps_until_s and not (waiting and waiting.reason == "quota"):
         return "to restart on the servers that it keeps"
     return _PHRASES[waiting.reason].format(waiting.behind) if waiting else ""

@@ -70,4 +70,4 @@ def choose(
 
 def _free_s(state: State, job_id: str, reservation: Reservation) -> float:
     job = state.jobs[job_id]
-    return 0.0 if job.spec.reservation == reservation.name else calendar.free_s(state, job)
+    return 0.0 if reservation.is_meant_by(job.request) else calendar.free_s(state, job)

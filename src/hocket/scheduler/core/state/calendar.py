@@ -178,7 +178,7 @@ def why_closed(state: State, job: Job, entry: Reservation) -> str:
 def notice(state: State, job: Job) -> str:
     """For a user who has just submitted a job that must wait for another's reservation to end."""
     entry = awaited(state, job)
-    return why_closed(state, job, entry) if entry and entry.name != job.spec.reservation else ""
+    return why_closed(state, job, entry) if entry and not entry.is_meant_by(job.request) else ""
 
 
 def awaited(state: State, job: Job) -> Reservation | None:

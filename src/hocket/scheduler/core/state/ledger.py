@@ -100,6 +100,7 @@ class Ledger(Struct):
     answers: dict[str, dict[bytes, str]] = {}
     calendar: tuple[Reservation, ...] = ()  # by their starts, until they have ended
     past_calendar: tuple[Reservation, ...] = ()  # the last to end, in case the clock was wrong
+    removed_calendar: tuple[Reservation, ...] = ()  # the last to be removed, in case they return
     cancelled_orphans: tuple[str, ...] = ()  # see `forgotten_jobs`
     bereaved_orphans: tuple[tuple[str, int], ...] = ()  # likewise: attempts that have lost a task
     former_sizes: FormerSizes | None = None

@@ -59,6 +59,8 @@ RULES: Rules = {
     calendar.request_of: _request_of,
     calendar.free_s: _free_s,
     calendar.review_loans: lambda state: None,
+    changes.first_job: lambda state, entry: 0,
+    changes.note_removal: lambda state, entry: None,
     changes.is_counted: lambda state, number: True,
     changes.follow_servers: lambda state: None,
     changes.usual_start_s: lambda state, entry: entry.start_s or state.ledger.date_s,
