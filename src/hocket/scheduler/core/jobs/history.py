@@ -184,7 +184,7 @@ def read_usage(state: State) -> None:
 
 @replaceable
 def put_off_reading(state: State) -> None:
-    """The date has jumped, as after an outage, and the log does not yet know what ran meanwhile."""
+    """After an outage or a jump of the date, the log does not yet know what ran meanwhile."""
     ledger = state.ledger
     if any(state.placed()):
         ledger.history = replace(ledger.history, unread_until_s=ledger.uptime_s + AGES_TOLD_S)
@@ -192,7 +192,7 @@ def put_off_reading(state: State) -> None:
 
 @replaceable
 def cost_so_far(state: State, job: Job) -> Cost:
-    return cost_of(job, state.ledger.uptime_s)
+    return cost_of(job, state.ledger.billing_s)
 
 
 def _reading(state: State) -> Reading:
