@@ -7,7 +7,7 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
-from hocket.model.api import Acknowledgement, Done, Done
+from hocket.model.api import Acknowledgement, Done
 from hocket.model.calendar import Reservation
 from hocket.model.calendar_api import NewReservation, ReservationChange
 from hocket.model.cluster import Cluster

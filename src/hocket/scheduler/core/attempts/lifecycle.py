@@ -164,12 +164,11 @@ def end_attempt(state: State, job: Job) -> None:
     match end:
         case "succeed" | "fail" | "cancel":
             finish(state, job, end, ended_s)
-        case "hold":
-            holds.hold(state, job, "restore")
+        case "hold" | "hold_succeeded":
+            succeeded_s = ended_s if end == "hold_succeeded" else 0.0
+            holds.hold(state, job.with_attempt(succeeded_s=succeeded_s), "restore")
         case "hold_cancelled":
             holds.hold_cancelled(state, job)
-        case "hold_succeeded":
-            holds.hold(state, job.with_attempt(succeeded_s=ended_s), "restore")
         case "recover":
             job = backoff.before_recovery(state, _after_a_fault(job))
             sentence = "is queued again with no restart used, since its hardware failed"
