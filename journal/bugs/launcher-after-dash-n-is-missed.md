@@ -1,14 +1,24 @@
-# A launcher after `-n` was missed
+# A launcher after a wrapper's switch was missed
 
-**How it showed.** `uv run -n torchrun` and `conda run -n create torchrun` got a process for each accelerator, unlike in 0.3. Both were leads from an independent test.
+**How it showed.** `uv run --extra gpu -n torchrun`, `uv run --no-editable torchrun train` and `conda run -n create torchrun` got a process for each accelerator,
+unlike in 0.3. Independent tests found them.
 
-**The cause.** `-n` always took a name, and `create` always ended the search.
+**The cause.** `-n` always took a name, few switches were listed, and `create` always ended the search.
 
-**The fix.** uv's `-n` takes nothing, and the name of an environment ends nothing.
+**The fix.** `model/wrappers.py` lists each wrapper's switches, and reads its words from the left, so that it knows whose option each is.
+The first try was a pattern for uv's `-n`, which any earlier option with a value defeated. The name of an environment ends nothing.
 
-**Still open.** `uv run --no-editable torchrun train` reads as an option with a value, since the switch is not listed and the program has no suffix.
-Under 0.3 every such value was a launcher. That was worse: it left accelerators idle in a job that succeeded.
-`uv run --extra gpu -n torchrun` is missed too, since an option before `-n` has a value. See `tests/client/test_launcher_after_values.py`.
+37,640 generated lines combined about 110 wrappers with launchers and plain programs, directly and through variables. They were chosen to be hard.
 
-**The tests.** `test_a_launcher_is_found_behind_variables_and_switches` in `tests/client/test_scripts.py`.
-There, `test_a_launcher_of_a_bare_name_is_found_after_any_switch` is expected to fail.
+| | missed | imagined | wrong where 0.3 was right |
+| --- | --- | --- | --- |
+| 0.3 | 930 | 9,619 | |
+| before the table | 3,022 | 3,243 | 2,471 |
+| with it | 625 | 2,755 | 164 |
+
+Searching on after `numactl -m 0` was tried too. It imagined a launcher in 407 more lines, and was undone.
+
+**Still open.** A launcher of a program with no suffix is missed after a switch of an unknown wrapper, or in a variable behind an unknown command.
+Under 0.3 every such word was a launcher. That was worse: it left accelerators idle in a job that succeeded, while a torchrun that is missed exits at once and says why.
+
+**The tests.** `tests/client/test_launcher_after_values.py`, whose last is expected to fail.

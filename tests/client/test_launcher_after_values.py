@@ -1,11 +1,49 @@
-"""A wrapper's option with a value hides no launcher."""
+"""A wrapper's options hide no launcher, and their values are none."""
+
+import pytest
 
 from tests.client.test_scripts import fitted
 from tests.known_bugs import known_bug, the_bug
 
+WRAPPERS = [
+    "uv run --extra gpu -n",
+    "uv run --extra deepspeed --no-editable",
+    "uv run --directory $DIR -p 3.12 -U",
+    "uv run --no-build-isolation-package deepspeed --all-extras",
+    "$UV run -n",
+    "env A=1 ${UV} run --frozen",
+    "timeout 1h uv run --active",
+    "poetry run -n",
+    "pdm run -s",
+    "pixi run -e deepspeed --as-is",
+    "conda run --cwd /work -n create -s",
+    "apptainer exec ./ml.sif conda run -n ml --no-capture-output",
+    "/usr/bin/time -o times -a",
+    "env --ignore-environment",
+    "conda run -p envs/deepspeed --live-stream",
+]
 
-@known_bug("uv's -n is known only if no option before it has a value")
-def test_a_launcher_is_found_after_an_option_s_value_and_uv_s_n(tmp_path):
-    spec = fitted(tmp_path, "uv run --extra gpu -n torchrun train.py")
+
+def each_of(folder, script):
+    (folder / "run.sh").write_text(script)
+    return fitted(folder, "bash run.sh").one_process_for_each()
+
+
+@pytest.mark.parametrize("wrapper", WRAPPERS)
+def test_a_launcher_of_any_program_is_found_after_a_wrapper_s_options(tmp_path, wrapper):
+    assert each_of(tmp_path, f"{wrapper} torchrun train") == "server"
+    assert each_of(tmp_path, f"{wrapper} mpirun -v train") == "job"
+    assert each_of(tmp_path, f"RUN=torchrun; {wrapper} $RUN train") == "server"
+
+
+@pytest.mark.parametrize("wrapper", WRAPPERS)
+def test_the_program_s_own_options_are_not_the_wrapper_s(tmp_path, wrapper):
+    assert each_of(tmp_path, f"{wrapper} train -n deepspeed ./data") == "accelerator"
+    assert each_of(tmp_path, f"{wrapper} train -s torchrun --rate 1") == "accelerator"
+
+
+@known_bug("it reads as `log $STRATEGY train` does")
+def test_also_in_a_variable_behind_a_function(tmp_path):
+    each = each_of(tmp_path, 'retry() { "$@" || "$@"; }; RUN=torchrun; retry $RUN train')
     with the_bug():
-        assert spec.one_process_for_each() == "server"
+        assert each == "server"

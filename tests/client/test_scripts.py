@@ -326,8 +326,6 @@ def test_mpirun_beside_torchrun_is_not_started_on_each_server(tmp_path):
         assert spec.runs_once
 
 
-@known_bug("after an unknown switch, a launcher of a bare name is taken for the switch's value")
 def test_a_launcher_of_a_bare_name_is_found_after_any_switch(tmp_path):
     spec = fitted(tmp_path, "uv run --no-editable torchrun train")
-    with the_bug():
-        assert spec.one_process_for_each() == "server"
+    assert spec.one_process_for_each() == "server"

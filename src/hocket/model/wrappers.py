@@ -1,0 +1,65 @@
+"""Programs that run a command of their arguments, such as `uv run`, and their switches.
+
+A switch is an option that takes no value. The word after one is the command, whatever its name.
+"""
+
+import re
+from collections.abc import Sequence
+
+BARE_OPTION = re.compile(r"-\w|--[\w-]+")  # the next word may be its value
+
+_OF_ANY = "ilqv"
+_SHORT_SWITCHES = {
+    "python": "uBEIOPSs",
+    "time": "ap",
+    "numactl": "ab",
+    "srun": "uKOQsX",
+    "uv": "nUms",
+    "poetry": "n",
+    "pdm": "ngs",
+    "pixi": "x",
+    "conda": "s",
+    **dict.fromkeys(("mamba", "micromamba", "pipenv", "env", "exec", "eval", "timeout"), ""),
+    **dict.fromkeys(("nice", "nohup", "stdbuf", "taskset"), ""),
+    **dict.fromkeys(("docker", "podman", "apptainer", "singularity"), ""),
+    **dict.fromkeys(("export", "local", "declare", "typeset", "readonly"), ""),
+}
+_LONG_SWITCH = re.compile(
+    r"""--(
+        (no|all)-(?!extra$|group$|mount$|.*-package$).*|quiet|verbose|debug(-wrapper-scripts)?
+        |frozen|locked|offline|active|isolated|exact|(only-)?dev|upgrade|reinstall|refresh
+        |compile-bytecode|managed-python|native-tls|system-certs
+        |ansi|global|site-packages|recreate|as-is|clean-env|skip-deps|executable|force-activate
+        |live-stream|ignore-environment|append|portability|localalloc|all|balancing
+        |label|unbuffered|exclusive|overlap|overcommit|kill-on-bad-exit|nv|rocm|cleanenv
+    )""",
+    re.VERBOSE,
+)
+_PYTHON = re.compile(r"python[\d.]*")
+
+
+def is_a_wrapper(name: str) -> bool:
+    """Any variable may be one."""
+    return name in _SHORT_SWITCHES or name.startswith("$") or bool(_PYTHON.fullmatch(name))
+
+
+def ends_with_a_switch(words: Sequence[str]) -> bool:
+    """Whether the last word is a wrapper's switch, and not an option of the wrapped program."""
+    letters, is_switch, takes_a_value = "", False, False
+    for at, word in enumerate(words):
+        if word.startswith("-"):
+            is_listed = word[1] in letters if len(word) == 2 else _LONG_SWITCH.fullmatch(word)
+            is_switch = bool(letters and is_listed)
+            takes_a_value = not is_switch and bool(BARE_OPTION.fullmatch(word))
+            continue
+        if not (takes_a_value or word in ("run", "exec")) or not at:
+            letters = _letters_of(word, is_first=not at)
+        is_switch = takes_a_value = False
+    return is_switch
+
+
+def _letters_of(word: str, is_first: bool) -> str:
+    """A wrapper's short switches, or none if it is no wrapper. `$UV` stands for uv."""
+    name = _PYTHON.sub("python", word.rpartition("/")[2].strip("${}").lower())
+    is_known = name in _SHORT_SWITCHES or (is_first and word.startswith("$"))
+    return _OF_ANY + _SHORT_SWITCHES.get(name, "") if is_known else ""
