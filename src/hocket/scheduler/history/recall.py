@@ -119,7 +119,7 @@ async def _mended(
     if refusal.problem.code == "key_expired" and account and account.last_stored > recalled.serial:
         serial = history.span.head.serial
         if job := await history.ask("lookups", lambda it: it.made_by(user, command.key), bool):
-            return admission.duplicate(job, command)
+            return admission.duplicate(history.state, job, command)
         return replace(command, recalled=Recalled(serial, recalled.ended))
     return command
 

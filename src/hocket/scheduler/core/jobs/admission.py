@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from hocket.model import size_range, words
 from hocket.model.api import Acknowledgement, Problem
 from hocket.model.arrays import parse_array
+from hocket.model.batch import KILL_WAIT_S
 from hocket.model.job_control import JobUpdate
 from hocket.model.launchers import STARTS_VARIABLE
 from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s, key_restored_s
@@ -39,6 +40,7 @@ JOB_BYTES = 1_200
 PART_BYTES = 300  # of each dependency, and each further range of an array
 SMALL_SPEC_BYTES = 1_000
 
+USUAL_GRACE_S = JobSpec(("any",)).grace_s
 KEY_AHEAD_S = 3600.0
 KEPT_KEYS = 300_000
 TENANTS_OF_A_USER = 100
@@ -59,7 +61,8 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     spec, shared = split(state, command)
     if known := state.by_key[user].get(key):
         first = state.jobs[known]
-        return duplicate(replace(first, stored_spec=state.scripts.whole(first.spec)), command)
+        first = replace(first, stored_spec=state.scripts.whole(first.spec))
+        return duplicate(state, first, command)
 
     account = ledger.accounts.get(user) or Account()
     _check_key(state, account, key, command.recalled.serial)
@@ -121,12 +124,15 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     return Acknowledgement(job_id, False, spare_slots, for_its_key, notice)
 
 
-def duplicate(job: Job, command: Submit) -> Acknowledgement:
+def duplicate(state: State, job: Job, command: Submit) -> Acknowledgement:
     """The answer to a key that has made this job, whose spec has its script or the name of it."""
     first, spec = job.submitted_spec.without_secrets(), command.spec.without_secrets()
     if command.shared and scripts.name_in(first) != scripts.name_in(spec):
         first, _ = scripts.split(job.user, first)
     first, spec = _without_guesses(first), _without_guesses(spec)
+    usual_graces_s = USUAL_GRACE_S, min(KILL_WAIT_S, state.ledger.most_grace_s)
+    if spec.batch and (first.grace_s, spec.grace_s) == usual_graces_s:  # of 0.3's client, and ours
+        spec = replace(spec, grace_s=first.grace_s)
     if spec not in (first, replace(first, tenant=DEFAULT_TENANT)):
         raise Refused("conflict", f"the key {job.key} already made job {job.id}, which differs")
     for_its_key = job.may_repeat and job.state == "held" and key_restored_s(job.key) is None
