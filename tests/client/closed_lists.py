@@ -11,8 +11,9 @@ from hocket.model.api import Problem
 from hocket.scheduler.api.server import HANDLERS
 
 
-def closed_lists():
-    _, schemas = msgspec.json.schema_components({Problem, *(route.gives for route in HANDLERS)})
+def closed_lists(as_read=lambda kind: kind):
+    kinds = {Problem, *(route.gives for route in HANDLERS)}
+    _, schemas = msgspec.json.schema_components(set(map(as_read, kinds)))
     found = {}
     for name, schema in schemas.items():
         fields = schema.get("properties", {"": schema})

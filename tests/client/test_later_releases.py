@@ -1,13 +1,14 @@
 from pathlib import Path
 
+import pytest
 from msgspec import json, to_builtins
 
 from hocket.client import caller
+from hocket.client.later_words import opened
 from hocket.model import routes
 from hocket.model.formats import FormatMismatch
 from hocket.model.spec import JobSpec
 from tests.client.closed_lists import closed_lists
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.served import Served
 
 
@@ -17,13 +18,20 @@ def test_no_answer_has_a_word_or_a_field_that_a_released_client_would_refuse():
     assert {name: today.get(name) for name in released} == released
 
 
-@known_bug("one unknown word spoils the whole answer")
 def test_a_status_is_read_though_a_later_release_has_added_a_word(tmp_path):
     with Served(tmp_path, replicas=1) as site:
         client = site.client("alice")
         answer = to_builtins(client.status(client.submit(JobSpec(("x",), hold=True)).job))
     assert caller._decode(routes.STATUS, json.encode(answer)).state == "held"
-    with the_bug(FormatMismatch):
-        assert (
-            caller._decode(routes.STATUS, json.encode(answer | {"holds": ["new"]})).state == "held"
-        )
+    later = answer | {"holds": ["new"], "spec": answer["spec"] | {"pattern": "new", "more": 1}}
+    status = caller._decode(routes.STATUS, json.encode(later))
+    assert (status.state, status.holds, status.spec.command) == ("held", ("new",), ("x",))
+    assert isinstance(status.spec, JobSpec)
+    for wrong in {"state": "new"}, {"holds": [1]}:  # a wait could not tell if that state is final
+        with pytest.raises(FormatMismatch):
+            caller._decode(routes.STATUS, json.encode(later | wrong))
+
+
+def test_in_any_answer_only_states_and_tags_are_closed():
+    lists = closed_lists(opened)
+    assert {name.partition(".")[2] for name in lists} == {"state", "stream", "type"}

@@ -18,6 +18,7 @@ from urllib.parse import quote, urlencode
 
 import msgspec
 
+from hocket.client import later_words
 from hocket.client.endpoint import Endpoint
 from hocket.client.errors import OutcomeUnknown, Refused, Unavailable
 from hocket.client.timeouts import FIRST_PAUSE_S, FIRST_TRY_S, LONGEST_PAUSE_S, LONGEST_TRY_S
@@ -141,7 +142,7 @@ def _encode(
 
 def _decode(route: Route[Takes, Gives], answer: bytes) -> Gives:
     try:
-        return msgspec.json.decode(answer, type=route.gives)
+        return later_words.decode(answer, route.gives)
     except msgspec.DecodeError as error:
         raise FormatMismatch(
             f"the request succeeded, but its answer cannot be read ({error}); {API.advice}"
