@@ -51,3 +51,18 @@ def test_accelerate_in_a_script_gets_that_port_too():
     one = launched("sh -c 'accelerate launch train.py'")
     with the_bug():
         assert "29504" in str([job_command(one), default_variables(one)])
+
+
+@pytest.mark.parametrize(
+    "start", ["deepspeed", "env A=1 /env/bin/deepspeed", "uv run -n deepspeed"]
+)
+def test_deepspeed_gets_the_job_s_port_before_any_of_its_own(start):
+    command = job_command(launched(f"{start} --master_port 5 train.py"))
+    assert " ".join(command) == f"{start} --master_port=29504 --master_port 5 train.py"
+
+
+@pytest.mark.parametrize(
+    "line", ["uv run pytest tests/deepspeed a.py", "uv run fit --engine deepspeed --config c.py"]
+)
+def test_a_command_that_may_only_name_deepspeed_is_unchanged(line):
+    assert " ".join(job_command(launched(line))) == line
