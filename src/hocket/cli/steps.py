@@ -15,6 +15,7 @@ from hocket.cli.output import note
 from hocket.client import Client
 from hocket.client.attach import attach, await_start, own_window, why_it_ended
 from hocket.client.errors import naming_the_key, submitted
+from hocket.client.logins import check_ranks
 from hocket.client.steps import Step, StepSpec, Window
 from hocket.client.timeouts import QUIET_WAIT_S
 from hocket.model import words
@@ -55,7 +56,7 @@ def shell(command: Command = None, terminal: Terminal = None, **options: Any) ->
         "interactive": msgspec.to_builtins({"terminal": window}),
         "warning_signal": "HUP",
     }
-    spec = submit.make_spec(None, options)
+    check_ranks(spec := submit.make_spec(None, options))
     with Client.for_site(options["site"]) as client:
         with naming_the_key():
             job = (answer := client.submit(spec)).job

@@ -12,11 +12,11 @@ from contextlib import contextmanager, nullcontext, suppress
 from typing import cast
 
 from hocket.client.client import Client
-from hocket.client.errors import StillRunning
+from hocket.client.errors import OutcomeUnknown, StillRunning, Unavailable
 from hocket.client.own_input import read_input
 from hocket.client.steps import Output, Step, StepLost, Window
-from hocket.client.timeouts import QUIET_WAIT_S, TWICE_WITHIN_S
-from hocket.model.errors import HocketError
+from hocket.client.timeouts import OUTAGE_S, QUIET_WAIT_S, TWICE_WITHIN_S
+from hocket.model.errors import HocketError, complain
 from hocket.model.steps import MAX_WRITE_BYTES, StepSignal
 
 ESCAPE = b"\r~."  # typed on a terminal, it hangs up
@@ -49,11 +49,24 @@ def await_start(client: Client, job: str, on_waiting: Callable[[], object]) -> S
         on_waiting()
         return client.attach(job)
     except KeyboardInterrupt:
-        client.cancel(job)
+        signal.signal(signal.SIGHUP, signal.SIG_IGN)  # a closing terminal sends several
+        _cancel(client, job)
         raise HocketError(f"job {job} is cancelled") from None
     finally:
         for number, handler in before.items():
             signal.signal(number, handler)
+
+
+def _cancel(client: Client, job: str) -> None:
+    """Outlasts an outage, after which the job would run with nobody there."""
+    try:
+        try:
+            client.cancel(job)
+        except (Unavailable, OutcomeUnknown):
+            complain(f"The scheduler is away. Still trying to cancel job {job}; Ctrl-C gives up.")
+            client.cancel(job, within_s=OUTAGE_S)
+    except (Unavailable, OutcomeUnknown, KeyboardInterrupt):
+        raise OutcomeUnknown(f"job {job} may still run; end it by `hocket cancel {job}`") from None
 
 
 def why_it_ended(client: Client, job: str, code: int, wait_s: float = QUIET_WAIT_S) -> str:

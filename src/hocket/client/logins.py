@@ -8,6 +8,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from hocket.client.errors import Refused
 from hocket.client.scripts import called_code
 from hocket.model.batch import TORCHRUN_VARIABLE
 from hocket.model.errors import complain
@@ -24,6 +25,7 @@ from hocket.model.launchers import SEPARATE_VARIABLE, SORTED_VARIABLE, STARTS_VA
 from hocket.model.spec import JobSpec
 
 SITE_VARIABLES = "HOCKET_SITE", "HOCKET_USER"  # with these, a job can submit others
+OWN_UMASK_VARIABLE = "HOCKET_UMASK"  # as in the shim, which cannot import this
 NOT_TEXT = re.compile("[\ud800-\udfff]")  # as Python holds bytes that are not UTF-8
 
 # And of its steps.
@@ -53,7 +55,7 @@ _OF_A_LOGIN = re.compile(
     r"(SSH|XDG_SESSION|DBUS|TMUX|VSCODE|ITERM|LC_TERMINAL)(_.*)?|KRB5CCNAME"
     r"|DISPLAY|XAUTHORITY|COLORTERM|COLUMNS|LINES|TERMCAP|STY|WINDOWID|GPG_TTY|MOTD_SHOWN"
     r"|TERM(_PROGRAM(_VERSION)?|_SESSION_ID)?|OLDPWD|SHLVL|PS1|LS_COLORS|INVOCATION_ID"
-    r"|JOURNAL_STREAM|SLURM_SUBMIT_HOST"
+    r"|JOURNAL_STREAM|SLURM_SUBMIT_HOST|HOCKET_UMASK"
 )
 _JOBS_COMMANDS = re.compile(r"/dev/shm/hocket-[^/:]*/bin:")
 _PATH_FIELDS = "output", "error", "checkpoint"
@@ -62,7 +64,7 @@ _PYTHON_S_LOCALES = "C.UTF-8", "C.utf8", "UTF-8"
 
 def from_here(spec: JobSpec) -> JobSpec:
     """The job with the caller's environment and folder, unless it has its own."""
-    login = login_variables() if spec.login_env is None else spec.login_env
+    login = own_login() if spec.login_env is None else spec.login_env
     if not spec.batch and (lacking := set(spec.pass_env) - login.keys()):  # a script has --export
         login = login | {name: it for name, it in login_variables().items() if name in lacking}
     if spec.interactive:  # it gets a terminal of its own, whose size these would override
@@ -76,6 +78,27 @@ def from_here(spec: JobSpec) -> JobSpec:
     if not factor and spec.accelerators > 1:
         factor = int(any(map(runs_a_remote_shell, called_code(spec).values())))
     return replace(spec, flow_factor=factor)
+
+
+def own_login() -> dict[str, str]:
+    return login_variables() | {OWN_UMASK_VARIABLE: own_umask()}
+
+
+def own_umask() -> str:
+    """In octal. Without /proc, only changing it shows it, which other threads may see."""
+    with suppress(OSError):
+        if found := re.search(rb"(?m)^Umask:\s*(\d+)", Path("/proc/self/status").read_bytes()):
+            return found[1].decode()
+    os.umask(mask := os.umask(0o077))
+    return f"{mask:04o}"
+
+
+def check_ranks(spec: JobSpec) -> None:
+    """Refuses a setting, such as LoRA's RANK, that the job would find replaced."""
+    for name in () if spec.batch else ("RANK", "NODE_RANK", "GROUP_RANK"):
+        if spec.chosen_env.get(name, "0") != "0":
+            why = f"Hocket sets {name} for each process"
+            raise Refused("impossible", f"{why}; leave it out, or give your setting another name")
 
 
 def absolute_workdir(workdir: str | None) -> str:

@@ -5,7 +5,7 @@ import re
 from typing import NamedTuple
 
 from hocket.agent.shim.launcher import UMASK_VARIABLE
-from hocket.client.logins import NOT_TEXT, SITE_VARIABLES
+from hocket.client.logins import NOT_TEXT, SITE_VARIABLES, own_umask
 from hocket.model.batch import slurm_number
 from hocket.model.errors import HocketError
 
@@ -33,8 +33,7 @@ def exported(export: str, everything: dict[str, str]) -> Exported:
 
 def umask_variable() -> dict[str, str]:
     """The caller's umask, which a job or a step gets whatever is exported."""
-    os.umask(mask := os.umask(0o077))
-    return {UMASK_VARIABLE: f"{mask:04o}"}
+    return {UMASK_VARIABLE: own_umask()}
 
 
 def job_named(word: str) -> str:

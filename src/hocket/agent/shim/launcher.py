@@ -20,6 +20,7 @@ from hocket.agent.shim.ulimits import ulimit_commands
 PREFIX = "HOCKET_ENV_"
 STEP_PREFIX = f"{PREFIX}1_"  # no name of the job's can begin with a digit
 UMASK_VARIABLE = "SLURM_UMASK"  # in which `sbatch` and `srun` pass on theirs
+OWN_UMASK_VARIABLE = "HOCKET_UMASK"  # and any other submitter
 
 is_shell_name = re.compile(r"[A-Za-z_][A-Za-z0-9_]*").fullmatch
 
@@ -75,10 +76,14 @@ def past_launcher(process: Process, depth: int = MOST_DEPTH) -> list[Process]:
 
 def apply_umask(variables: Mapping[str, str]) -> None:
     """Before a launcher it does nothing, since there the variable has another name."""
-    if _UMASK.fullmatch(mask := variables.get(UMASK_VARIABLE, "")):
+    if mask := _umask_in(variables):
         os.umask(int(mask, 8))
 
 
 def umask_command(variables: Mapping[str, str], prefix: str = "") -> str:
-    mask = variables.get(prefix + UMASK_VARIABLE, "")
-    return f"umask {mask}\n" if _UMASK.fullmatch(mask) else ""
+    return f"umask {mask}\n" if (mask := _umask_in(variables, prefix)) else ""
+
+
+def _umask_in(variables: Mapping[str, str], prefix: str = "") -> str:
+    mask = variables.get(prefix + UMASK_VARIABLE) or variables.get(prefix + OWN_UMASK_VARIABLE, "")
+    return mask if _UMASK.fullmatch(mask) else ""
