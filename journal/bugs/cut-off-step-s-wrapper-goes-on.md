@@ -1,11 +1,10 @@
-# A step's wrapper goes on while its server is cut off (open)
+# A step's wrapper went on while its server was cut off
 
-**How it shows.** A job with `srun bash -c 'train; publish'` is cancelled. The trainer on a cut-off server fails for want of its peers, and its shell publishes.
+**How it showed.** A job with `srun bash -c 'train; publish'` was cancelled. The trainer on a cut-off server failed for want of its peers, and its shell published.
 An independent test of stops found it, also in 0.3.
 
 **The cause.** `Survey.waiting_shells` leaves out a shell that has a pipe to read, since a trainer may be writing to it. A step's input is always a pipe.
 
-**No fix was tried.** One might count only the pipes that the job's own processes write. All that thaws a paused script would then need testing for steps.
-Write `train && publish`.
+**The fix.** Only pipes that the job's own processes write count.
 
-**The test.** `test_a_step_s_wrapper_is_paused_too` in `tests/end_to_end/test_silent_peers.py`.
+**The tests.** `test_a_step_s_wrapper_is_paused_too` and `test_so_it_does_not_publish_for_a_cancelled_job` in `tests/end_to_end/test_silent_peers.py`.

@@ -27,11 +27,11 @@ def lab(namespaces, tmp_path_factory):
 
 
 @contextmanager
-def cut_off(lab, job):
-    """The job's first server, whose trainer still hears its peer, as over InfiniBand."""
-    server = job.client.status(job.id).tasks[0].server
+def cut_off(lab, job, node_rank=0):
+    """A server of the job, whose trainer still hears its peer, as over InfiniBand."""
+    server = job.client.status(job.id).tasks[node_rank].server
     rule = [*lab.fabric.enter(f"server{server}"), "ip", "rule"]
-    with paused(job.agents[0]):
+    with paused(job.agents[node_rank]):
         subprocess.check_call([*rule, "add", "blackhole", "prio", "1"])
         try:
             yield lambda: subprocess.check_call([*rule, "del", "blackhole", "prio", "1"])
@@ -161,19 +161,40 @@ def test_nor_does_one_that_somebody_continues(lab, client, tmp_path):
         assert not job.has_published
 
 
-@known_bug("its input is a pipe, so it is taken for a reader of the trainer's output")
 def test_a_step_s_wrapper_is_paused_too(lab, client, tmp_path):
     (tmp_path / "step.sh").write_text(f"bash -c '{TRAIN}; :' </dev/null; touch published")
     (job := Pair(lab, client, tmp_path, "srun bash step.sh")).await_training()
-    (trainer,) = (it for it in job.shim(0).children(recursive=True) if "train.py" in it.cmdline())
-    inner, wrapper, *_ = trainer.parents()
+    inner, wrapper, *_ = trainer_of_a_step(job, 0).parents()
     with cut_off(lab, job):
         eventually(lambda: is_frozen(inner))
-        is_paused = is_frozen(wrapper)
+        eventually(lambda: is_frozen(wrapper))
     (tmp_path / "go").touch()
     assert job.end().state == "succeeded"
-    with the_bug():
-        assert is_paused
+
+
+@pytest.mark.parametrize("node_rank", [0, 1])
+def test_so_it_does_not_publish_for_a_cancelled_job(lab, client, tmp_path, node_rank):
+    script = f"srun bash -c '{TRAIN}; touch published'"
+    (job := Pair(lab, client, tmp_path, script, grace_s=1.0, save_limit_s=0.0)).await_training()
+    trainer = trainer_of_a_step(job, node_rank)
+    with cut_off(lab, job, node_rank):
+        eventually(lambda: is_frozen(trainer.parent()))
+        client.cancel(job.id)
+        job.await_no_processes(1 - node_rank)
+        trainer.kill()  # as its next collective would
+        eventually(lambda: not is_alive(trainer))
+    assert (job.end().state, job.has_published) == ("cancelled", False)
+
+
+def trainer_of_a_step(job, node_rank):
+    processes = job.shim(node_rank).children(recursive=True)
+    (trainer,) = (it for it in processes if is_training(it))
+    return trainer
+
+
+def is_training(process):
+    with suppress(psutil.NoSuchProcess):
+        return "train.py" in process.cmdline()
 
 
 def test_it_goes_on_in_the_cut_if_its_trainer_ends_well(lab, client, tmp_path):

@@ -154,7 +154,18 @@ class Survey:
         printed = {end.pipe for it in trainers for end in it.outputs}
         readers = [it for it in self.members if it.input in printed]
         above = {each for it in (*trainers, *readers) for each in it.above()}
-        return [it for it in self.frozen if it in above and it.role == "shell" and not _reads(it)]
+        shells = [it for it in self.frozen if it in above and it.role == "shell"]
+        return [it for it in shells if not self._reads(it)]
+
+    def _reads(self, shell: Member) -> bool:
+        """Whether it has a pipe to read that it has not left to a filter, and the job writes.
+
+        A step's input comes from the shim, which can wait.
+        """
+        left = {it.input for it in shell.children if it.role == "filter"}
+        pipes = {end.pipe for end in shell.pipe_ends if end.reads} - left
+        ends = (end for it in self.members for end in it.pipe_ends if not end.reads)
+        return bool(pipes) and any(end.pipe in pipes for end in ends)
 
     def _objections(self) -> Iterator[str]:
         yield from (
@@ -283,12 +294,6 @@ class Survey:
                 is_in_front = is_beside and not member.process.is_background
                 if is_in_front or member.process.has_accelerator_open():
                     yield member
-
-
-def _reads(shell: Member) -> bool:
-    """Whether it has a pipe to read that it has not left to a filter."""
-    left = {it.input for it in shell.children if it.role == "filter"}
-    return any(end.reads and end.pipe not in left for end in shell.pipe_ends)
 
 
 def _has_only_earlier_work(shell: Member, trap: BegunTrap) -> bool:
