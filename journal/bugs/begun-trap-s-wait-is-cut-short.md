@@ -7,5 +7,6 @@
 **The fix.** The prelude waits again, for what `$_` names.
 
 **Still open.** That `wait` returns an error. Turning `set -e` off for one command was tried, but bash has decided to exit before it runs any trap.
+The signal cannot come after the `wait`, since by then the script may have gone on.
 
 **The tests.** `test_a_wait_that_is_under_way_in_a_trap_lasts_until_its_copy_ends` and `test_also_under_set_e` in `tests/agent/shim/test_whole_traps.py`.

@@ -12,9 +12,7 @@ and switched `set -e` and the trap on `ERR` on or off for all of it.
 **What failed.** The shim had given its word by a second signal, which a bash in `wait` loses. It now leaves a file.
 If the trainer's end has begun the trap on `ERR`, bash will not run that again, so then only a copying tool's failure reaches it.
 
-**The cost.** Any other command that needs the trainer alive, as `/bin/kill` or a read of /proc does, ends the trap under `set -e`. 0.3 went on.
-
-**Still open, as in 0.3.** Beside a daemon or a service the guards stay off, since no list can name every `redis-cli shutdown`. The error is shown.
-And in the trap on the signal, `srun cp ...; rm ...` goes on after the refusal. It cannot be told from `srun pkill ...; cp ...`.
+**Since then.** Any other command that needs the trainer alive, as `/bin/kill` or a read of /proc does, still ended the trap, where 0.3 went on. And `cp ...; rm ...` went on
+beside a daemon, as did `srun cp ...; rm ...` after the refusal. [Errors in last traps](../errors-in-last-traps.md) has the cures, and what is left.
 
 **The tests.** `test_it_keeps_the_checkpoint` and `test_it_stops_at_an_error_if_its_script_would` in `tests/agent/shim/test_traps_as_in_bash.py`.

@@ -6,14 +6,46 @@ from tests.agent.shim.ends import COPY, TRAIN
 from tests.known_bugs import known_bug, the_bug
 
 
-@known_bug("a 143 is never noted, even if `set -e` ends the trap there")
-def test_a_trap_that_ends_before_its_copy_is_doubted(start):
+def is_doubted_or_whole(start, before, after):
     prepare = "set -e; prepare() { was=$?; mkdir kept; : >kept/config; return $was; }"
-    job = start(f"{prepare}; trap 'prepare; cp saves/* kept' EXIT; {TRAIN}", checkpoint="kept")
-    end = job.stop()
+    text = f"{before} {prepare}; trap 'prepare; cp saves/* kept' EXIT; {TRAIN} {after}"
+    end = (job := start(text, checkpoint="kept")).stop()
     assert (end.save, end.checkpoint_changed) == ("in_time", True)
+    return end.may_be_partial or job.has("kept/weights")
+
+
+def test_a_trap_that_ends_before_its_copy_is_doubted(start):
+    assert is_doubted_or_whole(start, "", "")
+
+
+@known_bug("bash runs no trap on ERR inside another, so it looks like `exit $was`")
+def test_also_after_the_trap_on_err_has_begun(start):
+    is_right = is_doubted_or_whole(start, "trap : ERR;", "& wait")
     with the_bug():
-        assert end.may_be_partial or job.has("kept/weights")
+        assert is_right
+
+
+@pytest.mark.parametrize("on", ["TERM", "EXIT"])
+@pytest.mark.parametrize(
+    "trap",
+    [
+        "forward; false; echo; rm -r saves",
+        "forward; (false); rm -r saves",
+        "forward; (false; publish)",
+        "forward; wait; false; publish",
+        "forward; cp saves/weights no/such; publish",
+        "false; sleep 0 & wait; rm -r saves",
+        ": >half; false; mv half saves/weights; publish",
+    ],
+)
+def test_a_real_error_still_spares_the_save(start, trap, on):
+    forward = "forward() { kill -0 $! && kill $!; }"
+    assert start(f"set -e; {forward}; trap '{trap}' {on}; {TRAIN} & wait").saves("cancel")
+
+
+def test_so_does_a_failed_copy_under_a_trap_on_err_alone(start):
+    trap = "kill -0 $! && kill $!; cp -r saves no/such; rm -r saves"
+    assert start(f"trap 'exit 1' ERR; trap '{trap}' TERM; true & {TRAIN}").saves("cancel")
 
 
 @pytest.mark.parametrize(

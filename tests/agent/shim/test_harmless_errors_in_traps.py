@@ -33,9 +33,17 @@ def test_but_it_is_if_an_awaited_copy_was_terminated(start):
     assert is_doubted(start, "set -e; trap 'COPY; (exit 143) & wait $!; :' EXIT")
 
 
-@known_bug("it looks like a copy that the trap does not need")
-def test_or_if_a_tested_copy_failed(start):
-    doubted = is_doubted(start, "trap 'COPY && cp no/such kept && rm -r saves' EXIT")
+@pytest.mark.parametrize(
+    "copy", ["cp HALF && rm -r saves", "cp HALF; exit 0", "/bin/cp HALF || :", "cp HALF & wait"]
+)
+def test_or_if_a_copy_failed_half_way_however_the_trap_takes_that(start, copy):
+    half = "saves/weights no/such kept"
+    assert is_doubted(start, f"trap 'mkdir kept; {copy.replace('HALF', half)}' EXIT")
+
+
+@known_bug("without `set -e` it looks like an error that the trap expects")
+def test_also_if_another_program_made_that_copy(start):
+    doubted = is_doubted(start, "trap 'cat saves/weights no/such >kept; :' EXIT")
     with the_bug():
         assert doubted
 
@@ -51,16 +59,20 @@ def test_the_checkpoint_is_kept(start, traps):
     assert is_kept(start, traps)
 
 
-@known_bug("the trainer has left, so the function fails")
-def test_also_if_a_function_passes_the_signal_on(start):
-    forward = "set -e; forward() { kill -0 $! && kill $!; }"
-    kept = is_kept(start, f"{forward}; trap 'forward; wait; COPY' TERM")
-    with the_bug():
-        assert kept
+@pytest.mark.parametrize("on", ["TERM", "EXIT"])
+@pytest.mark.parametrize("guards", ["set -e", "set -eEu; trap : ERR"])
+def test_also_if_a_function_passes_the_signal_on(start, guards, on):
+    forward = "forward() { kill -0 $! && kill $!; }"
+    assert is_kept(start, f"{guards}; {forward}; trap 'forward; wait; COPY' {on}")
 
 
-@known_bug("`cp` is then a function, since only that can run the trap on ERR once more")
-def test_or_if_it_looks_for_cp_after_the_trap_on_err_has_begun(start):
-    kept = is_kept(start, "trap 'exit 1' ERR; trap '[ -x $(command -v cp) ] && COPY' EXIT")
+@pytest.mark.parametrize("look", ["command -v", "type -p"])
+def test_or_if_it_looks_for_cp_after_the_trap_on_err_has_begun(start, look):
+    assert is_kept(start, f"""trap 'exit 1' ERR; trap '[ -x "$({look} cp)" ] && COPY' EXIT""")
+
+
+@known_bug("only a trap on ERR can put off `set -e`, and bash runs none inside another")
+def test_or_if_any_other_command_misses_the_trainer_then(start):
+    kept = is_kept(start, "set -e; trap : ERR; trap 'cat /proc/$!/status; COPY' TERM")
     with the_bug():
         assert kept

@@ -52,6 +52,14 @@ def written_out(script):
         "kill() { COPY; }; trap kill TERM; TRAIN",
         "readonly name code options place; set -e +B; trap 'pkill -P $$; COPY' TERM; TRAIN",
         "set -e; trap 'kill %1; wait %1; wait -n; COPY' TERM; TRAIN & wait",
+        "set -e; trap 'cat /proc/$!/status; COPY' TERM; TRAIN & wait",
+        "set -e; trap 'env kill $!; env kill $!; mv saves kept' TERM; TRAIN & wait",
+        "set -e; trap 'env kill $!; wait; rm -rf kept; COPY' TERM; TRAIN & wait",
+        "set -e; trap 'env kill $!; set +e; wait; cp no/such log; COPY' TERM; TRAIN & wait",
+        "set -e; trap : ERR; trap '/bin/kill $!; wait; COPY' EXIT; TRAIN & wait",
+        "set -e; trap 'command false || COPY' EXIT; TRAIN",
+        "set -eo posix; f() { kill -0 $! && :; }; trap 'f; COPY' EXIT; TRAIN & wait",
+        "set -e; setsid -f sleep 600; f() { false; COPY; }; trap 'f | cat' TERM; TRAIN",
         "cp() { command cp -r \"$@\"; }; trap 'cp saves kept' EXIT; TRAIN",
     ],
 )
@@ -77,11 +85,9 @@ def test_also_at_one_that_reaches_it_through_another_command(start, fails):
     assert job.saves("cancel") and "pop_var_context" not in job.log
 
 
-@known_bug("any command may fail for want of the daemon, so `set -e` is off")
 def test_also_beside_a_daemon(start):
     (job := start(written_out("set -e; trap 'LOSES' TERM; setsid -f sleep 600; TRAIN"))).cancel()
-    with the_bug():
-        assert job.has("saves")
+    assert job.has("saves")
 
 
 @pytest.fixture
@@ -95,11 +101,9 @@ def test_a_refused_srun_does_not_cost_it_its_copy(start, refusing_srun):
     assert job.has("kept/weights")
 
 
-@known_bug("it looks like the srun above")
 def test_but_it_stops_if_that_was_its_copy(start, refusing_srun):
     (job := start(written_out(f"{refusing_srun}; trap 'srun LOSES' TERM; TRAIN"))).cancel()
-    with the_bug():
-        assert job.has("saves")
+    assert job.has("saves")
 
 
 @known_bug("traps run after the save")
@@ -109,13 +113,12 @@ def test_a_trap_that_first_asks_whether_its_trainer_lives_keeps_the_checkpoint(s
         assert job.has("kept")
 
 
-@known_bug("it cannot be told from a script that would publish, or from a real error")
+@known_bug("it cannot be told from a script that would publish")
 @pytest.mark.parametrize(
     "traps",
     [
         "trap '[ $? = 0 ] && COPY' EXIT",
         "trap : TERM {34..64}; trap 'COPY' EXIT",
-        "set -e; trap 'cat /proc/$!/status; COPY' TERM",
     ],
 )
 def test_a_trap_keeps_the_checkpoint_though_it_expects_another_end(start, traps):
@@ -175,6 +178,9 @@ def test_a_script_that_traps_every_signal_is_not_thawed(start):
         ("set -e; trap 'set +e; false; COPY' EXIT; TRAIN", "kept", False),
         ("trap 'exit 0' ERR; trap 'COPY; false' EXIT; TRAIN", "kept", True),
         ("trap 'rm no/such; COPY' EXIT; TRAIN", "kept", False),
+        ("trap 'COPY; kill -9 $$' EXIT; TRAIN", "kept", True),
+        ("set -e; trap 'false; COPY' TERM; TRAIN & wait", "kept", True),
+        ("set -e; f() { kill -0 $! && :; }; trap 'f; COPY' TERM; TRAIN & wait", "kept", False),
     ],
     ids=short,
 )

@@ -237,7 +237,8 @@ class WindingUp:
         """Before their parents collect them."""
         for shell in shells:
             code = self._code_of(shell) or 0
-            if code > 0 and code - 128 not in (*_WARNINGS, self._number):
+            code = 128 - code if code < 0 else code
+            if code and code - 128 not in (*_WARNINGS, self._number):
                 self.failed_trap = f"a trap of {shell.name} exited with code {code}"
 
     def _leave_time_for_traps(self, have_begun: Callable[[], bool]) -> None:
