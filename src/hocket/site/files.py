@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from hocket.model.errors import HocketError
+from hocket.model.spec import in_words
 
 T = TypeVar("T")
 
@@ -43,6 +44,7 @@ def read_toml(path: Path, shape: type[T]) -> T:
         problem, _, where = str(error).partition(" - at `$")
         field = [key or int(index) for key, index in re.findall(r"\.(\w+)|\[(\d+)\]", where)]
         field += re.findall(r"field `(.*)`", problem)
+        problem = in_words(ValueError(problem)) if "regex" in problem else problem
         raise bad_field(path, field, problem[0].lower() + problem[1:]) from None
 
 
