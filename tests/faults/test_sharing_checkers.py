@@ -163,7 +163,7 @@ CASES: list[tuple[str, str, Sequence[Record]]] = [
     ("shares", "was charged 6", costing(6.0)),
     ("shares", "was charged 2", costing(2.0)),
     ("shares", "", costing(3.2, at_s=60.0, lasted_s=3.2)),
-    ("shares", "1 was charged 3.4", costing(3.4, at_s=60.0, lasted_s=3.2)),
+    ("shares", "1 was charged 3.6", costing(3.6, at_s=60.0, lasted_s=3.2)),
     ("shares", "default was charged 4.2", [*PARENT, ENDING, charged(4.2)]),
     ("shares", "default was charged 3.8", [*PARENT, ENDING, charged(3.8)]),
     ("shares", "4.2 s in `usage`", [*PARENT, ENDING, replace(CHARGED, usage_s=4.2)]),

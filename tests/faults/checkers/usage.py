@@ -13,6 +13,7 @@ DECAY = 1e-4  # what a half-life of a year takes in an hour
 ROUNDING_S = 0.1
 AGE_ROUNDING_S = 1.0  # an agent rounds its tasks' ages up, and only true dates undo that
 LOG_LAG_S = 1.0  # with no fault: between two entries, or from an entry's time until its commit
+DATING_S = 0.25  # a busy leader reads an entry's date and its uptime so far apart
 # The last two do so by a fence.
 _MAY_LOSE_A_TASK: list[FaultKind] = ["kill", "power cut", "shutdown", "pause", "partition"]
 
@@ -76,7 +77,7 @@ def _life_s(history: History, key: str) -> tuple[float, float]:
 
 def _has_true_dates(history: History, key: str) -> bool:
     from_s, to_s = _life_s(history, key)
-    steps = (each for each in history.faults if each.kind == "clock step")
+    steps = (each for each in history.faults if each.kind == "clock step" and each.replicas)
     return not any(each.began_s < to_s and each.ended_s + CLOCKS_KEPT_S > from_s for each in steps)
 
 
@@ -115,6 +116,6 @@ def _most_s(history: History, key: str) -> float:
     if not _has_true_dates(history, key):
         held_s += attempts * AGE_ROUNDING_S
     elif end and end.lasted_s and attempts == 1:
-        held_s = min(held_s, end.lasted_s)
+        held_s = min(held_s, end.lasted_s + DATING_S)
     width = order.servers * SLOTS if order.servers > 1 else order.processes
     return (order.servers * order.cores or width) * held_s
