@@ -1,5 +1,6 @@
 """The metrics by tenant, as Prometheus's own parser reads them."""
 
+import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from hocket.model import api, routes
@@ -79,3 +80,27 @@ def test_objections_and_declined_stops_are_counted(served: Served) -> None:
     eventually(lambda: by_tenant(served, "declined_stops_total")["default"] == 1)
     assert by_tenant(served, "unstoppable_jobs")["default"] == 0
     assert by_tenant(served, "stops_total")["default"] == 0
+
+
+def used_by_a_job(served: Served, tenant: str) -> float:
+    alice, agent = served.client("alice"), served.agent(0)
+    job = alice.submit(JobSpec(("train",), 8, tenant=tenant)).job
+    agent.expect(Desired, lambda desired: desired.launches)
+    agent.report(TaskStatus(job, 1, Exit("exited", 0)))
+    return eventually(lambda: alice.status(job).accelerator_s)
+
+
+def test_no_counter_falls_when_a_tenant_gets_its_own_label(served: Served) -> None:
+    used_s = used_by_a_job(served, "vision")
+    assert by_tenant(served, "accelerator_seconds_total")["(others)"] == pytest.approx(used_s)
+    served.client().call(routes.SET_QUOTA, api.Quota(24), tenant="vision")
+    after = by_tenant(served, "accelerator_seconds_total")
+    assert after == pytest.approx({"(others)": used_s, "default": 0, "vision": 0})
+
+
+def test_counters_begin_at_0_when_the_state_is_read_afresh(served: Served) -> None:
+    """A restore may have lowered the totals, and Prometheus adds all that is left after a fall."""
+    used_by_a_job(served, "default")
+    served.__exit__()
+    served.again().__enter__()
+    assert eventually(lambda: by_tenant(served, "accelerator_seconds_total"))["default"] == 0

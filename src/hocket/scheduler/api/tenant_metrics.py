@@ -2,14 +2,19 @@
 
 Only `default` and the tenants that an operator has set up get a label of their own. Users can make
 up any number of other names, and those count together.
+
+Prometheus takes any fall of a counter for a new start from 0. So usage is counted from when this
+replica first read the state, under the label that its tenant had at the time.
 """
 
+import asyncio
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 from prometheus_client import Counter, Histogram
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
+from hocket.model.api import UsageRow
 from hocket.model.spec import DEFAULT_TENANT
 from hocket.scheduler.api import cluster_views
 from hocket.scheduler.api.shares import in_slices
@@ -21,6 +26,25 @@ OTHERS = "(others)"  # no tenant can have this name
 MOST_TENANTS = 200
 
 _WAITS_S = (1, 10, 30, 60, 300, 900, 3600, 4 * 3600, 12 * 3600, 86_400, 3 * 86_400)
+
+
+class _Rises:
+    """By how much the tenants' totals have risen since the first count."""
+
+    def __init__(self) -> None:
+        self.by_label = defaultdict[str, float](float)
+        self._highest: dict[str, float] | None = None  # by tenant
+
+    def count(self, parts: Iterable[tuple[str, float]], label: Callable[[str], str]) -> None:
+        totals = defaultdict[str, float](float)
+        for tenant, part in parts:
+            totals[tenant] += part
+        if self._highest is None:
+            self._highest = totals
+        for tenant, total in totals.items():
+            if (rise := total - self._highest.get(tenant, 0.0)) > 0:
+                self.by_label[label(tenant)] += rise
+                self._highest[tenant] = total
 
 
 class TenantMetrics:
@@ -45,6 +69,8 @@ class TenantMetrics:
             "hocket_tenant_outage_accelerator_seconds", "What those cost", ["tenant"], registry=None
         )
         self._counted = self._waits, self._outages, self._outage_costs
+        self._first_count: asyncio.Task[object] | None = None
+        self._used, self._cores, self._stops, self._declined = (_Rises() for _ in range(4))
         replica.listeners.append(self._changed)
 
     async def survey(self) -> list[Metric]:
@@ -61,6 +87,8 @@ class TenantMetrics:
 
     @contained("count waits and outages")
     def _changed(self, changes: Changes | None) -> None:
+        if self._replica.has_caught_up and not self._first_count:
+            self._first_count = asyncio.create_task(self._usage())
         if changes and (changes.waits_s or changes.outages_s) and self._replica.leadership.leading:
             self._label_new_tenants()
             for tenant, wait_s in changes.waits_s:
@@ -71,13 +99,18 @@ class TenantMetrics:
 
     async def _usage(self) -> list[Metric]:
         usage = await cluster_views.usage(self._replica, only_user=None)
-        used_s, core_s, held, stops, declined = (self._zeros() for _ in range(5))
+        held = self._zeros()
         for row in usage.rows:
-            used_s[self._label(row.tenant)] += row.accelerator_hours * 3600
-            core_s[self._label(row.tenant)] += row.core_hours * 3600
             held[self._label(row.tenant)] += row.held_accelerators
-            stops[self._label(row.tenant)] += row.stops
-            declined[self._label(row.tenant)] += row.declined_stops
+
+        def counted(rises: _Rises, figure: Callable[[UsageRow], float]) -> Mapping[str, float]:
+            rises.count(((row.tenant, figure(row)) for row in usage.rows), self._label)
+            return self._zeros() | rises.by_label
+
+        used_s = counted(self._used, lambda row: row.accelerator_hours * 3600)
+        core_s = counted(self._cores, lambda row: row.core_hours * 3600)
+        stops = counted(self._stops, lambda row: row.stops)
+        declined = counted(self._declined, lambda row: row.declined_stops)
         quotas = {name: most for name, most in usage.quotas.items() if name in self._labelled}
         return [
             _family(CounterMetricFamily, "accelerator_seconds", "Accelerator time used", used_s),
