@@ -17,6 +17,7 @@ have it: T4, A10G, L40S and P2000 cards at 8x of 16x, and an NVL72 tray at 2x. S
 | "Unknown Error" outside the temperature | one unreadable sensor does not stop CUDA |
 | pending MIG mode | it takes effect at a reset, and the check then sees it |
 | corrected errors, and errors before the last reset | the memory has been repaired |
+| the fabric's `access_timeout_recovery` | NVIDIA's mock driver derives the health summary from it, and that is checked; we have seen no real report with it set |
 | persistence mode, exclusive mode, ECC off | a site's choices |
 | the list of processes | jobs choose those names, and must not be able to spoil the report |
 

@@ -16,3 +16,6 @@ Reviews left these suspicions without a reproduction. Each was tried, or traced 
 | `srun` loses the output of tasks whose peers never start | mended | [its page](bugs/srun-holds-output-for-peers.md); `test_output_is_passed_on_while_another_task_cannot_start` |
 | 64 MiB of log are promised, and 49 kept | mended | [its page](bugs/logs-never-synced.md); `test_a_log_keeps_at_least_what_is_promised` |
 | A restore that is killed halfway | no bug: it has happened wholly or not at all, and can be run again | [its page](bugs/failed-restore-stops-store.md); `test_a_restore_that_is_killed_is_all_or_nothing_and_can_be_run_again` |
+| `give-up-history` races with a restore | no loss: a restore ends every call and proposal of the replica, and a give-up that lands after its records have come back is undone within 30 s | `test_a_give_up_that_lands_after_its_records_have_come_back_loses_none`; the first part by reading |
+| A backup is compared with no digest | true, and not built: every entry names its rules and a later format is refused, so only a second bug or bad memory makes its replay differ. Replicas digest only one entry in 5 s, and all are stopped for the backup of a move | by reading |
+| While the store is full, a job that has ended shows as running | true of any outage: nothing may be told before it is committed. The runbook says so | by reading |

@@ -34,14 +34,16 @@ def lost_report(scene: Scene) -> None:
     """5. A job ends unreported. Its agent is wiped, with or without a reboot, and told again."""
     faults = scene.faults
     for reboot in False, True:
-        job, (started,) = scene.run(replace(BRIEF, life_s=2.5))
+        server, *others = scene.draws.sample(scene.rig.servers, len(scene.rig.servers))
+        job = scene.submit(replace(BRIEF, life_s=2.5, exclude=tuple(others), hold=True))
 
         def reports_its_end(passage: Passage, job_id: str = job.job) -> bool:
             tasks = passage.message.tasks if isinstance(passage.message, Status) else ()
             return any(task.job == job_id and task.exit for task in tasks)
 
-        server, agent = started.server, scene.rig.lab.agents[started.server]
+        agent = scene.rig.lab.agents[server]
         faults.hold(reports_its_end, [server])
+        scene.release(job)  # only now, or it might end before the tap watches for that
         scene.held("the report of a job's end", reports_its_end)
         if reboot:
             faults.cut_power([server])
