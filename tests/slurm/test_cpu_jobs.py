@@ -1,6 +1,7 @@
 """Jobs without GPUs in a lab that has a pool with none, through Slurm's commands and Hocket's."""
 
 import subprocess
+from collections import Counter
 
 import pytest
 
@@ -60,3 +61,20 @@ def test_sbatch_says_what_a_job_without_a_gpu_cannot_count_on(client, commands):
     assert "only 16 cores" in said("-c 32")
     assert said("--mem=200G").endswith("--requeue\nrefused\n")
     assert not any(map(said, ["-p cpu -c 32 --mem=200G", "--gpus=0 --mem=200G --requeue", "-G1"]))
+
+
+SIDE_BY_SIDE = """#!/bin/bash
+for i in 1 2 3 4; do
+    srun -N1 -n1 $1 sh -c "echo \\$HOCKET_SERVER >on.$i; until [ -e go ]; do sleep 0.1; done" &
+done
+until [ -s on.1 -a -s on.2 -a -s on.3 -a -s on.4 ]; do sleep 0.1; done
+touch go; wait
+[ $(srun -N1 -n1 printenv HOCKET_SERVER) = $HOCKET_SERVER ]
+"""
+
+
+@pytest.mark.parametrize("words", ["job.sh", "job.sh --overlap", "--gpus-per-node=8 job.sh"])
+def test_steps_that_run_at_once_spread_over_the_nodes(client, commands, tmp_path, words):
+    (tmp_path / "job.sh").write_text(SIDE_BY_SIDE)
+    shell(f"sbatch --wait -N2 {words}")
+    assert sorted(Counter(shell("cat on.*").split()).values()) == [2, 2]

@@ -9,12 +9,14 @@ import fcntl
 import itertools
 import time
 from collections.abc import Sequence
+from functools import cache
 from typing import BinaryIO, NamedTuple
 
 from hocket.slurm.streams import say
 
 LOOK_AGAIN_S = 0.5
 MOST_OF_A_KIND = 1 << 12
+_LONGEST_GAP = 8
 _FIRST_NODES = 32  # their bytes must not move: a running srun holds its locks across an upgrade
 
 Taken = dict[int, list[int]]  # by node rank, the GPUs' places among the job's
@@ -38,13 +40,18 @@ class Shares:
     def take(self, candidates: Sequence[int], needs: Sequence[Share]) -> Taken | None:
         """Meets each need on another of these nodes, or else takes nothing at all."""
         fcntl.lockf(self._file, fcntl.LOCK_EX, 1, 0)  # one srun at a time
-        taken: Taken = {}
-        for node in candidates:
-            if (gpus := self._take_on(node, needs[len(taken)])) is not None:
-                taken[node] = gpus
-            if len(taken) == len(needs):
-                fcntl.lockf(self._file, fcntl.LOCK_UN, 1, 0)
-                return taken
+        choices = [candidates]
+        if len(needs) < len(candidates) and not (needs[0].gpus or needs[0].cpus):
+            choices.insert(0, self._least_busy(candidates, len(needs)))  # nothing else spreads it
+        for nodes in choices:
+            taken: Taken = {}
+            for node in nodes:
+                if (gpus := self._take_on(node, needs[len(taken)])) is not None:
+                    taken[node] = gpus
+                if len(taken) == len(needs):
+                    fcntl.lockf(self._file, fcntl.LOCK_UN, 1, 0)
+                    return taken
+            fcntl.lockf(self._file, fcntl.LOCK_UN, 0, 1)
         fcntl.lockf(self._file, fcntl.LOCK_UN)
         return None
 
@@ -63,6 +70,24 @@ class Shares:
             time.sleep(LOOK_AGAIN_S)
             taken = take()
         return taken
+
+    def _least_busy(self, candidates: Sequence[int], count: int) -> list[int]:
+        """So many of the nodes with the fewest steps, in the job's order."""
+        steps_on = cache(self._steps_on)
+        idle = [*itertools.islice(itertools.filterfalse(steps_on, candidates), count)]
+        return idle if len(idle) == count else sorted(sorted(candidates, key=steps_on)[:count])
+
+    def _steps_on(self, node: int) -> int:
+        """Each step takes the first free unit, so the count stops at a long gap."""
+        kind, count, last_held = Share._fields.index("steps"), 0, -1
+        for unit in range(self._wholes[node].steps):
+            if unit > last_held + _LONGEST_GAP:
+                break
+            if self._lock(byte := self._byte(node, kind, unit)):
+                self._unlock([byte])
+            else:
+                count, last_held = count + 1, unit
+        return count
 
     def _take_on(self, node: int, need: Share) -> list[int] | None:
         """Returns the GPUs. A need for more than the node has is met by all of it."""
