@@ -7,4 +7,4 @@
 **The fix.** It is tried for ten minutes, and ignores SIGHUP. If that fails, the command says that the job may run, and how to cancel it.
 After SIGKILL nothing can cancel it. It then runs, and is ended after two minutes like any whose client has gone.
 
-**The test.** The last two in `tests/cli/test_nothing_ignored.py`.
+**The test.** `test_a_waiting_shell_is_cancelled_through_an_outage` and the next, in `tests/cli/test_nothing_ignored.py`.

@@ -78,3 +78,8 @@ def test_and_though_its_closing_terminal_hangs_up_twice(hocket, monkeypatch):
         patch.setattr(Client, "attach", lambda *_: signal.raise_signal(signal.SIGHUP))
         patch.setattr(Client, "cancel", cancel)
         assert "is cancelled" in hocket.attempt("shell -- sleep 600").err
+
+
+def test_why_advises_the_release_that_ends_an_element_s_hold(hocket):
+    array = hocket.run("submit --hold --array 0-1 -- true")
+    assert f"`hocket release {array}`" in hocket.why(f"{array}_0")

@@ -118,7 +118,7 @@ def update(
     site: SiteFolder = None,
     as_json: AsJson = False,
 ) -> None:
-    """Change the priority, time limit or name of jobs that are queued or held.
+    """Change jobs' time limits, or the priority or name of those that wait.
 
     A higher priority or a longer limit sends a job to the back of the queue for its priority.
     A running job can get a new trainer or time limit, but a longer one only from an operator.

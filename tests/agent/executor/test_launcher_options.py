@@ -66,3 +66,10 @@ def test_deepspeed_gets_the_job_s_port_before_any_of_its_own(start):
 )
 def test_a_command_that_may_only_name_deepspeed_is_unchanged(line):
     assert " ".join(job_command(launched(line))) == line
+
+
+def test_ds_is_deepspeed_only_as_the_command_itself():
+    assert job_command(launched("ds train.py")) == ["ds", "--master_port=29504", "train.py"]
+    lines = "ds train.py", "uv run train ds config.py", "./ds config.py"
+    each = [launched(line).spec.one_process_for_each() for line in lines]
+    assert each == ["server", "accelerator", "accelerator"]

@@ -32,7 +32,7 @@ _NAMES: dict[Role, str] = {
     "wrapper": r"timeout|time|uv|tini|dumb-init|nsenter|sudo|su|starter(-suid)?",
     "tool": r"g?make|just|pixi|xargs|rsync|git|ssh|scp|sort|nvidia-smi|rocm-smi|nvtop",
     "launcher": r"torchrun|pt_elastic|torch\.distributed\.(run|launch)"
-    r"|accelerate(-launch|\.commands\.\w+)?|deepspeed(\.launcher\.\w+)?"
+    r"|accelerate(-launch|\.commands\.\w+)?|deepspeed(\.launcher\.\w+)?|ds"
     r"|mpirun(\.\w+)?|mpiexec(\.\w+)?|hydra_pmi_proxy|orterun|orted|prterun|prted?",
     "filter": r"tee|cat|tail|gzip|pigz|bzip2|xz|zstd|ts|grep|sed|tr|cut|jq",
     "terminal": r"script",

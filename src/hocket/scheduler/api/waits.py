@@ -43,6 +43,8 @@ def _what_ends_it(job: JobDetail) -> Iterator[str]:
         yield f"An operator decides, with {release} or `hocket cancel {job.job}`."
     elif job.holds:
         who = "Only an operator can end the hold" if "operator" in job.holds else "The hold ends"
+        if (array := split_id(job.job)[0]) != job.job:
+            release += f", or with `hocket release {array}` if its whole array is held"
         yield f"{who} with {release}. The job then joins the back of the queue."
     if job.awaits:
         yield (
