@@ -18,6 +18,12 @@ def test_a_trap_that_ends_before_its_copy_is_doubted(start):
     assert is_doubted_or_whole(start, "", "")
 
 
+def test_so_is_one_that_a_143_ends_only_at_its_rm(start):
+    trap = "mkdir kept; : >kept/config; (exit 143); rm -f old; cp saves/* kept"
+    end = start(f"set -e; trap '{trap}' TERM; {TRAIN} & wait", checkpoint="kept").stop()
+    assert (end.save, end.checkpoint_changed, end.may_be_partial) == ("in_time", True, True)
+
+
 @known_bug("bash runs no trap on ERR inside another, so it looks like `exit $was`")
 def test_also_after_the_trap_on_err_has_begun(start):
     is_right = is_doubted_or_whole(start, "trap : ERR;", "& wait")

@@ -158,7 +158,10 @@ _hocket_missed_work() {
     _hocket_missed "$1" "${2-}"
 }
 _hocket_remove() { _hocket_catch_up; _hocket_run "$@" && :; }
-_hocket_catch_up() { set -- "${_hocket_due-}"; _hocket_due=; eval "$1"$'\n\n:'; }
+_hocket_catch_up() {
+    [[ ${_hocket_due-} ]] || return 0
+    set -- "$_hocket_due"; _hocket_due=; _hocket_note_failure; eval "$1"$'\n\n:'
+}
 _hocket_copy() {
     local _hocket_it
     for _hocket_it in ${_hocket_due:+"${@:1:$#-1}"}; do  # an `mv` may replace a file
