@@ -23,7 +23,6 @@ from hocket.model.messages import Exit, Launch
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler
 from tests.agent.shim.test_steps import run
-from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 LINES = 5000
@@ -205,13 +204,21 @@ def test_a_script_s_own_logger_passes_on_its_last_lines(start, tmp_path, code):
     assert (tmp_path / "out").read_text() == "last\n"
 
 
-@known_bug("whatever reads a pipe with no writer is taken for a logger")
-def test_a_failed_script_s_loop_over_a_list_is_not_awaited():
-    script = "seq 9 | while read it; do echo $BASHPID; sleep 600; done & exit 1"
-    with subprocess.Popen(["bash", "-c", script], stdout=subprocess.PIPE, process_group=0) as shell:
+@pytest.mark.parametrize(
+    ("script", "is_awaited"),
+    [
+        ("seq 9 | READER &", False),
+        ("exec > >(READER);", True),
+        ("exec > >(trap '' INT TERM; READER);", True),
+        ("mkfifo pipe; READER <pipe & exec >pipe;", True),
+    ],
+)
+def test_a_failed_script_s_loop_over_a_list_is_not_awaited(tmp_path, script, is_awaited):
+    reader = "{ cat >/dev/null; echo $BASHPID; sleep 600; :; }"
+    command = "env", "--default-signal", "bash", "-c", f"{script.replace('READER', reader)} exit 1"
+    with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE, process_group=0) as shell:
         try:
             assert (left := family_of([int(shell.stdout.readline())]))
-            with the_bug():
-                assert not has_draining_reader(left, {shell.pid})
+            assert has_draining_reader(left, {shell.pid}) == is_awaited
         finally:
             os.killpg(shell.pid, signal.SIGKILL)
