@@ -28,7 +28,7 @@ Its acknowledgements, its rendezvous and its storage may cross that link all the
 | `--requeue` outlives more than three lost servers | A fault of the hardware uses no restart of any job that has some. |
 | A save that the hardware spoilt bars no recipe | It shows nothing of the recipe, and would keep its jobs from leaving the next sick server. P13's words do not make this exception. |
 | A restore lowers usage, and can end an array as cancelled whose elements had succeeded | It forgets the jobs that began after the backup. Those that ran in the backup are now charged until their ends. |
-| On a new site a first attempt may be moved after 2 minutes, and jobs are also stopped to grow or to empty a server | These are documented features of 0.3. A `--min-run` that an operator gives ends the first. |
+| Jobs are also stopped to grow or to empty a server | These are documented features of 0.3. [Early stops](four-rules-had-become-weaker.md) are no longer the default. |
 | A job with restarts and no limit is ended for the calendar | Only if it was let in on that condition, as the manual says. |
 | A changed calendar or an extension puts a latest start off | Otherwise one waiting job could forbid a maintenance. The job's history says so. |
 | A gang whose servers were all ready waits for one that then falls silent | A task may have begun there, so to give up would fail a job for an agent's restart. A fence ends the wait. |

@@ -48,7 +48,7 @@ def load(folder: Path, text: str) -> Cluster:
 def test_a_regular_site(tmp_path: Path) -> None:
     cluster = load(tmp_path, REGULAR + "[measure]\nfrom_s = 1\n")
     regular = Cluster.regular(3, 4, spines=2, routing="pinned", hash_known=False)
-    assert cluster == replace(regular, most_flows_per_pair=4, early_stop=True)
+    assert cluster == replace(regular, most_flows_per_pair=4, early_stop=False)
 
 
 def test_the_hash_is_known_only_if_the_file_or_the_caller_says_so(tmp_path: Path) -> None:

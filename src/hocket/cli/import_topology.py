@@ -79,7 +79,6 @@ def import_topology(
         accelerators_per_server=accelerators,
         routing=routing,
         hash_known=False,  # a real switch's hash is its own
-        early_stop=True,
     )
     typer.echo(format_cluster(with_usual_most_flows(cluster)), nl=False)
     for each in notes:

@@ -71,7 +71,6 @@ def lab_cluster(
         flows_per_pair=flows_per_pair,
         most_flows_per_pair=most_flows_per_pair,
         flows_seen=flows_seen,
-        early_stop=True,
     )
     if not racks_per_pod:
         return cluster

@@ -199,3 +199,29 @@ def test_a_script_that_was_heard_to_run_since_the_restore_succeeds_at_once(site)
     site.wait(1)
     site.say(0, job, exit=OK)
     assert site.state_of(job) == "succeeded"
+
+
+def array_that_succeeded_since_the_backup(site):
+    array = site.submit(JobSpec(("train",), 8, array="0"))
+    site.do(commands.Restored(RESTORED_S))
+    register(site, 0, finished=(TaskStatus(f"{array}_0", 1, OK, age_s=50),))
+    for server in 1, 2, 3:
+        register(site, server)
+    site.do(commands.Cancel(array, "alice", "held"))
+    assert site.state.jobs[array].is_finished
+    return array
+
+
+@known_bug("an agent remembers a task's exit, but not what became of its job")
+def test_an_array_that_succeeded_since_the_backup_does_not_end_as_cancelled(site):
+    array = array_that_succeeded_since_the_backup(site)
+    with the_bug():
+        assert site.state_of(array) == "succeeded"
+
+
+@known_bug("only the log that was lost had it")
+def test_nor_is_its_usage_forgotten(site):
+    array_that_succeeded_since_the_backup(site)
+    spent = site.state.ledger.accounts["alice"].spent["default"]
+    with the_bug():
+        assert spent.accelerator_s == 8 * 50

@@ -1,4 +1,4 @@
-"""The bad links and sick servers under a running job, for `why`."""
+"""The bad links and sick servers that hinder a job, for `why`."""
 
 from collections.abc import Iterator
 
@@ -7,9 +7,14 @@ from hocket.model.api import BadHardware
 from hocket.model.detours import cable_name
 from hocket.scheduler.core.attempts import detours, sick_servers
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replica import Replica
 
 MOST_SERVERS = 4
+
+
+def dead_links(state: State) -> list[str]:
+    return [cable_name(cable) for cable, gbps in detours.bad_cables(state).gbps.items() if not gbps]
 
 
 def under(replica: Replica, job: Job) -> Iterator[BadHardware]:

@@ -239,6 +239,7 @@ async def why(call: Call[api.Input]) -> api.Why:
         has_pools=len(cluster.pools) > 1,
         unheard_server=replica.state.unheard_server() if replica.state.quotas_in_doubt else None,
         last_end=job.stop_cause,
+        dead_links=bad_hardware.dead_links(replica.state),
         has_its_reservation=bool(own_of(job.request, ledger.calendar, ledger.date_s)),
     )
     return replace(answer, words=(*explain(answer, now), *calendar.explain(replica.state, job)))

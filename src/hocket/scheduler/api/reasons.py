@@ -1,7 +1,7 @@
 """The planner's reasons, which are data, put into plain words."""
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from hocket.model import size_range, words
@@ -34,6 +34,7 @@ class Circumstances(NamedTuple):
     unheard_server: str | None = None  # since a restore
     last_end: StopCause | None = None  # of the job's latest attempt
     has_its_reservation: bool = True  # and not only another of that name
+    dead_links: Sequence[str] = ()
 
 
 def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
@@ -51,6 +52,7 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
         yield from _promise(why.explanation, cluster.now_s)
         yield from _estimate("It", why.estimated_start_s, cluster.now_s)
         yield from _out_of_service(why.explanation, cluster.servers)
+        yield from _dead_links(job, why.explanation, cluster.dead_links)
         yield from _too_small(why.explanation, job.spec.needs_runtime)
         yield from _servers_in_view(job)
     elif job.state in FINISHED:
@@ -185,6 +187,15 @@ def _out_of_service(
         yield f"No server can take a job: {words.listing(out)}. `hocket servers` says why."
     elif out and isinstance(explanation, Waiting) and explanation.reason == "slots":
         yield f"Some servers take no jobs: {words.listing(out)}. `hocket servers` says why."
+
+
+def _dead_links(
+    job: JobDetail, explanation: Waiting | Running | None, names: Sequence[str]
+) -> Iterator[str]:
+    lacks_a_place = isinstance(explanation, Waiting) and explanation.reason in ("slots", "fit")
+    if names and lacks_a_place and job.servers > 1:
+        down = words.listing(names, LINKS_NAMED)
+        yield f"Its servers must all reach each other, and some links are down: {down}."
 
 
 def _too_small(explanation: Waiting | Running | None, needs_runtime: bool) -> Iterator[str]:
