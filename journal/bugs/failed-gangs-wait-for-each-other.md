@@ -9,6 +9,11 @@ So they waited for 5 minutes. Gangs that had each lost a server waited for 10, t
 **The fix.** A job that can thereby start at once takes the empty servers of other jobs that lack one, unless they have a higher priority. It first takes those that
 they cannot use. The stand-in does the same. No server passes between two jobs that both go on waiting, so this cannot go in circles.
 
+**What the first version got wrong.** Random sites of many failing gangs showed both. A job that had taken a server lost all of its own at its next crash, since two rooms overlapped.
+And a job for which the site had too few servers left gave way to nobody.
+
+**What stays.** While both such jobs wait, the log has that server in both rooms, and a new leader then lets only one keep its servers. A latest start still goes before a takeover.
+
 **Also considered.** A server that its job avoids could be free for everybody. But on a full site the job would then lose its restart in place, once the avoidance has ended.
 
-**The tests.** The four that use `gangs_that_fail_together` in `tests/scheduler/queueing/test_kept_servers.py`.
+**The tests.** The five that use `gangs_that_fail_together` in `tests/scheduler/queueing/test_kept_servers.py`.

@@ -273,11 +273,12 @@ def test_those_that_each_lack_a_server_do_not_wait_for_each_other(stands_in, gan
 
 @pytest.mark.parametrize("stands_in", [False, True])
 @pytest.mark.parametrize(("priority", "state"), [(0, "running"), (1, "queued")])
+@pytest.mark.parametrize("spare", [0, 2])
 def test_one_that_cannot_be_made_whole_gives_way_but_not_to_a_lower_priority(
-    stands_in, priority, state
+    stands_in, priority, state, spare
 ):
     specs = replace(TRAINING, priority=priority), replace(TRAINING, accelerators=16)
-    for site in gangs_that_fail_together(stands_in, *specs, spare=2):
+    for site in gangs_that_fail_together(stands_in, *specs, spare=spare):
         site.kill(*site.servers[: len(site.servers) // 2])
     site.run(5)
     assert states(site)[:2] == ["queued", state] and site.state.jobs["1"].keeps_until_s
@@ -293,6 +294,24 @@ def test_one_that_lacks_nothing_loses_nothing_to_one_that_does(stands_in):
     site.crash()
     site.run(5)
     assert (states(site), site.servers) == (["running", "queued"], before)
+
+
+@pytest.mark.parametrize("stands_in", [False, True])
+def test_one_that_took_another_s_server_keeps_it_through_its_next_crash(stands_in):
+    for site in gangs_that_fail_together(stands_in, TRAINING, TRAINING):
+        site.kill(site.servers[0])
+    site.run(5)
+    site.submit(SMALL, LONG, "bob")
+    site.elect()
+    site.run(5)
+    ((site.job, _),) = site.state.by_state["running"].items()
+    before = site.servers
+    site.crash()
+    site.run(5)
+    assert (site.record.state, site.record.attempt, site.servers) == ("running", 3, before)
+    site.do(commands.Cancel(site.job, "admin"))
+    site.run(5)
+    assert sorted(states(site)[:2]) == ["cancelled", "running"]
 
 
 @pytest.mark.parametrize("barred_by", ["exclude", "pool"])

@@ -22,6 +22,7 @@ from hocket.planner.packing.selection import EFFORT, Choice, Selector
 from hocket.planner.packing.window import LEAST_EFFORT, Entry
 from hocket.planner.placement.placer import Candidate
 from hocket.planner.queueing.promise import Promise
+from hocket.planner.queueing.queue import Queue
 from hocket.planner.stops.eviction import Evictor
 from hocket.planner.stops.mover import URGENT_RETRY_S, Mover
 from hocket.planner.stops.occupants import Occupant
@@ -47,7 +48,7 @@ class Mender:
         self._most_effort = 0  # in this call, for finding jobs to stop
         self._tried: tuple[object, float] = None, -math.inf  # where and when no takeover was found
 
-    def starts(self) -> Iterator[Choice]:
+    def starts(self, queue: Queue) -> Iterator[Choice]:
         self._most_effort = self._window.effort + EFFORT
         self._promise = self._selector.review() if self._rooms.kept else None
         while True:
@@ -55,7 +56,7 @@ class Mender:
                 if candidate := self._mend(entry):
                     yield Choice(entry, candidate)
                     self._promise = self._selector.review()
-            if not (choice := self._take_over()):
+            if not (choice := self._take_over(queue)):
                 return
             yield choice
             for entry in self._waiting():  # before what that job has left is promised to another
@@ -70,15 +71,15 @@ class Mender:
         )
         return sorted(entries, key=lambda each: urgency(each.request))
 
-    def _take_over(self) -> Choice | None:
+    def _take_over(self, queue: Queue) -> Choice | None:
         window, (tried, tried_s) = self._window, self._tried
         waiting = {entry.request.name: entry for entry in self._waiting()}
-        scene = self._slots.changes, list(waiting)
+        scene = self._slots.changes, list(waiting), len(queue)
         is_due = scene != tried or abs(window.now_s - tried_s) >= URGENT_RETRY_S
-        if len(waiting) < 2 or not is_due:
+        if len(self._rooms.kept) < 2 or not is_due:
             return None
         requests = (entry.request for entry in waiting.values())
-        for job, sound, vacant, offered in self._rooms.takeovers(requests):
+        for job, sound, vacant, offered in self._rooms.takeovers(requests, queue):
             entry, offers = waiting[job.name], Offers(self._network.cluster, offered)
             options = self._swapped(entry, offers, vacant)
             if not options and window.effort < self._most_effort:

@@ -14,6 +14,7 @@ empty servers of the others, unless they have a higher priority.
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from itertools import filterfalse
 from typing import NamedTuple
 
 from hocket.model.job import Request
@@ -58,6 +59,7 @@ class _Room:
     logged: bool
     span_s: tuple[float, float] | None = None  # from its stops until its jobs must have left
     ceded: frozenset[int] = frozenset()
+    taken: frozenset[int] = frozenset()  # by jobs that were not to leave them
 
 
 class Rooms:
@@ -113,7 +115,12 @@ class Rooms:
             self._overlapping[room.job] = room
 
     def note_kept(self, kept: ServersKept) -> None:
+        """A job that had taken servers of another's room keeps those too."""
         name = kept.request.name
+        for room in self._rooms.values():
+            if room.taken:
+                self._cede(room, room.ceded | room.taken.intersection(kept.servers))
+                room.taken -= room.ceded
         self.note_room(RoomKept(name, kept.servers))
         if name in self._rooms:
             self.kept[name] = kept
@@ -128,13 +135,18 @@ class Rooms:
 
     def cede_closed(self, queue: Queue, calendar: Calendar) -> None:
         """It takes back those that are open again, unless they are in another room by now."""
+        being_left = self.slots_being_left() if self.kept else Counter()
         for name, kept in self.kept.items():
             room = self._rooms[name]
             closed = calendar.closed_to(queue.get(name) or kept.request, calendar.now_s)
-            ceded = closed.intersection(room.servers) | (room.ceded & self._slots.kept)
-            for server in ceded ^ room.ceded:
-                self._slots.set_kept(server, server not in ceded)
-            room.ceded = ceded
+            self._cede(room, closed.intersection(room.servers) | (room.ceded & self._slots.kept))
+            busy = filterfalse(self._is_free, room.servers)
+            room.taken = frozenset(s for s in busy if s in room.taken or not being_left[s])
+
+    def _cede(self, room: _Room, ceded: frozenset[int]) -> None:
+        for server in ceded ^ room.ceded:
+            self._slots.set_kept(server, server not in ceded)
+        room.ceded = ceded
 
     def avoided(self, job: Request) -> frozenset[int]:
         return self._slots.avoided(job) | self._rooms[job.name].ceded
@@ -155,9 +167,11 @@ class Rooms:
     def is_empty(self, name: str) -> bool:
         return all(map(self._is_free, self._rooms[name].servers))
 
-    def takeovers(self, waiting: Iterable[Request]) -> Iterator[Takeover]:
+    def takeovers(self, eligible: Iterable[Request], queue: Queue) -> Iterator[Takeover]:
         """A job is first offered only the servers that the others cannot use, and then all."""
-        slots, lacking = self._slots, [(j, ranks) for j in waiting if (ranks := self.vacancies(j))]
+        slots, takers = self._slots, {job.name: job for job in eligible}
+        waiting = filter(None, (takers.get(name) or queue.get(name) for name in self.kept))
+        lacking = [(job, vacant) for job in waiting if (vacant := self.vacancies(job))]
         empty = [
             (server, job, rank in vacant)
             for job, vacant in lacking
@@ -165,7 +179,8 @@ class Rooms:
             if self._is_free(server) and slots.are_usable((server,))
             if server not in self._rooms[job.name].ceded
         ]
-        for job, vacant in sorted(lacking, key=lambda each: urgency(each[0])):
+        lacking.sort(key=lambda each: urgency(each[0]))
+        for job, vacant in (each for each in lacking if each[0].name in takers):
             sound = [s for rank, s in enumerate(self.servers_of(job.name)) if rank not in vacant]
             avoided = self.avoided(job)
             is_spare = {
@@ -187,7 +202,9 @@ class Rooms:
         if servers != (old := self._rooms[name]).servers:
             for server in (new := set(servers)).symmetric_difference(old.servers) - old.ceded:
                 self._slots.set_kept(server, server in new)
-            self._rooms[name] = _Room(servers, logged=False, ceded=old.ceded & new)
+            self._rooms[name] = _Room(
+                servers, logged=False, ceded=old.ceded & new, taken=old.taken & new
+            )
             kept = self.kept[name]
             self._promises.keep(name, servers, kept.request.killed_s(kept.until_s))
 
