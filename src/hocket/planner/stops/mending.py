@@ -27,7 +27,7 @@ from hocket.planner.stops.eviction import Evictor
 from hocket.planner.stops.mover import URGENT_RETRY_S, Mover
 from hocket.planner.stops.occupants import Occupant
 from hocket.planner.stops.rooms import Rooms, urgency
-from hocket.planner.stops.swaps import Offers, gather
+from hocket.planner.stops.swaps import Offers
 
 
 class _Option(NamedTuple):
@@ -59,8 +59,6 @@ class Mender:
             if not (choice := self._take_over(queue)):
                 return
             yield choice
-            for entry in self._waiting():  # before what that job has left is promised to another
-                gather(entry.request, self._rooms, self._slots, self._network.cluster)
             self._promise = self._selector.review()
 
     def _waiting(self) -> list[Entry]:

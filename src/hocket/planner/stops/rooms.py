@@ -8,13 +8,12 @@ the order of the job's ranks, and the log says when it has expired. A server tha
 closes to the job is *ceded*: it still marks its rank, but other jobs may have it.
 
 Jobs with vacancies must not wait for each other. So one that can thereby start at once takes the
-empty servers of the others, unless they have a higher priority.
+empty servers of the others, unless they have a higher priority. They get those that it replaces.
 """
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from itertools import filterfalse
 from typing import NamedTuple
 
 from hocket.model.job import Request
@@ -59,7 +58,6 @@ class _Room:
     logged: bool
     span_s: tuple[float, float] | None = None  # from its stops until its jobs must have left
     ceded: frozenset[int] = frozenset()
-    taken: frozenset[int] = frozenset()  # by jobs that were not to leave them
 
 
 class Rooms:
@@ -115,12 +113,7 @@ class Rooms:
             self._overlapping[room.job] = room
 
     def note_kept(self, kept: ServersKept) -> None:
-        """A job that had taken servers of another's room keeps those too."""
         name = kept.request.name
-        for room in self._rooms.values():
-            if room.taken:
-                self._cede(room, room.ceded | room.taken.intersection(kept.servers))
-                room.taken -= room.ceded
         self.note_room(RoomKept(name, kept.servers))
         if name in self._rooms:
             self.kept[name] = kept
@@ -135,18 +128,13 @@ class Rooms:
 
     def cede_closed(self, queue: Queue, calendar: Calendar) -> None:
         """It takes back those that are open again, unless they are in another room by now."""
-        being_left = self.slots_being_left() if self.kept else Counter()
         for name, kept in self.kept.items():
             room = self._rooms[name]
             closed = calendar.closed_to(queue.get(name) or kept.request, calendar.now_s)
-            self._cede(room, closed.intersection(room.servers) | (room.ceded & self._slots.kept))
-            busy = filterfalse(self._is_free, room.servers)
-            room.taken = frozenset(s for s in busy if s in room.taken or not being_left[s])
-
-    def _cede(self, room: _Room, ceded: frozenset[int]) -> None:
-        for server in ceded ^ room.ceded:
-            self._slots.set_kept(server, server not in ceded)
-        room.ceded = ceded
+            ceded = closed.intersection(room.servers) | (room.ceded & self._slots.kept)
+            for server in ceded ^ room.ceded:
+                self._slots.set_kept(server, server not in ceded)
+            room.ceded = ceded
 
     def avoided(self, job: Request) -> frozenset[int]:
         return self._slots.avoided(job) | self._rooms[job.name].ceded
@@ -183,10 +171,11 @@ class Rooms:
         for job, vacant in (each for each in lacking if each[0].name in takers):
             sound = [s for rank, s in enumerate(self.servers_of(job.name)) if rank not in vacant]
             avoided = self.avoided(job)
+            givers = {other.name for other, _ in lacking if self._gives_way(other, job)}
             is_spare = {
                 server: is_useless
                 for server, other, is_useless in empty
-                if other is not job and other.priority <= job.priority and server not in avoided
+                if other.name in givers and server not in avoided
             }
             for more in filter(None, (list(filter(is_spare.get, is_spare)), list(is_spare))):
                 offered = [list(own) for own in slots.idle_but(avoided)]
@@ -195,6 +184,17 @@ class Rooms:
                 if sum(map(len, offered)) >= len(vacant) and all(map(self._is_free, sound)):
                     yield Takeover(job, sound, vacant, offered)
 
+    def _gives_way(self, job: Request, to: Request) -> bool:
+        """A larger job does so only if the exchange cannot cost it its room."""
+        if job is to or job.priority > to.priority:
+            return False
+        room = self._rooms[to.name]
+        is_harmless = job.segment == 1 and not room.ceded and self._may_hold(job, room.servers)
+        return is_harmless or urgency(to) <= urgency(job)
+
+    def _may_hold(self, job: Request, servers: Iterable[int]) -> bool:
+        return self._slots.excluded(job.exclude).isdisjoint(servers)
+
     def _is_free(self, server: int) -> bool:
         return self._slots.free_on(server) == self._slots.width
 
@@ -202,15 +202,33 @@ class Rooms:
         if servers != (old := self._rooms[name]).servers:
             for server in (new := set(servers)).symmetric_difference(old.servers) - old.ceded:
                 self._slots.set_kept(server, server in new)
-            self._rooms[name] = _Room(
-                servers, logged=False, ceded=old.ceded & new, taken=old.taken & new
-            )
+            self._rooms[name] = _Room(servers, logged=False, ceded=old.ceded & new)
             kept = self.kept[name]
             self._promises.keep(name, servers, kept.request.killed_s(kept.until_s))
 
-    def note_start(self, name: str) -> None:
+    def note_start(self, name: str, servers: Iterable[int]) -> None:
         """The log is not told of servers that were kept, in case it hands the start back."""
-        (self._drop if name in self.kept else self.give_up)(name)
+        if name not in self.kept:
+            self.give_up(name)
+            return
+        used, slots = set(servers), self._slots
+        replaced = sorted(set(self._drop(name)) - used, key=lambda s: (slots.are_usable((s,)), s))
+        for other in list(self.kept) if used & slots.kept else ():
+            if taken := used.intersection(self.servers_of(other)) - self._rooms[other].ceded:
+                self._exchange(other, {server: replaced.pop() for server in sorted(taken)})
+
+    def _exchange(self, name: str, instead: dict[int, int]) -> None:
+        """Keeps rooms apart. One is given up if the log or its segments would not allow that."""
+        job, slots, new = self.kept[name].request, self._slots, instead.values()
+        is_near = all(slots.rack_of[old] == slots.rack_of[s] for old, s in instead.items())
+        if (
+            (job.segment == 1 or is_near)
+            and self._may_hold(job, new)
+            and slots.kept.isdisjoint(new)
+        ):
+            self.mend(name, tuple(instead.get(s, s) for s in self.servers_of(name)))
+        else:
+            self.give_up(name)
 
     def give_up(self, name: str) -> tuple[int, ...]:
         if name in self.kept or (name in self._rooms and self._rooms[name].logged):
