@@ -166,7 +166,8 @@ class Planner(ABC):
 
     def _change_site(self, fact: Fact) -> None:
         match fact:
-            case ServerChanged(server, usable):
+            case ServerChanged(server, usable, silent_s):
+                (self.slots.silent.discard if silent_s is None else self.slots.silent.add)(server)
                 self.slots.set_usable(server, usable)
                 self._promises.note(fact)
             case ClusterGrew(cluster):
@@ -250,7 +251,9 @@ class Planner(ABC):
         if self.calendar.entries:
             front = map(self._in_time, front)
         fitting = {
-            each.name: each.up_to(slots.most_ever(each, returning) if _is_fussy(each) else most)
+            each.name: (
+                slots.at_its_largest(each, returning) if _is_fussy(each) else each.up_to(most)
+            )
             if each.min_accelerators
             else each
             for each in (*self._promises.promised(self.queue), *front)
@@ -402,4 +405,4 @@ class Planner(ABC):
 
 def _is_fussy(request: Request) -> bool:
     """Whether it matters to a job which servers there are, and not only how many."""
-    return request.is_restricted or request.segment > 1
+    return request.is_restricted or request.segment > 1 or bool(request.avoid)

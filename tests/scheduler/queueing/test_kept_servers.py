@@ -11,6 +11,7 @@ from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts import rooms
 from hocket.scheduler.core.state import commands
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.pooled_jobs import POOLS
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct, Site
 
@@ -177,6 +178,49 @@ def test_a_higher_priority_takes_its_servers():
     site.crash()
     site.run(2)
     assert urgent in site.started_s
+
+
+@pytest.mark.parametrize("stands_in", [False, True])
+@pytest.mark.parametrize("busy", [0, 1])
+@pytest.mark.parametrize("priority", [0, 1])
+def test_also_while_it_lacks_one_whether_or_not_the_site_has_enough(stands_in, busy, priority):
+    (site,) = gangs_that_fail_together(stands_in, TRAINING, spare=busy)
+    site.kill(site.servers[0])
+    site.run(30)
+    other = site.submit(replace(SMALL, priority=priority), LONG, "bob")
+    site.run(5)
+    assert (other in site.started_s, bool(site.record.room)) == (bool(priority), not priority)
+
+
+@pytest.mark.parametrize("stands_in", [False, True])
+@pytest.mark.parametrize(
+    "spec",
+    [
+        replace(TRAINING, min_accelerators=8, resizable=True),
+        replace(TRAINING, accelerators=24, exclude="server4"),
+    ],
+)
+def test_it_leaves_a_server_on_which_it_keeps_crashing_if_it_can_do_without(stands_in, spec):
+    site = Breaking(Cluster.regular(1, 5))
+    site.do(commands.Drain(4, "fan"))
+    site.stands_in = stands_in
+    site.elect()
+    bad = site.train(spec)[-1]
+    for _ in range(2):
+        site.crash()
+        site.run(5)
+    assert (site.record.attempt, set(site.servers)) == (3, {0, 1, 2, 3} - {bad})
+
+
+@known_bug("only the size that it had is tried")
+def test_a_short_job_with_a_range_shrinks_rather_than_wait_for_a_server():
+    spec = replace(TRAINING, min_accelerators=8, resizable=True, time_limit_s=600)
+    site = Breaking(Cluster.regular(1, 5))
+    site.fill(1, replace(SMALL, time_limit_s=7 * DAY_S))
+    site.kill(site.train(spec)[0])
+    site.run(60)
+    with the_bug():
+        assert site.record.attempt == 2
 
 
 def test_a_policy_that_keeps_no_servers_says_so():

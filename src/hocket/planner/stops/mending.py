@@ -51,6 +51,9 @@ class Mender:
     def starts(self, queue: Queue) -> Iterator[Choice]:
         self._most_effort = self._window.effort + EFFORT
         self._promise = self._selector.review() if self._rooms.kept else None
+        if self._promise:
+            unfit = [queue.get(name) for name in self._rooms.kept if not self._window.get(name)]
+            self._rooms.give_way(self._promise, filter(None, unfit))
         while True:
             for entry in self._waiting():
                 if candidate := self._mend(entry):
@@ -96,7 +99,7 @@ class Mender:
     def _mend(self, entry: Entry) -> Candidate | None:
         name, servers = entry.request.name, self._rooms.servers_of(entry.request.name)
         vacant = self._rooms.vacancies(entry.request)
-        sound = [server for rank, server in enumerate(servers) if rank not in vacant]
+        sound = self._rooms.sound(name, vacant)
         if entry.servers != len(servers) or not self._is_allowed(entry, sound):
             self._rooms.give_up(name)
         elif vacant:

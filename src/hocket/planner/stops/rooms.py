@@ -20,7 +20,7 @@ from hocket.model.job import Request
 from hocket.model.planning import RoomKept, ServersKept, Waiting
 from hocket.planner.planner import Job
 from hocket.planner.queueing.calendar import Calendar
-from hocket.planner.queueing.promise import Promises
+from hocket.planner.queueing.promise import Promise, Promises
 from hocket.planner.queueing.queue import Queue
 from hocket.planner.slots import Slots
 
@@ -32,6 +32,7 @@ class Leaving(NamedTuple):
     job: Job
     since_s: float
     saving: bool  # a checkpoint, to run again
+    unusable: frozenset[int] = frozenset()  # of its servers, as this planner stopped it
 
     @property
     def killed_s(self) -> float:
@@ -84,6 +85,10 @@ class Rooms:
     def note_leaving(self, job: Job, since_s: float, saving: bool) -> None:
         self.leaving.setdefault(job.request.name, Leaving(job, since_s, saving))
 
+    def note_stop(self, job: Job, now_s: float) -> None:
+        unusable = frozenset(self._slots.unusable.intersection(job.placement.servers))
+        self.leaving.setdefault(job.request.name, Leaving(job, now_s, True, unusable))
+
     def note_gone(self, name: str) -> Leaving | None:
         if name in self.kept or isinstance(self._overlapping.get(name), ServersKept):
             self._drop(name)
@@ -94,10 +99,10 @@ class Rooms:
         self.leaving.pop(name, None)
 
     def slots_being_left(self) -> Counter[int]:
-        """By server. A job with a server that is not usable may never be seen to leave."""
-        placements = (leaving.job.placement for leaving in self.leaving.values())
-        leaving = (at for at in placements if self._slots.are_usable(at.servers))
-        return Counter(server for at in leaving for server in at.servers for _ in at.slots)
+        """By server. A job with a server that has gone down may never be seen to leave."""
+        out, placed = self._slots.unusable, ((it, it.job.placement) for it in self.leaving.values())
+        leaving = (at for it, at in placed if out.intersection(at.servers) <= it.unusable)
+        return Counter(s for at in leaving for s in at.servers if s not in out for _ in at.slots)
 
     def keep(self, name: str, servers: tuple[int, ...], logged: bool = False) -> None:
         self._drop(name)
@@ -152,6 +157,16 @@ class Rooms:
             or slots.free_on(server) + being_left[server] < slots.width
         }
 
+    def sound(self, name: str, vacant: set[int]) -> list[int]:
+        return [server for rank, server in enumerate(self.servers_of(name)) if rank not in vacant]
+
+    def give_way(self, promise: Promise, waiting: Iterable[Request]) -> None:
+        """Gives up the servers of those of these jobs that could not restart there."""
+        for job in waiting:
+            job = job.up_to(len(self.servers_of(job.name)) * self._slots.width)
+            if not promise.allows(job, self.sound(job.name, self.vacancies(job))):
+                self.give_up(job.name)
+
     def is_empty(self, name: str) -> bool:
         return all(map(self._is_free, self._rooms[name].servers))
 
@@ -169,9 +184,9 @@ class Rooms:
         ]
         lacking.sort(key=lambda each: urgency(each[0]))
         for job, vacant in (each for each in lacking if each[0].name in takers):
-            sound = [s for rank, s in enumerate(self.servers_of(job.name)) if rank not in vacant]
+            sound = self.sound(job.name, vacant)
             avoided = self.avoided(job)
-            givers = {other.name for other, _ in lacking if self._gives_way(other, job)}
+            givers = {other.name for other, _ in lacking if self._may_lose(other, job)}
             is_spare = {
                 server: is_useless
                 for server, other, is_useless in empty
@@ -184,7 +199,7 @@ class Rooms:
                 if sum(map(len, offered)) >= len(vacant) and all(map(self._is_free, sound)):
                     yield Takeover(job, sound, vacant, offered)
 
-    def _gives_way(self, job: Request, to: Request) -> bool:
+    def _may_lose(self, job: Request, to: Request) -> bool:
         """A larger job does so only if the exchange cannot cost it its room."""
         if job is to or job.priority > to.priority:
             return False
