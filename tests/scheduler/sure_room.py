@@ -94,8 +94,8 @@ def sure_room_s(state: State, job: Job, claims: Claims) -> float:
     if job.spec.min_accelerators:
         needed = pool.servers_for(job.sizes(cluster)[-1])
     segment = job.spec.segment
-    if len(usable) - len(job.backoff.avoid) >= needed:
-        usable = [number for number in usable if number not in job.backoff.avoid]
+    if len(rest := [number for number in usable if number not in job.backoff.avoid]) >= needed:
+        usable = rest
 
     def has_room(tasks: Iterable[tuple[float, int]], at_s: float) -> bool:
         held = sum(slots for until_s, slots in tasks if until_s > at_s)

@@ -8,6 +8,7 @@ from hocket.model.messages import Holding, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import OK, Driver
 from tests.scheduler.core.test_restores import register
 
@@ -99,6 +100,37 @@ def test_a_launch_that_waited_for_the_end_of_an_outage_does_not_pay_for_it():
     *_, reading = site.state.ledger.history.readings.values()
     site.say(0, job, exit=OK, age_s=3601)
     assert charged_s(site) == 3601 == reading.spent["alice"]["default"].accelerator_s / 8
+
+
+@pytest.mark.parametrize("is_lived_through", [False, True])
+@pytest.mark.parametrize(("last_age_s", "ended_s"), [(20, 25), (0, 3605)])
+def test_an_end_in_an_outage_has_its_own_date(is_lived_through, last_age_s, ended_s):
+    site = Driver()
+    site.place(job := site.submit(replace(TRAIN, accelerators=16)), 0, 1)
+    site.wait(5)
+    site.report(0, job)
+    site.report(1, job)
+    if is_lived_through:
+        site.outage(3600)
+    else:
+        site.clock_error_s += 3600
+    site.say(0, job, exit=OK, age_s=last_age_s)
+    site.say(1, job, exit=OK, age_s=10)
+    record = site.state.jobs[job]
+    assert record.finished_s == record.latest.placed_s + ended_s
+
+
+@known_bug("its slots are held, and charged, until then")
+def test_so_has_one_while_its_agent_is_away():
+    site = Driver()
+    job = site.run(TRAIN, 0)
+    site.do(commands.Detached(0, (0,)))
+    site.wait(3600)
+    site.say(0, job, exit=OK, age_s=10)
+    record = site.state.jobs[job]
+    assert record.state == "succeeded"
+    with the_bug():
+        assert record.finished_s == record.latest.placed_s + 10
 
 
 def test_a_job_that_began_since_the_backup_pays_for_what_it_runs_after_the_restore():

@@ -49,6 +49,7 @@ from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 LITTLE_TIME_S = 1800.0  # an attempt that is shorter may spend most of it loading
+LEAST_MISSED_S = 2.0  # an end that is heard of sooner is dated by its entry
 
 _OUTCOMES: dict[Event, str] = {"succeed": "succeeded", "fail": "failed", "cancel": "was cancelled"}
 
@@ -184,11 +185,13 @@ def end_attempt(state: State, job: Job) -> None:
 
 
 def _ended_s(state: State, job: Job) -> float:
-    """The date of an attempt's end, which may lie between a backup and its restore."""
+    """The date of an attempt's end, which may lie in an outage, or before a restore."""
     ledger, attempt = state.ledger, job.latest
     ages_s = [row.age_s for row in attempt.rows if row.gone_s >= ledger.restored_uptime_s]
     if not (ages_s and all(ages_s)):
-        return ledger.at_s
+        ended_s = max(attempt.ended_by_s, attempt.placed_s + attempt.billed_s(ledger.billing_s))
+        was_missed = attempt.ended_by_s and ended_s <= ledger.at_s - LEAST_MISSED_S
+        return ended_s if was_missed and not job.restored else ledger.at_s
     return min(ledger.at_s, attempt.placed_s + attempt.late_launch_s + max(ages_s))
 
 

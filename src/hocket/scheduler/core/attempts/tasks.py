@@ -31,6 +31,7 @@ _NOT_FOUND = Exit("lost", detail="its agent came back without it")
 def started(state: State, task: Task) -> None:
     job = unwithdrawn(state, state.jobs[task.job])
     job = job.with_row(task.node_rank, phase="running", started=True)
+    job = job.with_attempt(begun_by_s=date_of_news_s(state))
     attempt = job.latest
     if attempt.standby:  # it began against its orders, so there is no proof left
         job = job.with_attempt(standby=False)
@@ -47,6 +48,11 @@ def started(state: State, task: Task) -> None:
             state.changes.facts += reintroduce(job, state.ledger)
     else:
         orders.put_job(state, job)
+
+
+@replaceable
+def date_of_news_s(state: State) -> float:
+    return state.ledger.at_s
 
 
 @replaceable
@@ -119,7 +125,12 @@ def held(state: State, task: Task) -> None:
 
 
 def gone(
-    state: State, task: Task, end: Exit, loss: float = 0.0, consumed: Consumed | None = None
+    state: State,
+    task: Task,
+    end: Exit,
+    loss: float = 0.0,
+    consumed: Consumed | None = None,
+    age_s: float = 0.0,
 ) -> None:
     job, number = state.jobs[task.job], state.row_of(task).server
     server = state.servers[number]
@@ -132,7 +143,7 @@ def gone(
     job = job.with_row(task.node_rank, phase="gone", exit=end, gone_s=now_s, silence=silence)
     if end.unhealthy or server.check == "failed":
         job = job.with_row(task.node_rank, unhealthy=True)
-    job = job.with_attempt(loss=loss) if loss else job
+    job = _with_its_end_dated(state, job.with_attempt(loss=loss) if loss else job, age_s)
     if consumed:
         job = job.with_attempt(consumed=(job.latest.consumed or Consumed()) + consumed)
     if end.code and not job.stop_cause:
@@ -186,6 +197,13 @@ def withdraw(state: State, job: Job, reason: str) -> None:
     for number in attempt.placement.servers if attempt.standby else ():
         if task := state.servers[number].task_of(job.id):
             gone(state, task, Exit("unstarted"))
+
+
+def _with_its_end_dated(state: State, job: Job, age_s: float) -> Job:
+    attempt, by_s = job.latest, date_of_news_s(state)
+    if age_s and attempt.begun_by_s:
+        by_s = min(by_s, attempt.begun_by_s + age_s)
+    return job.with_attempt(ended_by_s=max(attempt.ended_by_s, by_s))
 
 
 def _silence(state: State, job: Job, number: int) -> Silence | None:

@@ -300,7 +300,8 @@ def _note_progress(state: State, task: Task, seen: TaskStatus, command: Reported
         totals = (
             each[2] for each in command.status.consumed if each[:2] == (task.job, task.attempt)
         )
-        tasks.gone(state, task, end, command.losses.get(task.job, 0.0), next(totals, None))
+        loss, age_s = command.losses.get(task.job, 0.0), seen.age_s * state.row_of(task).started
+        tasks.gone(state, task, end, loss, next(totals, None), age_s)
         return
     if seen.success and not row.success:
         state.put_job(state.jobs[task.job].with_row(task.node_rank, success=seen.success))

@@ -221,6 +221,8 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
 
     placed_s: float = 0.0
     placed_uptime_s: float = 0.0
+    begun_by_s: float = 0.0  # the date when the latest start of a task was heard of
+    ended_by_s: float = 0.0  # a date by which the tasks that are gone had surely ended
     late_launch_s: float = 0.0  # by so much at most, a lost connection put off a task's start
     vouched_s: float = 0.0  # of `Ledger.outages_s`, what came before it or it is known to have run
     unseen_s: float = 0.0  # it ran so long, by its agents' count, while the uptime stood still

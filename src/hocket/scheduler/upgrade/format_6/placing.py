@@ -35,6 +35,7 @@ RULES: Rules = {
     pools.hosts_in: _hosts_in,
     overdue_plans.tell: lambda state, fact: state.changes.facts.append(fact),
     resources.keeps_to_margin: lambda state, spec: False,
+    tasks.date_of_news_s: lambda state: 0.0,
     tasks.outage_s: lambda state, job: 0.0,
     dependencies.why_a_namesake_may_run: lambda state, job: None,
     revocations.call_off: _call_off,
