@@ -120,8 +120,18 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     else:
         state.changes.facts += introduce(state.put_job(job), ledger)
     of_name = "It is held for an operator, since a restore may have forgotten a running namesake."
-    notice = " ".join(filter(None, [calendar.notice(state, job), of_name * for_its_name, of_cores]))
-    return Acknowledgement(job_id, False, spare_slots, for_its_key, notice)
+    notices = calendar.notice(state, job), of_name * for_its_name, of_cores, _of_quota(state, job)
+    return Acknowledgement(job_id, False, spare_slots, for_its_key, " ".join(filter(None, notices)))
+
+
+def _of_quota(state: State, job: Job) -> str:
+    quota = state.ledger.quotas.get(tenant := job.spec.tenant)
+    if quota is None or job.sizes(state.ledger.cluster)[-1] <= quota:
+        return ""
+    return (
+        f"The tenant {tenant} may hold only {words.count(quota, 'accelerator')}, so job {job.id} "
+        "cannot start until an operator raises that."
+    )
 
 
 def duplicate(state: State, job: Job, command: Submit) -> Acknowledgement:
