@@ -54,3 +54,15 @@ def test_a_partly_released_gang_is_billed_for_each_server_until_it_is_free(site:
         an_hour_passes()
         site.report(server, gang, OK)
     assert site.state.ledger.accounts["alice"].spent["vision"].accelerator_s == (24 + 16 + 8) * 3600
+
+
+def test_the_submitter_of_a_job_that_is_larger_than_the_whole_quota_is_told(site: Driver) -> None:
+    def notice(key: str, spec: JobSpec) -> str:
+        return site.do(commands.Submit("alice", key, spec)).notice
+
+    site.do(commands.SetQuota("vision", 8))
+    assert "may hold only 8 accelerators" in notice("large", job_of(16))
+    assert not notice("fits", job_of(8))
+    assert not notice("range", JobSpec(("train",), 16, min_accelerators=8, tenant="vision"))
+    site.do(commands.SetQuota("vision", 0))
+    assert "until an operator raises that" in notice("closed", job_of(1))
