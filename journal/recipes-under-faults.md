@@ -2,7 +2,8 @@
 
 The tests only stopped the recipes. `bench/run recipes` gives each job a stop, a crash, a time limit, a pause and a power cut, on two
 servers, with advised saves every few steps. Each step logs its weights and samples, which must be those of the unbroken run, and no attempt
-may go back behind a `saved` stop. A seed fixes the order and the steps, but not the races. CI has a stop and a power cut under torchrun.
+may go back behind a `saved` stop. A seed fixes the order and the steps, but not the races. CI gives each recipe each fault, in `tests/end_to_end/test_recipes_under_faults.py`.
+A fault that comes too late gets another job. So does an advised save, which counts only if a crashed job with no stop has resumed from it.
 
 | options | jobs | not exact |
 | --- | --- | --- |

@@ -2,7 +2,8 @@
 
 Each job gets a stop, a crash, a time limit, a pause and a power cut that loses unsynced writes, in
 a random order and at random moments. Many of those are within a save. Most jobs also save as
-advised, every few steps. It needs root, and fails if any job ends otherwise.
+advised, every few steps. A fault that came too late for all gets more jobs, and so does a resume
+from an advised save. It needs root, and fails if any job ends otherwise, or a fault never struck.
 """
 
 import argparse
@@ -13,10 +14,11 @@ import tempfile
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from itertools import count
 from pathlib import Path
 from random import Random
 
-from bench.recipes.faults import FAULTS, Faults
+from bench.recipes.faults import ADVISED, FAULTS, Faults
 from bench.recipes.training import COMMANDS, RANKS, Training
 from bench.tiny import add_tiny
 from hocket.lab.lab import Lab, lab_cluster
@@ -24,21 +26,23 @@ from tests.end_to_end.test_frameworks import logs
 from tests.faults.disks import LossyDisk, why_no_lossy_disks
 
 SOUND = {"saved", "declined", "finished"}
+MOST_TRIES = 10
 # Its mounts go with its namespace, however it ends.
 APART = "unshare", "--mount", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"
 
 
 def try_seed(
-    lab: Lab, whole: Training, recipe: str, seed: int, options: argparse.Namespace
+    lab: Lab, whole: Training, recipe: str, seed: int, faults: list[str], last_steps: int
 ) -> Counter:
     random, counts = Random(f"{recipe} {seed}"), Counter(jobs=1)
-    faults, moments = options.faults, range(len(whole.steps()) + 1)[-options.last_steps :]
+    moments = range(len(whole.steps()) + 1)[-last_steps:]
     steps = sorted(random.choices(moments, k=len(faults)))
     plan = list(zip(random.sample(faults, len(faults)), steps, strict=True))
     (folder := whole.folder.with_name(str(seed))).mkdir()
     (folder / "slowly").touch()
     disk = LossyDisk(folder / "run")
-    training = Training(whole.client, folder, recipe, random.choice([0, 0.2, 0.5, 2]))
+    save_every_s = 0.2 if ADVISED in faults else random.choice([0, 0.2, 0.5, 2])
+    training = Training(whole.client, folder, recipe, save_every_s)
     story, spoilt = [], ""
     for fault, step in plan:
         before = len(training.status().stops)
@@ -50,6 +54,7 @@ def try_seed(
             spoilt = f"its {fault} spoilt a save"
     (folder / "slowly").unlink()
     status = whole.client.wait(training.job, 600)
+    counts[ADVISED] *= training.has_resumed()
     difference = training.difference(whole) or spoilt
     print(f"{recipe}, seed {seed}: {difference or 'exact'} ({', '.join(story)})", flush=True)
     if difference:
@@ -65,14 +70,24 @@ def try_recipe(recipe: str, options: argparse.Namespace) -> Counter:
         whole = Training(client, folder, recipe)
         if client.wait(whole.job, 600).state != "succeeded":
             raise RuntimeError(f"the unbroken run has failed: {logs(client, whole.job)}")
-        seeds = range(options.first_seed, options.first_seed + options.seeds)
-        return sum((try_seed(lab, whole, recipe, it, options) for it in seeds), Counter())
+        seeds, counts = count(options.first_seed), Counter()
+        try_next = partial(try_seed, lab, whole, recipe, last_steps=options.last_steps)
+        together = [it for it in options.faults if it != ADVISED]
+        for _ in range(options.seeds if together else 0):
+            counts += try_next(next(seeds), together)
+        for fault in together if "Megatron" in recipe else options.faults:  # which takes no advice
+            for _ in range(MOST_TRIES):
+                if not counts[fault]:
+                    counts += try_next(next(seeds), [fault])
+            counts["never_struck"] += not counts[fault]
+        return counts
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--recipes", nargs="+", default=[""], help="words in their headings")
-    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
+    faults = *FAULTS, ADVISED
+    parser.add_argument("--faults", nargs="+", choices=faults, default=faults)
     parser.add_argument("--seeds", type=int, default=10, help="jobs for each recipe")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--last-steps", type=int, default=0, help="strike only in so many")
@@ -92,7 +107,7 @@ def main() -> None:
         for each in pool.map(partial(try_recipe, options=options), recipes):
             counts.update(each)
     print(json.dumps(counts, sort_keys=True))
-    sys.exit(bool(counts["wrong"]))
+    sys.exit(bool(counts["wrong"] or counts["never_struck"]))
 
 
 if __name__ == "__main__":

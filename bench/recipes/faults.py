@@ -19,6 +19,7 @@ from tests.faults.disks import LossyDisk
 from tests.waiting import eventually
 
 FAULTS = "stop", "crash", "time_limit", "pause", "power_cut"
+ADVISED = "advised_save"  # has a job to itself, where no other save could be taken for it
 LONGEST_PAUSE_S = 12.0
 NEXT_SAVE_S = 3.0
 
@@ -53,11 +54,15 @@ class Faults:
         self._client.requeue(self._job)
         self._until(lambda: any(it.took_s for it in self._training.status().stops[before:]))
 
-    def crash(self) -> None:
+    def advised_save(self) -> None:
+        self.crash(may_wait=False)
+
+    def crash(self, may_wait: bool = True) -> None:
         rank = self._random.randrange(RANKS)
         pid = int((self._training.folder / f"process-{rank}").read_text())
         ours = [it for server in range(RANKS) for it in processes_of(self._lab.folder, server)]
-        self._perhaps_in_a_save()
+        if may_wait:
+            self._perhaps_in_a_save()
         kill([it for it in ours if it.pid == pid])
         self._until_the_attempt_is_over()
 

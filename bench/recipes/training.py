@@ -44,6 +44,10 @@ class Training:
         lines = file.read_text().split("\n")[:-1] if file.exists() else []
         return [(int(attempt), rest) for attempt, rest in (it.split(" ", 1) for it in lines)]
 
+    def has_resumed(self) -> bool:
+        """Whether an attempt began at another step than the first did."""
+        return len(set(dict(reversed(self.steps())).values())) > 1
+
     def difference(self, whole: "Training") -> str:
         """Empty if it has ended like `whole`, and never went back behind a `saved` stop."""
         if (status := self.status()).state != "succeeded":
