@@ -11,7 +11,10 @@ holds under shims of earlier releases too. If another has been used since this o
 `save` has run. Letting the shim take either's answer would have shown that as saved.
 
 At first that held at a forced end too, and an independent test showed a job with one whole `save` failing at its time limit. There the newest's save
-now counts, as before, with a line in the log. If the two save different things, that is still wrong.
+now counts, as before, with a line in the log. That was wrong if they save different things. So one whose `save` is not the other's now saves and
+returns, and the other saves in its turn and parks. Calling the other's last `save` was rejected, since it may hold an old step's number.
+
+**Still open.** If the newer is called again before the older, it parks and counts as saved. Waiting on could outlast the limit, and fail a job whose save was whole.
 
 **The cost.** A script that uses two in turn, with the same `save`, now declines until it uses one. Threads that agree by `any_of` are left as they were.
 

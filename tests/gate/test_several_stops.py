@@ -68,12 +68,26 @@ def test_at_a_forced_end_the_save_of_the_newer_counts(shim, monkeypatch):
     assert answer(shim, both[1], monkeypatch, force=True)["state"] == "parked"
 
 
+@pytest.mark.parametrize("first", [0, 1])
+def test_if_they_save_other_things_each_saves_in_its_turn(shim, monkeypatch, first):
+    both, saves = (Stops(), Stops()), []
+    for stops in both * 2:
+        stops.save_if_asked(list)
+    monkeypatch.setattr(both[first], "park", lambda *unused: pytest.fail("it has parked"))
+    shim.ask(force=True)
+    both[first].save_if_asked(lambda: saves.append(1))
+    assert saves == [1] and {it["state"] for it in shim.said} == {"ready"}
+    assert answer(shim, both[1 - first], monkeypatch, force=True)["state"] == "parked"
+
+
 @known_bug("nothing shows whether the two save the same")
-def test_but_not_if_the_older_saves_something_else(shim, monkeypatch):
+def test_the_newer_s_does_not_count_if_the_older_misses_its_turn(shim, monkeypatch):
     older, newer, saves = Stops(), Stops(), []
     newer.save_if_asked(list)
     older.save_if_asked(lambda: saves.append(1))
+    answer(shim, newer, monkeypatch, force=True)
     said = answer(shim, newer, monkeypatch, force=True)
+    assert said["state"] != "ready"
     with the_bug():
         assert saves or said["state"] == "failed"
 

@@ -17,6 +17,7 @@ _FILES = frozenset((io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom))
 _ARCHIVES = (
     ("pyarrow.parquet", "ParquetWriter"),
     ("h5py", "File"),
+    ("wave", "Wave_write"),
     ("tarfile", "TarFile"),
     ("gzip", "GzipFile"),
     ("bz2", "BZ2File"),

@@ -81,6 +81,8 @@ class Stops:
         self._made_s = time.monotonic()
         self._first_used_s, self._last_used_s = math.inf, -math.inf
         self._thread = threading.get_ident()  # that used it last
+        self._save: object = None  # the last that it was given
+        self._has_saved = False  # for a forced end, and has gone on so that another can save
         self._register()
         _made.append(weakref.ref(self, _made.remove))
 
@@ -91,9 +93,17 @@ class Stops:
         `save` needs no barrier. If the others wait at one for a process that has failed, that
         process exits with 1 after three save limits, as if its error had not been caught.
         """
+        if self._has_saved:  # the other has missed its turn
+            self.park()
         ask, is_due = self.asked_or_due()
+        self._save = save if len(_made) > 1 else None
         if ask:
-            self.park(_failure_of(save))
+            failure = _failure_of(save)
+            if ask.force and (others := self._unsaved_others()):
+                saves_more = self._any_of(any(it._save != save for it in others))
+                self._has_saved = bool(saves_more and not self._any_of(bool(failure)))
+            if not self._has_saved:
+                self.park(failure)
         elif is_due:
             began_s = time.monotonic()
             with self.saving():
@@ -173,7 +183,7 @@ class Stops:
         A `failure`, as "cause; cure", declines the stop for all processes. If the ask was forced
         they wait all the same, and the save is shown as failed.
         """
-        if in_use := [it for it in self._others() if it._last_used_s > self._first_used_s]:
+        if in_use := self._unsaved_others():
             print(f"hocket: {_TWO_IN_USE}", file=sys.stderr)
             # Its save may be whole, so the newest's counts where a failure would end the job.
             if not self._is_forced or in_use[-1]._made_s > self._made_s:
@@ -197,6 +207,8 @@ class Stops:
         elif self._is_forced:
             self._answer_until_killed(shim, failure or _PEER_FAILED)
         self._archives, self._saved_from_s = [], 0.0
+        for it in self, *self._others():
+            it._has_saved = False
         self._say(*self._said[:3]) if has_failed else self._say("ready")
 
     def set_objection(self, objection: str) -> None:
@@ -220,6 +232,11 @@ class Stops:
         alive = (it for each in _made.copy() if (it := each()) and it is not self)
         found = (it for it in alive if it._pid == self._pid and not it._is_closed)
         return [it for it in found if it._thread == self._thread or self._any_of is bool]
+
+    def _unsaved_others(self) -> list["Stops"]:
+        """Those that take turns with this one."""
+        in_use = (it for it in self._others() if it._last_used_s > self._first_used_s)
+        return [it for it in in_use if not it._has_saved]
 
     def _register(self) -> None:
         self._pid, self._shim, self._said = os.getpid(), connect(), _Said("")
