@@ -1,4 +1,4 @@
-# A rank's pick spoilt the pool that the load had made anew (partly open)
+# A rank's pick spoilt the pool that the load had made anew
 
 **How it showed.** An independent test of the fixes saved a list of tasks, and the index of the current one, which differs by rank. The job succeeded with other weights.
 
@@ -13,7 +13,7 @@ and the pick with its numbers in the pool. A resume puts the pool right first. T
 numbers. If only the first rank's pick was in the pool, this rank gets a copy to fill. A save with such a pick goes through the attributes twice.
 The pool is the larger over all ranks. When each rank judged alone, a list of tasks to do was the pool in one and the pick in another.
 
-**Still open.** A pick among single attributes, such as `left` and `right`, still spoils the first rank's choice: of two attributes that hold one
+**Later.** That left picks among single attributes, and from a pool within a pick. Pools have since given way to [one matching](../one-matching-for-ranks.md), which mends both.
 object, nothing shows which is the pick. A list that is only partly in a pool is not taken for a pick either. The refusal missed the first too, and no other fix was tried.
 
-**The tests.** `test_and_its_own_pick_from_a_pool_that_the_load_makes_anew` in `tests/gate/test_by_rank.py`, and the expected failure after it.
+**The tests.** `test_and_its_own_pick_from_a_pool_that_the_load_makes_anew` in `tests/gate/test_by_rank.py`, and the test after it.

@@ -4,6 +4,6 @@
 
 **The cause.** The checksum pickles without a memo, which fails on a cycle. The entries of a checkpoint had changed their shape.
 
-**The fix.** A cyclic value is summed with the memo, and a bare pickle is read as an outline with no objects.
+**The fix.** A cyclic value is summed with the memo. Bare pickles were read too, until [one matching](../one-matching-for-ranks.md) changed the entries again. No release wrote them.
 
-**The test.** `tests/gate/test_by_rank.py`, the case "cyclic" and `test_a_checkpoint_that_holds_bare_pickles_still_resumes`.
+**The test.** `tests/gate/test_by_rank.py`, the case "cyclic".

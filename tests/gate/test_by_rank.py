@@ -5,7 +5,6 @@ import pytest
 from tests.gate.attempts import judge, run
 from tests.gate.corpus import script
 from tests.installed import needs
-from tests.known_bugs import known_bug, the_bug
 
 pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
 
@@ -108,6 +107,22 @@ CASES = {
         "step": "pass",
         "result": "holder.parts[0]()",
     },
+    "in an order of each attempt's own, which the script gathers": {
+        "first": "[Shard(number=it, weight=it) for it in range(3)]; "
+        "self.parts.sort(key=lambda it: "
+        "(it.number + int(os.environ['HOCKET_ATTEMPT']) + rank) % 3)",
+        "save": "[total(it.number * (rank == each)) for each in (0, 1) for it in self.parts]",
+        "load": "self.parts.sort(key=lambda it: saved[3 * rank :].index(it.number))",
+        "step": "pass",
+        "result": "holder.parts",
+    },
+    "in an order that training changes": {
+        "first": "[Shard(number=it, weight=it) for it in range(4)]",
+        "save": "[it.number for it in self.parts]",
+        "load": "self.parts.sort(key=lambda it: saved.index(it.number))",
+        "step": "holder.parts.append(holder.parts.pop(rank))",
+        "result": "holder.parts",
+    },
     "shared, beside a number": {
         "first": "[(data, rank)]",
         "save": "self.parts[0][1]",
@@ -143,6 +158,14 @@ def test_a_listed_source_s_rows_are_not_copied_into_the_checkpoint(tmp_path):
     rows = "import os\ndata.source = Noise()\n"
     rows += "data.source.rows = numpy.full(1 << 18, os.environ['RANK'])"
     job = run(tmp_path, script("habits", "Lightning", rows + habit), [3], ranks=2)
+    assert (job.error, job.attempts) == ("", 2) and (tmp_path / "last").stat().st_size < 1 << 18
+
+
+def test_nor_are_the_rows_of_a_pool_that_are_alike_in_all_ranks(tmp_path):
+    case = dict(CASES["by their methods"])
+    case["first"] += "\n    def setup(self, *unused, **more):\n"
+    case["first"] += "        for at in 0, 1: self.parts[at].rows = numpy.full(1 << 18, at)"
+    job = run(tmp_path, script("habits", "Lightning", HOLDER.format(**case)), [3], ranks=2)
     assert (job.error, job.attempts) == ("", 2) and (tmp_path / "last").stat().st_size < 1 << 18
 
 
@@ -219,27 +242,37 @@ def test_and_its_own_pick_from_a_pool_that_the_load_makes_anew(tmp_path, case, n
     assert judge(tmp_path, script("habits", "Lightning", habit), [[3, 5]], ranks=2) == ("exact", "")
 
 
-@known_bug("of two attributes that hold one object, nothing shows which picks the other")
 def test_and_its_own_pick_among_attributes_that_the_load_makes_anew(tmp_path):
     first = "Shard(left=Shard(number=1), right=Shard(number=2)); "
     first += "self.ONE = self.parts.right if rank else self.parts.left"
     text = script("habits", "Lightning", HOLDER.format(**POOL | {"first": first}))
-    job, whole = run(tmp_path / "job", text, [3], ranks=2), run(tmp_path / "whole", text, ranks=2)
-    assert (job.error, whole.error, job.attempts) == ("", "", 2)
-    with the_bug():
-        assert job.results == whole.results
+    assert judge(tmp_path, text, [[3, 5]], ranks=2) == ("exact", "")
 
 
-def test_a_checkpoint_that_holds_bare_pickles_still_resumes(tmp_path):
-    bare = """
-import pickle
-from hocket.gate.checks.by_rank import ByRank
-ByRank.state = lambda *unused: {"Holder.parts": pickle.dumps(holder.parts.place)}
-"""
-    case = {"first": "Meter()", "save": "self.parts.tell()", "load": "self.parts.seek(saved)"}
-    habit = HOLDER.format(**case, step="holder.parts.place += rank", result="holder.parts.place")
-    text = script("habits", "Lightning", habit + bare)
-    assert judge(tmp_path, text, [[3]], ranks=2) == ("exact", "")
+def test_a_rank_gets_back_its_own_of_what_cannot_be_pickled(tmp_path):
+    habit = "import threading" + HOLDER.format(
+        first="dict(place=0, lock=threading.Lock())",
+        save="self.parts['place']",
+        load="self.parts['place'] = saved",
+        step="holder.parts['place'] += 1 + rank",
+        result="holder.parts['place']",
+    )
+    verdict, _ = judge(tmp_path, script("habits", "Lightning", habit), [[3]], ranks=2)
+    assert verdict == "exact"
+
+
+def test_a_rank_gets_back_its_own_order_of_a_list_that_the_load_sorts(tmp_path):
+    habit = HOLDER.format(
+        first="SHARDS",
+        save="[it.number for it in self.parts]",
+        load="self.parts.sort(key=lambda it: saved.index(it.number))",
+        step="pass",
+        result="holder.parts",
+    )
+    shards = "SHARDS = [Shard(number=it, weight=it) for it in (rank, 1 - rank)]\n"
+    text = script("habits", "Lightning", habit.replace("class Reader", shards + "class Reader"))
+    verdict, _ = judge(tmp_path, text, [[3]], ranks=2)
+    assert verdict == "exact"
 
 
 @pytest.mark.parametrize("path", ["self.scratch", "self.settings.scratch"])

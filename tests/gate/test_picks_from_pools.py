@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.gate.attempts import judge, run
+from tests.gate.attempts import judge
 from tests.gate.corpus import script
 from tests.gate.test_by_rank import HOLDER
 from tests.installed import needs
@@ -36,11 +36,26 @@ def test_no_pool_is_spoilt_by_a_pick_from(tmp_path, case):
     assert judge(tmp_path, text, [[3, 5]], ranks=2) == ("exact", "")
 
 
-@known_bug("the pick is restored before that pool, so it stays the first rank's")
 def test_a_rank_gets_back_its_pick_from_a_pool_within_a_pick(tmp_path):
     case = WHOLE | CASES["a pool within a pick"] | {"result": "holder.taken"}
     text = script("habits", "Lightning", HOLDER.format(**case))
-    job, whole = run(tmp_path / "job", text, [3], ranks=2), run(tmp_path / "whole", text, ranks=2)
-    assert (job.error, whole.error, job.attempts) == ("", "", 2)
+    assert judge(tmp_path, text, [[3, 5]], ranks=2) == ("exact", "")
+
+
+@known_bug("`keep` fills the list with copies, after the load has picked")
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_pick_from_a_list_that_is_kept_is_still_in_it(tmp_path, ranks):
+    habit = HOLDER.format(
+        first="POOL[rank]; keep.append('POOL')",
+        save="[it is self.parts for it in POOL].index(True)",
+        load="self.parts = POOL[saved]",
+        step="holder.parts.number += 10",
+        result="POOL",
+    )
+    habit = habit.replace("class Reader", "POOL = [Shard(number=0), Shard(number=1)]\nclass Reader")
+    if ranks == 1:
+        habit = habit.replace('dict(strategy="ddp", devices=2), int(os.environ["RANK"])', "{}, 0")
+    verdict, why = judge(tmp_path, script("habits", "Lightning", habit), [[3]], ranks=ranks)
+    assert verdict == "exact" or "not in list" in why
     with the_bug():
-        assert job.results == whole.results
+        assert verdict == "exact"

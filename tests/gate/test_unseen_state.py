@@ -4,7 +4,7 @@ import pytest
 
 from tests.gate.attempts import judge, run
 from tests.gate.corpus import script
-from tests.gate.test_by_rank import HOLDER
+from tests.gate.test_by_rank import HOLDER, IN_PLACE
 from tests.gate.test_checked_stops import UNNAMED
 from tests.installed import needs
 from tests.known_bugs import known_bug, the_bug
@@ -16,20 +16,6 @@ pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
 def test_a_clock_excuses_no_hidden_variable_that_the_next_step_shows(tmp_path):
     habit = UNNAMED + "import time\ndef in_step(model): return print(time.time()) or count_up()"
     verdict, _ = judge(tmp_path, script("habits", "Lightning", habit), [[4]])
-    with the_bug():
-        assert verdict != "wrong"
-
-
-@known_bug("only the script knows how to save it")
-def test_a_rank_gets_back_its_own_of_what_cannot_be_pickled(tmp_path):
-    habit = "import threading" + HOLDER.format(
-        first="dict(place=0, lock=threading.Lock())",
-        save="self.parts['place']",
-        load="self.parts['place'] = saved",
-        step="holder.parts['place'] += 1 + rank",
-        result="holder.parts['place']",
-    )
-    verdict, _ = judge(tmp_path, script("habits", "Lightning", habit), [[3]], ranks=2)
     with the_bug():
         assert verdict != "wrong"
 
@@ -56,17 +42,35 @@ def test_a_cache_that_is_not_yet_full_hides_no_other_split(tmp_path, draw):
         assert "other rows" in job.error
 
 
-@known_bug("they are found again by their places, which the load has changed")
-def test_a_rank_gets_back_its_own_order_of_a_list_that_the_load_sorts(tmp_path):
-    habit = HOLDER.format(
-        first="SHARDS",
-        save="[it.number for it in self.parts]",
-        load="self.parts.sort(key=lambda it: saved.index(it.number))",
-        step="pass",
-        result="holder.parts",
-    )
-    shards = "SHARDS = [Shard(number=it, weight=it) for it in (rank, 1 - rank)]\n"
-    text = script("habits", "Lightning", habit.replace("class Reader", shards + "class Reader"))
+DERIVED = {
+    "first": "rank; self.twice = 2 * rank",
+    "save": "self.parts",
+    "load": "self.parts, self.twice = saved, 2 * saved",
+    "step": "pass",
+    "result": "holder.twice",
+}
+LOCKED = {
+    "first": "dict(place=0, locks=[threading.Lock(), threading.Lock()])",
+    "save": "self.parts['place']",
+    "load": "self.parts['place'] = saved",
+    "step": "holder.parts['place'] += 1 + rank",
+    "result": "holder.parts['place']",
+}
+
+
+@known_bug("only the script could make it, so the log only names it")
+@pytest.mark.parametrize("case, name", [(DERIVED, "twice"), (LOCKED, "parts")])
+def test_a_rank_gets_back_what_only_its_load_can_make(tmp_path, case, name):
+    text = script("habits", "Lightning", "import threading" + HOLDER.format(**case))
+    verdict, _ = judge(tmp_path, text, [[3]], ranks=2)
+    assert f"first rank's Holder.{name}, and" in (tmp_path / "0/output").read_text()
+    with the_bug():
+        assert verdict != "wrong"
+
+
+@known_bug("they have no order by which to find them again")
+def test_a_rank_gets_back_the_objects_in_a_set(tmp_path):
+    text = script("habits", "Lightning", HOLDER.format(**IN_PLACE | {"first": "{Reader()}"}))
     verdict, _ = judge(tmp_path, text, [[3]], ranks=2)
     with the_bug():
         assert verdict != "wrong"

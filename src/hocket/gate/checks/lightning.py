@@ -1,6 +1,6 @@
 """What is watched under Lightning, and what its checkpoint is known to restore."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
 from typing import Any
 
@@ -12,6 +12,7 @@ from hocket.gate.checks.by_rank import ByRank, Made
 from hocket.gate.checks.data import sample_rows
 from hocket.gate.checks.packages import is_of_library
 from hocket.gate.checks.parts import Parts
+from hocket.gate.checks.places import Place
 from hocket.gate.checks.snapshot import Snapshot, bookkeeping_of, saved_by
 from hocket.gate.checks.watch import Names, Objections, Watch, by_class, numbered
 from hocket.gate.draws import get_draws, samplers_of
@@ -152,15 +153,15 @@ class LightningWatch(Watch):
         return list(getattr(loop._combined_loader, "flattened", ()))
 
 
-def as_made(trainer: Any) -> Made:
+def as_made(trainer: Any) -> Collection[Place]:
     """What the script's hooks save and load. Call it before they load."""
     model, by_rank = trainer.lightning_module, ByRank()
     for each in model, trainer.datamodule, *trainer.callbacks:
         if attributes := _restored(each):
-            by_rank.add("", each, attributes)
+            by_rank.add(str(id(each)), each, attributes)
     for each in model.modules():
         if attributes := saved_by(each, "get_extra_state", "set_extra_state"):
-            by_rank.add("", each, attributes)
+            by_rank.add(str(id(each)), each, attributes)
     return by_rank.as_made([trainer, *model.modules(), *model.parameters()])
 
 

@@ -1,5 +1,6 @@
 """Splits a value into its *outline*, of plain values and containers, and the objects in that."""
 
+import copyreg
 import io
 import pickle
 import sys
@@ -7,7 +8,7 @@ import zlib
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from enum import Enum
-from inspect import isroutine
+from inspect import isfunction, isroutine
 from random import Random
 from types import ModuleType
 from typing import Any
@@ -88,6 +89,16 @@ def is_frozen(it: Any) -> bool:
 def is_data(it: Any) -> bool:
     is_mapped = type(it).__name__ == "memmap" or type(it).__module__.startswith("pyarrow")
     return is_mapped or isinstance(it, (Dataset, DataLoader, ModuleType))
+
+
+def has_no_pickle(it: Any) -> bool:
+    """For its own sake, as a lock or a lambda, and not for what it holds."""
+    if isinstance(it, _VALUES) or type(it) in copyreg.dispatch_table:
+        return False
+    with suppress(Exception):
+        pickle.dumps(it) if isfunction(it) else it.__reduce_ex__(pickle.DEFAULT_PROTOCOL)
+        return False
+    return True
 
 
 def has_state(it: Any) -> bool:
