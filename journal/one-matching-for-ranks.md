@@ -16,7 +16,7 @@ of two attributes is the pick. The weights only matter for what the hooks do not
 
 **What it showed.** Four expected failures passed, and so did all earlier cases. `tests/gate/test_random_ranks.py` adds 600 random jobs of three ranks.
 
-**The cost.** It is about 170 lines more, though the rules for picks and pools are gone. A checkpoint with such state from an earlier commit of this release does not load. Those of 0.3 have none.
+**The cost.** It is about 160 lines more, though the rules for picks and pools are gone. A checkpoint with such state from an earlier commit of this release does not load. Those of 0.3 have none.
 
 **Still open.** What a load derives from the first rank's values stays so, since only the script can make it. So does a container with several locks or lambdas, which
 [could be swapped](bugs/a-lambda-hides-a-ranks-counts.md). The log names both, unless the derived value is not plain. Objects in a set have no order, and are not seen.
