@@ -78,3 +78,19 @@ def test_steps_that_run_at_once_spread_over_the_nodes(client, commands, tmp_path
     (tmp_path / "job.sh").write_text(SIDE_BY_SIDE)
     shell(f"sbatch --wait -N2 {words}")
     assert sorted(Counter(shell("cat on.*").split()).values()) == [2, 2]
+
+
+BESIDE_A_STEP = """#!/bin/bash
+srun -N1 -n1 -r0 sh -c "touch up; until [ -e go ]; do sleep 0.1; done" &
+until [ -e up ]; do sleep 0.1; done
+for where in -r0 "--nodelist=$SLURM_JOB_NODELIST" ""; do
+    [ $(srun -N1 -n1 --overlap $where printenv HOCKET_SERVER) = $HOCKET_SERVER ]; echo $? >>moved
+done
+touch go; wait
+"""
+
+
+def test_but_not_a_step_that_says_where_to_run(client, commands, tmp_path):
+    (tmp_path / "job.sh").write_text(BESIDE_A_STEP)
+    shell("sbatch --wait -N2 job.sh")
+    assert shell("cat moved").split() == ["0", "0", "1"]

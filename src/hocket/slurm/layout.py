@@ -93,7 +93,8 @@ def lay_out(
         options.pop("ntasks-per-node", None)
     asked = _inherited(options, len(candidates), len(hosts)) | options
     shape = shape_of(asked, width, len(candidates), counts)
-    shares = Shares(shared, _wholes(len(hosts), width))
+    says_where = bool(listed) or "relative" in options
+    shares = Shares(shared, _wholes(len(hosts), width), spreads=not says_where)
     _check(options, asked, shape, len(candidates))
     shape, taken = _place(options, asked, shape, candidates, shares, width, has_input)
     step_hosts = [hosts[node] for node in taken]

@@ -32,16 +32,20 @@ class Share(NamedTuple):
 
 
 class Shares:
-    def __init__(self, file: BinaryIO, wholes: Sequence[Share]) -> None:
-        """The locks last until the file is closed. `wholes` is what the job has on each node."""
+    def __init__(self, file: BinaryIO, wholes: Sequence[Share], spreads: bool = True) -> None:
+        """The locks last until the file is closed. `wholes` is what the job has on each node.
+
+        Unless it `spreads`, a step takes the first nodes that can hold it, however busy.
+        """
         self._file = file
         self._wholes = wholes
+        self._spreads = spreads
 
     def take(self, candidates: Sequence[int], needs: Sequence[Share]) -> Taken | None:
         """Meets each need on another of these nodes, or else takes nothing at all."""
         fcntl.lockf(self._file, fcntl.LOCK_EX, 1, 0)  # one srun at a time
         choices = [candidates]
-        if len(needs) < len(candidates) and not (needs[0].gpus or needs[0].cpus):
+        if self._spreads and len(needs) < len(candidates) and not (needs[0].gpus or needs[0].cpus):
             choices.insert(0, self._least_busy(candidates, len(needs)))  # nothing else spreads it
         for nodes in choices:
             taken: Taken = {}
