@@ -36,6 +36,7 @@ _LONG_SWITCH = re.compile(
     re.VERBOSE,
 )
 _PYTHON = re.compile(r"python[\d.]*")
+_OPERAND = re.compile(r"run|exec|\w+=.*|[\d.]+[smhd]?|0x\w+|.*\.(sif|sqsh)|\w+://.*", re.DOTALL)
 
 
 def is_a_wrapper(name: str) -> bool:
@@ -56,6 +57,17 @@ def ends_with_a_switch(words: Sequence[str]) -> bool:
             letters = _letters_of(word, is_first=not at)
         is_switch = takes_a_value = False
     return is_switch
+
+
+def names_no_program(words: Sequence[str]) -> bool:
+    """Whether all the words are wrappers and their own, so that the next one is the command."""
+    takes_a_value = False
+    for count, word in enumerate(words, 1):
+        is_own = takes_a_value or word.startswith("-") or _OPERAND.fullmatch(word)
+        if not (is_own or is_a_wrapper(word.rpartition("/")[2])):
+            return False
+        takes_a_value = bool(BARE_OPTION.fullmatch(word)) and not ends_with_a_switch(words[:count])
+    return not takes_a_value
 
 
 def _letters_of(word: str, is_first: bool) -> str:

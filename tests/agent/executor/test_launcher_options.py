@@ -54,7 +54,15 @@ def test_accelerate_in_a_script_gets_that_port_too():
 
 
 @pytest.mark.parametrize(
-    "start", ["deepspeed", "env A=1 /env/bin/deepspeed", "uv run -n deepspeed"]
+    "start",
+    [
+        "deepspeed",
+        "env A=1 /env/bin/deepspeed",
+        "uv run -n deepspeed",
+        "timeout 1h taskset -c 0-3 deepspeed",
+        "conda run -n big deepspeed",
+        "apptainer exec --nv a.sif deepspeed",
+    ],
 )
 def test_deepspeed_gets_the_job_s_port_before_any_of_its_own(start):
     command = job_command(launched(f"{start} --master_port 5 train.py"))
@@ -62,7 +70,14 @@ def test_deepspeed_gets_the_job_s_port_before_any_of_its_own(start):
 
 
 @pytest.mark.parametrize(
-    "line", ["uv run pytest tests/deepspeed a.py", "uv run fit --engine deepspeed --config c.py"]
+    "line",
+    [
+        "uv run pytest tests/deepspeed a.py",
+        "uv run fit --engine deepspeed --config c.py",
+        "env A=1 ./train deepspeed big.py",
+        "timeout 1h make deepspeed SCRIPT=t.py",
+        "uv run --frozen train deepspeed c.py",
+    ],
 )
 def test_a_command_that_may_only_name_deepspeed_is_unchanged(line):
     assert " ".join(job_command(launched(line))) == line
