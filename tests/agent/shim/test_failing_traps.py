@@ -38,6 +38,8 @@ def test_also_after_the_trap_on_err_has_begun(start):
         "forward; false; echo; rm -r saves",
         "forward; (false); rm -r saves",
         "forward; (false; publish)",
+        "if kill -0 $!; then wait; fi; (cd no && :); rm -r saves",
+        "forward; (cd no && :); rm -r saves",
         "forward; wait; false; publish",
         "forward; cp saves/weights no/such; publish",
         "false; sleep 0 & wait; rm -r saves",
@@ -52,6 +54,23 @@ def test_a_real_error_still_spares_the_save(start, trap, on):
 def test_so_does_a_failed_copy_under_a_trap_on_err_alone(start):
     trap = "kill -0 $! && kill $!; cp -r saves no/such; rm -r saves"
     assert start(f"trap 'exit 1' ERR; trap '{trap}' TERM; true & {TRAIN}").saves("cancel")
+
+
+@known_bug("a subshell cannot tell that its parent tests it")
+def test_but_a_tested_subshell_s_error_costs_no_copy(start):
+    trap = f"if kill -0 $!; then wait; fi; (false) || true; rm -rf kept; {COPY}"
+    assert (job := start(f"set -e; trap '{trap}' EXIT; {TRAIN} & wait")).saves("cancel")
+    with the_bug():
+        assert job.has("kept/weights")
+
+
+@known_bug("an early error takes effect only at an `rm` or `mv`, and a `wait` forgives it")
+@pytest.mark.parametrize("trap", ["false; find saves -delete", "false; wait; rm -r saves"])
+def test_an_early_error_spares_the_save_from_any_removal(start, trap):
+    (job := start(f"set -e; trap 'cp -r saves seen; {trap}' TERM; {TRAIN} & wait")).cancel()
+    assert job.has("seen/weights")
+    with the_bug():
+        assert job.has("saves/weights")
 
 
 @pytest.mark.parametrize(

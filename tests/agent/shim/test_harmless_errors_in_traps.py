@@ -41,6 +41,14 @@ def test_or_if_a_copy_failed_half_way_however_the_trap_takes_that(start, copy):
     assert is_doubted(start, f"trap 'mkdir kept; {copy.replace('HALF', half)}' EXIT")
 
 
+@known_bug("it looks like half a copy of the checkpoint")
+@pytest.mark.parametrize("other", ["tar cf logs.tar none", "cp saves/* saves/*.json kept"])
+def test_a_failed_copy_of_something_else_casts_no_doubt(start, other):
+    doubted = is_doubted(start, f"trap 'COPY; {other} || true' EXIT")
+    with the_bug():
+        assert not doubted
+
+
 @known_bug("without `set -e` it looks like an error that the trap expects")
 def test_also_if_another_program_made_that_copy(start):
     doubted = is_doubted(start, "trap 'cat saves/weights no/such >kept; :' EXIT")

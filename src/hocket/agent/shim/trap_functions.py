@@ -104,6 +104,7 @@ _hocket_lower() {
     # That trap comes inside a `( ... )` and not before it, so its parent would miss its error.
     if [[ $_hocket_lifter != "$BASHPID" ]]; then
         _hocket_unwatched=$BASHPID
+        [[ ! $_hocket_lifter ]] || trap '(($? == 0 || $? == 143)) || _hocket_note_failure' EXIT
     elif [[ $1 != 0 && $- == *e* && -e ${BASH_SOURCE[0]%.*}.failed ]]; then
         _hocket_due="exit $1"
     fi
