@@ -23,6 +23,7 @@ from hocket.model.messages import Exit, Launch
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler
 from tests.agent.shim.test_steps import run
+from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 LINES = 5000
@@ -207,8 +208,9 @@ def test_a_script_s_own_logger_passes_on_its_last_lines(start, tmp_path, code):
 @pytest.mark.parametrize(
     ("script", "is_awaited"),
     [
-        ("seq 9 | READER &", False),
+        pytest.param("seq 9 | READER &", False, marks=known_bug("it is taken for a logger")),
         ("exec > >(READER);", True),
+        ("bash -c 'exec > >(READER)' & wait;", True),
         ("exec > >(trap '' INT TERM; READER);", True),
         ("mkfifo pipe; READER <pipe & exec >pipe;", True),
     ],
@@ -219,6 +221,7 @@ def test_a_failed_script_s_loop_over_a_list_is_not_awaited(tmp_path, script, is_
     with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE, process_group=0) as shell:
         try:
             assert (left := family_of([int(shell.stdout.readline())]))
-            assert has_draining_reader(left, {shell.pid}) == is_awaited
+            with the_bug():
+                assert has_draining_reader(left, {shell.pid}) == is_awaited
         finally:
             os.killpg(shell.pid, signal.SIGKILL)

@@ -3,7 +3,6 @@
 import os
 import re
 import select
-import signal
 from collections.abc import Collection, Iterable
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -76,16 +75,7 @@ def _copy(source: int, sink: int) -> None:
 def has_draining_reader(members: list[Member], groups: set[int]) -> bool:
     """Whether a process of these groups reads a pipe to which nothing writes any more."""
     fed = {end.pipe for member in members for end in member.pipe_ends if not end.reads}
-    readers = (it for it in members if it.process.group in groups and not _is_other_work(it))
-    return any(it.input and it.input not in fed for it in readers)
-
-
-def _is_other_work(member: Member) -> bool:
-    """As in `list | work &`. Bash has that ignore SIGINT, but not a logger in `>(...)`."""
-    process, has_named_pipe = member.process, any(end.is_named for end in member.pipe_ends)
-    return process.ignores(signal.SIGINT) and not (
-        process.ignores(signal.SIGTERM) or has_named_pipe
-    )
+    return any(it.process.group in groups and it.input and it.input not in fed for it in members)
 
 
 def say_in_output(member: Member, line: str) -> None:
