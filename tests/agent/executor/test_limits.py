@@ -24,6 +24,7 @@ from hocket.site.config import Site
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler, has_cgroups
 from tests.agent.shared_server import devices_option, shared_server
+from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 CORES = sorted(os.sched_getaffinity(0))
@@ -354,3 +355,12 @@ def test_what_a_training_gives_back(limit, used, room, new_limit, is_refused):
     trainings = [lent_memory.Training(64, 8, limit, used)]
     assert lent_memory.limits_gib(trainings, room) == [new_limit]
     assert lent_memory.use_too_much(trainings, room) == is_refused
+
+
+@known_bug("each is offered all that is unused as it starts")
+def test_two_new_trainings_leave_a_cpu_job_its_memory():
+    new = lent_memory.Training(32, 4, 0, 0)
+    [first_gib] = lent_memory.limits_gib([new], 60)
+    limits_gib = lent_memory.limits_gib([new._replace(limit_gib=first_gib), new], 60)
+    with the_bug():
+        assert sum(limits_gib) <= 60
