@@ -2,6 +2,7 @@
 
 import pytest
 
+from hocket.model.launchers import find_launchers
 from tests.client.test_scripts import fitted
 from tests.known_bugs import known_bug, the_bug
 
@@ -47,3 +48,17 @@ def test_also_in_a_variable_behind_a_function(tmp_path):
     each = each_of(tmp_path, 'retry() { "$@" || "$@"; }; RUN=torchrun; retry $RUN train')
     with the_bug():
         assert each == "server"
+
+
+@pytest.mark.parametrize("start", ["${TIMER} -p", "/usr/bin/time $F -p", "uv run --extra gpu -n"])
+def test_torchrun_after_a_switch_is_no_environment_s_name(start):
+    line = f"{start} torchrun train.py"
+    for command in line.split(), ["sh", "-c", line]:
+        assert [it.kind for it in find_launchers(command)] == ["torchrun"]
+
+
+@known_bug("it looks like the environment in `$CONDA -p deepspeed`")
+def test_nor_is_deepspeed():
+    found = find_launchers(["sh", "-c", "$TIMER -p deepspeed train.py"])
+    with the_bug():
+        assert found
