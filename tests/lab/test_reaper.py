@@ -1,3 +1,4 @@
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -74,3 +75,17 @@ def test_a_missing_program_is_named(tmp_path: Path) -> None:
     with pytest.raises(HocketError, match="cannot start no-such-program: No such file"):
         reaper.spawn(["no-such-program"], tmp_path / "log")
     reaper.stop()
+
+
+def test_it_collects_a_process_whose_end_runs_no_handler(tmp_path: Path) -> None:
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCHLD})  # which the reaper inherits
+    try:
+        reaper = Reaper()
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+    try:
+        process = reaper.spawn(["sleep", "600"], tmp_path / "log")
+        process.kill()
+        eventually(lambda: not process.is_running())
+    finally:
+        reaper.stop()

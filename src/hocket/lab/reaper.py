@@ -12,7 +12,6 @@ import subprocess
 import sys
 import threading
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -74,7 +73,7 @@ class Reaper:
 
 def _serve(folders: Sequence[str]) -> None:
     adopt_orphans()
-    signal.signal(signal.SIGCHLD, _reap)
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # so the kernel collects those that end
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     try:
         while (line := sys.stdin.buffer.readline()) not in (b"", _STOP):
@@ -82,7 +81,6 @@ def _serve(folders: Sequence[str]) -> None:
     finally:
         while descendants := psutil.Process().children(recursive=True):
             power_off(descendants)
-            _reap()
         for folder in folders:
             delete_lab(Path(folder))
 
@@ -105,12 +103,6 @@ def _answer(request: Spawn) -> None:
         print(pid, flush=True)
     except OSError as error:
         print(error.strerror, flush=True)
-
-
-def _reap(*_: object) -> None:
-    with suppress(ChildProcessError):
-        while os.waitpid(-1, os.WNOHANG)[0]:
-            pass
 
 
 if __name__ == "__main__":
