@@ -113,11 +113,23 @@ def test_an_end_in_an_outage_has_its_own_date(is_lived_through, last_age_s, ende
     if is_lived_through:
         site.outage(3600)
     else:
-        site.clock_error_s += 3600
+        site.clock_error_s, site.epoch = 3600, 2
     site.say(0, job, exit=OK, age_s=last_age_s)
     site.say(1, job, exit=OK, age_s=10)
     record = site.state.jobs[job]
     assert record.finished_s == record.latest.placed_s + ended_s
+
+
+@pytest.mark.parametrize("earlier_outage", [False, True])
+def test_a_step_of_the_clock_is_not_taken_for_an_outage(earlier_outage):
+    site = Driver()
+    if earlier_outage:
+        site.outage(100)
+    job = site.run(TRAIN, 0)
+    site.clock_error_s += 3600
+    site.wait(7)
+    site.say(0, job, exit=OK, age_s=7)
+    assert site.state.jobs[job].finished_s == site.state.ledger.at_s
 
 
 @known_bug("its slots are held, and charged, until then")

@@ -19,6 +19,7 @@ from hocket.scheduler.core.attempts import (
     sick_servers,
     standby,
     stop_proposals,
+    tasks,
     validator,
 )
 from hocket.scheduler.core.calendar import changes as calendar_changes
@@ -150,7 +151,7 @@ def apply(state: State, entry: Entry) -> Changes:
     changes = state.changes = Changes(entry.rules)
     resources.note_former_sizes(state)
     had_doubt = state.quotas_in_doubt
-    if entry.epoch != ledger.epoch:
+    if is_new_leader := entry.epoch != ledger.epoch:
         ledger.epoch, ledger.leader, ledger.successor = entry.epoch, entry.leader, None
         ledger.generation += 1
         changes.resized.update(pool.name for pool in ledger.cluster.pools if state.servers)
@@ -164,6 +165,8 @@ def apply(state: State, entry: Entry) -> Changes:
     if has_clock_moved := abs(ledger.date_of(entry.uptime_s) - entry.at_s) > DATE_SLACK_S:
         ledger.origin_s = entry.at_s - entry.uptime_s
         history.put_off_reading(state)
+    if entry.ends_an_outage or (is_new_leader and has_clock_moved):
+        tasks.expect_late_ends(state, history.AGES_TOLD_S)
     upkeep.advance(state, has_clock_moved)
     changes.facts += ledger.fair_share.count(ledger.uptime_s)
     history.read_usage(state)

@@ -199,9 +199,17 @@ def withdraw(state: State, job: Job, reason: str) -> None:
             gone(state, task, Exit("unstarted"))
 
 
+@replaceable
+def expect_late_ends(state: State, for_s: float) -> None:
+    """After an outage. At other times, an age that disagrees with the dates is a clock's step."""
+    state.ledger.late_ends_s = state.ledger.uptime_s, state.ledger.uptime_s + for_s
+
+
 def _with_its_end_dated(state: State, job: Job, age_s: float) -> Job:
     attempt, by_s = job.latest, date_of_news_s(state)
-    if age_s and attempt.begun_by_s:
+    resumed_s, until_s = state.ledger.late_ends_s
+    may_be_late = attempt.placed_uptime_s < resumed_s and state.ledger.uptime_s < until_s
+    if age_s and attempt.begun_by_s and may_be_late:
         by_s = min(by_s, attempt.begun_by_s + age_s)
     return job.with_attempt(ended_by_s=max(attempt.ended_by_s, by_s))
 

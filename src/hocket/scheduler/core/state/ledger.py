@@ -60,6 +60,7 @@ class Ledger(Struct):
     uptime_s: float = 0.0  # for the planner, and all else that measures time, since it never jumps
     origin_s: float = 0.0  # the date less the uptime
     outages_s: float = 0.0  # the part of the uptime in which no job's end could be recorded
+    late_ends_s: tuple[float, float] = 0.0, 0.0  # the uptimes when ends in an outage are reported
     generation: int = 0  # rises whenever the planner must be built anew
     next_job: int = 1
     first_version: int = 1

@@ -36,6 +36,7 @@ RULES: Rules = {
     overdue_plans.tell: lambda state, fact: state.changes.facts.append(fact),
     resources.keeps_to_margin: lambda state, spec: False,
     tasks.date_of_news_s: lambda state: 0.0,
+    tasks.expect_late_ends: lambda state, for_s: None,
     tasks.outage_s: lambda state, job: 0.0,
     dependencies.why_a_namesake_may_run: lambda state, job: None,
     revocations.call_off: _call_off,
