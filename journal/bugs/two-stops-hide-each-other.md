@@ -14,7 +14,9 @@ At first that held at a forced end too, and an independent test showed a job wit
 now counts, as before, with a line in the log. That was wrong if they save different things. So one whose `save` is not the other's now saves and
 returns, and the other saves in its turn and parks. Calling the other's last `save` was rejected, since it may hold an old step's number.
 
-**Still open.** If the newer is called again before the older, it parks and counts as saved. Waiting on could outlast the limit, and fail a job whose save was whole.
+An independent test then failed a job whose next step outlasted the save limit. So it goes on only if its longest step and its save fit three times.
+
+**Still open.** If they do not, or the newer is called again before the older, it parks and counts as saved. Waiting on could outlast the limit, and fail a job whose save was whole.
 
 **The cost.** A script that uses two in turn, with the same `save`, now declines until it uses one. Threads that agree by `any_of` are left as they were.
 

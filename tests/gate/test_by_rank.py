@@ -13,6 +13,7 @@ import collections, dataclasses, os, lightning
 from types import SimpleNamespace as Shard
 options, rank = dict(strategy="ddp", devices=2), int(os.environ["RANK"])
 def total(own): return torch.distributed.all_reduce(it := torch.tensor(own)) or int(it)
+def gather(own): return torch.distributed.all_gather_object(found := [0, 0], own) or found
 class Reader:
     def __init__(self): self.place, self.pid = 0, os.getpid()
     def tell(self): return self.place
@@ -121,6 +122,22 @@ CASES = {
         "save": "[it.number for it in self.parts]",
         "load": "self.parts.sort(key=lambda it: saved.index(it.number))",
         "step": "holder.parts.append(holder.parts.pop(rank))",
+        "result": "holder.parts",
+    },
+    "a counter": WHOLE | {"first": "collections.Counter()", "step": "holder.parts[0] += 1 + rank"},
+    "gathered, and loaded in another order": {
+        "first": "{}",
+        "save": "gather({key: it.place for key, it in sorted(self.parts.items())})",
+        "load": "self.parts = {key: Shard(name=key, place=it) for key, it in saved[rank].items()}",
+        "step": "for it in 2, 1: "
+        "holder.parts.setdefault(it, Shard(name=it, place=0)).place += it + rank",
+        "result": "sorted(holder.parts.items())",
+    },
+    "gathered, with a reference into it": {
+        "first": "[[0]]; self.last = self.parts[-1]; harmless.append('Holder.last')",
+        "save": "gather(self.parts)",
+        "load": "self.parts = saved[rank]; self.last = self.parts[-1]",
+        "step": "holder.last[0] += 1 + rank",
         "result": "holder.parts",
     },
     "shared, beside a number": {

@@ -80,6 +80,15 @@ def test_if_they_save_other_things_each_saves_in_its_turn(shim, monkeypatch, fir
     assert answer(shim, both[1 - first], monkeypatch, force=True)["state"] == "parked"
 
 
+def test_it_parks_at_once_if_another_step_might_not_fit(shim, monkeypatch):
+    older, newer = Stops(), Stops()
+    for it in older, newer:
+        it._made_s -= shim.save_limit_s  # which the first step has taken
+    newer.save_if_asked(list)
+    older.save_if_asked(dict)
+    assert answer(shim, newer, monkeypatch, force=True)["state"] == "parked"
+
+
 @known_bug("nothing shows whether the two save the same")
 def test_the_newer_s_does_not_count_if_the_older_misses_its_turn(shim, monkeypatch):
     older, newer, saves = Stops(), Stops(), []

@@ -4,7 +4,7 @@ import pytest
 
 from tests.gate.attempts import judge, run
 from tests.gate.corpus import script
-from tests.gate.test_by_rank import HOLDER, IN_PLACE
+from tests.gate.test_by_rank import HOLDER, IN_PLACE, WHOLE
 from tests.gate.test_checked_stops import UNNAMED
 from tests.installed import needs
 from tests.known_bugs import known_bug, the_bug
@@ -71,6 +71,39 @@ def test_a_rank_gets_back_what_only_its_load_can_make(tmp_path, case, name):
 @known_bug("they have no order by which to find them again")
 def test_a_rank_gets_back_the_objects_in_a_set(tmp_path):
     text = script("habits", "Lightning", HOLDER.format(**IN_PLACE | {"first": "{Reader()}"}))
+    verdict, _ = judge(tmp_path, text, [[3]], ranks=2)
+    with the_bug():
+        assert verdict != "wrong"
+
+
+MISTAKEN = {
+    "two objects deep": WHOLE
+    | {
+        "first": "Shard(inner=Reader())",
+        "step": "holder.parts.inner.place += 1 + rank",
+        "result": "holder.parts.inner.place",
+    },
+    "a pick among plain lists": {
+        "first": "[[0], [0]]; self.one = self.parts[rank]",
+        "save": "(self.parts, self.one)",
+        "load": "self.parts, self.one = saved",
+        "step": "holder.one[0] += 1",
+        "result": "holder.parts",
+    },
+    "summed into an object that only the first rank's load makes": {
+        "first": "collections.defaultdict(Reader)",
+        "save": "total(self.parts[0].place)",
+        "load": "if not rank: self.parts[0].place = saved",
+        "step": "holder.parts[0].place += 1 + rank",
+        "result": "total(holder.parts[0].place)",
+    },
+}
+
+
+@known_bug("putting attributes back is no substitute for the script's load")
+@pytest.mark.parametrize("case", MISTAKEN)
+def test_a_rank_resumes_rightly_with_state_that_is(tmp_path, case):
+    text = script("habits", "Lightning", HOLDER.format(**MISTAKEN[case]))
     verdict, _ = judge(tmp_path, text, [[3]], ranks=2)
     with the_bug():
         assert verdict != "wrong"

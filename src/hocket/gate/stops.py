@@ -80,6 +80,7 @@ class Stops:
         self._signal = WarningSignal()
         self._made_s = time.monotonic()
         self._first_used_s, self._last_used_s = math.inf, -math.inf
+        self._longest_gap_s = 0.0  # between two uses
         self._thread = threading.get_ident()  # that used it last
         self._save: object = None  # the last that it was given
         self._has_saved = False  # for a forced end, and has gone on so that another can save
@@ -101,7 +102,9 @@ class Stops:
             failure = _failure_of(save)
             if ask.force and (others := self._unsaved_others()):
                 saves_more = self._any_of(any(it._save != save for it in others))
-                self._has_saved = bool(saves_more and not self._any_of(bool(failure)))
+                needed_s = self._longest_gap_s + time.monotonic() - self._last_used_s
+                is_late = 0 < ask.due_s < time.monotonic() + SLOW_SAVE * needed_s
+                self._has_saved = bool(saves_more and not self._any_of(bool(failure or is_late)))
             if not self._has_saved:
                 self.park(failure)
         elif is_due:
@@ -161,6 +164,8 @@ class Stops:
     def _agree(self, is_due: bool) -> tuple[Ask | None, bool]:
         if self._pid != os.getpid() and not self._is_closed:
             self._register()  # this fork trains
+        gap_s = time.monotonic() - max(self._last_used_s, self._made_s)
+        self._longest_gap_s = max(self._longest_gap_s, gap_s)
         self._last_used_s, self._thread = time.monotonic(), threading.get_ident()
         self._first_used_s = min(self._first_used_s, self._last_used_s)
         is_asked = force = self._signal.has_come

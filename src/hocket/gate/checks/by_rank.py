@@ -14,6 +14,7 @@ import sys
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
+from contextlib import suppress
 from pathlib import PurePath
 from typing import Any, NamedTuple
 
@@ -142,7 +143,7 @@ class ByRank:
         lasting |= {mark: it for mark, it in self.made.objects.items() if id(it) in loaded}
         resume = _Resume(places, roots, loaded, lasting)
         resume.match_first(first)
-        resume.match_own(own, state["lasting"])
+        resume.match_own(own, state["lasting"], state["plain"])
         lost = [name for name, it in own.items() if not resume.put_back(name, it, self.made)]
         if lost := lost + resume.still_the_first_s(state["plain"], state["first_plain"]):
             print(
@@ -181,7 +182,9 @@ class _Resume:
         self._first, self._first_names = first, {id(it): name for name, it in found.items()}
         self._first_sums = {(id(found.get(it.holder)), it.key): it.sum for it in first.values()}
 
-    def match_own(self, own: dict[str, _Saved], lasting_names: dict[str, list[str]]) -> None:
+    def match_own(
+        self, own: dict[str, _Saved], lasting_names: dict[str, list[str]], plain: dict[str, _Plain]
+    ) -> None:
         kinds = {a: b for it in own.values() for a, b in zip(it.members, it.kinds, strict=True)}
         known = {
             member: self._lasting[name]
@@ -192,7 +195,9 @@ class _Resume:
 
         def offered(name: str, holder: Any) -> list[Any]:
             place = self._places.at((saved := own[name]).owner, holder, saved.key)
-            objects = _aligned(saved.kinds, place)
+            objects = _by_value(
+                [plain.get(it) for it in saved.members], _aligned(saved.kinds, place)
+            )
             is_other = not place or (place.kinds != saved.kinds and self._is_first_s(name, place))
             if is_other and saved.copies:
                 objects = pickle.loads(saved.copies)
@@ -216,16 +221,18 @@ class _Resume:
             if is_missing and saved.differs and saved.outline and has_all:  # training makes it
                 vars(holder)[saved.key] = load_outline(saved.outline, objects)
             return True
+        if place.content == (saved.sum, list(map(id, objects))):
+            return True
         fits, outline = place.kinds == saved.kinds, saved.outline
         is_untouched = saved.was_as_made and made.has(place)
         is_due = saved.differs and not is_untouched and (fits or bool(objects and has_all))
         is_copy = id(holder) not in self._loaded and id(holder) not in self._lasting_ids
         if not (is_due or (place.sum != saved.sum and (is_copy or self._is_first_s(name, place)))):
-            if not fits or place.content[1] == list(map(id, objects)):
+            if place.sum != saved.sum:
                 return True
-            outline = (place.sum == saved.sum and outline) or place.outline()  # only objects move
+            outline = outline or place.outline()  # only objects move
         if not (outline and has_all):
-            return place.content == (saved.sum, list(map(id, objects)))
+            return False
         place.put(outline, objects)
         return True
 
@@ -261,6 +268,17 @@ def _aligned(kinds: list[str], place: Place | None) -> list[Any]:
         found[type(it).__qualname__].append(it)
     alike = {kind: it for kind, it in found.items() if len(it) == counts[kind]}
     return [alike[kind].pop() if kind in alike else None for kind in kinds]
+
+
+def _by_value(wanted: list[_Plain | None], objects: list[Any]) -> list[Any]:
+    """In the wanted order, if the load has made these very values in another."""
+    found = defaultdict(list)
+    for it in reversed(objects):
+        found[type(it), frozenset(_plain(it).items())].append(it)
+    with suppress(IndexError):
+        pairs = zip(objects, wanted, strict=True)
+        return [found[type(it), frozenset((own or _plain(it)).items())].pop() for it, own in pairs]
+    return objects
 
 
 def _joined(places: dict[str, Place], tops: set[str]) -> set[str]:

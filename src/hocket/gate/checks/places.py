@@ -172,7 +172,8 @@ def _merged(old: Any, new: Any, above: Collection[int] = ()) -> Any:
         return old
     if isinstance(old, dict) and isinstance(new, dict):
         above = [*above, id(old)]
-        new.update({key: _merged(old[key], new[key], above) for key in old.keys() & new.keys()})
+        for key in old.keys() & new.keys():  # a `Counter`'s `update` would add
+            new[key] = _merged(old[key], new[key], above)
     forms = {(type(it), getattr(it, "shape", 0), getattr(it, "dtype", 0)) for it in (old, new)}
     return old if len(forms) == 1 and fill(old, new) else new
 
