@@ -6,6 +6,6 @@ An independent test of the running system found it.
 **The cause.** A job could be stopped only if all its servers were usable, and of use to the claimant.
 
 **The fix.** A higher priority also stops a job for a part of its servers. A job with a server that is known to be silent is still left alone, since it could not agree.
-The planner cannot tell that of a drained server, so such a stop is proposed, and then called off.
+The planner cannot tell that of a drained server, so such a stop is proposed, and then called off. An independent test of the fix saw that cost the urgent job 17 s. It stays open.
 
 **The test.** `tests/scheduler/queueing/test_stops_for_a_priority.py`.
