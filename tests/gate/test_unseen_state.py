@@ -97,6 +97,20 @@ MISTAKEN = {
         "step": "holder.parts[0].place += 1 + rank",
         "result": "total(holder.parts[0].place)",
     },
+    "gathered, and dealt out anew": {
+        "first": "[]",
+        "save": "sum(gather([(it.rank, it.at) for it in self.parts]), [])",
+        "load": "self.parts = [Shard(rank=it, at=at) for it, at in saved[rank::2]]",
+        "step": "holder.parts = holder.parts or [Shard(rank=rank, at=at) for at in range(2)]",
+        "result": "sorted(sum(gather([(it.rank, it.at) for it in holder.parts]), []))",
+    },
+    "a count, beside a lock and the attempt's own pid": {
+        "first": "dict(count=0, lock=__import__('threading').Lock(), pid=os.getpid())",
+        "save": "self.parts['count']",
+        "load": "self.parts['count'] = saved",
+        "step": "holder.parts['count'] += 1",
+        "result": "holder.parts['count'], holder.parts['pid'] == os.getpid()",
+    },
 }
 
 

@@ -15,7 +15,7 @@ from hocket.model.batch import Batch
 from hocket.model.job_control import Cancellation
 from hocket.model.messages import Exit, Holding, Meeting, Status, TaskStatus
 from hocket.model.spec import JobSpec
-from hocket.scheduler.api import forgotten_jobs, job_lists
+from hocket.scheduler.api import forgotten_jobs, job_lists, jobs
 from hocket.scheduler.api.calls import Call
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
@@ -146,6 +146,22 @@ def test_cancelling_running_jobs_reaches_those_and_only_those_that_are_shown_as_
         site.do(commands.Cancel(job, "alice", "running"))
     cancelled = {job.id for job in site.state.jobs.values() if job.cancelled}
     assert cancelled == {begun, f"{array}_0", f"{array}_2"}
+
+
+@known_bug("one job is looked up by its status, which says that it is held")
+def test_so_does_scancel_if_it_is_also_given_the_job_s_number(site):
+    job = site.submit(JobSpec(("train",)))
+    site.do(commands.Restored(RESTORED_S))
+    runs(site, 0, job)
+    alice, call = client_of(site, "alice"), Mock(replica=Mock(state=site.state))
+    call.job = AsyncMock(return_value=site.state.job(job))
+    call.replica.telemetry.straggler.return_value = None
+    alice.status = {job: asyncio.run(jobs.status(call))}.get
+    assert control._chosen(alice, {"states": "R"}, [], "active") == [job]
+    assert control._chosen(alice, {"me": ""}, [job], "active") == [job]
+    chosen = control._chosen(alice, {"states": "R"}, [job], "active")
+    with the_bug():
+        assert chosen == [job]
 
 
 @pytest.mark.parametrize(("attempt", "state"), [(2, "held"), (0, "succeeded")])

@@ -10,6 +10,7 @@ from hocket.model.sharing import FairShareSettings
 from hocket.model.spec import JobSpec
 from hocket.planner.cpu.planner import WithCpuJobs
 from hocket.scheduler.core.state import commands
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.queueing.site import DAY_S, Conduct, Site
 
 RESERVED = JobSpec(("train",), 8, reservation="paper", time_limit_s=9000)
@@ -67,14 +68,14 @@ def test_an_exclusion_delays_no_other_job_of_a_reservation():
     assert job in site.started_s
 
 
+ADDED_AGAIN = known_bug("to add it again within its old period counts as an edit")
+
+
 @pytest.mark.parametrize(
-    ("is_removed", "next_day", "is_its_own"),
-    [(False, 14, False), (True, 9, False), (True, 7, True)],
+    ("is_removed", "next_day"), [(False, 14), (True, 9), pytest.param(True, 7, marks=ADDED_AGAIN)]
 )
-def test_a_job_stays_in_the_common_queue_once_its_reservation_is_over(
-    is_removed, next_day, is_its_own
-):
-    """The first was to last for 9 days. To add it again for that time is only to edit it."""
+def test_a_job_stays_in_the_common_queue_once_its_reservation_is_over(is_removed, next_day):
+    """The first was to last for 9 days."""
     site = site_with_a_reservation(1)
     job = site.submit(replace(RESERVED, hold=True), Conduct(10))
     start_s = site.state.ledger.date_s + next_day * DAY_S
@@ -87,7 +88,9 @@ def test_a_job_stays_in_the_common_queue_once_its_reservation_is_over(
     later = site.submit(RESERVED, Conduct(10))
     site.elect()
     site.run(600)
-    assert (job in site.started_s, later in site.started_s) == (not is_its_own, False)
+    assert later not in site.started_s
+    with the_bug():
+        assert job in site.started_s
 
 
 def test_a_job_that_passes_an_exclusion_takes_no_server_that_is_awaited():
