@@ -58,6 +58,8 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [changed-tests-for-0.4](changed-tests-for-0.4.md) | A second reader's verdict on each test that a fix changed. |
 | [a-generator-of-commands](a-generator-of-commands.md) | Random streams of every command, and what they find in 0.3. |
 | [recipes-under-faults](recipes-under-faults.md) | The manual's recipes, struck at random moments. |
+| [errors-in-last-traps](errors-in-last-traps.md) | An early error in a script's last trap takes effect only where the trap would remove a file. |
+| [one-matching-for-ranks](one-matching-for-ranks.md) | A resume pairs a rank's saved objects with its live ones, one to one, before it writes any. |
 | [what-stays-open-on-servers](what-stays-open-on-servers.md) | Fixes that seemed likelier to hurt than their bugs. |
 | [what-a-restore-forgets](what-a-restore-forgets.md) | A release names a forgotten size, and no job leaves for the calendar by one replica's clock. |
 | [the-calendar](the-calendar.md) | A job starts on reserved servers only if it can be gone in time, and nothing that runs is killed for them. |

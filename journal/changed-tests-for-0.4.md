@@ -102,7 +102,7 @@ A fourth reader, who wrote none of them, read the third pass's changes to tests,
 | A briefing tells of each of two slow links twice, not once | As strict | The second is a change that no planner has answered. The count is still exact, and now by link. |
 | The history's tests store records from the state's own head, and confirm the real link | As strict | No assertion changed, and the chain now holds over several calls. |
 
-The fourth pass's changes begin at 03b675b6. Their authors listed them, and independent tests of the fixes read those of the commands at a1d84c37, and those of the site at bf335f06.
+The fourth pass's changes begin at 03b675b6. Their authors listed them, and independent tests of the fixes read those of the commands, the site, the core and the library. None reported on the tests of traps, nor on most of what changed to mend their own finds.
 "Not checked" means that nobody but the author has judged a change.
 
 | What changed | Verdict | Why |
@@ -113,12 +113,12 @@ The fourth pass's changes begin at 03b675b6. Their authors listed them, and inde
 | Three rows of `test_what_a_training_gives_back` expect a running training's limit not to fall | As strict | The caller enforced that rule before. Three rows were added. |
 | Four expected failures of the commands must now pass, and `closed_lists.py` takes a parameter | As strict, or stricter | The launchers have far more cases. But `uv run --extra gpu -n torchrun` is now tested only within a script, and not as the command itself. |
 | The expected failure in `test_gaps.py` is renamed | Not checked | It now holds only for sites from 0.3. |
-| `sure_room.py` no longer subtracts avoided servers that are unusable anyway | Not checked | It had the planner's own mistake. Seed 1 of `OnePool` failed under the old count once the planner was mended. |
-| The calendar's referee keeps its own record of jobs that are older than an entry | Not checked | It found a job's entry by name alone. |
-| A job stays its reservation's if that is removed and added again within its old period | Not checked | The expected failure demanded the common queue there, which 0.3 did not give. Two new scenes demand it: one that has ended, and one added for later. |
-| The expected failures of a charge in an outage, and of a requeued script after a restore, must now pass in changed scenes | Not checked | The gap is marked as an outage, as a leader does, and the sums are exact. In the second, all servers report. |
-| `test_a_regular_site` expects no early stops | Not checked | That is the new default. |
+| `sure_room.py` no longer subtracts avoided servers that are unusable anyway | As strict | It had the planner's own mistake. Seed 1 of `OnePool` failed under the old count once the planner was mended. |
+| The calendar's referee keeps its own record of jobs that are older than an entry | Follows a new rule | It found a job's entry by name alone. The rule is the next row's. |
+| A job stays its reservation's if that is removed and added again within its old period | **Not as strict** | The expected failure demanded the common queue there, and the reader notes that this was promised. The scene was changed to expect the opposite, as in 0.3. It has since been put back as an expected failure. Two new scenes pass: one that has ended, and one added for later. |
+| The expected failures of a charge in an outage, and of a requeued script after a restore, must now pass in changed scenes | As strict | The gap is marked as an outage, as a leader does, and the sums are exact. In the second, all servers report. |
+| `test_a_regular_site` expects no early stops | Follows a new rule | That is the new default. |
 | The expected failure of a tested copy became a test of copies that fail half way | Not checked | Its author says that the strictness differs. The old `cp` had no source at all, and that still casts no doubt on a stop. |
 | The reader in the test of a failed script's loop first reads to the end, and loggers were added | Not checked | Its first case passed for a while. The fix was undone, so it is an expected failure again. |
-| The test of a checkpoint with bare pickles is deleted | Not checked | Only unreleased commits wrote that format. |
-| The expected failures of two `Stops` and of `wave` files each became a test and a narrower expected failure, and four of ranks' state must now be exact | Not checked | A missed turn, and a script's own writer, are still open. |
+| The test of a checkpoint with bare pickles is deleted | Loses nothing | The reader confirmed that 0.3 never wrote that format. |
+| The expected failures of two `Stops` and of `wave` files each became a test and a narrower expected failure, and four of ranks' state must now be exact | The four are stricter | The others were read, with no verdict: that of two `Stops` now allows a second call before parking. A missed turn, and a script's own writer, are still open. |
