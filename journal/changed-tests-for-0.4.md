@@ -102,7 +102,7 @@ A fourth reader, who wrote none of them, read the third pass's changes to tests,
 | A briefing tells of each of two slow links twice, not once | As strict | The second is a change that no planner has answered. The count is still exact, and now by link. |
 | The history's tests store records from the state's own head, and confirm the real link | As strict | No assertion changed, and the chain now holds over several calls. |
 
-The fourth pass's changes begin at 03b675b6. Their authors listed them, and independent tests of the fixes read those of the commands, the site, the core and the library. None reported on the tests of traps, nor on most of what changed to mend their own finds.
+The fourth pass's changes begin at 03b675b6. Their authors listed them, and independent tests of the fixes read those of the commands, the site, the core and the library. Another reader read four of the last fixes. Two of those only add tests.
 "Not checked" means that nobody but the author has judged a change.
 
 | What changed | Verdict | Why |
@@ -119,6 +119,7 @@ The fourth pass's changes begin at 03b675b6. Their authors listed them, and inde
 | The expected failures of a charge in an outage, and of a requeued script after a restore, must now pass in changed scenes | As strict | The gap is marked as an outage, as a leader does, and the sums are exact. In the second, all servers report. |
 | `test_a_regular_site` expects no early stops | Follows a new rule | That is the new default. |
 | The expected failure of a tested copy became a test of copies that fail half way | Not checked | Its author says that the strictness differs. The old `cp` had no source at all, and that still casts no doubt on a stop. |
-| The reader in the test of a failed script's loop first reads to the end, and loggers were added | Not checked | Its first case passed for a while. The fix was undone, so it is an expected failure again. |
+| The reader in the test of a failed script's loop first reads to the end, and loggers were added | The undoing is as strict; the rest is not checked | Its first case passed for a while. The fix was undone, so it is an expected failure again, with the same assertion. |
 | The test of a checkpoint with bare pickles is deleted | Loses nothing | The reader confirmed that 0.3 never wrote that format. |
 | The expected failures of two `Stops` and of `wave` files each became a test and a narrower expected failure, and four of ranks' state must now be exact | The four are stricter | The others were read, with no verdict: that of two `Stops` now allows a second call before parking. A missed turn, and a script's own writer, are still open. |
+| The test of an end's date in an outage now has a new leader | Narrower with good reason | The assertion is the same. Under one leader the jump is a step of the clock, which has its own test. A leader whose machine was suspended would look like that too, and has none. |
