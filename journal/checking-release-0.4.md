@@ -149,10 +149,45 @@ Leads that nobody has followed:
 - `give-up-history` may race with a restore. `check-nvidia` has no rule for recovered errors.
 - In the prelude of traps, `_hocket_go_on` lacks the `eval` that cured the spin.
 
+## The fourth pass
+
+| found by | found | of those, caused by this pass's fixes | left open, wholly or in part |
+| --- | --- | --- | --- |
+| an independent test of the core, with the outside check | 5 | 0 | 1 |
+| one of the users' manual | 4 | 0 | 2 |
+| one of the operators' manual | 2 | 0 | 1 |
+| one of the fixes to the commands | 2 | 2 | 0 |
+| one of the fixes to traps | 3 | 3 | 3 |
+| one of the fixes to memory, the history and the fault run | 1 | 0 | 1 |
+| one of the fixes to the core | 2 | 2 | 2 |
+| one of the fixes to the library | 5 | 1, and part of another | 3 |
+| the project's tests, on a new machine | 2 | 0 | 0 |
+| the outside check | 2 | probably 1 | 2 |
+| all | 28 | at least 8 | 15 |
+
+Smaller finds, and the bugs that cures left, are only in the known issues. About 20 known issues were mended, wholly or in part, and several of the last pass's leads.
+One fix was undone: ending a failed script's background loop at once. No independent test ran the last cures, except those of the library.
+Several open wrong results have had no attempt at a fix, and some are worse than in 0.3: the known issues say which.
+
+| run | commit | seed | result |
+| --- | --- | --- | --- |
+| the outside check, 4 minutes each: 3 replicas, 5, and losing unsynced writes | 03b675b6 | 940101 to 940103 | 1, 2 and 0 violations. All were taken for the check's own mistakes, which nobody confirmed. |
+| a copy that judges the queue's order, waits and hangs | 03b675b6 | 940111 to 940113 | 16 waits beside room, of three causes, of which two are mended. One job was taken for hung just after it woke. Fair share's order held. |
+| that copy, after the fixes | | 950111 | 2 waits, which look like the open cause. |
+| the outside check, cut short in its last listings | bf335f06 | 930301 | All jobs ended this time. 2 violations, for one crash that got a free restart. |
+| `bench/run faults`, whole | bf335f06 | 940201 | It passed, with no violation in 1,187 faults. No whole run finished at the last source. |
+| the outside check, 10 minutes each: 3 replicas, 5, and losing unsynced writes | 8d91d0eb | 940301 to 940303 | 4, 2 and 0 violations. Four jobs were [charged too little](bugs/jobs-are-charged-too-little-in-faults.md). One crash was blamed on a silent server, so its job ran once more than it was allowed. Both are open. |
+| the 176 scripts of known bugs | 8d91d0eb | | 175 passed, and 0.2's `wait` still fails. |
+| `bench/run stops`, 400 scripts, before the last cures | | | No wrong result, and 67 declines. |
+| `bench/run framework_scripts` | 8d91d0eb | | 28 exact, 30 declined, 2 refused and none wrong. |
+
+Of 38 scripts from public reports 34 passed, three lacked Apptainer, and `etcd/release_3_7` raised an `AttributeError`, untraced. Of 12 users' tasks 10 passed.
+CI failed [one test](bugs/lab-left-a-zombie.md) early in the pass. It passed once at 8d91d0eb, the last change to the source, and no second run finished. No GPU was to be had.
+
 ## What the fixes cost
 
 `bench/run scale --servers 12000 --parts acks --seed 4101` ran alternately on a fresh machine of 32 cores, with no violation. Only memory differs beyond the noise.
-No other part was measured: five of six runs of `starts`, of both commits, outlasted the 4 minutes that they were given. Why one run timed fewer jobs is not known.
+Why one run timed fewer jobs is not known.
 
 | | 123313d3 | e83db4ee |
 | --- | --- | --- |
@@ -162,7 +197,18 @@ No other part was measured: five of six runs of `starts`, of both commits, outla
 | `replica_mib` | 1,075, 1,085, 1,113 | 1,140, 1,126, 1,116 |
 | `timed_jobs` | 209, 201, 233 | 207, 211, 150 |
 
-`bench/run sites --seeds 1` gave this goodput, in percent, for the seeds 1, 2 and 3. Its mode with new leaders was not read.
+The parts `starts` (at c5b0ac27) and `failovers` (at a9004f6c) ran in the same way, with no violation. Bursts and storms are slower. No other part was measured.
+
+| | 123313d3 | 0.4 |
+| --- | --- | --- |
+| `start_p99_ms` | 199, 112, 107 | 72, 301, 82 |
+| `burst_s` | 1.46, 1.52, 1.59 | 1.85, 1.79, 1.71 |
+| `failover_s` | 1.94, 1.98, 2.08 | 1.70, 3.22, 1.74 |
+| `converged_s` | 4.39, 5.33, 4.23 | 3.91, 5.22, 4.07 |
+| `storm_s` | 16.3, 16.7, 18.7 | 17.5, 31.6, 23.9 |
+| `store_mib`, after the failovers | 266, 272, 290 | 323, 371, 371 |
+
+`bench/run sites --seeds 1` gave this goodput, in percent, for the seeds 1, 2 and 3. fa356d94 gave the same as 01f62889, and with new leaders was within 0.12 point of 123313d3.
 
 | | 123313d3 | 01f62889 |
 | --- | --- | --- |
