@@ -175,14 +175,15 @@ Several open wrong results have had no attempt at a fix, and some are worse than
 | a copy that judges the queue's order, waits and hangs | 03b675b6 | 940111 to 940113 | 16 waits beside room, of three causes, of which two are mended. One job was taken for hung just after it woke. Fair share's order held. |
 | that copy, after the fixes | | 950111 | 2 waits, which look like the open cause. |
 | the outside check, cut short in its last listings | bf335f06 | 930301 | All jobs ended this time. 2 violations, for one crash that got a free restart. |
-| `bench/run faults`, whole | bf335f06 | 940201 | It passed, with no violation in 1,187 faults. No whole run finished at the last source. |
+| `bench/run faults`, whole | bf335f06 | 940201 | It passed, with no violation in 1,187 faults. |
+| `bench/run faults`, whole, beside CI | 8d91d0eb | 940202 | It failed, with 4 violations and unfinished schedules. The cause was not traced. |
 | the outside check, 10 minutes each: 3 replicas, 5, and losing unsynced writes | 8d91d0eb | 940301 to 940303 | 4, 2 and 0 violations. Four jobs were [charged too little](bugs/jobs-are-charged-too-little-in-faults.md). One crash was blamed on a silent server, so its job ran once more than it was allowed. Both are open. |
 | the 176 scripts of known bugs | 8d91d0eb | | 175 passed, and 0.2's `wait` still fails. |
 | `bench/run stops`, 400 scripts, before the last cures | | | No wrong result, and 67 declines. |
 | `bench/run framework_scripts` | 8d91d0eb | | 28 exact, 30 declined, 2 refused and none wrong. |
 
 Of 38 scripts from public reports 34 passed, three lacked Apptainer, and `etcd/release_3_7` raised an `AttributeError`, untraced. Of 12 users' tasks 10 passed.
-CI failed [one test](bugs/lab-left-a-zombie.md) early in the pass. It passed once at 8d91d0eb, the last change to the source, and no second run finished. No GPU was to be had.
+CI failed [one test](bugs/lab-left-a-zombie.md) early in the pass. It then passed twice running on clean clones with the last source, which is 8d91d0eb's. No GPU was to be had.
 
 ## What the fixes cost
 
