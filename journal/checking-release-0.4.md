@@ -176,7 +176,7 @@ Several open wrong results have had no attempt at a fix, and some are worse than
 | that copy, after the fixes | | 950111 | 2 waits, which look like the open cause. |
 | the outside check, cut short in its last listings | bf335f06 | 930301 | All jobs ended this time. 2 violations, for one crash that got a free restart. |
 | `bench/run faults`, whole | bf335f06 | 940201 | It passed, with no violation in 1,187 faults. |
-| `bench/run faults`, whole, beside CI | 8d91d0eb | 940202 | It failed, with 4 violations and unfinished schedules. The cause was not traced. |
+| `bench/run faults`, whole, beside CI | 8d91d0eb | 940202 | It failed, with 4 violations in 981 faults and 7 unfinished schedules. No job started for 23 s and for 35 s, an answer took 6.6 s, and a relay got its agents back too late. The run needs the whole machine, so load may be the cause, but that was not traced. |
 | the outside check, 10 minutes each: 3 replicas, 5, and losing unsynced writes | 8d91d0eb | 940301 to 940303 | 4, 2 and 0 violations. Four jobs were [charged too little](bugs/jobs-are-charged-too-little-in-faults.md). One crash was blamed on a silent server, so its job ran once more than it was allowed. Both are open. |
 | the 176 scripts of known bugs | 8d91d0eb | | 175 passed, and 0.2's `wait` still fails. |
 | `bench/run stops`, 400 scripts, before the last cures | | | No wrong result, and 67 declines. |
