@@ -13,10 +13,11 @@ import time
 from pathlib import Path
 
 from bench.tiny import add_tiny
-from bench.upgrade import RELEASES, check_out
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.lab.node import Node
 from tests.waiting import eventually
+
+RELEASES = {1: "4c3e1ae", 5: "9f4f987", 6: "123313d3", 7: "ad0ef6bb"}  # by their state's format
 
 # Notes each run, waits for the file that is named after the job, and exits with the code in it.
 SCRIPT = """#!/bin/sh
@@ -138,6 +139,11 @@ class Site:
                 if found != EXPECTED[name] or f"hello from {name}" not in self.hocket("logs", job):
                     wrong.append(name)
         return wrong
+
+
+def check_out(commit: str, folder: str, *paths: str) -> None:
+    archive = subprocess.check_output(["git", "archive", commit, *paths])
+    subprocess.run(["tar", "-x"], input=archive, cwd=folder, check=True)
 
 
 def stop(nodes: list[Node]) -> None:

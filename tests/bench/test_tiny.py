@@ -35,7 +35,6 @@ SLOW = {
     "store",
     "stream",
     "torch",
-    "upgrade",
     "upgrade_site",
     "use",
 }

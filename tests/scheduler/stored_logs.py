@@ -34,11 +34,6 @@ ENDS = [
 
 def shrink_bounds(patch: pytest.MonkeyPatch) -> None:
     patch.setattr(admission, "ACTIVE_BYTES", 100_000)
-    if hasattr(admission, "HISTORY_BYTES"):  # the earlier release, which writes the logs
-        patch.setattr(admission, "HISTORY_BYTES", 20_000)
-    else:
-        patch.setattr("hocket.scheduler.upgrade.forgetting.ACTIVE_BYTES", 100_000)
-        patch.setattr("hocket.scheduler.upgrade.forgetting.FINISHED_BYTES", 20_000)
     patch.setattr(admission, "KEPT_KEYS", 80)
     patch.setattr(agenda, "STEPS_AN_ENTRY", 3)
 

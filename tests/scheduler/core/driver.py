@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from hocket.model.api import Acknowledgement, Problem
 from hocket.model.cluster import Cluster
 from hocket.model.formats import STATE
-from hocket.model.messages import Exit, Status, TaskStatus
+from hocket.model.messages import FAILED_CHECK, NOT_CHECKED_YET, Exit, Status, TaskStatus
 from hocket.model.plan import Placement, Plan, Turns
 from hocket.model.planning import Decision, Start
 from hocket.model.spec import JobSpec
@@ -16,7 +16,6 @@ from hocket.scheduler.core.state import commands, elements
 from hocket.scheduler.core.state.commands import Command, Entry, Proposal, Result
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.log import decode_entry
-from hocket.scheduler.upgrade.sentences import check_in
 from tests.scheduler.invariants import validate
 
 START_S = 1_800_000_000.0
@@ -27,6 +26,12 @@ OK = Exit("exited", 0)
 
 def dated_key(date_s: float) -> str:
     return f"{int(date_s * 1000)}.key"
+
+
+def check_in(problem: str):
+    if problem.startswith(FAILED_CHECK):
+        return "failed"
+    return "awaited" if problem == NOT_CHECKED_YET else None
 
 
 class Driver:

@@ -1,24 +1,16 @@
-"""No rule reads a cause from a sentence, but for those that open what an earlier release stored."""
+"""No rule reads a cause from a sentence."""
 
 import pytest
-from msgspec import msgpack
 from msgspec.structs import replace
 
-from hocket.model.formats import STATE
 from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.state import commands, snapshot
+from hocket.scheduler.core.state import commands
 from hocket.scheduler.history.summaries import bare
-from hocket.scheduler.upgrade import snapshots
 from hocket.slurm import job_words
-from tests.scheduler.core.test_true_answers import CRASH, under_0_3
+from tests.scheduler.core.test_true_answers import CRASH
 
 JOB = JobSpec(("train",), 8, time_limit_s=60)
-OLD_PROBLEMS = {
-    "health check: Xid 79": "failed",
-    "its health check has not finished yet": "awaited",
-    "its disk is full": None,
-}
 
 
 def report(site, *tasks, **health):
@@ -35,15 +27,6 @@ def test_only_a_failed_check_excuses_a_crash(site, health, used):
     assert site.state.jobs[job].restarts_used == used
 
 
-@pytest.mark.parametrize(("problem", "check"), OLD_PROBLEMS.items())
-def test_a_check_of_0_3_is_known_from_its_log_and_its_snapshot(site, problem, check):
-    with under_0_3():
-        report(site, problem=problem)
-    part = {"type": "_Servers", "servers": [{"problem": problem}]}
-    [stored] = snapshots._MigratingDecoder().decode(b"\x06" + msgpack.encode(part)).servers
-    assert site.state.servers[0].check == stored.check == check
-
-
 @pytest.mark.parametrize(
     ("end", "word"),
     [
@@ -53,10 +36,7 @@ def test_a_check_of_0_3_is_known_from_its_log_and_its_snapshot(site, problem, ch
         (replace(CRASH, detail="it reached its time limit"), "FAILED"),
     ],
 )
-def test_slurm_s_states_rest_on_no_wording_and_old_records_keep_theirs(site, end, word):
+def test_slurm_s_states_rest_on_no_wording(site, end, word):
     site.report(0, name := site.run(JOB, 0), end)
     job = site.state.jobs[name]
     assert job_words.state(bare(job)) == job_words.state(bare(replace(job, reason="?"))) == word
-    record = msgpack.decode(STATE.encode(snapshot.Jobs([job]))[1:])
-    record["jobs"][0]["latest"]["outcome"].pop("out_of_memory", None)
-    assert job_words.state(bare(snapshots.finished_job(b"\x06" + msgpack.encode(record)))) == word

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from hocket.model.api import NewServer
 from hocket.model.batch import Batch
 from hocket.model.calendar_api import NewReservation
-from hocket.model.formats import STATE
 from hocket.model.job_control import Cancellation, JobUpdate
 from hocket.model.messages import Exit
 from hocket.model.planning import RoomKept
@@ -18,14 +17,12 @@ from hocket.model.resources import Machine
 from hocket.scheduler.api import jobs
 from hocket.scheduler.api.jobs import cancel, detail
 from hocket.scheduler.core.jobs import job_control
-from hocket.scheduler.core.jobs.history import KEPT_S
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import (
     AddServer,
     Cancel,
     Drain,
     MoveJobs,
-    Recounted,
     Requeue,
     Reserve,
     Submit,
@@ -94,37 +91,6 @@ def test_a_job_keeps_its_size_when_its_pool_changes(site, end):
     shown = status(site, job)
     assert (shown.cores, shown.memory_gib) == (128, 1024)
     assert shown.allocated_cores == (0 if end == "cancellation" else 128)
-
-
-def under_0_3():
-    """The driver's entries are of format 6 meanwhile, and so get its rules."""
-    return patch.object(driver, "STATE", Mock(encode=lambda it: b"\x06" + STATE.encode(it)[1:]))
-
-
-def test_so_does_one_that_ended_under_0_3():
-    with under_0_3():
-        site = driver.Driver()
-        declare(site, 128, 1024)
-        site.report(0, job := site.run(spec(accelerators=8), 0), Exit("exited", 0))
-    assert (site.state_of(job), status(site, job).cores) == ("succeeded", 128)
-    declare(site, 32, 64)
-    shown = status(site, job)
-    assert (shown.cores, shown.memory_gib) == (128, 1024)
-
-
-def test_the_elements_that_were_cancelled_under_0_3_are_counted(site):
-    with under_0_3():
-        site.do(Cancel(site.submit(spec(array="1-500")), "alice"))
-        store(site)
-    last = site.state.ledger.history.last_uncounted
-    site.do(Cancel(site.submit(spec(array="1-300")), "alice"))
-    store(site)
-    assert not site.state.jobs and site.state.count("cancelled") == 400
-    for _ in range(2):
-        site.do(Recounted(1, last, {last: 400}))
-        assert site.state.count("cancelled") == 800
-    site.wait(2 * KEPT_S)
-    assert site.state.count("cancelled") == 0
 
 
 def test_a_cpu_gang_pays_for_a_server_only_until_its_task_there_has_ended(site):
@@ -211,6 +177,4 @@ def test_any_server_can_be_excluded_and_reserved_by_its_name(site, name):
     assert not site.refusal(AddServer(NewServer(name, rack=0)))
     entry = NewReservation("repair", duration_s=60, servers=name, maintenance=True)
     for command in Submit("alice", "key", spec(exclude=name)), Reserve(entry):
-        with under_0_3():
-            assert site.refusal(command) == "malformed"
         assert not site.refusal(command)

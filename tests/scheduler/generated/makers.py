@@ -25,8 +25,7 @@ from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands as c
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.history import records
-from hocket.scheduler.upgrade.sentences import check_in
-from tests.scheduler.core.driver import OK, dated_key
+from tests.scheduler.core.driver import OK, check_in, dated_key
 from tests.scheduler.generated.specs import random_spec
 from tests.scheduler.stored_logs import ENDS
 

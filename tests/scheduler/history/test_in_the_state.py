@@ -24,7 +24,6 @@ from hocket.scheduler.core.state.commands import (
     Stored,
     Submit,
 )
-from hocket.scheduler.core.state.digest import hash_record
 from hocket.scheduler.core.state.history_marks import KeyDates, Link
 from hocket.scheduler.history import recall, records, usage
 from hocket.scheduler.history.queries import Queries
@@ -34,8 +33,6 @@ from tests.scheduler.core.storing import store
 from tests.scheduler.core.test_digest import digest
 from tests.scheduler.invariants import loaded
 from tests.scheduler.simulation.disks import Platter
-from tests.scheduler.stored_backup import FOLDER
-from tests.scheduler.upgrade.replay import migrated, read
 
 SPEC = JobSpec(("train",), 8)
 SCRIPT = JobSpec(("job.sh",), batch=Batch("echo long\n" * 1000), login_env={"TOKEN": "secret" * 99})
@@ -129,22 +126,6 @@ def test_the_log_carries_what_is_shared_only_if_the_state_lacks_it():
     assert [size_bytes > 500 for size_bytes in sent_bytes] == [True, False, False, True]
     assert elements.spec_to_run(site.state, job) == SCRIPT
     assert submit("c") == job.id
-
-
-@pytest.mark.parametrize("version", [1, 5])
-def test_the_finished_jobs_of_earlier_formats_go_into_the_history(version):
-    site, database = Driver(), Platter().database
-    file = FOLDER / f"format-{version}.histories.xz"
-    site.state = migrated([*read(file)[0].snapshots.values()][-1])
-    site.now_s, site.epoch = site.state.ledger.uptime_s, 99
-    while site.do() or site.state.ledger.agenda:
-        pass
-    finished = [site.state.jobs[job] for job in site.state.finished]
-    store_in(database, site)
-    queries = Queries(database, Span.of(site.state.ledger.history))
-    assert finished and not site.state.finished
-    for job in finished:
-        assert hash_record("", queries.job(job.id)) == hash_record("", job)
 
 
 def store_in(database, site):

@@ -148,7 +148,7 @@ def _ring_alarms(state: State) -> None:
 
 def apply(state: State, entry: Entry) -> Changes:
     ledger = state.ledger
-    changes = state.changes = Changes(entry.rules)
+    changes = state.changes = Changes()
     resources.note_former_sizes(state)
     had_doubt = state.quotas_in_doubt
     if is_new_leader := entry.epoch != ledger.epoch:

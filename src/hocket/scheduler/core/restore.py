@@ -24,14 +24,12 @@ from hocket.scheduler.core.jobs.history import note_fork
 from hocket.scheduler.core.servers import replaced_machines
 from hocket.scheduler.core.servers.presence import disowned
 from hocket.scheduler.core.state.commands import Restored, Unlisted
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import FORGOTTEN_REPLICA, PowerOrder, Server
 from hocket.scheduler.core.state.state import State
 
 FORGOTTEN_CALL_S = 3600.0  # an unknown agent that first calls later is taken for a new server's
 
 
-@replaceable
 def begin_again(state: State, command: Restored) -> None:
     replaced_machines.doubt(state)
     note_fork(state)
@@ -60,7 +58,6 @@ def begin_again(state: State, command: Restored) -> None:
         state.put_job(replace(job, restored=True, version=beyond))
 
 
-@replaceable
 def table_to_compare(state: State, server: Server) -> str:
     return server.launch_table or server.backup_table
 

@@ -65,15 +65,12 @@ class Comparison:
         self._wake = asyncio.Event()
         self._digester = Digester()
         self._sound: tuple[Sample, int, Verdict] | None = None  # the latest, with its digest
-        self._last_with_own_rules = 0  # a position; see `upgrade`, whose notes no snapshot keeps
         self._last_misindexed = 0  # a position; a replay up to it may go wrong in the same way
         self._must_reload = False
         self._reloads = 0  # since it last served
 
     def changed(self, changes: Changes | None) -> None:
         follower = self._log_follower
-        if changes and changes.rules:
-            self._last_with_own_rules = follower.position
         period, self._period = (
             self._period,
             int(follower.state.ledger.uptime_s / timeouts.COMPARE_S),
@@ -114,7 +111,7 @@ class Comparison:
 
     async def _check_indexes(self) -> None:
         follower, divergences = self._log_follower, self.divergences
-        if follower.divergence or follower.position <= self._last_with_own_rules:
+        if follower.divergence:
             return
         check = IndexCheck(follower.state)
         try:
@@ -153,7 +150,7 @@ class Comparison:
 
     async def confirmed(self) -> Sample | None:
         """The latest state that is fit for a snapshot."""
-        if not self._sound or self._sound[0].image.entry[1] < self._last_with_own_rules:
+        if not self._sound:
             return None
         sample, digest, verdict = sound = self._sound
         if verdict == "unwitnessed":

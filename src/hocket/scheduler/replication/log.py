@@ -20,9 +20,9 @@ from typing import Protocol
 
 from msgspec import Raw, msgpack
 
-from hocket.model.formats import STATE
+from hocket.model.formats import STATE, Decoder
+from hocket.scheduler.core.state.commands import Entry
 from hocket.scheduler.core.state.state import State
-from hocket.scheduler.upgrade.entries import decode_entry as decode_entry
 from hocket.scheduler.upgrade.snapshots import snapshot_loader
 from hocket.store.client import (
     Absent,
@@ -59,6 +59,8 @@ ENTRIES_SPARED = 32  # behind a snapshot, so that a replica just behind need not
 CHUNKS_A_READ = 32
 
 _END = 10**19
+
+decode_entry = Decoder[Entry](STATE, "the store's log", Entry).decode
 
 
 class Keys(Protocol):

@@ -42,7 +42,6 @@ from hocket.scheduler.core.attempts.outcome import AT_TIME_LIMIT
 from hocket.scheduler.core.attempts.verdicts import EndedTask, Verdict, ended_tasks
 from hocket.scheduler.core.state import recipes
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 STOPS_KEPT = 10
@@ -150,7 +149,6 @@ def _judged(state: State, job: Job, tasks: list[EndedTask]) -> Job:
     return _amend(job, outcome=outcome, fault=fault, output=end.output)
 
 
-@replaceable
 def held_up_by(state: State, job: Job, tasks: list[EndedTask]) -> int | None:
     """A server that was silent during a save for which a task on another ran out of time."""
     late = [task for task in tasks if task.exit.save == "too_late"][:2]

@@ -13,7 +13,6 @@ from hocket.model.plan import Placement
 from hocket.model.resources import SEATS, Amount, ServerSize
 from hocket.scheduler.core.attempts import tasks, transitions
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import Server
 from hocket.scheduler.core.state.state import State
 
@@ -78,7 +77,6 @@ def _in_the_way(state: State, number: int) -> list[Job]:
     return leaving
 
 
-@replaceable
 def is_counted(state: State, job: Job) -> bool:
     """Beside a new training. A job in the margin has that until it is gone."""
     return job.state != "stopping" or not job.borrows

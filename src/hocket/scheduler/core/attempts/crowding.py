@@ -2,7 +2,6 @@
 
 from hocket.scheduler.core.attempts import backoff
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 
@@ -12,7 +11,6 @@ def full_server(state: State, job: Job) -> int | None:
     return next((n for n in full if "memory" not in state.servers[n].machine.unenforced), None)
 
 
-@replaceable
 def excuses(state: State, job: Job) -> bool:
     """Whether the job runs again after its failed attempt without using a restart."""
     if job.placement.slots or not job.may_run_again:

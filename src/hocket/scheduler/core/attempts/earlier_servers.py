@@ -8,7 +8,6 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import WHOLE_SHARE_BYTES, State
 
 MOST_BYTES = 16_384
@@ -16,7 +15,6 @@ MOST_BYTES = 16_384
 _Run = tuple[int, int, tuple[int, ...]]  # the first and last attempts, and their servers
 
 
-@replaceable
 def with_oldest_noted(state: State, job: Job) -> Job:
     """For a job that is about to drop its oldest placement."""
     attempt, placement = job.earlier[0]

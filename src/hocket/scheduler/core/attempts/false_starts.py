@@ -1,7 +1,6 @@
 """Restarts that are ended as hung before they have looped. Each may only have been computing."""
 
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 MOST_DOUBLINGS = 6  # of the time that the next is given
@@ -11,7 +10,6 @@ def is_starting_again(job: Job) -> bool:
     return bool(job.latest.expected_startup_s) and not job.latest.looped
 
 
-@replaceable
 def is_excused(state: State, job: Job) -> bool:
     """Its hang uses no restart, as long as the next attempt gets more time."""
     return is_starting_again(job) and job.latest.false_starts < MOST_DOUBLINGS

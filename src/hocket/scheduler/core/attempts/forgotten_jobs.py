@@ -13,7 +13,6 @@ from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import Cancel
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.ledger import Account
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import Server
 from hocket.scheduler.core.state.spent import Spent
 from hocket.scheduler.core.state.state import State
@@ -51,7 +50,6 @@ def running_of(state: State, job: Job) -> set[str]:
     return {it for jobs in state.orphans.values() for it in jobs if job.id in names_of(it)}
 
 
-@replaceable
 def charge(state: State, passed_s: float) -> None:
     """For their accelerators, since the last entry."""
     for holder, slots in sorted(state.orphans_holders.items()):
@@ -68,7 +66,6 @@ def runs_again(state: State, job: Job) -> bool:
     return any(it.attempt > job.attempt for it in held)
 
 
-@replaceable
 def may_run_again_unheard(state: State, job: Job) -> bool:
     """Whether a script that ended well may have been requeued just then, onto an unheard server."""
     if not (job.restored and job.may_requeue and state.unheard):
@@ -77,7 +74,6 @@ def may_run_again_unheard(state: State, job: Job) -> bool:
     return script.gone_s <= state.servers[script.server].connected_s
 
 
-@replaceable
 def is_forgotten(state: State, job_id: str) -> bool:
     return not elements.known(state, job_id) and bool(servers_of(state, job_id))
 
@@ -93,7 +89,6 @@ def cancel(state: State, command: Cancel) -> None:
         )
 
 
-@replaceable
 def note_losses(state: State, number: int, tasks: Iterable[Holding | TaskStatus]) -> None:
     """Ends the forgotten attempts of these tasks, also on the servers that are yet to report."""
     ledger, server = state.ledger, state.servers[number]

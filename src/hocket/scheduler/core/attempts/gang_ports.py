@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from hocket.model.messages import GANG_PORT_OFFSETS
 from hocket.model.steps import PORT_OFFSET
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 OFFSETS = GANG_PORT_OFFSETS
@@ -36,7 +35,6 @@ def _taken(state: State, number: int) -> set[int]:
     return {*of_orphans, *(each.latest.gang_port for each in meeting_at(state, number))}
 
 
-@replaceable
 def take(state: State, job: str, number: int) -> int:
     """A port on that server, for a job that is being placed.
 
@@ -50,7 +48,6 @@ def take(state: State, job: str, number: int) -> int:
     return server.first_port + next((each for each in offsets if each not in taken), usual[0])
 
 
-@replaceable
 def usual_offsets(state: State) -> list[int]:
     """In the order in which they are tried."""
     ordinary, reserve = in_turn(state, _ORDINARY), in_turn(state, _RESERVE)

@@ -13,14 +13,12 @@ import math
 
 from hocket.scheduler.core.attempts import detours
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 SOON_SERVER_S = 86_400.0
 MOST_SOON = 10  # in a row; a further one is a failure like any other
 
 
-@replaceable
 def fault(state: State, job: Job) -> int | None:
     """The server whose fault ended the job's attempt, if one did. Every task must be gone."""
     if (server := job.latest.outcome.lost) is not None:
@@ -28,7 +26,6 @@ def fault(state: State, job: Job) -> int | None:
     return next((row.server for row in job.latest.rows if row.is_broken), None)
 
 
-@replaceable
 def outlives_faults(state: State, job: Job) -> bool:
     return job.may_run_again
 
@@ -45,7 +42,6 @@ def _lacked_memory(job: Job) -> bool:
     return any(end.code and end.out_of_memory_gib is not None for end in exits)
 
 
-@replaceable
 def with_dead_time(state: State, job: Job) -> Job:
     """For an attempt whose tasks are all gone. An outage after it halted is no run time either."""
     if not job.stop_cause:
@@ -60,7 +56,6 @@ def with_dead_time(state: State, job: Job) -> Job:
     return job.with_attempt(dead_s=max(0.0, attempt.stopped_uptime_s - since_s))
 
 
-@replaceable
 def has_ended_soundly(state: State, job: Job) -> bool:
     """Whether its attempt ran until it was stopped, and saved. That ends a row of failures."""
     is_saved = (

@@ -27,7 +27,6 @@ from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import introduce
 from hocket.scheduler.core.state.plans import without_plan
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 CLOCK_SLACK_S = 10.0  # a restore is refused if the replicas' clocks differ by half of this
@@ -88,7 +87,6 @@ def enqueue(state: State, job: Job, event: Event, sentence: str | None) -> None:
     state.changes.facts += introduce(move(state, job, event, sentence), state.ledger)
 
 
-@replaceable
 def note_released(state: State, number: int, status: Status) -> None:
     """Records that a server has already run jobs that an operator released.
 
@@ -142,7 +140,6 @@ def _why(state: State, job: Job, why: Hold) -> str:
     return f"it was released after an earlier restore, and started on {server}"
 
 
-@replaceable
 def why_it_may_repeat(state: State, job: Job) -> str:
     is_singleton = SINGLETON in (job.spec.dependency or "")
     return FOR_ITS_KEY + ", or such a job may have its name" * is_singleton

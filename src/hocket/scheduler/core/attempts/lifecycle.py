@@ -45,7 +45,6 @@ from hocket.scheduler.core.state.commands import (
 from hocket.scheduler.core.state.costs import cost_of
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.plans import put_plan
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 LITTLE_TIME_S = 1800.0  # an attempt that is shorter may spend most of it loading
@@ -100,7 +99,6 @@ def lingering(state: State, job: Job) -> list[TaskLingers]:
     return [TaskLingers(number, job.spec.tenant, killed_s) for number in held]
 
 
-@replaceable
 def requeue(state: State, command: Requeue) -> Done:
     job = elements.shown(state, command.job)
     if job.spec.batch and not job.spec.stoppable:
@@ -138,7 +136,6 @@ def _run_again(state: State, job: Job, batch: Batch, by: str) -> Done:
     return Done(f"Job {job.id} is being stopped, and will then be queued with a new time limit.")
 
 
-@replaceable
 def would_be_held(state: State, job: Job) -> bool:
     return job.restored
 
@@ -195,7 +192,6 @@ def _ended_s(state: State, job: Job) -> float:
     return min(ledger.at_s, attempt.placed_s + attempt.late_launch_s + max(ages_s))
 
 
-@replaceable
 def is_unbegun(state: State, job: Job) -> bool:
     return all(row.progress == "never ran" for row in job.latest.rows)
 
@@ -249,13 +245,11 @@ def _settle(state: State, job: Job) -> Job:
     return conclude_stop(state, job)
 
 
-@replaceable
 def with_its_charge(state: State, job: Job) -> Job:
     charged_s = job.latest.charged_s + cost_of(job, state.ledger.billing_s).accelerator_s
     return job.with_attempt(charged_s=charged_s)
 
 
-@replaceable
 def conclude_stop(state: State, job: Job) -> Job:
     return checkpoints.conclude(state, job) if checkpoints.is_under_way(job) else job
 
@@ -288,7 +282,6 @@ def stop_billing(state: State, job: Job, tasks: int) -> Job:
     return job.with_attempt(freed_accelerator_s=attempt.freed_accelerator_s + taken)
 
 
-@replaceable
 def stop_billing_cores(state: State, job: Job) -> Job:
     """For one task of a CPU job, whose cores others may have at once."""
     attempt, cores = job.latest, job.cores // job.latest.width

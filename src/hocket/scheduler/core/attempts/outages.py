@@ -9,13 +9,11 @@ from msgspec.structs import replace
 from hocket.scheduler.core.attempts import hardware
 from hocket.scheduler.core.state.attempt import Outage, Outages
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 KEPT = 5
 
 
-@replaceable
 def begin(state: State, job: Job) -> Job:
     """For an attempt that is over, and that another is to follow."""
     attempt, known = job.latest, job.latest.outages

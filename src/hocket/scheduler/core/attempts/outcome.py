@@ -18,7 +18,6 @@ from hocket.model import words
 from hocket.scheduler.core.attempts.verdicts import EndedTask, Verdict, ended_tasks
 from hocket.scheduler.core.state.attempt import NO_OUTCOME, Outcome, Row, StopCause
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 BRIEF_SILENCE_S = 15.0  # an agent restarts within this
@@ -194,7 +193,6 @@ class Evidence:
         return "forgotten" if task.row.forgotten else claim
 
 
-@replaceable
 def evidence_of(state: State, job: Job, node_ranks: Iterable[int]) -> Evidence:
     return Evidence(job, node_ranks, state.server_name)
 

@@ -7,13 +7,11 @@ before its plans were in the log.
 from hocket.model.planning import Fact, LinkChanged, TimingSwitched
 from hocket.scheduler.core.state.commands import Decided
 from hocket.scheduler.core.state.ledger import Unanswered
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 KEPT = 256
 
 
-@replaceable
 def tell(state: State, fact: LinkChanged | TimingSwitched) -> None:
     ledger = state.ledger
     if isinstance(fact, LinkChanged):

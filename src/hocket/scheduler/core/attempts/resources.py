@@ -19,7 +19,6 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.ledger import FormerSizes
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 LEAST_PART = 1 / 32  # of what most of its pool have; sound servers may differ sixteenfold
@@ -67,7 +66,6 @@ def check_margin(state: State, spec: JobSpec) -> str:
     )
 
 
-@replaceable
 def keeps_to_margin(state: State, spec: JobSpec) -> bool:
     """A checkpoint lets a CPU job outlive a fault, but only restarts let a training end it."""
     return spec.may_run_again and not (spec.accelerators or spec.restarts)
@@ -80,7 +78,6 @@ def exceeds_margin(state: State, spec: JobSpec) -> bool:
     return not size.fits_margin(size.held(spec.cores or 0, spec.memory_gib or 0.0, 0))
 
 
-@replaceable
 def is_too_small(state: State, job: Job, placement: Placement) -> bool:
     """Whether one of these servers cannot hold the job at all. The planner is about to hear so."""
     spec = job.spec
@@ -93,12 +90,10 @@ def is_too_small(state: State, job: Job, placement: Placement) -> bool:
     return not all(each.holds(spec.cores or 0, spec.memory_gib or 0.0) for each in sizes)
 
 
-@replaceable
 def lacks_a_runtime(state: State, placement: Placement) -> bool:
     return not all(state.servers[n].machine.container_runtime for n in placement.servers)
 
 
-@replaceable
 def count_again(state: State, job: Job, placement: Placement) -> bool:
     """Changes what a job asks of the planner, if these servers have shrunk too far for it.
 
@@ -120,7 +115,6 @@ def count_again(state: State, job: Job, placement: Placement) -> bool:
     return True
 
 
-@replaceable
 def with_fewest_slots(state: State, job: Job) -> Job:
     """A waiting job, without the spare slots that no server of its pool needs any longer.
 
@@ -136,7 +130,6 @@ def with_fewest_slots(state: State, job: Job) -> Job:
     return replace(job, spare_slots=min(job.spare_slots, size.slots_for(spec) - spec.accelerators))
 
 
-@replaceable
 def note_growth(state: State) -> bool:
     """After a repair, has the `agenda` count queued jobs' slots again, from the front."""
     if not state.changes.has_grown:
@@ -169,14 +162,12 @@ def smallest(state: State, pool: Pool) -> ServerSize:
     return size
 
 
-@replaceable
 def counted_sizes(state: State, pool: Pool) -> Counter[tuple[int, float]]:
     """Those of the pool's servers in service. While it has none, jobs wait for the others."""
     counters = state.counters.of_pool[pool.name]
     return counters.by_size or counters.by_found_size
 
 
-@replaceable
 def with_server_size(state: State, job: Job) -> Job:
     """A job follows its pool's size only while it waits."""
     size = None if job.state in PENDING else server_size(state, job)
@@ -199,7 +190,6 @@ def shown_size(state: State, job: Job) -> ServerSize:
     return server_size(state, job)
 
 
-@replaceable
 def note_former_sizes(state: State) -> None:
     if (ledger := state.ledger).former_sizes is None:
         sizes = {pool.name: smallest(state, pool) for pool in ledger.cluster.pools if state.servers}
@@ -217,7 +207,6 @@ def judge_sizes(state: State) -> None:
                 state.put_server(number, replace(server, undersized=not server.undersized))
 
 
-@replaceable
 def undersized_sizes(state: State, pool: Pool) -> set[tuple[int, float]]:
     """Of the sizes in the pool. Neither a minority nor a pool's settings can raise the standard."""
     by_size = counted_sizes(state, pool)

@@ -18,7 +18,6 @@ from hocket.model.planning import RoomKept
 from hocket.scheduler.core.attempts import hardware
 from hocket.scheduler.core.state import pools
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 KEEP_S = 600.0
@@ -86,7 +85,6 @@ def note_decision(state: State, job: Job, room: RoomKept) -> None:
         state.put_job(replace(_without_room(job), room=room.servers), giving_way(state, job))
 
 
-@replaceable
 def giving_way(state: State, job: Job) -> str | None:
     return "gave up its servers, and waits like any other job" if job.keeps_until_s else None
 

@@ -8,7 +8,6 @@ from hocket.gate.save_timer import best_interval_s
 from hocket.model.messages import SaveAdvice, TaskStatus
 from hocket.scheduler.core.attempts import hardware
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
 
@@ -17,7 +16,6 @@ from hocket.scheduler.core.state.state import State
 UNKNOWN_STALL_S = 10.0
 
 
-@replaceable
 def advise(state: State, job: Job, servers: int) -> SaveAdvice | None:
     if not job.spec.stoppable:
         return None
@@ -40,12 +38,10 @@ def note_report(state: State, task: Task, seen: TaskStatus) -> None:
         state.put_job(job.with_attempt(save_stall_s=seen.save_stall_s))
 
 
-@replaceable
 def count_time(state: State, until_s: float) -> None:
     state.ledger.fault_rate.count_time(state.counters.tasks, state.ledger.uptime_s, until_s)
 
 
-@replaceable
 def count_fault(state: State, job: Job) -> None:
     """Counts an attempt that is over, if the hardware ended it. A job's own crash says nothing."""
     was_hit = job.stop_cause in ("failure", "hang") or job.latest.lost_peers

@@ -16,7 +16,6 @@ from hocket.scheduler.core.attempts import holds, orders, tasks
 from hocket.scheduler.core.state.commands import AbortGang
 from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
 
@@ -56,7 +55,6 @@ def note_readiness(state: State, number: int, status: Status | None) -> None:
         orders.put_job(state, job)
 
 
-@replaceable
 def abort_gang(state: State, command: AbortGang) -> None:
     job = state.jobs.get(command.job)
     if job and job.attempt == command.attempt and (reason := launch_obstacle(state, job)):

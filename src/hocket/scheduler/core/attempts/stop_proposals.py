@@ -21,7 +21,6 @@ from hocket.scheduler.core.attempts import checkpoints, orders, transitions
 from hocket.scheduler.core.state.attempt import ProposedStop
 from hocket.scheduler.core.state.commands import CallOffStop
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
 
@@ -32,12 +31,10 @@ MOST_DOUBLINGS = 7
 _ANSWERED = "prepared", "gone"
 
 
-@replaceable
 def is_too_late(state: State, job: Job) -> bool:
     return job.is_ending
 
 
-@replaceable
 def propose(
     state: State, job: Job, reason: str, by_planner: bool = False, returns: bool = False
 ) -> None:

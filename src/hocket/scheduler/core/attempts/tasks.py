@@ -16,7 +16,6 @@ from hocket.scheduler.core.attempts.transitions import judge, move, stop
 from hocket.scheduler.core.state.attempt import NO_OUTCOME, Silence
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import reintroduce
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
 
@@ -50,12 +49,10 @@ def started(state: State, task: Task) -> None:
         orders.put_job(state, job)
 
 
-@replaceable
 def date_of_news_s(state: State) -> float:
     return state.ledger.at_s
 
 
-@replaceable
 def outage_s(state: State, job: Job) -> float:
     """For how long the uptime has stood still since it was placed, going by the dates."""
     ledger, attempt = state.ledger, job.latest
@@ -63,7 +60,6 @@ def outage_s(state: State, job: Job) -> float:
     return lag_s if lag_s >= LEAST_UNSEEN_S else 0.0
 
 
-@replaceable
 def unwithdrawn(state: State, job: Job) -> Job:
     """Its only server has recovered, and started it before it heard of the withdrawal."""
     if not orders.orders_of(job).unless_begun:
@@ -159,7 +155,6 @@ def gone(
         lifecycle.end_attempt(state, job)
 
 
-@replaceable
 def not_found(state: State, task: Task, was_unheard: bool) -> None:
     """Its server's new agent knows nothing of it.
 
@@ -199,7 +194,6 @@ def withdraw(state: State, job: Job, reason: str) -> None:
             gone(state, task, Exit("unstarted"))
 
 
-@replaceable
 def expect_late_ends(state: State, for_s: float) -> None:
     """After an outage. At other times, an age that disagrees with the dates is a clock's step."""
     state.ledger.late_ends_s = state.ledger.uptime_s, state.ledger.uptime_s + for_s

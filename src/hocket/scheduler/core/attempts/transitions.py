@@ -42,7 +42,6 @@ from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.attempt import Outcome, StopCause, StopOrder
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 Event = Literal[
@@ -133,7 +132,6 @@ def _saved_to_go_on(state: State, job: Job) -> bool:
     return outcome not in UNSAVED or outcome == "unconfirmed"
 
 
-@replaceable
 def was_asked_to_go_on(state: State, job: Job) -> bool:
     """Its limit came during a stop, after which it was to run again however the save went."""
     return job.is_renewable and bool(job.latest.order("checkpoint"))
@@ -215,7 +213,6 @@ def may_stop(job: Job, cause: StopCause) -> bool:
     return job.stop_cause is None or job.stop_cause in OVERRIDES.get(cause, ())
 
 
-@replaceable
 def stop(state: State, job: Job, cause: StopCause, reason: str) -> Job:
     """Tells the agents to end this attempt, unless it is stopping for a cause that comes first."""
     if not may_stop(job, cause):
@@ -227,7 +224,6 @@ def stop(state: State, job: Job, cause: StopCause, reason: str) -> Job:
     return judge(state, job.with_attempt(orders=(*job.latest.orders, StopOrder(cause, reason))))
 
 
-@replaceable
 def evict(state: State, job: Job, reason: str) -> None:
     """Ends an attempt whose place is needed. It cannot decline, but has its time to save."""
     if job.spec.stoppable:
@@ -235,7 +231,6 @@ def evict(state: State, job: Job, reason: str) -> None:
     stop(state, job, "checkpoint" if job.spec.stoppable else "eviction", reason)
 
 
-@replaceable
 def judge(state: State, job: Job, *ended: int) -> Job:
     """Derives the outcome anew, as after these tasks' exits, and stops the job if need be."""
     attempt, now_s = job.latest, state.ledger.uptime_s
@@ -276,7 +271,6 @@ def judge(state: State, job: Job, *ended: int) -> Job:
     return move(state, job, "stop", sentence)
 
 
-@replaceable
 def stop_date_s(state: State) -> float:
     return state.ledger.at_s
 
@@ -291,7 +285,6 @@ def _is_past_declining(job: Job) -> bool:
     return bool(rows.prepared + rows.gone == job.latest.width or rows.held or finished_command(job))
 
 
-@replaceable
 def ending(state: State, job: Job) -> Ending:
     """What becomes of a job whose last task is gone."""
     return next(then for holds, then in ENDINGS[job.stop_cause] if holds(state, job))

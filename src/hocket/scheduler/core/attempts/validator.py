@@ -41,7 +41,6 @@ from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import reintroduce
 from hocket.scheduler.core.state.plans import describe, put_plan
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
 
@@ -192,7 +191,6 @@ def _start(state: State, job: Job, start: Start, command: Decided) -> None:
         state.changes.facts.append(StoppableChanged(job.id, ledger.planner_may_stop(job)))
 
 
-@replaceable
 def needs_a_loan(state: State, job: Job) -> bool:
     """One that is let in ahead of an entry because it can save keeps its right to decline."""
     return not state.ledger.planner_may_stop(job)
@@ -208,7 +206,6 @@ def _with_latest_kept(state: State, job: Job) -> Job:
     return replace(job, earlier=earlier[-PLACEMENTS_KEPT:])
 
 
-@replaceable
 def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> Attempt:
     """Reserves the slots and the port of the job's next attempt."""
     ledger, attempt, is_gang = state.ledger, job.attempt + 1, len(placement.servers) > 1
@@ -274,7 +271,6 @@ def _objection_to_stop(state: State, job: Job) -> str | None:
     return None
 
 
-@replaceable
 def is_stop_allowed(state: State, job: Job) -> bool:
     return state.ledger.planner_may_stop(job)
 

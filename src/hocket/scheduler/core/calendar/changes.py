@@ -14,7 +14,6 @@ from hocket.model.spec import DEFAULT_TENANT
 from hocket.scheduler.core.calendar import choosing
 from hocket.scheduler.core.state import calendar, pools
 from hocket.scheduler.core.state.commands import ChangeReservation, Refused, Reserve, Unreserve
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 
@@ -32,7 +31,6 @@ def reserve(state: State, command: Reserve) -> Done:
     return _enter(state, _with_servers(state, entry, new))
 
 
-@replaceable
 def first_job(state: State, entry: Reservation) -> int:
     """An entry that was removed, and is added again to begin before its old end, keeps its jobs."""
     for old in state.ledger.removed_calendar:
@@ -41,7 +39,6 @@ def first_job(state: State, entry: Reservation) -> int:
     return state.ledger.next_job
 
 
-@replaceable
 def note_removal(state: State, entry: Reservation) -> None:
     others = (each for each in state.ledger.removed_calendar if each.name != entry.name)
     bare = Reservation(entry.name, entry.start_s, entry.end_s, first_job=entry.first_job)
@@ -95,12 +92,10 @@ def on_servers(state: State, entry: Reservation, numbers: Collection[int]) -> Re
     return replace(entry, servers=words.ranges(numbers), pool=None, sizes=sizes)
 
 
-@replaceable
 def is_counted(state: State, number: int) -> bool:
     return not state.servers[number].removed
 
 
-@replaceable
 def follow_servers(state: State) -> None:
     """Mends the entries, after a server has been added or removed, or the pods have changed.
 
@@ -182,7 +177,6 @@ def _with_terms(
     return replace(entry, start_s=start_s, end_s=end_s)
 
 
-@replaceable
 def usual_start_s(state: State, entry: Reservation) -> float:
     """One that has no end yet is new."""
     return entry.start_s if entry.end_s else state.ledger.date_s
@@ -224,7 +218,6 @@ def _with_servers(
     return on_servers(state, entry, numbers)
 
 
-@replaceable
 def meant_pool(state: State, new: NewReservation) -> str | None:
     """The one that it names, or else the only one with any of its servers, or else the default."""
     if new.pool or not (new.servers or new.pod is not None):
@@ -235,14 +228,12 @@ def meant_pool(state: State, new: NewReservation) -> str | None:
     return names.pop() if len(names) == 1 else None
 
 
-@replaceable
 def of_whole_pod(
     state: State, entry: Reservation, pod: int | None, pool: str | None
 ) -> Reservation:
     return replace(entry, pod=pod, pod_pool=pool)
 
 
-@replaceable
 def share_a_pool(state: State, entry: Reservation, rival: Reservation) -> bool:
     """Whether both would take in the same new servers."""
     is_alike = entry.pool == rival.pool or None in (entry.pool, rival.pool)

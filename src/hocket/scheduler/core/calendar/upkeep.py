@@ -11,7 +11,6 @@ from hocket.scheduler.core.calendar import changes, choosing
 from hocket.scheduler.core.state import calendar
 from hocket.scheduler.core.state.commands import Command, MakeWay, MendReservation
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 LOOK_S = 5.0
@@ -29,7 +28,6 @@ def advance(state: State, has_clock_moved: bool) -> None:
         call_off_late_launches(state)
 
 
-@replaceable
 def call_off_late_launches(state: State) -> None:
     """After an outage, the agents would have their orders before the leader's next look."""
     for _, job in sorted(state.by_state["starting"].items()):
@@ -63,7 +61,6 @@ def make_way(state: State, command: MakeWay) -> None:
         send_away(state, job, f"{calendar.title(entry)} needs its servers")
 
 
-@replaceable
 def send_away(state: State, job: Job, reason: str) -> None:
     if calendar.way_out(state, job) == "eviction":
         transitions.evict(state, job, reason)
@@ -95,13 +92,11 @@ def _is_too_late(state: State, job: Job) -> bool:
     return is_delayed and calendar.objection(state, job, job.placement) is not None
 
 
-@replaceable
 def delay_s(state: State, job: Job) -> float:
     ledger, attempt = state.ledger, job.latest
     return max(ledger.uptime_s - attempt.placed_uptime_s, ledger.at_s - attempt.placed_s)
 
 
-@replaceable
 def to_leave_for(state: State, job: Job, date_s: float) -> Reservation | None:
     gone_s = date_s + job.leaving_s + LEAVING_SLACK_S
     soon = (each for each in state.ledger.calendar if each.start_s < gone_s)

@@ -30,7 +30,6 @@ from hocket.scheduler.core.state.job import Issued, Job
 from hocket.scheduler.core.state.job_facts import introduce
 from hocket.scheduler.core.state.ledger import Account
 from hocket.scheduler.core.state.recipes import recipe_of
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.sizes import STRING_BYTES, text_bytes
 from hocket.scheduler.core.state.spent import Spent
 from hocket.scheduler.core.state.state import State
@@ -271,7 +270,6 @@ def _may_be_used(state: State, account: Account, date_s: float, recalled: int) -
     return date_s <= account.forgotten_until_s or (date_s <= account.stored_until_s and is_unsure)
 
 
-@replaceable
 def is_kept_for_good(state: State, key: str) -> bool:
     return credible_date_s(state, key) is None
 
@@ -304,7 +302,6 @@ def check_priority(state: State, tenant: str, priority: int) -> None:
         )
 
 
-@replaceable
 def split(state: State, command: Submit) -> tuple[JobSpec, Shared]:
     if command.shared:
         return command.spec, command.shared
@@ -313,7 +310,6 @@ def split(state: State, command: Submit) -> tuple[JobSpec, Shared]:
     return spec, Shared(b"".join(pieces), pieces, script)
 
 
-@replaceable
 def shared_by_elements(state: State, spec: JobSpec, size_bytes: int) -> int:
     """An element pays only for its record, which in a snapshot has room for a small spec."""
     if not spec.array:
@@ -321,12 +317,10 @@ def shared_by_elements(state: State, spec: JobSpec, size_bytes: int) -> int:
     return max(0, size_bytes - JOB_BYTES - max(0, len(msgpack.encode(spec)) - SMALL_SPEC_BYTES))
 
 
-@replaceable
 def capacity_bytes(state: State) -> int:
     return ACTIVE_BYTES
 
 
-@replaceable
 def size_of(state: State, spec: JobSpec) -> int:
     """A small spec is kept packed while its job is not placed. See `packed_specs`."""
     is_plain = not (spec.array or spec.dependency)

@@ -16,7 +16,6 @@ from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.array_index import turn
 from hocket.scheduler.core.state.array_progress import Dropped
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 MOST_QUEUED = 100  # of one array and priority
@@ -70,7 +69,6 @@ def drop_unmade(state: State, array: Job, reason: str) -> Job:
     return state.put_job(array)
 
 
-@replaceable
 def terms_to_keep(state: State, array: Job) -> JobUpdate | None:
     return array.terms
 

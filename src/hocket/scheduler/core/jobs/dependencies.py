@@ -18,7 +18,6 @@ from hocket.scheduler.core.jobs import arrays, pacing
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import Recalled, Refused
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 DEPENDENCIES_A_STEP = 16  # looking through so many costs as much as a step of the `agenda`
@@ -40,7 +39,6 @@ def namesakes(state: State, user: str, spec: JobSpec) -> tuple[Dependency, ...]:
     return tuple(Dependency("afterany", job) for job in sorted(found, key=id_order))
 
 
-@replaceable
 def may_have_a_forgotten_namesake(state: State, job: Job) -> bool:
     """Agents say whose the jobs are that a restore forgot, but not what they are named."""
     if not _is_singleton(job.spec):
@@ -50,7 +48,6 @@ def may_have_a_forgotten_namesake(state: State, job: Job) -> bool:
     return state.quotas_in_doubt or job.user in users
 
 
-@replaceable
 def why_a_namesake_may_run(state: State, job: Job) -> str | None:
     """For a singleton's release. It awaits earlier jobs anyway, but a later one may have begun."""
     for number in sorted(state.orphans) if _is_singleton(job.spec) else ():
@@ -63,7 +60,6 @@ def why_a_namesake_may_run(state: State, job: Job) -> str | None:
     return None
 
 
-@replaceable
 def check_renaming(state: State, job: Job, name: str, by: str) -> None:
     """A singleton's namesakes are found as it is submitted, and must stay the same."""
     names = {name} ^ {job.spec.name}
@@ -95,7 +91,6 @@ def _unfinished(state: State, user: str, *names: str) -> list[Job]:
     return whole + [job for job in renamed_elements(state, user) if job.spec.name in names]
 
 
-@replaceable
 def renamed_elements(state: State, user: str) -> Iterator[Job]:
     for array in map(
         state.jobs.__getitem__, sorted(state.arrays.keys() & state.by_key[user].values())

@@ -14,7 +14,6 @@ from hocket.model.api import Done
 from hocket.model.spec import key_date_s, key_restored_s
 from hocket.scheduler.core.state.commands import Refused, TrustKeys
 from hocket.scheduler.core.state.ledger import Ledger
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 ROUNDING_S = 1.0  # of the time of a restore
@@ -26,7 +25,6 @@ def check(state: State, key: str) -> None:
         raise Refused("key_expired", f"the key {key} {why}")
 
 
-@replaceable
 def is_before_the_restore(state: State, key: str) -> bool:
     if (restored_s := key_restored_s(key)) is not None:
         return restored_s != state.ledger.restored_s

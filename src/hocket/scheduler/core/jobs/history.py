@@ -19,7 +19,6 @@ from hocket.scheduler.core.state.commands import (
 from hocket.scheduler.core.state.costs import Cost, cost_of
 from hocket.scheduler.core.state.history_marks import HistoryMarks, KeyDates, Link, Mark, Reading
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 KEPT_S = 366 * 86_400.0
@@ -86,7 +85,6 @@ def drop_stored(state: State, command: Stored) -> None:
     state.ledger.history = replace(marks, days=days, readings=readings, uncounted=uncounted(state))
 
 
-@replaceable
 def uncounted(state: State) -> int | None:
     return state.ledger.history.last_uncounted
 
@@ -103,7 +101,6 @@ def recount(state: State, command: Recounted) -> None:
         state.ledger.history = replace(marks, uncounted=command.first - 1)
 
 
-@replaceable
 def is_first_of_all(state: State) -> bool:
     """Whether the head's mark is. It tells this site's records from another's."""
     marks = state.ledger.history
@@ -116,7 +113,6 @@ def _is_first_after_a_fork(marks: HistoryMarks) -> bool:
     return any(before.link.serial <= fork < marks.head.link.serial for fork in marks.forks)
 
 
-@replaceable
 def dropped_elements(state: State, job: Job) -> int:
     """They have no records, so they are counted with their array's."""
     return job.array.dropped_count if job.array else 0
@@ -135,7 +131,6 @@ def _note_key(state: State, job: Job, serial: int) -> list[float]:
     return [date_s]
 
 
-@replaceable
 def note_fork(state: State) -> None:
     marks = state.ledger.history
     state.ledger.history = replace(marks, forks=(*marks.forks, last_serial(state)))
@@ -162,7 +157,6 @@ def holes_after(holes: Mapping[int, Link], command: RegainHistory) -> dict[int, 
     return left
 
 
-@replaceable
 def expire(state: State) -> None:
     ledger, marks = state.ledger, state.ledger.history
     while marks.days and marks.days[0].uptime_s <= ledger.uptime_s - KEPT_S:
@@ -171,7 +165,6 @@ def expire(state: State) -> None:
     ledger.history = marks
 
 
-@replaceable
 def read_usage(state: State) -> None:
     """At the first entry of each hour, before that has done anything."""
     ledger, marks = state.ledger, state.ledger.history
@@ -182,7 +175,6 @@ def read_usage(state: State) -> None:
         ledger.history = replace(marks, hour=hour, readings=readings)
 
 
-@replaceable
 def put_off_reading(state: State) -> None:
     """After an outage or a jump of the date, the log does not yet know what ran meanwhile."""
     ledger = state.ledger
@@ -190,7 +182,6 @@ def put_off_reading(state: State) -> None:
         ledger.history = replace(ledger.history, unread_until_s=ledger.uptime_s + AGES_TOLD_S)
 
 
-@replaceable
 def cost_so_far(state: State, job: Job) -> Cost:
     return cost_of(job, state.ledger.billing_s)
 

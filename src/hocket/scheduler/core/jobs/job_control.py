@@ -21,7 +21,6 @@ from hocket.scheduler.core.jobs import (
 from hocket.scheduler.core.state import commands, credentials, elements
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 
@@ -43,7 +42,6 @@ def cancel(state: State, command: commands.Cancel) -> Done | None:
     return Done(f"What was {command.only} of job {job.id} is cancelled.") if command.only else None
 
 
-@replaceable
 def begun_since_the_backup(state: State, job: Job, states: frozenset[JobState]) -> Collection[str]:
     """Of the job or its elements, those that are shown as held, but are running."""
     if "held" not in states or not forgotten_jobs.may_have_begun(state, job):
@@ -54,7 +52,6 @@ def begun_since_the_backup(state: State, job: Job, states: frozenset[JobState]) 
     return forgotten_jobs.running_of(state, job)
 
 
-@replaceable
 def running_though_held(state: State, job: Job) -> list[Job]:
     found = map(state.jobs.get, sorted(forgotten_jobs.running_of(state, job)))
     return [each for each in found if each and each.may_have_run and not each.cancelled]
@@ -154,7 +151,6 @@ def _end_holds(state: State, job: Job, command: commands.Release) -> None:
     holds.reconsider(state, job, f"was released by {command.by}")
 
 
-@replaceable
 def check_membership(state: State, job: Job) -> None:
     """Its user may have been taken out of its tenant since the submission."""
     if job.user not in state.ledger.members.get(tenant := job.spec.tenant, [job.user]):

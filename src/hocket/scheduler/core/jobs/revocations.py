@@ -9,7 +9,6 @@ from hocket.scheduler.core.servers import replaced_machines
 from hocket.scheduler.core.state.commands import Revoke
 from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 
@@ -23,7 +22,6 @@ def revoke(state: State, command: Revoke) -> None:
             review_jobs(state, name)
 
 
-@replaceable
 def review_jobs(state: State, user: str) -> None:
     """The agenda is worked from its end, so the oldest job goes last."""
     jobs = dict.fromkeys(reversed(state.by_key[user].values()))
@@ -41,7 +39,6 @@ def advance(state: State, job: Job) -> bool:
     return is_waiting
 
 
-@replaceable
 def call_off(state: State, job: Job) -> bool:
     """Past `standby` it may be running already, which only its agents know."""
     if job.latest.standby or job.latest.width == 1:

@@ -28,7 +28,6 @@ from hocket.scheduler.core.state import calendar, elements
 from hocket.scheduler.core.state.commands import Refused, Update
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import reintroduce
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.sizes import text_bytes
 from hocket.scheduler.core.state.state import State
 
@@ -67,7 +66,6 @@ def update(state: State, command: Update) -> Done:
     return Done(f"Job {job.id} has {_in_words(change)}.{_at_its_size(job, change)}{sequel}")
 
 
-@replaceable
 def caveat_of_a_restore(state: State, job: Job) -> str:
     if not forgotten_jobs.may_have_begun(state, job):
         return ""
@@ -107,14 +105,12 @@ def _at_its_size(job: Job, change: JobUpdate) -> str:
     return f" At its present size, that is {words.duration(change.time_limit_s / job.scale)}."
 
 
-@replaceable
 def limit_spent_s(state: State, job: Job) -> float:
     """As far as the log knows. Only its shims can say whether a new limit has come in time."""
     attempt = job.latest
     return (state.ledger.uptime_s - attempt.launched_uptime_s) * attempt.all_started
 
 
-@replaceable
 def may_have_another_limit(state: State, job: Job) -> bool:
     """Its shims keep a change that a restore has forgotten."""
     return job.is_placed and job.restored
@@ -143,7 +139,6 @@ def _check_running(state: State, job: Job, limit_s: float, by_user: bool) -> Non
         raise Refused("conflict", f"job {job.id} would run into {into}")
 
 
-@replaceable
 def entry_in_the_way(state: State, job: Job, changed: Job) -> Reservation | None:
     """If it would stay longer than the log has it, whatever limit a restore may have forgotten."""
     changed = _with_a_new_version(state, changed)
@@ -219,7 +214,6 @@ def _change_running(
     state.changes.servers.update(job.placement.servers)
 
 
-@replaceable
 def growth_bytes(state: State, job: Job, name: str) -> int:
     """A job keeps the name that it was submitted with, beside any other."""
     old = job.spec.name

@@ -23,7 +23,6 @@ from hocket.scheduler.core.servers.presence import account_for, disowned
 from hocket.scheduler.core.state import commands, elements, pools
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import FORGOTTEN_REPLICA, Server
 from hocket.scheduler.core.state.state import State
 
@@ -75,7 +74,6 @@ def move_jobs(state: State, command: commands.MoveJobs) -> Done:
     return Done(f"{leaving} will leave {name}{rest}.{caveat}")
 
 
-@replaceable
 def is_leaving(state: State, job: Job) -> bool:
     """Once one task has finished it is too late for a stop, but the others may stay for hours."""
     return job.must_end or finished_command(job) is not None
@@ -107,7 +105,6 @@ def add_server(state: State, command: commands.AddServer) -> Done:
     return Done(f"{new.name} is server {cluster.servers}, in rack {new.rack}{in_pool}.")
 
 
-@replaceable
 def tell_of_growth(state: State) -> None:
     """A pool's first server needs a new planner. Any other is a fact."""
     ledger, cluster = state.ledger, state.ledger.cluster
@@ -137,7 +134,6 @@ def remove_server(state: State, command: commands.RemoveServer) -> Done:
     return Done(f"{name} is removed, and its agent is no longer let in.")
 
 
-@replaceable
 def may_be_switched_off(state: State, server: Server) -> bool:
     return any(order.replica != FORGOTTEN_REPLICA for order in server.power_orders)
 
@@ -198,7 +194,6 @@ def set_fair_share(state: State, command: commands.SetFairShare) -> Done:
     )
 
 
-@replaceable
 def keep_tenant(state: State, tenant: str) -> None:
     if tenant not in (known := state.ledger.lifted_tenants):
         state.ledger.lifted_tenants = (*known, tenant)[-MOST_TENANTS:]

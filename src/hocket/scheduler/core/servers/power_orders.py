@@ -31,7 +31,6 @@ from hocket.scheduler.core.servers.survey import (
 )
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Refused
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import DEAD_REPLICA, PowerOff, PowerOrder, Server
 from hocket.scheduler.core.state.state import State
 
@@ -45,7 +44,6 @@ _GROUNDS = {
 }
 
 
-@replaceable
 def obstacle(state: State, number: int, survey: Survey) -> str | None:
     """Why a silent server that holds jobs is left to an operator."""
     server, rack = state.servers[number], state.ledger.cluster.rack_of[number]
@@ -129,7 +127,6 @@ def rack_obstacle(state: State, numbers: Sequence[int], is_off: bool, survey: Su
     return None
 
 
-@replaceable
 def has_failed(state: State, server: Server) -> bool:
     """Whether its own power command has, in its present silence."""
     return server.power_failed_in_s == server.silent_since_s

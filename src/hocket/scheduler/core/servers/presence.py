@@ -44,7 +44,6 @@ from hocket.scheduler.core.state.commands import (
 )
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.plans import own_part
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
 
@@ -242,12 +241,10 @@ def report(state: State, command: Reported) -> None:
     standby.note_readiness(state, number, status)
 
 
-@replaceable
 def check_of(state: State, status: Status) -> CheckState | None:
     return status.check
 
 
-@replaceable
 def is_from_a_rival(state: State, command: Reported) -> bool:
     return bool(why_a_rival(state.servers[command.server], command.status, command.issued_ms))
 
@@ -315,7 +312,6 @@ def _note_progress(state: State, task: Task, seen: TaskStatus, command: Reported
     stop_proposals.note_report(state, task, seen)
 
 
-@replaceable
 def shows_a_start(state: State, end: Exit) -> bool:
     return bool(end.save) or end.cause in ("exited", "time_limit")
 
@@ -333,7 +329,6 @@ def account_for(state: State, number: int, server: Server) -> None:
         lifecycle.finish_held(state, state.by_state["held"] if old.unheard else old.orphans)
 
 
-@replaceable
 def follow_up_arrays(state: State, orphans: tuple[str, ...]) -> None:
     for orphan in orphans:
         if (array := split_id(orphan)[0]) in state.arrays:  # it may have room for another element

@@ -18,7 +18,6 @@ from hocket.model.api import Done
 from hocket.model.messages import Status
 from hocket.scheduler.core.attempts import lifecycle
 from hocket.scheduler.core.state.commands import KeptRevocations, Refused, TrustMachines
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import Server
 from hocket.scheduler.core.state.state import State
 
@@ -26,7 +25,6 @@ _MARK = re.compile(r"server-([0-9]{1,9})-address")
 _A_MOVE = 2**32  # a mark counts the moves, so that the latest is the highest, and adds a hash
 
 
-@replaceable
 def note_address(state: State, number: int, host: Server | Status) -> None:
     """Called as an agent registers."""
     if number not in state.ledger.superseded:
@@ -69,7 +67,6 @@ def _mark(state: State, number: int, host: Server | Status) -> None:
     state.ledger.revoked_ms = known | {name: moves * _A_MOVE + _hash(host)}
 
 
-@replaceable
 def doubt(state: State) -> None:
     """Called with the backup's state. A doubt that was open in the backup stays open."""
     ledger = state.ledger

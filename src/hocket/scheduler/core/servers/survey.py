@@ -9,7 +9,6 @@ from operator import itemgetter
 from hocket.scheduler.core.attempts import hangs
 from hocket.scheduler.core.attempts.orders import orders_of
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import PowerOff
 from hocket.scheduler.core.state.state import State
 
@@ -64,7 +63,6 @@ class Survey:
         return {row.stalled for row in heard} == {True}
 
 
-@replaceable
 def has_ended_elsewhere(state: State, job: Job) -> bool:
     """Whether it was stopped, and is left only on silent servers, which have had time to save."""
     spec, attempt = job.spec, job.latest
@@ -76,7 +74,6 @@ def has_ended_elsewhere(state: State, job: Job) -> bool:
     return bool(phases) and phases <= {"gone", "held"}  # a held task waits for this very fence
 
 
-@replaceable
 def unexplained_silences(state: State) -> Iterator[int]:
     """Fenced servers count too, or each fence would make room for the next."""
     counted = {(each.server, each.silent_since_s) for each in of_the_last_hour(state)}

@@ -14,7 +14,6 @@ from hocket.model.pool import Pool
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 # How the calendar gets a placed job off servers that an entry needs.
@@ -91,7 +90,6 @@ def ahead_of(state: State, job: Job) -> Reservation | None:
     return first_hit(state, job.request, job.placement.servers, killed_s(state, job))
 
 
-@replaceable
 def review_loans(state: State) -> None:
     """A loan lasts until the first entry that is now in its job's way, and is never shortened."""
     for job in [job for job in state.placed() if job.latest.leaves_by_s]:
@@ -117,7 +115,6 @@ def way_out(state: State, job: Job, entry: Reservation | None = None) -> WayOut:
     return "save" if can_save and state.ledger.may_ask_to_save(job, is_last_chance) else "none"
 
 
-@replaceable
 def free_s(state: State, job: Job) -> float:
     """The earliest date for which a placed job's servers can be counted on."""
     attempt = job.latest
@@ -207,6 +204,5 @@ def closed_to(state: State, job: Job) -> Iterator[Reservation]:
             yield each
 
 
-@replaceable
 def request_of(state: State, job: Job) -> Request:
     return replace(job.request, stoppable=state.ledger.planner_may_stop(job))

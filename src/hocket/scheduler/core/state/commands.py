@@ -5,7 +5,7 @@ is applied, so one that arrives late or twice is refused or does nothing, the sa
 """
 
 from collections.abc import Iterable, Iterator
-from typing import ClassVar, Literal
+from typing import Literal
 
 from msgspec import Struct
 
@@ -31,7 +31,6 @@ from hocket.model.sharing import FairShareSettings
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.announcements import Announcements
 from hocket.scheduler.core.state.history_marks import Link
-from hocket.scheduler.core.state.replaceable import Rules
 from hocket.scheduler.core.state.server import PowerOrder
 
 SERVERS_A_COMMAND = 4096
@@ -545,8 +544,6 @@ class Proposal(Struct, frozen=True, array_like=True):
 
 
 class Entry(Struct, frozen=True, array_like=True):
-    rules: ClassVar[Rules] = {}  # see `replaceable`
-
     epoch: int
     position: int
     leader: int

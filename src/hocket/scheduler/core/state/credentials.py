@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.job import Issued, Job
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 
@@ -15,7 +14,6 @@ def revoked_ms(state: State, role: str, name: str) -> int:
     return state.ledger.revoked_ms.get(f"{role}-{name}", -1)
 
 
-@replaceable
 def is_revoked(state: State, job: Job) -> bool:
     if not state.ledger.revoked_ms:
         return False

@@ -12,7 +12,6 @@ from hocket.model.cluster import Cluster
 from hocket.model.pool import MOST_POOLS, Pool
 from hocket.model.spec import Hostlist, JobSpec
 from hocket.scheduler.core.state.commands import Refused, SetPool
-from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 
@@ -65,7 +64,6 @@ def check_fit(state: State, spec: JobSpec) -> None:
             )
 
 
-@replaceable
 def hosts_in(state: State, hosts: str, most: int) -> Collection[str]:
     return (
         hostlist.excluded(hosts) if most == hostlist.MOST_EXCLUDED else hostlist.expand(hosts, most)

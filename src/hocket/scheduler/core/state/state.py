@@ -23,7 +23,6 @@ from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.links import BadCables
 from hocket.scheduler.core.state.logins import Logins
 from hocket.scheduler.core.state.packed_specs import LARGEST_JOB_BYTES, pack
-from hocket.scheduler.core.state.replaceable import Rules, replaceable
 from hocket.scheduler.core.state.scripts import Scripts, name_in
 from hocket.scheduler.core.state.server import Server, Task
 
@@ -36,7 +35,6 @@ WHOLE_SHARE_BYTES = 150_000_000  # the jobs of a user who holds more keep only t
 
 @dataclass
 class Changes:
-    rules: Rules = field(default_factory=dict)  # the entry's own
     results: dict[int, Result] = field(default_factory=dict)  # by ticket
     servers: set[int] = field(default_factory=set)  # whose desired state may differ
     facts: list[Fact] = field(default_factory=list)
@@ -158,11 +156,9 @@ class State:
             return "a machine that is newer than the backup; see `hocket trust-machines --help`"
         return None
 
-    @replaceable
     def awaits_a_server(self) -> bool:
         return bool(self.unheard or self.unheard_server())  # the first spares a search
 
-    @replaceable
     def admitted(self, array: str) -> int:
         """How many elements count against an array's limit, orphans among them."""
         orphans = self.orphaned_elements.get(array, ())
@@ -293,7 +289,6 @@ class State:
     def server_name(self, number: int) -> str:
         return self.ledger.cluster.server_name(number)
 
-    @replaceable
     def with_event(self, job: Job, event: str) -> Job:
         history = (*job.history[-HISTORY_EVENTS:], JobEvent(self.ledger.at_s, event))
         if job.array:
