@@ -19,10 +19,6 @@ from typing import Any
 MOST_REPLY_BYTES = 1 << 18
 
 
-class Unreachable(OSError):
-    """Not even the server's kernel answers, as it would for a shim that is paused or gone."""
-
-
 class Messenger:
     def __init__(self, settings: dict[str, Any]) -> None:
         self._settings = settings
@@ -42,8 +38,6 @@ class Messenger:
         except (OSError, ValueError) as error:
             self._failures[rank] = self._failures.get(rank, 0) + 1
             answer = "closed" if isinstance(error, ConnectionRefusedError) else "silent"
-            if isinstance(error, Unreachable):
-                answer = "unreachable"
             if isinstance(error, ssl.SSLCertVerificationError) or "UNRECOGNIZED_NAME" in str(error):
                 answer = "another job"
         if not isinstance(answer, dict):
@@ -60,7 +54,7 @@ class Messenger:
         settings = self._settings
         if not (connection := self._connections.pop(rank, None)):
             wait_s = min(settings["wait_s"] + self._failures.get(rank, 0), settings["most_wait_s"])
-            with _connect(host, port, wait_s) as plain:
+            with socket.create_connection((host, port), wait_s) as plain:
                 plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 connection = self._tls.wrap_socket(plain, server_hostname=settings["name"])
         connection.sendall(json.dumps(settings["request"] | {"body": roll}).encode() + b"\n")
@@ -68,13 +62,6 @@ class Messenger:
             reply = json.loads(lines.readline(MOST_REPLY_BYTES))
         self._connections[rank] = connection
         return reply.get("answer", "silent")
-
-
-def _connect(host: str, port: int, wait_s: float) -> socket.socket:
-    try:
-        return socket.create_connection((host, port), wait_s)
-    except OSError as error:
-        raise error if isinstance(error, ConnectionError) else Unreachable() from None
 
 
 def main() -> None:

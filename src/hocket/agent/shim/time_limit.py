@@ -16,7 +16,7 @@ class TimeLimit:
         self.version, self.limit_s = orders["limit_version"], orders["time_limit_s"]
         self._variables = orders["environment"] if orders["batch"] else {}
         self._began_s = time.monotonic()
-        self.has_given_notice = False
+        self._has_given_notice = False
 
     def begin(self) -> None:
         self._began_s = time.monotonic()
@@ -45,12 +45,12 @@ class TimeLimit:
 
     def take_notice(self, before_s: float) -> bool:
         """True once the end is that near, and again if it has been put off and nears anew."""
-        had_given, self.has_given_notice = self.has_given_notice, self._is_near(before_s)
-        return self.has_given_notice and not had_given
+        had_given, self._has_given_notice = self._has_given_notice, self._is_near(before_s)
+        return self._has_given_notice and not had_given
 
     def quiet_s(self, before_s: float) -> float:
         """Until that notice is due, or else the end."""
-        return self.left_s - (0.0 if self.has_given_notice else self._notice_s(before_s))
+        return self.left_s - (0.0 if self._has_given_notice else self._notice_s(before_s))
 
     def _is_near(self, before_s: float) -> bool:
         return self.left_s <= self._notice_s(before_s)
