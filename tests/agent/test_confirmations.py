@@ -17,14 +17,14 @@ def with_limit(job, version, limit_s):
 def test_it_reports_a_tasks_new_limit_and_its_age_and_so_does_the_next(agent, scheduler):
     scheduler.desire(job := with_limit(launch("1", "sleep 600"), 1, 500))
     eventually(lambda: scheduler.task("1"))
-    time.sleep(1)  # an age is in whole seconds
+    time.sleep(1)
     scheduler.desire(with_limit(job, 2, 900))
     eventually(lambda: scheduler.task("1").limit_version == 2)
-    age_s = scheduler.task("1").age_s
+    ran_s = scheduler.task("1").ran_s
     agent.kill()
     agent.start(scheduler)
     eventually(lambda: scheduler.task("1").limit_version == 2)
-    assert scheduler.task("1").age_s >= age_s >= 1
+    assert scheduler.task("1").ran_s >= ran_s >= 1
 
 
 def test_an_exit_says_at_which_limit_it_came(agent, scheduler):

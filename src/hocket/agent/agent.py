@@ -35,6 +35,7 @@ from hocket.agent.core.events import (
 )
 from hocket.agent.core.state import AgentState
 from hocket.agent.core.status_size import fitted
+from hocket.agent.shim.stopwatch import boot_s
 from hocket.agent.telemetry.reporting import Reporting, is_sendable
 from hocket.agent.telemetry.stalls import Stalls
 from hocket.agent.timeouts import (
@@ -144,7 +145,6 @@ class Agent:
         machine: Machine = UNMEASURED,
         relays: Sequence[Door] = (),
         use: UseMeter | None = None,
-        age_s: Callable[[TaskId], int] = lambda name: 0,
     ) -> None:
         self._replicas = [Door(*each, tls) for each in random.sample(replicas, len(replicas))]
         self._relays = relays
@@ -167,7 +167,6 @@ class Agent:
         self._ending = False
         self._stalls = stalls
         self._use = use
-        self._age_s = age_s
         self._stale_s = math.inf  # by then the replica has hung up, unless it is pinged again
         self._ramp_up_s = ramp_up_s
         self._clock_error = ClockError()
@@ -298,8 +297,7 @@ class Agent:
         return []
 
     def _with_totals(self, status: Status) -> Status:
-        tasks = (replace(it, age_s=self._age_s(TaskId(it.job, it.attempt))) for it in status.tasks)
-        status = replace(status, tasks=tuple(tasks))
+        status = self.state.timed(status, boot_s())
         with contained("report what jobs have used"):
             if self._use and (consumed := self._use.consumed(status.tasks)):
                 return replace(status, consumed=consumed)

@@ -127,7 +127,6 @@ async def serve(settings: AgentSettings) -> None:
                 credentials_end_s=credentials_end_s,
             ),
             relays=relays,
-            age_s=processes.age_s,
         )
         noting = group.create_task(_recall_earlier_tasks(host, agent))
         await (host.disk_calls.answers(noting) if host.table.is_complete else noting)

@@ -81,6 +81,7 @@ RELEASED_ATTEMPTS = 10**12  # a job that is released after a restore has attempt
 CheckState = Literal["awaited", "failed"]  # of a health check; only an agent's first is awaited
 StepVerb = Literal["start", "read", "write", "signal", "end"]
 Natural = Annotated[int, Meta(ge=0, le=2**62)]
+Duration = Annotated[float, Meta(ge=0, le=1e10)]
 Objection = Annotated[str, Meta(max_length=MAX_OBJECTION_LETTERS)]  # to a stop: "cause; cure"
 LoopTimes = Annotated[tuple[Annotated[float, Meta(ge=0, le=1e15)], ...], Meta(max_length=MAX_LOOPS)]
 
@@ -408,6 +409,8 @@ class TaskStatus(Struct, frozen=True, omit_defaults=True, gc=False):
     save_stall_s: Annotated[float, Meta(ge=0, le=1e6)] = 0.0  # for each save; 0: not measured
     limit_version: Natural = 0  # of the time limit that its shim has taken, unless it is the first
     age_s: Natural = 0  # from its start until now, or its end; 0: not known
+    ran_s: Duration | None = None  # from its start until now, or its end; none: not measured
+    ended_ago_s: Duration = 0.0  # if that is measured, and it has an `exit` or a `success`
     ungated: bool = False  # only its traffic shows that it has looped
     success: Exit | None = None  # it has ended so, but holds its slots until a health check ends
 
@@ -434,6 +437,11 @@ class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     # The totals of the tasks that have ended, by job and attempt.
     consumed: Annotated[tuple[tuple[Name, Natural, Consumed], ...], Meta(max_length=MAX_TASKS)] = ()
     check: CheckState | None = None  # if that is its `problem`
+    age_s: Duration = 0.0  # for so long a relay and a replica have held it; see `held_for`
+
+    def held_for(self, seconds: float) -> "Status":
+        """Its tasks' times are as of when the agent sent it, so whoever keeps it says how long."""
+        return replace(self, age_s=self.age_s + seconds)
 
 
 class Ping(Struct, frozen=True, tag=True):

@@ -232,7 +232,7 @@ def test_a_new_registration_tells_of_a_gang_s_task_that_ended_well(
 def test_an_earlier_site_s_success_is_not_told_of_a_task_of_the_same_name(
     state: AgentState,
 ) -> None:
-    state.note_finished([TaskStatus("1", 1, DONE)])
+    state.note_finished([(TaskStatus("1", 1, DONE), None)])
     feed(state, desired(1, GANG), TaskStarted(ONE), TaskGone(ONE, Exit("exited", 1)), desired(2))
     [said] = feed(state, desired(3, GANG, to="void"))
     assert isinstance(said, Status)

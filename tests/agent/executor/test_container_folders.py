@@ -31,7 +31,8 @@ def test_a_fresh_disk_that_is_mounted_there_is_used(
     (disk.folder.with_name("data-containers") / "lost+found").mkdir(parents=True)
     orders = {"user": "ann", "key": "", "makes_workdir": False}
     orders |= {"container_folder": str(disk.container_folder(TASK))}
-    disk.prepare(TASK, cast(Orders, orders | {"record_file": str(disk.record_file(1))}))
+    files = {"record_file": disk.record_file(1), "stopwatch_file": disk.stopwatch_file(1)}
+    disk.prepare(TASK, cast(Orders, orders | {name: str(file) for name, file in files.items()}))
     assert disk.tasks_with_containers() == [TASK]
 
 

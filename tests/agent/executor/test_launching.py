@@ -83,7 +83,7 @@ def test_the_inventory_has_what_began_and_not_what_was_only_recorded(
     agent.kill()
     for process in processes:
         process.kill()
-    [record] = (agent.data / "held").iterdir()
+    [record] = (agent.data / "held").glob("[0-9]*")
     unspawned, _ = parse_record(record.read_bytes())
     unspawned["job"], unspawned["slots"] = "2", [1]
     record.with_name(str(int(record.name) ^ 1)).write_bytes(format_record(unspawned))

@@ -74,4 +74,4 @@ def test_a_task_that_ended_while_its_agent_was_down_tells_its_age(agent, schedul
         eventually(lambda: shim.read_record()[1])
     agent.start(scheduler)
     assert scheduler.exit_of("1").is_success
-    assert scheduler.task("1").age_s >= 1
+    assert scheduler.task("1").ran_s >= 1.1

@@ -44,7 +44,7 @@ def test_a_late_report_that_undoes_a_servers_readiness_is_corrected_at_its_next_
         connected.changed(site.state.changes)
         proposals.propose.assert_not_called()
         connected.receive(session, Ping(0.0))
-    assert proposals.propose.call_args.args[0].status == ready
+    assert proposals.propose.call_args.args[0].status == ready.held_for(PING_EVERY_S)
 
 
 def test_the_worst_clocks_are_named_until_they_are_mended_or_leave() -> None:

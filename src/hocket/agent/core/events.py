@@ -18,6 +18,13 @@ class TaskId(NamedTuple):
         return f"job {self.job}, attempt {self.attempt}"
 
 
+class Lifetime(NamedTuple):
+    """A task's, by the present boot clock, which gives an earlier boot negative times."""
+
+    began_s: float
+    ended_s: float | None = None
+
+
 class Survivor(Struct, frozen=True):
     """A task that an earlier agent started."""
 
@@ -28,7 +35,7 @@ class Survivor(Struct, frozen=True):
     stalled_s: float = 0.0  # as the last agent reported it
     meeting: Meeting | None = None
     holding: Holding | None = None
-    age_s: int = 0  # as in `TaskStatus`
+    lifetime: Lifetime | None = None  # none: no record of it is left
 
 
 class Disconnected(Struct, frozen=True):
@@ -37,6 +44,7 @@ class Disconnected(Struct, frozen=True):
 
 class TaskStarted(Struct, frozen=True):
     task: TaskId
+    lifetime: Lifetime | None = None
 
 
 class TaskLasted(Struct, frozen=True):
@@ -103,7 +111,7 @@ class TaskGone(Struct, frozen=True):
 
     task: TaskId
     exit: Exit
-    age_s: int = 0  # as in `TaskStatus`
+    lifetime: Lifetime | None = None  # none: it never began, or no record of that is left
 
 
 class Unready(Struct, frozen=True):

@@ -36,6 +36,7 @@ from hocket.agent.core.events import (
     Instruction,
     Leave,
     LetBegin,
+    Lifetime,
     NameTrainer,
     PassOverPeers,
     PrepareStop,
@@ -110,7 +111,7 @@ class _Task:
     taken_limit: int = 0  # the version that its shim is known to have
     save_stall_s: float = 0.0
     objection: str | None = None
-    age_s: int = 0  # at its end
+    lifetime: Lifetime | None = None
 
     @property
     def is_cpu_job(self) -> bool:
@@ -131,6 +132,14 @@ class _Task:
             declined=as_line(self.answer.declined, MAX_OBJECTION_LETTERS) if self.answer else "",
             objection=self.objection and as_line(self.objection, MAX_OBJECTION_LETTERS),
         )
+
+
+def _timed(task: TaskStatus, lifetime: Lifetime | None, now_s: float) -> TaskStatus:
+    if lifetime is None:
+        return task
+    until_s = now_s if lifetime.ended_s is None else lifetime.ended_s
+    ran_s, ago_s = max(0.0, until_s - lifetime.began_s), max(0.0, now_s - until_s)
+    return replace(task, ran_s=ran_s, ended_ago_s=ago_s, age_s=int(ran_s) + 1)
 
 
 class AgentState:
@@ -164,7 +173,7 @@ class AgentState:
         self._tasks: dict[TaskId, _Task] = {}
         self._released: list[TaskStatus] = []  # by attempt
         self._untold_attempt = 0
-        self._finished: deque[TaskStatus] = deque(maxlen=MAX_FINISHED)
+        self._finished: deque[tuple[TaskStatus, Lifetime | None]] = deque(maxlen=MAX_FINISHED)
 
     def adopt(self, survivors: Iterable[Survivor]) -> None:
         """Takes over the tasks of an earlier agent. Call it before the first event."""
@@ -178,7 +187,7 @@ class AgentState:
                 planned=False,
                 adopted=True,
                 stalled_s=found.stalled_s,
-                age_s=found.age_s,
+                lifetime=found.lifetime,
             )
             if found.exit and found.exit.cause != "lost":
                 self._health.hear(TaskGone(found.task, found.exit))
@@ -191,13 +200,13 @@ class AgentState:
             if len(self._released) > MAX_RELEASED:
                 self._untold_attempt = max(self._untold_attempt, self._released.pop(0).attempt)
 
-    def note_finished(self, tasks: Iterable[TaskStatus]) -> None:
+    def note_finished(self, tasks: Iterable[tuple[TaskStatus, Lifetime | None]]) -> None:
         """Remembers tasks that finished, saved or crashed alone: a backup may have them running."""
         self._finished += tasks
 
     def _forget_finished(self, name: TaskId) -> None:
         """It was an earlier site's, whose job had the same number."""
-        for one in [one for one in self._finished if (one.job, one.attempt) == name]:
+        for one in [one for one in self._finished if (one[0].job, one[0].attempt) == name]:
             self._finished.remove(one)
 
     @property
@@ -241,6 +250,17 @@ class AgentState:
                 instructions.append(CheckHealth(self._desired.accelerators))
         return [*instructions, *self._report()]
 
+    def timed(self, status: Status, now_s: float) -> Status:
+        """A status with its tasks' times, as of this moment of the boot clock."""
+        kept = self._finished if status.finished else ()
+        known = {(task.job, task.attempt): lifetime for task, lifetime in kept}
+        known.update((name, task.lifetime) for name, task in self._tasks.items())
+        tasks, finished = (
+            tuple(_timed(task, known.get((task.job, task.attempt)), now_s) for task in some)
+            for some in (status.tasks, status.finished)
+        )
+        return replace(status, tasks=tasks, finished=finished)
+
     def validate(self) -> None:
         held = [slot for task in self._tasks.values() if not task.exit for slot in task.slots]
         assert len(held) == len(set(held)), "a slot holds two tasks"
@@ -258,7 +278,8 @@ class AgentState:
 
     def _hear_of_task(self, event: TaskEvent) -> None:
         match event:
-            case TaskStarted(name):
+            case TaskStarted(name, lifetime):
+                self._tasks[name].lifetime = lifetime
                 self._tasks[name].starting, self._tasks[name].listed = False, True
             case TaskPutOff(name):
                 del self._tasks[name]
@@ -276,8 +297,8 @@ class AgentState:
                 self._tasks[name].taken_limit = version
             case TaskObjects(name, why):
                 self._tasks[name].objection = why
-            case TaskGone(name, exit, age_s):
-                self._tasks[name].age_s = age_s
+            case TaskGone(name, exit, lifetime):
+                self._tasks[name].lifetime = lifetime
                 self._tasks[name].exit, self._tasks[name].listed = exit, True
 
     def _hear_epoch(self, epoch: int) -> list[Instruction]:
@@ -385,7 +406,7 @@ class AgentState:
             has_finished or has_saved or (has_crashed and not task.meeting)
         )
         if is_kept:
-            self.note_finished([TaskStatus(name.job, name.attempt, end, age_s=task.age_s)])
+            self.note_finished([(TaskStatus(name.job, name.attempt, end), task.lifetime)])
         self._ramp_ups[task.is_cpu_job].forget(name, task.stopping or task.called_off)
         return ForgetTask(name, end if is_kept else None)
 
@@ -464,7 +485,7 @@ class AgentState:
         meetings = (task.meeting for task in trainings if task.meeting)
         live = ((name, it.counts_as) for name, it in self._tasks.items() if not it.exit)
         holdings = (replace(held, attempt=name.attempt) for name, held in live if held)
-        finished = (it for it in self._finished if (it.job, it.attempt) in self._in_the_log)
+        finished = (it for it, _ in self._finished if (it.job, it.attempt) in self._in_the_log)
         status = Status(
             self.incarnation,
             self._replaces,

@@ -2,6 +2,7 @@
 
 format-N            an empty file, whose name has the version of all this
 held/TAG            a task's record, from before it starts until it is forgotten
+held/ran-TAG        how long it has run so far; see `shim.stopwatch`
 logs/JOB.ATTEMPT/   its output, kept until newer logs push it out, and a mark of its submission;
                     and its exit, if it was a gang's and ended well
 released/JOB.ATTEMPT  an empty file in place of that, if the job was released after a restore
@@ -28,9 +29,11 @@ from time import monotonic, time
 
 import msgspec
 
-from hocket.agent.core.events import Audit, TaskId
+from hocket.agent.core.events import Audit, Lifetime, TaskId
+from hocket.agent.executor import lifetimes
 from hocket.agent.executor.shims import Submission, format_record, parse_record
 from hocket.agent.shim.orders import Orders, owner_of
+from hocket.agent.shim.stopwatch import Reading, boot_s
 from hocket.agent.shim.workdir import make_work_folder
 from hocket.agent.timeouts import LOG_CLOCK_SLACK_S
 from hocket.model.formats import AGENT_DISK
@@ -47,12 +50,29 @@ _OURS = ".hocket"  # in the folder of containers, from which an agent may then r
 LAUNCH_BYTES = 256 * 1024  # room for the folders and the record of a large launch
 
 
+class _KeptEnd(msgspec.Struct, omit_defaults=True):
+    job: str
+    attempt: int
+    exit: Exit
+    reading: Reading | None = None
+    age_s: int = 0  # in place of that, in format 4: how long it ran, rounded up
+
+    def lifetime(self, written_s: float) -> Lifetime | None:
+        if self.reading or not self.age_s:
+            return self.reading and lifetimes.until(self.reading)
+        ended_s = boot_s() - (time() - written_s)
+        return Lifetime(ended_s - self.age_s, ended_s)
+
+
 class AgentDisk:
     def __init__(self, folder: Path) -> None:
         self.folder = folder.absolute()
 
     def record_file(self, tag: int) -> Path:
         return self.folder / "held" / str(tag)
+
+    def stopwatch_file(self, tag: int) -> Path:
+        return self.folder / "held" / f"ran-{tag}"
 
     def log_folder(self, task: TaskId) -> Path:
         return self.folder / "logs" / _name(task)
@@ -102,6 +122,7 @@ class AgentDisk:
         record_file = Path(orders["record_file"])
         # The environment may hold secrets, and nothing is ever started from this copy.
         record_file.write_bytes(format_record({**orders, "environment": {}}))
+        Path(orders["stopwatch_file"]).write_bytes(b"")
         _sync(record_file)
         _sync(record_file.parent)
 
@@ -134,6 +155,7 @@ class AgentDisk:
                 yield int(path.name), *parse_record(path.read_bytes())
             except (OSError, ValueError):  # cut short by a crash
                 with suppress(OSError):
+                    path.with_name(f"ran-{path.name}").unlink(missing_ok=True)
                     path.unlink()
 
     def success_of(self, tag: int) -> Exit | None:
@@ -158,26 +180,42 @@ class AgentDisk:
             with suppress(OSError):
                 _remove_as_root(home / _name(task))
 
-    def keep_success(self, task: TaskId, end: Exit, age_s: int) -> None:
+    def lifetime_of(self, tag: int) -> Lifetime | None:
+        """Until its recorded end, or else until its shim last showed that it ran."""
+        with suppress(OSError, ValueError):
+            if recorded := lifetimes.recorded_in(self.record_file(tag).read_bytes()):
+                return recorded
+        with suppress(OSError, msgspec.DecodeError):
+            kept = self.stopwatch_file(tag).read_bytes()
+            return lifetimes.until(msgspec.json.decode(kept, type=Reading))
+        return None
+
+    def keep_success(self, task: TaskId, end: Exit, lifetime: Lifetime | None) -> None:
+        reading = None
+        if lifetime and lifetime.ended_s is not None:
+            reading = Reading.at(lifetime.began_s, lifetime.ended_s)
         with suppress(OSError):
-            record = msgspec.json.encode(TaskStatus(task.job, task.attempt, end, age_s=age_s))
+            record = msgspec.json.encode(_KeptEnd(task.job, task.attempt, end, reading))
             (self.log_folder(task) / _SUCCESS).write_bytes(record)
 
-    def successes(self) -> list[TaskStatus]:
+    def successes(self) -> list[tuple[TaskStatus, Lifetime | None]]:
         """The last few that were kept, the oldest first."""
         files, found = [], []
         for file in (self.folder / "logs").glob(f"*/{_SUCCESS}"):
             with suppress(OSError):
                 files.append((file.stat().st_mtime, file))
-        for _, file in sorted(files)[-MAX_FINISHED:]:
+        for written_s, file in sorted(files)[-MAX_FINISHED:]:
             with suppress(OSError, msgspec.DecodeError):  # cut short by a crash
-                found.append(msgspec.json.decode(file.read_bytes(), type=TaskStatus))
+                kept = msgspec.json.decode(file.read_bytes(), type=_KeptEnd)
+                status = TaskStatus(kept.job, kept.attempt, kept.exit)
+                found.append((status, kept.lifetime(written_s)))
         return found
 
     def forget(self, task: TaskId, tag: int) -> None:
         self.remove_container(task)
-        with suppress(OSError):
-            self.record_file(tag).unlink()
+        for file in self.stopwatch_file(tag), self.record_file(tag):
+            with suppress(OSError):
+                file.unlink()
         with suppress(OSError):
             self.work_folder(task).rmdir()
 

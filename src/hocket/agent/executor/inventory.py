@@ -13,7 +13,8 @@ from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import partial
 
-from hocket.agent.core.events import TaskId
+from hocket.agent.core.events import Lifetime, TaskId
+from hocket.agent.executor import lifetimes
 from hocket.agent.executor.disk_calls import in_own_thread
 from hocket.agent.executor.orders import Host
 from hocket.agent.executor.shims import ShimHandle, end_processes, find_shims, remains
@@ -35,6 +36,7 @@ class FoundTask:
     shim: ShimHandle | None = None
     exit: Exit | None = None
     success: Exit | None = None  # its exit once its processes are gone, if it has no shim
+    lifetime: Lifetime | None = None
 
 
 async def take_inventory(host: Host) -> dict[TaskId, FoundTask]:
@@ -51,6 +53,9 @@ async def take_inventory(host: Host) -> dict[TaskId, FoundTask]:
         known = tasks.setdefault(TaskId(found.entry.job, found.entry.attempt), found)
         if known.entry.tag == found.entry.tag:
             known.exit = known.exit or found.exit
+    for found in tasks.values():
+        if not found.shim:
+            found.lifetime = await in_own_thread(partial(host.disk.lifetime_of, found.entry.tag))
     orphaned = [found for found in tasks.values() if not (found.shim or found.exit)]
     for found in orphaned:
         found.success = await in_own_thread(partial(host.disk.success_of, found.entry.tag))
@@ -90,7 +95,9 @@ def _sightings(host: Host, records: list[tuple[int, Orders, Exit | None]]) -> li
     found = []
     for shim in find_shims(lambda tag: tag in host.tags or tag in recorded):
         orders, exit = shim.read_record()
-        found.append(FoundTask(entry_of(orders, shim.tag), shim, exit))
+        lifetime = lifetimes.so_far(shim)
+        lifetime = lifetimes.at_its_end(shim, lifetime) if exit else lifetime
+        found.append(FoundTask(entry_of(orders, shim.tag), shim, exit, lifetime=lifetime))
     found.sort(key=lambda each: each.exit is not None)
     found += map(FoundTask, host.table.entries())
     begun = {each.entry.tag for each in found}
@@ -104,7 +111,10 @@ def _sightings(host: Host, records: list[tuple[int, Orders, Exit | None]]) -> li
 
 async def _end_orphans(found: FoundTask) -> None:
     """Kills what is left of a task whose shim is gone, whether or not the log knows the task."""
+    has_lived_on = await asyncio.to_thread(_is_running, found.entry)
     await end_processes(found.entry)
+    if has_lived_on:
+        found.lifetime = lifetimes.at_its_end(None, found.lifetime)
     found.exit = found.success or VANISHED
 
 

@@ -6,13 +6,11 @@ any file that a job can reach. So it delays that job, and never the agent's conn
 
 import asyncio
 import logging
-import math
 import os
 import secrets
 import select
 import signal
 import socket
-import time
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
@@ -29,6 +27,7 @@ from hocket.agent.core.events import (
     ForgetTask,
     GiveUpOnPeers,
     LetBegin,
+    Lifetime,
     NameTrainer,
     PassOverPeers,
     PrepareStop,
@@ -44,6 +43,7 @@ from hocket.agent.core.events import (
     TaskStarted,
     Unaccounted,
 )
+from hocket.agent.executor import lifetimes
 from hocket.agent.executor.channels import Channel
 from hocket.agent.executor.disk_calls import in_own_thread
 from hocket.agent.executor.inventory import take_inventory, unaccounted_for
@@ -105,19 +105,11 @@ class _Task:
     gang_port: int = 0
     may_bind_gang_ports: bool = True  # of others, if it is a training
     ended: bool = False
-    spawned_s: float | None = None  # this and the next: by the monotonic clock, if known
-    ended_s: float | None = None
+    lifetime: Lifetime | None = None
     success: Exit | None = None  # as a shim that died before this agent had recorded it
     success_to_keep: Exit | None = None  # once it is forgotten
     all_held: asyncio.Event = field(default_factory=asyncio.Event)  # or this one has ended
     forgotten: asyncio.Event = field(default_factory=asyncio.Event)
-
-    @property
-    def age_s(self) -> int:
-        """Rounded up, since the scheduler bounds it by its own dates."""
-        if self.spawned_s is None:
-            return 0
-        return max(1, math.ceil((self.ended_s or time.monotonic()) - self.spawned_s))
 
 
 class ProcessRunner:
@@ -160,8 +152,7 @@ class ProcessRunner:
                 channel,
                 limits=orders.get("limits") if orders else None,
                 gang_port=meeting[1] if orders and (meeting := orders.get("meeting")) else 0,
-                spawned_s=orders.get("spawned_s") if orders else None,
-                ended_s=found.shim.recorded_s() if found.shim and found.exit else None,
+                lifetime=found.lifetime,
                 ended=bool(found.exit),
                 success=found.success,
             )
@@ -243,10 +234,6 @@ class ProcessRunner:
     def has_ended(self, name: TaskId) -> bool:
         return name not in self._tasks or self._tasks[name].ended
 
-    def age_s(self, name: TaskId) -> int:
-        """How long the task has run, or ran. 0 if that is not known."""
-        return task.age_s if (task := self._tasks.get(name)) else 0
-
     def ended_cpu_s(self, name: TaskId) -> float:
         shim = self._tasks[name].shim
         return cpu_of_children_s(shim.pid) if shim and shim.is_alive() else 0.0
@@ -303,7 +290,7 @@ class ProcessRunner:
         meeting = task.shim.meeting() if task.shim else None
         holding = task.shim.holding() if task.shim else None
         slots = tuple(task.entry.slots)
-        return Survivor(name, slots, version, exit, stalled_s, meeting, holding, task.age_s)
+        return Survivor(name, slots, version, exit, stalled_s, meeting, holding, task.lifetime)
 
     def _is_live(self, tag: int) -> bool:
         return any(task.entry.tag == tag and not task.ended for task in [*self._tasks.values()])
@@ -387,12 +374,13 @@ class ProcessRunner:
             await self._end(task, make_exit("spawn_failed", str(error)))
             return
         task.channel = Channel(task.shim.channel, task.shim.plans)
+        task.lifetime = lifetimes.so_far(task.shim)
         self._routes.follow(launch)
         await _readable(task.shim.bell)
         if _has_no_writer(task.shim.bell) and task.entry not in self._host.table.entries():
             await self._start_again_later(task, task.shim, task.channel)
             return
-        self._tell(TaskStarted(task.name))
+        self._tell(TaskStarted(task.name, task.lifetime))
         await self._watch(task)
 
     async def _start_again_later(self, task: _Task, shim: ShimHandle, channel: Channel) -> None:
@@ -434,7 +422,6 @@ class ProcessRunner:
             self._arrange_limits(task.limits)
         if "closed_ports" in orders["limits"]:
             self._guard_port(launch)
-        task.spawned_s = orders["spawned_s"] = time.monotonic()
         return spawn_shim(
             tag, orders, timing_of(launch), errors_file, table.descriptor, listener, task.kept
         )
@@ -503,7 +490,7 @@ class ProcessRunner:
 
     async def _end(self, task: _Task, exit: Exit) -> None:
         log.info("Every process of %s is gone: %s.", task.name, exit.detail or "it ended well")
-        task.ended, task.ended_s = True, time.monotonic()
+        task.ended, task.lifetime = True, lifetimes.at_its_end(task.shim, task.lifetime)
         task.all_held.set()
         self._routes.drop(task.name)
         await asyncio.to_thread(remove_channel, task.entry.tag)
@@ -511,14 +498,14 @@ class ProcessRunner:
             with suppress(OSError):  # CPU jobs then stay where they are
                 await asyncio.to_thread(self._arrange_limits)
         self._readiness.update()  # before its slots are offered again
-        self._tell(TaskGone(task.name, exit, task.age_s))
+        self._tell(TaskGone(task.name, exit, task.lifetime))
         await self._retire(task)
 
     async def _retire(self, task: _Task) -> None:
         await task.forgotten.wait()
         if success := task.success_to_keep:
             await in_own_thread(
-                partial(self._host.disk.keep_success, task.name, success, task.age_s)
+                partial(self._host.disk.keep_success, task.name, success, task.lifetime)
             )
         if shim := task.shim:
             await in_own_thread(partial(self._host.disk.claim_log, task.name, shim.submission))

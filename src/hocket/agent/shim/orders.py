@@ -1,6 +1,6 @@
 """What an agent gives a shim: its orders, and the open files that `shim` describes."""
 
-from typing import Any, NotRequired, TypedDict
+from typing import Any, TypedDict
 
 from hocket.agent.shim.batch_folder import BatchOrders
 from hocket.agent.shim.launch_table import LaunchEntry
@@ -76,9 +76,9 @@ class Orders(TypedDict):
     kept_port: int | None  # which no job may take, since later ones need it for their steps
     log_folder: str
     record_file: str  # the record's copy on disk, for after a reboot
+    stopwatch_file: str  # for its latest reading, likewise
     time_limit_s: float | None
     limit_version: int
-    spawned_s: NotRequired[float]  # by the monotonic clock, for a later agent
     warning_signal: int
     grace_s: float
     output_wait_s: float  # for its output files, once it has ended well
