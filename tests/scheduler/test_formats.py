@@ -90,7 +90,9 @@ def test_a_backup_is_a_snapshot_with_no_log(tmp_path: Path) -> None:
             await operator.restore(old, frozenset())
             before = await follow(Log(members.new_client()))
             with (
-                patch("hocket.scheduler.backup.apply", side_effect=KeyError("planted")),
+                patch(
+                    "hocket.scheduler.upgrade.old_release.upgraded", side_effect=KeyError("planted")
+                ),
                 pytest.raises(HocketError, match=r"planted.*new.with-log is a plain copy"),
             ):
                 await back_up(operator, new)

@@ -10,7 +10,7 @@ from msgspec import DecodeError, msgpack
 
 from hocket.model.formats import Decoder, Format, Message
 
-_HEADER_BYTES = 4
+HEADER_BYTES = 4
 _encoder = msgpack.Encoder()
 
 
@@ -20,7 +20,7 @@ class FrameError(Exception):
 
 def frame(message: object, format_: Format | None = None) -> bytes:
     body = (format_ or _encoder).encode(message)
-    return len(body).to_bytes(_HEADER_BYTES) + body
+    return len(body).to_bytes(HEADER_BYTES) + body
 
 
 class FrameReader(Generic[Message]):
@@ -34,14 +34,14 @@ class FrameReader(Generic[Message]):
     def feed(self, data: bytes) -> Iterator[Message]:
         """The messages that these bytes complete. Raises `FrameError` or `FormatMismatch`."""
         self._buffer += data
-        while len(self._buffer) >= _HEADER_BYTES:
-            length = int.from_bytes(self._buffer[:_HEADER_BYTES])
+        while len(self._buffer) >= HEADER_BYTES:
+            length = int.from_bytes(self._buffer[:HEADER_BYTES])
             if length > self._limit_bytes:
                 raise FrameError(f"a frame of {length} bytes is over the limit")
-            end = _HEADER_BYTES + length
+            end = HEADER_BYTES + length
             if len(self._buffer) < end:
                 return
-            body = bytes(self._buffer[_HEADER_BYTES:end])
+            body = bytes(self._buffer[HEADER_BYTES:end])
             del self._buffer[:end]
             try:
                 message = self._decoder.decode(body)

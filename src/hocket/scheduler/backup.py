@@ -10,6 +10,7 @@ import tempfile
 import zlib
 from collections.abc import Iterator
 from functools import partial
+from itertools import takewhile
 from pathlib import Path
 
 from msgspec import msgpack
@@ -22,7 +23,7 @@ from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history import backup_file, copying
 from hocket.scheduler.history.records import Span
 from hocket.scheduler.replication.log import decode_entry, encode_entry
-from hocket.scheduler.upgrade.snapshots import snapshot_loader
+from hocket.scheduler.upgrade import old_release
 from hocket.store import layout
 from hocket.store.managed import seed
 from hocket.store.managed.disk import sync
@@ -127,16 +128,23 @@ async def _replace_the_log(target: Path, folder: Path) -> Span:
 
 
 async def _replay(folder: Path) -> State:
-    loader = snapshot_loader()
+    manifest = layout.Manifest()
     for _, value in await seed.read(folder, layout.MANIFEST_KEY):
-        position = layout.open_manifest(value).position
-        keys = layout.chunk_key(position, 0), layout.chunk_key(position + 1, 0)
-        async for chunk in seed.read_range(folder, *keys):
-            loader.feed(layout.open_chunk(*chunk))
-    state = loader.finish()
-    keys = layout.entry_key(state.ledger.position + 1), layout.LOG_PREFIX + b"~"
-    async for entry in seed.read_range(folder, *keys):
-        apply(state, decode_entry(layout.open_entry(*entry)))
+        manifest = layout.open_manifest(value)
+    keys = layout.chunk_key(manifest.position, 0), layout.chunk_key(manifest.position + 1, 0)
+    chunks = [layout.open_chunk(*chunk) async for chunk in seed.read_range(folder, *keys)]
+    keys = layout.entry_key(manifest.position + 1), layout.LOG_PREFIX + b"~"
+    entries = [layout.open_entry(*entry) async for entry in seed.read_range(folder, *keys)]
+    earlier = list(takewhile(old_release.is_earlier_entry, entries))
+    if earlier or old_release.is_earlier_snapshot(chunks):
+        state = await old_release.upgraded(chunks, earlier)
+    else:
+        loader = snapshot.Loader()
+        for chunk in chunks:
+            loader.feed(chunk)
+        state = loader.finish()
+    for entry in entries[len(earlier) :]:
+        apply(state, decode_entry(entry))
     return state
 
 

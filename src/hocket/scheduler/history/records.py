@@ -1,6 +1,6 @@
 """A record of the history as it is stored and sent: sealed, so that damage shows.
 
-A job is kept as a part of a snapshot, so whatever migrates snapshots opens it too.
+A record is never written anew. One of an earlier format is migrated whenever it is read.
 """
 
 import hashlib
@@ -16,9 +16,10 @@ from hocket.scheduler.core.state.digest import hash_record
 from hocket.scheduler.core.state.history_marks import HistoryMarks, Link, Reading
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.snapshot import Jobs
-from hocket.scheduler.upgrade.snapshots import finished_job
+from hocket.scheduler.upgrade.migration import history_record
 
-_READING = Decoder[Reading](STATE, "the history", Reading, stored=True)
+_READING = Decoder[Reading](STATE, "the history", Reading)
+_JOBS = Decoder[Jobs](STATE, "the history", Jobs)
 
 
 class DamagedRecord(HocketError):
@@ -58,7 +59,8 @@ class Envelope(Struct, frozen=True, array_like=True):
     script: str  # the name of the job's, if that is kept apart
 
     def content(self) -> Job | Reading:
-        return finished_job(self.body) if self.is_job else _READING.decode(self.body)
+        body = history_record(self.body)
+        return _JOBS.decode(body).jobs[0] if self.is_job else _READING.decode(body)
 
 
 class Record(NamedTuple):

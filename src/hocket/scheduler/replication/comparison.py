@@ -150,7 +150,7 @@ class Comparison:
 
     async def confirmed(self) -> Sample | None:
         """The latest state that is fit for a snapshot."""
-        if not self._sound:
+        if not self._sound or self._sound[0].image.entry[1] <= self._log_follower.upgraded_at:
             return None
         sample, digest, verdict = sound = self._sound
         if verdict == "unwitnessed":

@@ -16,14 +16,17 @@ import asyncio
 import secrets
 import zlib
 from collections.abc import Sequence
+from itertools import takewhile
 from typing import Protocol
 
 from msgspec import Raw, msgpack
 
 from hocket.model.formats import STATE, Decoder
 from hocket.scheduler.core.state.commands import Entry
+from hocket.scheduler.core.state.snapshot import Loader
 from hocket.scheduler.core.state.state import State
-from hocket.scheduler.upgrade.snapshots import snapshot_loader
+from hocket.scheduler.upgrade import old_release
+from hocket.scheduler.upgrade.old_release import is_earlier_entry as is_earlier_entry
 from hocket.store.client import (
     Absent,
     Delete,
@@ -36,6 +39,7 @@ from hocket.store.client import (
     TxnResult,
     WrongPast,
 )
+from hocket.store.gateway import OutcomeUnknown
 from hocket.store.head import read_head
 from hocket.store.layout import (
     DRAFT_KEY,
@@ -57,6 +61,7 @@ from hocket.store.layout import Manifest as Manifest
 
 ENTRIES_SPARED = 32  # behind a snapshot, so that a replica just behind need not load it
 CHUNKS_A_READ = 32
+MOST_ENTRIES_A_READ = 512
 
 _END = 10**19
 
@@ -113,6 +118,7 @@ class Log:
     def __init__(self, store: Keys) -> None:
         self._store = store
         self._writer = b""  # the name of the last draft that was begun here
+        self.upgraded_at = 0  # the last position that an earlier release has replayed for it
 
     @property
     def restored_s(self) -> int | None:
@@ -150,22 +156,51 @@ class Log:
     async def load_snapshot(self, manifest: Manifest) -> State | None:
         """None if a newer snapshot has replaced it meanwhile, or the member does not have it yet.
 
-        Such a member may have the chunks of an earlier draft, under the same keys.
+        An earlier release's snapshot, or the lack of any, is followed by that release's entries.
         """
-        loader, size_bytes = snapshot_loader(), 0
+        if (chunks := await self._chunks(manifest)) is None:
+            return None
+        if not chunks or old_release.is_earlier_snapshot(chunks):
+            entries = await self._earlier_entries(manifest.position)
+            state = await old_release.upgraded(chunks, entries)
+            self.upgraded_at = max(self.upgraded_at, state.ledger.position)
+            return state
+        loader = Loader()
+        chunks.reverse()
+        while chunks:
+            loader.feed(chunks.pop())
+            await asyncio.sleep(0)  # so that requests are answered meanwhile
+        return loader.finish()
+
+    async def _chunks(self, manifest: Manifest) -> list[bytes] | None:
+        """A member that lacks the snapshot may have an earlier draft's chunks under its keys."""
+        opened = []
         keys = [chunk_key(manifest.position, number) for number in range(manifest.chunks)]
         for first in range(0, len(keys), CHUNKS_A_READ):
             ranges = map(Range, (MANIFEST_KEY, *keys[first : first + CHUNKS_A_READ]))
             its, *chunks = (await self._store.peek(*ranges)).ranges
             if not (its and all(chunks)) or open_manifest(its[0].value) != manifest:
                 return None
-            for (chunk,) in chunks:
-                loader.feed(data := open_chunk(chunk.key, chunk.value))
-                size_bytes += len(data)
-                await asyncio.sleep(0)  # so that requests are answered meanwhile
-        if size_bytes < manifest.size_bytes:
+            opened += [open_chunk(chunk.key, chunk.value) for (chunk,) in chunks]
+        if sum(map(len, opened)) < manifest.size_bytes:
             raise Damaged("the store's snapshot is shorter than its manifest says")
-        return loader.finish()
+        return opened
+
+    async def _earlier_entries(self, after: int) -> list[bytes]:
+        """None of them follows one of today's, which an earlier release cannot read."""
+        found, limit = list[bytes](), 1
+        while True:
+            try:
+                entries = await self.entries(after + len(found), limit)
+            except OutcomeUnknown:  # perhaps they were too large
+                if limit == 1:
+                    raise
+                limit = 1
+                continue
+            found += (earlier := list(takewhile(is_earlier_entry, entries)))
+            if len(earlier) < limit:
+                return found
+            limit = min(2 * limit, MOST_ENTRIES_A_READ)
 
     async def begin_snapshot(self, old: Manifest, position: int, *, again: bool = False) -> bool:
         """Replace any earlier draft, if `old` is still the latest.

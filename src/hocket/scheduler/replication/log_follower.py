@@ -19,14 +19,20 @@ from hocket.model.errors import HocketError
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state.commands import Entry
 from hocket.scheduler.core.state.state import Changes, State
-from hocket.scheduler.replication.log import Log, Manifest, decode_entry, position_of
+from hocket.scheduler.replication.log import (
+    MOST_ENTRIES_A_READ,
+    Log,
+    Manifest,
+    decode_entry,
+    is_earlier_entry,
+    position_of,
+)
 from hocket.scheduler.timeouts import RETRY_S, STORE_BEHIND_S, now_s
 from hocket.store.gateway import OutcomeUnknown
 
 logger = logging.getLogger(__name__)
 
 ENTRY_OVERHEAD_BYTES = 2_000
-MOST_ENTRIES_A_READ = 512
 EARLY_ENTRIES = 32
 # The store keeps its latest 10,000 writes in memory, whatever their size. So entries have a mean
 # size, which the leader keeps to by appending empty ones, after a burst of so many bytes above it.
@@ -79,6 +85,11 @@ class LogFollower:
     @property
     def position(self) -> int:
         return self.state.ledger.position
+
+    @property
+    def upgraded_at(self) -> int:
+        """A snapshot must be of a later position, or an earlier release's entry might follow it."""
+        return self._log.upgraded_at
 
     def absorb(self, data: bytes, decoded: Entry | None = None) -> None:
         """Applies an entry that the leader has just committed.
@@ -204,6 +215,8 @@ class LogFollower:
         limit, self._entries_a_read = self._entries_a_read, 1
         entries = await self._log.entries(self.position, limit)
         self._entries_a_read = min(2 * limit, MOST_ENTRIES_A_READ)
+        if entries and is_earlier_entry(entries[0]):
+            return await self._load(await self._log.manifest())
         turn_ends_bytes = self.log_bytes + BYTES_A_TURN
         for entry in entries:
             self._apply_if_next(entry)
@@ -214,8 +227,11 @@ class LogFollower:
 
     async def _read_snapshot(self) -> bool:
         manifest = await self._log.manifest()
-        state = manifest.position > self.position and await self._log.load_snapshot(manifest)
-        if not state or manifest.position <= self.position:
+        return manifest.position > self.position and await self._load(manifest)
+
+    async def _load(self, manifest: Manifest) -> bool:
+        state = await self._log.load_snapshot(manifest)
+        if not state or state.ledger.position <= self.position:
             return False
         self.state, self.snapshot, self.log_bytes = state, manifest, 0
         self.applied_s = self.advanced_s = now_s()

@@ -1,0 +1,85 @@
+"""Turns a snapshot of format 7, or an earlier record of the history, into today's format."""
+
+import re
+from collections.abc import Iterator
+from typing import Any
+
+from msgspec import msgpack
+
+from hocket.model.formats import STATE
+from hocket.model.frames import HEADER_BYTES, frame
+from hocket.scheduler.upgrade.records import Record, Snapshot, drop, jobs, ledger, logins, servers
+
+_RECORDS_A_STEP = 100
+_OUT_OF_MEMORY = re.compile(r"(it|\S+ as a whole) ran out of memory")
+# An attempt that began under format 1 or 5 could take these into the history, where none is read.
+_NOTES: tuple[str, ...]
+_NOTES = "command_finished", "left_steps", "forgotten_task", "failed", "crashed_s", "first_failed"
+_NOTES += "awaits_cause", "open_stop", "checkpoint_changed", "had_trainers", "counted_s"
+_NOTES += ("early_outcome",)
+
+
+def snapshot(data: bytes) -> Iterator[bytes]:
+    """Pieces for a `Loader`. Each takes little time to make, and many are empty."""
+    whole = Snapshot()
+    for part in _parts(data):
+        _add(whole, part)
+        yield b""
+    ledger.migrate(whole)
+    servers.migrate(whole)
+    logins.migrate(whole)
+    head = {"ledger": whole.ledger, "servers": whole.servers, "finished": whole.finished}
+    yield _part("_Head", **head)
+    yield _part("_Recipes", recipes=whole.recipes)
+    yield _part("_Logins", pieces=list(whole.logins.items()))
+    yield _part("_Scripts", texts=list(whole.scripts.items()))
+    names = list(whole.jobs)
+    for first in range(0, len(names), _RECORDS_A_STEP):
+        some = [whole.jobs.pop(name) for name in names[first : first + _RECORDS_A_STEP]]
+        for job in some:
+            jobs.migrate(job)
+        yield _part("Jobs", jobs=some)
+
+
+def history_record(body: bytes) -> bytes:
+    """A finished job or a reading. The history keeps each in the format of its day."""
+    if body[0] not in STATE.earlier:
+        return body
+    record = msgpack.decode(body[1:])
+    if "jobs" not in record:
+        ledger.migrate_reading(record)
+    for job in record.get("jobs", ()):
+        if body[0] == 6:
+            _add_cause(job)
+        drop(job.get("latest", {}), *_NOTES)
+        jobs.migrate(job)
+    return STATE.encode(record)
+
+
+def _add_cause(job: Record) -> None:
+    """Format 6, the first with a history, differs from 7 only in that it had this in words."""
+    outcome = job.get("latest", {}).get("outcome", {})
+    if _OUT_OF_MEMORY.match(outcome.get("reason") or job.get("reason", "")):
+        outcome["out_of_memory"] = True
+
+
+def _parts(data: bytes) -> Iterator[Record]:
+    rest = memoryview(data)
+    while rest:
+        end = HEADER_BYTES + int.from_bytes(rest[:HEADER_BYTES])
+        yield msgpack.decode(rest[HEADER_BYTES + 1 : end])
+        rest = rest[end:]
+
+
+def _add(whole: Snapshot, part: Record) -> None:
+    whole.ledger |= part.get("ledger", {})
+    whole.finished += part.get("finished", ())
+    whole.servers += part.get("servers", ())
+    whole.recipes += part.get("recipes", ())
+    whole.logins.update(part.get("pieces", ()))
+    whole.scripts.update(part.get("texts", ()))
+    whole.jobs.update((job["id"], job) for job in part.get("jobs", ()))
+
+
+def _part(kind: str, **fields: Any) -> bytes:
+    return frame({"type": kind, **fields}, STATE)

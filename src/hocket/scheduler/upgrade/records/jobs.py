@@ -1,0 +1,9 @@
+"""How `Job` has changed since format 7."""
+
+from hocket.scheduler.upgrade.records import Record, attempts, specs
+
+
+def migrate(job: Record) -> None:
+    specs.migrate(job)
+    if "latest" in job:
+        attempts.migrate(job["latest"], job)

@@ -1,0 +1,9 @@
+"""How `Row` has changed since format 7."""
+
+from hocket.scheduler.upgrade.records import Record, exits
+
+
+def migrate(row: Record) -> None:
+    for name in "exit", "success":
+        if row.get(name):
+            exits.migrate(row[name])

@@ -1,0 +1,7 @@
+"""How `Server` has changed since format 7."""
+
+from hocket.scheduler.upgrade.records import Snapshot
+
+
+def migrate(whole: Snapshot) -> None:
+    """Changes each of `whole.servers`."""

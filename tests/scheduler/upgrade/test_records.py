@@ -1,0 +1,79 @@
+"""The records of format 7 open whole. If this fails, extend `scheduler/upgrade/records`."""
+
+import json
+from pathlib import Path
+
+import pytest
+from msgspec import msgpack
+
+from hocket.model.frames import HEADER_BYTES
+from hocket.scheduler.core.state import snapshot
+from hocket.scheduler.history.records import envelope_of
+from hocket.scheduler.upgrade import migration, records
+from tests.scheduler.core.test_digest import digest
+from tests.scheduler.invariants import loaded, validate
+from tests.scheduler.upgrade import fields, recordings
+from tests.scheduler.upgrade.views import views
+
+SHARES = 6
+
+
+def test_the_migration_names_every_field_that_is_no_longer_stored_as_it_was():
+    """Even one that no recording has. A kind that is gone needs only the field that held it."""
+    then = json.loads((recordings.FOLDER / "format-7.fields.json").read_text())
+    now, kinds = fields.described(), fields.kinds()
+    steps = "".join(file.read_text() for file in Path(records.__file__).parent.glob("*.py"))
+
+    def is_kept(old, new):
+        has_its_value = new and (old["default"] in ("required", new["default"]))
+        return has_its_value and new["place"] == old["place"] and {*old["words"]} <= {*new["words"]}
+
+    def is_named(key):
+        name = key.partition(".")[2]
+        return any(form in steps for form in (f'"{name}"', f"{name}=", f"`{key}`"))
+
+    changed = [key for key, old in then.items() if not is_kept(old, now.get(key))]
+    assert not [key for key in changed if key.partition(".")[0] in kinds and not is_named(key)]
+
+
+def ignored(given, kept, path=""):
+    """The fields that decoding has passed over."""
+    if isinstance(kept, dict):
+        for key in kept:
+            yield from ignored(given[key], kept[key], path)
+    elif isinstance(kept, list | tuple):
+        for one, other in zip(given, kept, strict=True):
+            yield from ignored(one, other, path)
+    elif names := getattr(kept, "__struct_encode_fields__", None):
+        values = dict(zip(names, (getattr(kept, it) for it in kept.__struct_fields__), strict=True))
+        if isinstance(given, list):
+            assert len(given) <= len(names), f"{path} is too long"
+            given = dict(zip(names, given, strict=False))
+        for name, value in given.items():
+            if name in values:
+                yield from ignored(value, values[name], f"{path}/{name}")
+            elif name != kept.__struct_config__.tag_field:
+                yield f"{path}/{name}"
+
+
+@pytest.mark.parametrize("share", range(SHARES))
+def test_nothing_is_dropped_unless_the_migration_drops_it(share):
+    for recording in recordings.states()[share::SHARES]:
+        for piece in filter(None, migration.snapshot(recording.snapshot)):
+            part = piece[HEADER_BYTES + 1 :]
+            assert not {*ignored(msgpack.decode(part), msgpack.decode(part, type=snapshot.Part))}
+        for envelope in map(envelope_of, recording.history):
+            given = msgpack.decode(migration.history_record(envelope.body)[1:])
+            assert not {
+                *ignored(given["jobs"][0] if envelope.is_job else given, envelope.content())
+            }
+
+
+@pytest.mark.parametrize("share", range(SHARES))
+def test_users_see_what_0_4_showed_them(share):
+    """For a change that is meant, see `CHANGED_VIEWS`."""
+    for recording in recordings.states()[share::SHARES]:
+        validate(state := recordings.migrated(recording))
+        assert digest(loaded(snapshot.encode(state))) == digest(state)
+        wrong = [*recordings.differences(views(state, recording.history), recording.views)]
+        assert not wrong, f"{recording.name}: {len(wrong)} differ\n" + "\n".join(wrong[:12])
