@@ -80,14 +80,18 @@ def seal(key: bytes, data: bytes) -> bytes:
     return data + checksum.to_bytes(_CHECKSUM_BYTES)
 
 
+def is_sealed(key: bytes, value: bytes) -> bool:
+    return seal(key, value[:-_CHECKSUM_BYTES]) == value
+
+
 def open_entry(key: bytes, value: bytes, what: str = "the store's log") -> bytes:
     """The entry without its checksum. Raises `Damaged` or `FormatMismatch`."""
     if value.startswith(_UNSEALED_ENTRY):
         return value
     STATE.check_stored(what, value)
-    if seal(key, entry := value[:-_CHECKSUM_BYTES]) != value:
+    if not is_sealed(key, value):
         raise Damaged(f"{what} has a wrong checksum at {_name(key)} (format version {value[0]})")
-    return entry
+    return value[:-_CHECKSUM_BYTES]
 
 
 def start_of_entry(key: bytes, value: bytes, what: str = "the store's log") -> EntryStart:
@@ -117,8 +121,8 @@ def open_claim(key: bytes, value: bytes) -> Holder:
     try:
         if value.startswith(_UNSEALED_CLAIM):
             return msgpack.decode(value, type=Holder)
-        if seal(key, claim := value[:-_CHECKSUM_BYTES]) == value:
-            return msgpack.decode(claim[1:], type=Holder)
+        if is_sealed(key, value):
+            return msgpack.decode(value[1:-_CHECKSUM_BYTES], type=Holder)
     except ValueError:
         pass
     raise Damaged(f"the store has a wrong checksum at {_name(key)}")

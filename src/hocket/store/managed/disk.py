@@ -27,6 +27,7 @@ from hocket.store.managed.rules import Position
 
 DATA = "etcd"
 DATABASE = f"{DATA}/member/snap/db"
+WAL = f"{DATA}/member/wal"
 SEED = "seed.db"
 LOG = "etcd.log"
 MOST_LOG_BYTES = 2**24
@@ -34,7 +35,6 @@ _LIFE = "life.json"
 _MEMBERS = "member-" + "[0-9]" * 9  # and not an operator's copy of one
 _FORGOTTEN = "holds-forgotten-writes"  # while a life has this file, it is never deleted
 _CRASHES = "panic: ", "fatal error: ", "runtime: ", "runtime/cgo: "
-_WAL = f"{DATA}/member/wal"
 
 
 class Life(Struct, frozen=True, forbid_unknown_fields=True):
@@ -48,6 +48,11 @@ class Life(Struct, frozen=True, forbid_unknown_fields=True):
     origins: tuple[Position, ...] = ()  # as in `Running`
     authority: str = ""  # a digest of its site's authority for the store; none in format 1
     checksum: int | None = None  # none in format 1
+
+    @property
+    def mark(self) -> int | None:
+        """The generation that its database must name, if any."""
+        return self.generation if self.marked else None
 
     def sealed(self) -> "Life":
         checksum = zlib.crc32(msgspec.json.encode(structs.replace(self, checksum=None)))
@@ -93,7 +98,7 @@ class MemberDisk:
     def index_so_far(self) -> int:
         """Of a member that is running."""
         current = self.current()
-        return wal.last_entry(current / _WAL)[1] if current else 0
+        return wal.last_entry(current / WAL)[1] if current else 0
 
     def is_installing(self) -> bool:
         """Whether a running member has been sent a database that is not yet in use."""
@@ -107,7 +112,7 @@ class MemberDisk:
         if not (current and origin):
             return
         with contextlib.suppress(Damaged):
-            if wal.commit_index(current / _WAL) > origin.index:
+            if wal.commit_index(current / WAL) > origin.index:
                 (current / _FORGOTTEN).touch()
                 sync(current)
 
@@ -117,7 +122,7 @@ class MemberDisk:
     def stamp(self) -> object:
         """A value that changes if the disk is mounted, swapped, wiped or mended."""
         stamps = []
-        for pattern in _LIFE, f"{_WAL}/*.wal", f"{DATA}/member/snap/*":
+        for pattern in _LIFE, f"{WAL}/*.wal", f"{DATA}/member/snap/*":
             for file in sorted(self.folder.glob(f"{_MEMBERS}/{pattern}")):
                 with contextlib.suppress(OSError):
                     stamps.append((file, (facts := file.stat()).st_ino, facts.st_ctime_ns))
@@ -189,7 +194,7 @@ def note_stay(folder: Path, stay: str) -> None:
 
 
 def _end_of_log(folder: Path) -> wal.End:
-    applied, end = database.applied_index(folder / DATABASE), wal.verified_end(folder / _WAL)
+    applied, end = database.applied_index(folder / DATABASE), wal.verified_end(folder / WAL)
     if applied > end.index:
         raise Damaged(f"its log ends at entry {end.index}, but its database has applied {applied}")
     return end

@@ -22,6 +22,13 @@ def decode(message: bytes) -> Fields:
     return dict(fields(message))
 
 
+def decode_whole(message: bytes) -> Fields:
+    """Raises `ValueError` unless the message is just what etcd writes for those fields."""
+    if encode(found := decode(message)) != message or 0 in found:
+        raise ValueError("it is not a protocol buffer")
+    return found
+
+
 def repeated(message: bytes, number: int) -> Iterator[bytes]:
     return (one for field, one in fields(message) if field == number and isinstance(one, bytes))
 
@@ -36,8 +43,13 @@ def whole_number(message: Fields, number: int) -> int:
     return value if isinstance(value, int) else 0
 
 
-def encode(message: dict[int, int]) -> bytes:
-    return b"".join(varint(number * 8) + varint(value) for number, value in message.items())
+def encode(message: Fields) -> bytes:
+    return b"".join(
+        varint(number * 8) + varint(value)
+        if isinstance(value, int)
+        else varint(number * 8 + 2) + varint(len(value)) + value
+        for number, value in message.items()
+    )
 
 
 def read_varint(message: bytes, at: int) -> tuple[int, int]:

@@ -26,7 +26,7 @@ from hocket.model.formats import FormatMismatch
 from hocket.store.layout import HEAD_KEY, MARK_KEY, RESTORED_KEY, SOURCE_KEY, Damaged
 from hocket.store.managed import contents, protobuf, wal
 from hocket.store.managed.disk import DATA, DATABASE, SEED, Life, last_words
-from hocket.store.managed.disk_watch import LEAST_ROOM_BYTES, lacks_room
+from hocket.store.managed.examination import examine_database, examine_member
 from hocket.store.managed.process import Etcd, run_tool
 from hocket.store.programs import find_programs
 from hocket.store.timeouts import DYING_S, LONE_START_S
@@ -47,12 +47,6 @@ _LONE = {
 }
 _DEADLINE = "300s"
 _FIRST_KEYS_A_READ, _MOST_KEYS_A_READ, _BYTES_A_READ = 512, 4096, 2**25
-_NO_FAULT_OF_THE_DATA = (
-    *("read-only file", "by a signal", "timed out", "deadline exceeded"),
-    *("out of memory", "allocate memory", "too many open files", "temporarily unavailable"),
-    "failed to create new os thread",
-    "downgrade",  # this machine's etcd is older than the one that wrote the data
-)
 
 
 async def seed_from_nothing(scratch: Path, generation: int) -> None:
@@ -77,10 +71,10 @@ def digest_of(backup: BufferedReader) -> bytes:
 async def seed_from_member(
     scratch: Path, member: Path, life: Life, generation: int, is_restore: bool
 ) -> None:
-    """Raises `Damaged` if the member's data is to blame for a failure."""
+    """Raises `Damaged` only if the member's files show damage."""
     logged = await asyncio.to_thread(_copy_member, member, scratch / "lone")
-    save = partial(_save, generation, life.generation if life.marked else None, is_restore)
-    with _blaming_the_data(scratch):
+    save = partial(_save, generation, life.mark, is_restore)
+    async with _if_it_fails(partial(examine_member, member, life.mark)):
         before, was_full = await with_lone_etcd(scratch, member, save)
         values = await _finish_seed(scratch, generation)
     values.pop(RESTORED_KEY, None)
@@ -101,26 +95,19 @@ async def check_learner(scratch: Path, member: Path, life: Life, etcd: Etcd) -> 
     copy = scratch / "copy"
     async with etcd.paused():
         await asyncio.to_thread(shutil.copyfile, member / DATABASE, copy)
-    with _blaming_the_data(scratch):
+    async with _if_it_fails(partial(examine_database, copy, life.mark)):
         values = await check_backup(scratch, copy, "the store's log", bare=True)
-    contents.check_mark(values, life.generation if life.marked else None)
+        contents.check_mark(values, life.mark)
 
 
-@contextlib.contextmanager
-def _blaming_the_data(scratch: Path) -> Iterator[None]:
-    """Turns a failure into `Damaged`, unless a slow or starved machine may be its cause.
-
-    A damaged disk counts as empty. If it was sound, and another was rolled back, writes are lost.
-    """
+@contextlib.asynccontextmanager
+async def _if_it_fails(examine: Callable[[], None]) -> AsyncIterator[None]:
+    """Lets only `examine` raise `Damaged`, since all else has passed through other programs."""
     try:
         yield
-    except HocketError as error:
-        is_full = lacks_room(str(error)) or shutil.disk_usage(scratch).free < LEAST_ROOM_BYTES
-        is_plain = isinstance(error, Damaged | FormatMismatch)
-        is_excused = is_full or any(words in str(error).lower() for words in _NO_FAULT_OF_THE_DATA)
-        if is_excused and not is_plain:
-            raise
-        raise Damaged(str(error)) from None
+    except (HocketError, IndexError) as error:  # the latter for an answer that makes no sense
+        await asyncio.to_thread(examine)
+        raise HocketError(f"its data shows no damage, so check its etcd: {error}") from None
 
 
 async def check_backup(scratch: Path, backup: Path, what: str, *, bare: bool = False) -> Values:

@@ -10,7 +10,7 @@ zeros, and no later write follows it. Any other frame that does not check out is
 But a sector that was lost from the last write, after it was acknowledged, leaves the same. The
 kernel writes whole pages, so a crash nearly always leaves a log that is whole up to the end of a
 page, with nothing after that. Such a file is just as it once was: if it had been synced since, the
-disk was rolled back, which only its `database` may show. Any other torn tail is *doubtful*, and
+disk was rolled back, which only its database may show. Any other torn tail is *doubtful*, and
 `rules` says when that matters.
 """
 
@@ -39,6 +39,8 @@ _SECTOR_BYTES = 512
 _PAGE_BYTES = 4096  # or the file system's block, if that is less
 _ENTRIES_KEPT = 20_000  # several times as many as etcd applies between its snapshots
 _GUARD_BYTES = 340  # an entry begins with its numbers, and then its request's guards
+# A file is missing, or its device or file system finds it corrupt.
+_LOST_CONTENTS = errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.EIO, errno.EBADMSG, errno.EUCLEAN
 _FRAME_START = re.compile(rb"\0\0\0[\0\x81-\x87]\x08([\x02\x03])\x10")
 _TWO_WRITES = re.compile(rb"\x02\x03+\x02")  # a write is some entries and then a state
 # Every record is matched against these, which is several times faster than decoding it.
@@ -75,7 +77,7 @@ def reading() -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        if error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM):  # no fault of the disk
+        if error.errno not in _LOST_CONTENTS:  # such as a lack of memory, or of permission
             raise
         raise Damaged(f"it cannot be read: {error}") from None
 
@@ -106,6 +108,12 @@ def verified_end(folder: Path) -> End:
         elif kind == _Kind.DOUBT:
             doubt = data.decode()
     return End(*max(snapshot, _numbers(entry, 2, 3)), doubt)
+
+
+def last_snapshot(folder: Path) -> tuple[int, int]:
+    """The term and index from which etcd would go on."""
+    snapshots = (data for kind, data in _verified(folder) if kind == _Kind.SNAPSHOT)
+    return max((_numbers(snapshot, 2, 1) for snapshot in snapshots), default=(0, 0))
 
 
 def commit_index(folder: Path) -> int:
@@ -174,7 +182,8 @@ def guards_with(value: bytes, requests: list[bytes]) -> list[Guards]:
 def _verified(folder: Path) -> Iterator[tuple[int, bytes]]:
     """Every record of the log. Raises `Damaged`, at the latest after the last."""
     with reading():
-        files = sorted(folder.glob("*.wal"))
+        found = folder.iterdir() if folder.exists() else ()  # `glob` would hide an error
+        files = sorted(file for file in found if file.suffix == ".wal")
         if not files:
             raise Damaged("its log is missing")
         last: _Record | None = None
