@@ -78,7 +78,13 @@ unpack = rm -rf $@.new && mkdir $@.new && cd $@.new && { apt-cache show slurmd |
 	@micromamba create --quiet --yes --prefix $(CURDIR)/$@ --channel conda-forge apptainer >/dev/null || \
 		{ rm -rf $@; echo "micromamba could not install Apptainer, so its tests are skipped"; }
 
-test-tools: setup .venv/torch .venv/submitit .venv/slurm .venv/slurmdbd .venv/apptainer browser network-tools fence-agents podman openmpi
+# conda-forge builds for an old glibc, so its Python lacks some of Linux's calls.
+.venv/conda-python: | .venv/ready
+	@micromamba create --quiet --yes --prefix $(CURDIR)/$@ --channel conda-forge python=3.14 pip >/dev/null && \
+		$@/bin/pip install --quiet --constraint requirements.lock msgspec pyyaml typer cryptography uvloop psutil || \
+		{ rm -rf $@; echo "micromamba could not install a Python, so its tests are skipped"; }
+
+test-tools: setup .venv/torch .venv/submitit .venv/slurm .venv/slurmdbd .venv/apptainer .venv/conda-python browser network-tools fence-agents podman openmpi
 
 # Many tests start a cluster or a training framework, so there are three workers to four cores.
 MARKS := not slow

@@ -22,6 +22,7 @@ PROGRAMS = (
     "mpirun.openmpi",
 )
 APPTAINER = Path(sys.prefix, "apptainer/bin/apptainer")
+CONDA_PYTHON = Path(sys.prefix, "conda-python/bin/python")
 SLURM = Path(sys.prefix, "slurm")  # Debian's packages, unpacked
 SLURM_DATABASE = Path(sys.prefix, "slurmdbd")  # likewise
 
@@ -35,7 +36,8 @@ def all_missing() -> list[str]:
     path = os.pathsep.join([*os.get_exec_path(), "/usr/sbin", "/sbin"])
     missing = [name for name in PACKAGES if not find_spec(name)]
     missing += [it.name for it in (SLURM, SLURM_DATABASE) if not it.exists()]
-    missing += [] if APPTAINER.exists() or not shutil.which("micromamba") else ["apptainer"]
+    if shutil.which("micromamba"):
+        missing += [it.name for it in (APPTAINER, CONDA_PYTHON) if not it.exists()]
     return missing + [name for name in PROGRAMS if not shutil.which(name, path=path)]
 
 

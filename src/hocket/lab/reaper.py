@@ -21,6 +21,7 @@ from hocket.lab.folder import delete_lab
 from hocket.lab.processes import power_off
 from hocket.model.errors import HocketError
 from hocket.site.prctl import adopt_orphans
+from hocket.site.spawning import spawn_in_new_session
 
 _STOP = b"\n"
 
@@ -86,23 +87,21 @@ def _serve(folders: Sequence[str]) -> None:
 
 
 def _answer(request: Spawn) -> None:
-    append = os.O_WRONLY | os.O_CREAT | os.O_APPEND
     try:
-        pid = os.posix_spawnp(
-            request.command[0],
-            request.command,
-            {**os.environ, **request.environment},
-            file_actions=[
-                (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
-                (os.POSIX_SPAWN_OPEN, 1, request.log, append, 0o600),
-                (os.POSIX_SPAWN_DUP2, 1, 2),
-            ],
-            setsid=True,
-            setsigdef=signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP},
-        )
+        with Path(os.devnull).open() as nothing, open(request.log, "a", opener=_private) as log:
+            pid = spawn_in_new_session(
+                request.command,
+                {**os.environ, **request.environment},
+                {0: nothing.fileno(), 1: log.fileno(), 2: log.fileno()},
+                default_signals=signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP},
+            )
         print(pid, flush=True)
     except OSError as error:
         print(error.strerror, flush=True)
+
+
+def _private(path: str, flags: int) -> int:
+    return os.open(path, flags, 0o600)
 
 
 if __name__ == "__main__":

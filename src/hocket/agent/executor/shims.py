@@ -56,6 +56,7 @@ from hocket.model.errors import HocketError
 from hocket.model.messages import Exit, Holding, Meeting
 from hocket.model.spec import as_line
 from hocket.site import linux
+from hocket.site.spawning import spawn_in_new_session
 
 _ARGUMENTS = ["-S", "-P", "-m", shim.__name__]
 _RECORD_NAME = "hocket-record"
@@ -217,13 +218,11 @@ def _closed_by(stack: ExitStack, descriptor: int) -> int:
 
 
 def _spawn(tag: int, files: dict[int, int]) -> tuple[int, int]:
-    pid = os.posix_spawn(
-        sys.executable,
+    pid = spawn_in_new_session(
         [sys.executable, *_ARGUMENTS, str(tag)],
         {**os.environ, "PYTHONPATH": f"/proc/self/fd/{CODE}"},
-        file_actions=[(os.POSIX_SPAWN_DUP2, ours, its) for its, ours in files.items()],
-        setsid=True,
-        setsigmask=(*SIGNALS, BEGIN, GIVE_UP),
+        files,
+        blocked_signals=(*SIGNALS, BEGIN, GIVE_UP),
     )
     try:
         return pid, linux.pidfd_open(pid)
