@@ -7,9 +7,8 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from hocket.agent.timeouts import CUT_COUNTS_S
-from hocket.client.timeouts import STEP_UNREACHED_S
 from hocket.lab.lab import Lab, lab_cluster
+from hocket.scheduler.core.attempts.cuts import SETTLES_S
 from hocket.slurm.batch import batch_job
 from tests.known_bugs import known_bug, the_bug
 from tests.waiting import DEADLINE_S, eventually
@@ -25,7 +24,7 @@ AFTER_A_WORD = """#!/bin/bash
 srun sh -c 'echo $HOCKET_SHIM_PID >shim$SLURM_PROCID; echo up
     until [ -e crash ]; do sleep 0.1; done; exit 1' >said
 """
-BRIEF_S = 4.0
+BRIEF_S, LONG_S = 4.0, 6.0
 
 
 @pytest.mark.usefixtures("namespaces")
@@ -40,7 +39,7 @@ def test_it_runs_again_though_its_srun_fails_only_once_the_cut_is_over(tmp_path,
         rule = [*lab.fabric.enter(f"server{server}"), "ip", "rule"]
         subprocess.check_call([*rule, "add", "blackhole", "prio", "1"])
         lab.agents[server].kill()
-        time.sleep(STEP_UNREACHED_S + 1)  # the length of the cut
+        time.sleep(LONG_S)  # the length of the cut
         (tmp_path / "crash").touch()
         lab.start()
         subprocess.check_call([*rule, "del", "prio", "1"])
@@ -82,13 +81,13 @@ def test_also_if_it_has_stood_still_for_long_since(lab, tmp_path):
         subprocess.check_call([*rule, "add", "blackhole", "prio", "0"])
         time.sleep(BRIEF_S)
         subprocess.check_call([*rule, "del", "blackhole", "prio", "0"])
-        time.sleep(CUT_COUNTS_S + 2 * BRIEF_S)  # until its collective times out
+        time.sleep(SETTLES_S + 2 * BRIEF_S)  # until its collective times out
         (tmp_path / "crash").touch()
         ended = client.wait(job, DEADLINE_S)
     assert (ended.state, ended.attempt) == ("succeeded", 2), ended.reason
 
 
-@known_bug("it falls between srun's probes")
+@known_bug("it falls between two probes")
 def test_it_runs_again_after_a_cut_of_a_moment(lab, tmp_path):
     cut = b"rule add blackhole prio 0\nrule del blackhole prio 0\n"
     with lab.client() as client:
@@ -104,7 +103,7 @@ def test_a_server_that_is_only_slow_to_answer_excuses_no_failure(lab, tmp_path):
         job = begin(client, tmp_path)
         shim = psutil.Process(int((tmp_path / "shim1").read_text()))
         shim.suspend()
-        time.sleep(STEP_UNREACHED_S + 1)
+        time.sleep(LONG_S)
         (tmp_path / "crash").touch()
         shim.resume()
         ended = client.wait(job, DEADLINE_S)

@@ -35,6 +35,7 @@ from hocket.agent.core.events import (
 )
 from hocket.agent.core.state import AgentState
 from hocket.agent.core.status_size import fitted
+from hocket.agent.own_cuts import OwnCuts
 from hocket.agent.shim.stopwatch import boot_s
 from hocket.agent.telemetry.reporting import Reporting, is_sendable
 from hocket.agent.telemetry.stalls import Stalls
@@ -148,6 +149,7 @@ class Agent:
     ) -> None:
         self._replicas = [Door(*each, tls) for each in random.sample(replicas, len(replicas))]
         self._relays = relays
+        self._own_cuts = OwnCuts([*self._replicas, *relays])
         self._runner = runner
         self._audit = audit
         self._network = network
@@ -219,7 +221,7 @@ class Agent:
         """Returns whether it was let in."""
         self._connection = connection = Connection(self._receive, door.relay, door.authorities)
         patience_s = self._patience_s.get(door.relay, REPLICA_SILENT_S)
-        self._stale_s, is_cut = time.monotonic() + max(patience_s, AGENT_SILENT_S), False
+        self._stale_s = time.monotonic() + max(patience_s, AGENT_SILENT_S)
         heard_s = self._contact_s[1] if self._contact_s else time.monotonic()
         try:
             await connection.open(door.host, door.port, door.tls, patience_s)
@@ -233,14 +235,15 @@ class Agent:
                 self._patience_s[door.relay] = min(2 * patience_s, LONGEST_CONNECT_S)
             if isinstance(error, TimeoutError) or connection.heard:
                 self._wasted_s[door] = time.monotonic()
-            is_cut = not isinstance(error, ConnectionError)  # which is an answer
-            if self._stalls and is_cut:
-                self._stalls.note_cut(heard_s)
+            if not isinstance(error, ConnectionError):  # which is an answer
+                self._own_cuts.note_no_answer(self._group)
+                if self._stalls:
+                    self._stalls.note_cut(heard_s)
             log.warning("Cannot use %s: %s.", door, str(error) or "it does not answer")
             return False
         finally:
             connection.close("the agent is done with it")
-            self._handle(Disconnected(None if is_cut and door.relay else is_cut))
+            self._handle(Disconnected())
 
     async def _converse(self, connection: Connection) -> str:
         """Pings and reports until the connection ends, and says why it did."""
@@ -270,6 +273,7 @@ class Agent:
     def _has_lapsed(self, connection: Connection) -> bool:
         """Orders that waited while this process stood still may have been taken back since."""
         if time.monotonic() > self._stale_s:
+            self._own_cuts.note_pause(time.monotonic() - self._stale_s + AGENT_SILENT_S)
             connection.close("this agent has stood still")
         return connection.closed.done()
 
@@ -314,9 +318,11 @@ class Agent:
     def _receive(self, connection: Connection, message: ToAgent) -> None:
         match message:
             case Desired() | NewEpoch() if not self._has_lapsed(connection):
+                self._own_cuts.note_return(message.epoch == self.state.epoch)
                 self._handle(message)
             case Pong():
                 self._retry_s = FIRST_RETRY_S
+                self._own_cuts.note_answer()
                 round_trip_s = time.monotonic() - message.sent_s
                 patience_s = max(
                     3 * round_trip_s, PATIENCE_KEPT * self._answer_s, self._least_answer_s
@@ -378,7 +384,9 @@ class Agent:
                     self._audit(instruction)
                 case Status():
                     assert self._connection
-                    self._connection.send(fitted(self._with_totals(instruction)))
+                    tasks = tuple(map(self._own_cuts.told_in, instruction.tasks))
+                    status = replace(instruction, tasks=tasks)
+                    self._connection.send(fitted(self._with_totals(status)))
                 case CheckHealth(accelerators):
                     assert self._health_check
                     self._group.create_task(self._health_check.run(accelerators, self._handle))

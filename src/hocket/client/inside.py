@@ -17,7 +17,6 @@ from typing import Any, Literal, TypeVar, cast
 
 from msgspec import Raw, Struct, json
 
-from hocket.client.cuts import CutWatch
 from hocket.client.errors import OutcomeUnknown, Refused, StepLost, Unavailable
 from hocket.client.idle import Idle
 from hocket.client.step_news import OwnStep, Teller
@@ -60,7 +59,6 @@ def start_step(node_rank: int, spec: steps.StepSpec, waits_on: WaitsOn = lambda 
         return Step(shim.ask, attempt, node_rank, spec.abandoned_after_s).start(spec)
     with _MAKING_TELLER:
         teller = _teller(os.getpid())
-    shim.watch_for_cuts(partial(teller.cut_from, node_rank))
     step = OwnStep(teller, shim.ask, attempt, node_rank, spec.abandoned_after_s)
     return step.start(spec, waits_on)
 
@@ -171,10 +169,6 @@ class _Shim:
         self._host, self._port = host, port
         self._idle = Idle[ssl.SSLSocket]()
         self._has_answered = False
-        self._cuts: CutWatch | None = None
-
-    def watch_for_cuts(self, tell: Callable[[], None]) -> None:
-        self._cuts = None if self._port is None else CutWatch(tell)
 
     def ask(self, route: Route[Takes, Gives], given: Takes, within_s: float, *, step: str) -> Gives:
         answer = self._send(_VERBS[route], step, given, route.gives, within_s)
@@ -208,8 +202,6 @@ class _Shim:
         connection = self._connect(within_s)
         try:
             connection.sendall(line)
-            if self._cuts:
-                self._cuts.await_answer(connection, connection.gettimeout() or within_s)
             with connection.makefile("rb") as lines:
                 answer = steps.decode_reply(lines.readline(MAX_STEP_REPLY_BYTES), gives)
         except OSError as error:
@@ -221,8 +213,6 @@ class _Shim:
             raise Refused(answer.code, answer.message)
         self._has_answered = True
         self._idle.put(connection)
-        if self._cuts:
-            self._cuts.answered()
         return answer
 
     def _connect(self, within_s: float) -> ssl.SSLSocket:
@@ -238,8 +228,6 @@ class _Shim:
                     return tls.wrap_socket(plain)
             with socket.create_connection((host, self._port), within_s) as plain:
                 plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                if self._cuts:
-                    self._cuts.connected(plain)
                 return tls.wrap_socket(plain, server_hostname=name)
         except OSError as error:
             is_not_there = isinstance(

@@ -18,13 +18,7 @@ OUTAGE_S = 600.0  # how long a wait outlasts a scheduler that cannot be reached
 
 # Steps
 STEP_RETRY_S = 10.0  # for one request, which is then made again
-STEP_UNREACHED_S = 5.0  # with no answer to a read, before the step's server counts as cut off
-STEP_LATE_S = 1.25  # before the way to a step's server is probed; its shim answers within 1 s
-STEP_CUT_POLL_S = 0.25  # between looks at what has become of those probes
-STEP_CUT_NEWS_S = 1.0  # at least, between two reports of a cut to the job's first shim
-STEP_SETTLES_S = 15.0  # after a cut, in which output may be from before it
-STEP_HANGS_S = 2100.0  # after a cut; PyTorch's collectives time out after 30 minutes at most
-STEP_LAST_WORDS_S = 120.0  # from such a timeout's first message to the task's exit
+STEP_LAST_WORDS_S = 120.0  # from the first message of a collective's timeout to the task's exit
 STEP_END_S = 3.0  # for the request that ends a step
 STEP_FORWARD_S = 0.05  # between looks for new steps that have missed a signal
 STEP_NEWS_S = 0.1  # before the job's first shim is told again what became of a step

@@ -82,6 +82,7 @@ CheckState = Literal["awaited", "failed"]  # of a health check; only an agent's 
 StepVerb = Literal["start", "read", "write", "signal", "end"]
 Natural = Annotated[int, Meta(ge=0, le=2**62)]
 Duration = Annotated[float, Meta(ge=0, le=1e10)]
+JobTime = Annotated[float, Meta(ge=0, le=1e12)]  # by `agent.shim.job_clock`
 Objection = Annotated[str, Meta(max_length=MAX_OBJECTION_LETTERS)]  # to a stop: "cause; cure"
 LoopTimes = Annotated[tuple[Annotated[float, Meta(ge=0, le=1e15)], ...], Meta(max_length=MAX_LOOPS)]
 
@@ -333,6 +334,17 @@ class CheckRack(Struct, frozen=True, tag=True):
     address: str
 
 
+class Gap(Struct, frozen=True, array_like=True, gc=False):
+    """A time without an answer from another server's kernel."""
+
+    peer: Natural | None  # its node rank; none: that of every replica and relay
+    since_s: JobTime  # the last answer
+    until_s: JobTime  # the last probe that had none
+
+    def overlaps(self, since_s: float, until_s: float) -> bool:
+        return self.since_s < until_s and since_s <= self.until_s
+
+
 class Exit(Struct, frozen=True, omit_defaults=True):
     """Proof that every process of a task is gone, children included."""
 
@@ -346,12 +358,14 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     code: Annotated[int, Meta(ge=0, le=255)] | None = None  # 128 + N for signal N
     detail: Line = ""
     rank: Natural | None = None  # of the first process to fail, unless it had been told to end
-    failed_s: Annotated[float, Meta(ge=0, le=1e12)] = 0.0  # when that or its time limit came
-    # If it failed or was cut short: those of its neighbours, by node rank, whose shims did not
-    # answer as it ended. Each server is the neighbour of up to 14. None: it asked nobody.
-    unreached: Annotated[tuple[Natural, ...], Meta(max_length=32)] | None = None
-    # A node rank whose kernel did not answer its srun, shortly before its work ended.
-    cut_from: Natural | None = None
+    failed_s: JobTime = 0.0  # when that or its time limit came; for a script, its step's failure
+    # If a step's failure made its script fail: for how long that step had printed nothing.
+    quiet_s: Annotated[float, Meta(ge=0, le=1e10)] | None = None
+    # What its server saw of the hardware, for `scheduler.core.attempts.cuts`.
+    gaps: Annotated[tuple[Gap, ...], Meta(max_length=16)] = ()
+    pause: Gap | None = None  # the latest time in which both its shim and its agent stood still
+    # By node rank, when the shims of its neighbours were last there.
+    last_seen: Annotated[tuple[tuple[Natural, JobTime], ...], Meta(max_length=8)] = ()
     # If any process of it was killed for lack of memory: its limit, or 0 if the server ran out.
     out_of_memory_gib: Annotated[float, Meta(ge=0, le=1e9)] | None = None
     crowded: bool = False  # it is unstarted, since trainings there have its memory or its port
@@ -372,7 +386,6 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     lost_output: Line = ""  # why some of what it printed is not in its log or its output file
     short_log: bool = False  # the end of its log may be missing
     unhealthy: bool = False  # it did not end well, and a GPU was gone or the health check failed
-    cut_off: bool = False  # it failed while its agent ran, and could not reach the scheduler
     # If it has a time limit: how long it had run when it reached that, or was told to save.
     ran_s: Annotated[float, Meta(ge=0, le=1e10)] | None = None
     # The rest is set only if it was told to save before it had ended.

@@ -148,8 +148,9 @@ class News(Struct, frozen=True):
 
     what: Literal["open", "over", "refused", "lost", "warned", "finished"]
     node_rank: Position = 0  # of the step that was refused or lost
-    unreached: tuple[Position, ...] = ()  # with `over`: the node ranks that were silent for a time
-    cut_from: Position | None = None  # a node rank to which the network is cut, or has just been
+    # With `over`: when the first of those steps' processes failed, by the job's clock, if one did.
+    failed_s: float = 0.0
+    quiet_s: float = 0.0  # for how long they had printed nothing by then; see `client.standstill`
 
 
 class Heard(Struct, frozen=True):

@@ -27,6 +27,12 @@ def memfd_create(name: str) -> int:
     return _checked(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))
 
 
+def disconnect(connection: int) -> None:
+    """Resets a TCP socket, which can then connect again."""
+    no_address = ctypes.create_string_buffer(16)  # of the family AF_UNSPEC
+    _checked(_libc.connect(connection, no_address, len(no_address)))
+
+
 def inode_of_pipe(path: str) -> int | None:
     """None for any other file. Unlike `stat`, it never waits for a file server."""
     found = ctypes.create_string_buffer(_STATX.size)

@@ -214,7 +214,7 @@ shim.main()
         for rank in wrong, 1 - wrong:
             (tmp_path / f"fail-{rank}").touch()
             failed_s.append(schedulers[rank].exit_of("1").failed_s)
-            assert schedulers[rank].exit_of("1").unreached == ()
+            assert schedulers[rank].exit_of("1").gaps == ()
     assert failed_s == sorted(failed_s)
 
 

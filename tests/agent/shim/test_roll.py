@@ -26,12 +26,13 @@ def test_a_silent_server_takes_nothing_but_a_part_of_the_grace_at_a_time_limit(s
 
 
 @pytest.mark.usefixtures("agent")
-def test_a_task_that_fails_names_the_servers_that_do_not_answer(scheduler):
+def test_a_task_that_fails_takes_no_mute_shim_for_a_cut(scheduler):
     port = local_replicas(1)[0].api_port
     peers = tuple(Peer(it, f"127.0.0.{it + 1}", port - PORT_OFFSET) for it in range(2))
     with socket.create_server((peers[1].address, port)):
         scheduler.desire(launch("1", "exit 3", peers=peers, step_secret=bytes(32), grace_s=0))
-        assert scheduler.exit_of("1").unreached == (1,)
+        end = scheduler.exit_of("1")
+    assert end.gaps == () and dict(end.last_seen)[1] > end.failed_s
 
 
 def rounds_to_agree(servers, silent=frozenset(), gone=frozenset()):

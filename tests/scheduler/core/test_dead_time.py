@@ -1,13 +1,8 @@
 """A fault dates from when its server went away, and not from when that was proven."""
 
-import asyncio
-from unittest.mock import AsyncMock, Mock
-
 import pytest
 from msgspec.structs import replace
 
-from hocket.agent.agent import Agent
-from hocket.agent.connection import Connection, Door
 from hocket.agent.core import events
 from hocket.agent.core.state import AgentState
 from hocket.model.messages import Exit
@@ -15,8 +10,7 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts.hardware import MOST_SOON
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
-from hocket.site.identity import Identity
-from tests.scheduler.core.test_evictions import SAVED, TOLD
+from tests.scheduler.core.test_evictions import SAVED
 
 HOUR_S = 3600.0
 SAVING = JobSpec(("train",), 8, stoppable=True, checkpoint="/run")
@@ -54,20 +48,6 @@ def test_dead_time_is_not_taken_off_the_limit(site, prove):
     seen = site.state.jobs[job]
     assert seen.time_left_s == 9 * HOUR_S + SAVING.save_limit_s
     assert (seen.ran_s, seen.backoff.soon_faults) == (HOUR_S, 1)
-
-
-@pytest.mark.parametrize(
-    ("unreached", "noticed_s", "state"),
-    [((1,), 3, "queued"), ((), 3, "failed"), ((1,), 60, "failed")],
-)
-def test_a_cut_may_be_noticed_after_the_crash_that_it_caused(site, unreached, noticed_s, state):
-    job = site.run(replace(SAVING, accelerators=16), 0, 1)
-    site.report(0, job, Exit("exited", 1, rank=0, unreached=unreached))
-    site.wait(noticed_s)
-    site.do(commands.Detached(0, (1,)))
-    site.wait(20)
-    site.report(1, job, TOLD)
-    assert site.state_of(job) == state
 
 
 def test_faults_are_not_in_a_row_if_the_job_saved_between_them(site):
@@ -114,56 +94,3 @@ def test_a_failed_check_counts_whatever_else_is_wrong(site, unready, failure, st
     site.run(SAVING, 0)
     news = unready, CRASH, events.HealthChecked(failure)
     assert as_its_agent_tells(site, *news, checks_health=True) == state
-
-
-@pytest.mark.parametrize("order", [1, -1])
-@pytest.mark.parametrize(
-    ("is_cut", "silent_s", "state"),
-    [(True, 30, "queued"), (False, 30, "failed"), (True, 2, "failed")],
-)
-def test_a_crash_behind_a_cut_is_free_but_not_one_beside_an_absent_agent(
-    site, order, is_cut, silent_s, state
-):
-    site.run(SAVING, 0)
-    site.do(commands.Detached(0, (0,)))
-    site.wait(silent_s)
-    assert as_its_agent_tells(site, *[events.Disconnected(is_cut), CRASH][::order]) == state
-
-
-def test_an_earlier_silence_does_not_make_the_schedulers_outage_a_cut(site):
-    site.run(SAVING, 0)
-    site.do(commands.Detached(0, (0,)))
-    site.wait(30)
-    site.report(0, "1")
-    site.wait(HOUR_S)
-    assert as_its_agent_tells(site, events.Disconnected(is_cut=True), CRASH) == "failed"
-
-
-@pytest.mark.parametrize(("relay", "state"), [(Identity.relay(0), "failed"), (None, "queued")])
-def test_nor_does_a_relay_that_is_cut_off_while_the_replicas_machines_answer(
-    site, monkeypatch, relay, state
-):
-    refused, news = ConnectionRefusedError, []
-    monkeypatch.setattr(Connection, "open", AsyncMock(side_effect=[refused, TimeoutError, refused]))
-    monkeypatch.setattr(Agent, "_handle", lambda _, event: news.append(event))
-    agent, replica = Agent([], Mock(), "host0", 9000, Mock(), Mock()), Door("replica", 1, Mock())
-    for door in replica, Door("silent", 1, Mock(), relay), replica:
-        asyncio.run(agent._visit(door))
-    site.run(SAVING, 0)
-    site.do(commands.Detached(0, (0,)))
-    site.wait(30)
-    assert as_its_agent_tells(site, news[0], CRASH, *news[1:]) == state
-
-
-def test_a_silent_relay_does_not_end_a_cut(site, monkeypatch):
-    news = []
-    monkeypatch.setattr(Connection, "open", AsyncMock(side_effect=TimeoutError))
-    monkeypatch.setattr(Agent, "_handle", lambda _, event: news.append(event))
-    agent = Agent([], Mock(), "host0", 9000, Mock(), Mock())
-    for door in Door("replica", 1, Mock()), Door("relay", 1, Mock(), Identity.relay(0)):
-        asyncio.run(agent._visit(door))
-    site.run(SAVING, 0)
-    site.do(commands.Detached(0, (0,)))
-    site.wait(30)
-    state = as_its_agent_tells(site, *news, CRASH)
-    assert state == "queued"

@@ -59,7 +59,7 @@ lost         failed  held     held    held    held    failed  held    held    he
 unhealthy    failed  held     held    held    held    failed  held    held    held    failed
 memory       failed  held     held    held    held    failed  held    held    held    failed
 """
-CRASH = Exit("exited", 1, rank=0, unreached=())
+CRASH = Exit("exited", 1, rank=0)
 OTHER_FAILURES = {
     "lost": Exit("lost"),
     "unhealthy": replace(CRASH, unhealthy=True),

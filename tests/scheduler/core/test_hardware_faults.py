@@ -11,7 +11,6 @@ from hocket.scheduler.core.attempts import hardware, rooms
 from hocket.scheduler.core.attempts.lifecycle import LITTLE_TIME_S
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
 
 ONCE = JobSpec(("train",), 16)
 RESTARTS = replace(ONCE, restarts=2)
@@ -66,17 +65,6 @@ def test_a_fault_uses_no_restart_of_a_job_that_may_run_again(site, spec, how):
 def test_a_job_s_own_crash_is_not_excused(site, problem, spec, fate):
     record = end(site, looping(site, spec), CRASH, problem)
     assert (record.state, record.restarts_used) == fate
-
-
-@known_bug("a fault may be heard of last")
-def test_nor_if_a_server_dies_while_the_job_ends(site):
-    site.report(1, job := looping(site, RESTARTS), CRASH)
-    site.wait(5)
-    site.say(0, job)
-    site.fence(0)
-    assert site.state_of(job) == "queued"
-    with the_bug():
-        assert site.state.jobs[job].restarts_used == 1
 
 
 @pytest.mark.parametrize(("lasts_s", "state"), [(700, "failed"), (50_000, "queued")])

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from hocket.model.batch import Batch
 from hocket.model.cluster import Cluster
-from hocket.model.messages import Exit
+from hocket.model.messages import Exit, Gap
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.job import Job
@@ -89,8 +89,8 @@ def test_a_dead_server_keeps_the_blame_whichever_of_its_peers_crashed_first() ->
     site = Driver()
     job = site.run(JobSpec(("train",), 24), 0, 1, 2)
     site.do(commands.Detached(0, (2,)))
-    site.report(0, job, Exit("exited", 9, rank=0, failed_s=2.0))
-    site.report(1, job, Exit("exited", 5, rank=8, failed_s=1.0))
+    site.report(0, job, Exit("exited", 9, rank=0, failed_s=2.0, gaps=(Gap(2, 0.5, 3.0),)))
+    site.report(1, job, Exit("exited", 5, rank=8, failed_s=1.0, gaps=(Gap(2, 0.5, 3.0),)))
     site.fence(2)
     ended = site.state.jobs[job]
     assert (
@@ -108,12 +108,12 @@ def test_lack_of_memory_keeps_the_blame_after_a_silence_too() -> None:
     assert site.state.jobs[job].exit_code == 137
 
 
-def fail_beside_a_silent_server(site: Driver, unreached=None) -> str:
+def fail_beside_a_silent_server(site: Driver) -> str:
     script = Batch("#!/bin/sh\n", only_if_lost=True)
     spec = JobSpec(("script",), 24, process_per="job", batch=script, restarts=3)
     job = site.run(spec, 0, 1, 2)
     site.do(commands.Detached(0, (2,)))
-    site.report(0, job, replace(CRASH, unreached=unreached))
+    site.report(0, job, CRASH)
     return job
 
 
@@ -142,42 +142,6 @@ def test_but_it_runs_again_if_that_was(site: Driver, end: Exit | None, is_last: 
     assert site.state_of(job) == "queued"
 
 
-def after_a_long_silence(site: Driver, unreached=None) -> Job:
-    job = fail_beside_a_silent_server(site, unreached)
-    site.report(1, job, TOLD)
-    site.wait(30)
-    site.report(2, job, TOLD)
-    return site.state.jobs[job]
-
-
-def test_or_if_that_was_away_for_long_enough_to_have_caused_the_crash(site: Driver) -> None:
-    assert after_a_long_silence(site).state == "queued"
-
-
-def test_but_not_if_only_its_agent_was_away(site: Driver) -> None:
-    assert after_a_long_silence(site, unreached=()).state == "failed"
-
-
-def test_a_script_runs_again_if_a_short_cut_made_it_crash(site: Driver) -> None:
-    job = fail_beside_a_silent_server(site, unreached=(2,))
-    site.report(1, job, TOLD)
-    site.wait(10)
-    site.report(2, job, TOLD)
-    assert site.state_of(job) == "queued"
-
-
-def test_a_script_runs_again_if_its_srun_fails_only_once_a_long_cut_is_over(site: Driver) -> None:
-    script = Batch("#!/bin/sh\n", only_if_lost=True)
-    job = site.run(JobSpec(("script",), 16, process_per="job", batch=script, restarts=3), 0, 1)
-    site.do(commands.Detached(0, (1,)))
-    site.wait(34)
-    site.report(1, job)
-    site.wait(1)
-    site.report(0, job, replace(CRASH, unreached=(1,)))
-    site.report(1, job, TOLD)
-    assert site.state_of(job) == "queued"
-
-
 @pytest.mark.parametrize(("crashed_s", "state"), [(997.0, "queued"), (1000.1, "failed")])
 def test_a_crash_just_before_a_peer_reaches_its_time_limit_uses_a_restart(crashed_s, state):
     """Unlike one just after, whichever of the two is heard first."""
@@ -189,16 +153,6 @@ def test_a_crash_just_before_a_peer_reaches_its_time_limit_uses_a_restart(crashe
         site.wait(4)
         site.report(1 - first, job, ends[1 - first])
         assert site.state_of(job) == state
-
-
-@pytest.mark.parametrize(("cut_from", "state"), [(1, "queued"), (None, "failed")])
-def test_a_script_runs_again_if_only_its_srun_saw_the_cut(site: Driver, cut_from, state) -> None:
-    """A shim that is merely slow is `unreached` too."""
-    script = Batch("#!/bin/sh\n", only_if_lost=True)
-    job = site.run(JobSpec(("script",), 16, process_per="job", batch=script, restarts=3), 0, 1)
-    site.report(0, job, replace(CRASH, unreached=(1,), cut_from=cut_from))
-    site.report(1, job, TOLD)
-    assert site.state_of(job) == state
 
 
 @pytest.mark.parametrize("first", [0, 1])

@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from hocket.model.batch import Batch
-from hocket.model.messages import Exit, Status, TaskStatus
+from hocket.model.messages import Exit, Gap, Status, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts.outcome import RULES
 from hocket.scheduler.core.servers import presence
@@ -30,8 +30,8 @@ EXITS = [
     replace(OK, save="no_trainer"),
     Exit("exited", 3, rank=0, failed_s=1.0),
     Exit("exited", 5, rank=8, failed_s=2.0),
-    Exit("exited", 7, rank=1, failed_s=4.0, unreached=(1,)),
-    Exit("exited", 9, rank=2, failed_s=5.0, unreached=()),
+    Exit("exited", 7, rank=1, failed_s=4.0, gaps=(Gap(1, 3.0, 6.0),)),
+    Exit("exited", 9, rank=2, failed_s=5.0, last_seen=((0, 6.0), (1, 6.0))),
     Exit("exited", 125, "its container failed"),
     Exit("exited", 137, rank=9, failed_s=3.0, out_of_memory_gib=4.0),
     Exit("exited", 143, cut_short="told"),
@@ -104,8 +104,9 @@ ANY_EXIT = st.sampled_from(EXITS) | st.builds(
     failed_s=st.sampled_from([0.0, 1.0, 2.0]),
     out_of_memory_gib=st.sampled_from([None, None, 0.0, 4.0]),
     cut_short=st.sampled_from([None, "told", "step_refused", "step_lost"]),
-    unreached=st.sampled_from([None, (), (1,), (0, 5)]),
-    cut_from=st.none() | st.integers(0, 5),
+    gaps=st.sampled_from([(), (Gap(1, 0.5, 3.0),), (Gap(5, 1.5, 3.0), Gap(None, 0.5, 30.0))]),
+    last_seen=st.sampled_from([(), ((0, 1.5), (2, 9.0))]),
+    quiet_s=st.sampled_from([None, 0.0]),
     lost_peer=st.integers(0, 5),
     ended_by=st.none() | st.integers(0, 5),
     save=st.sampled_from([None, None, "in_time", "failed", "too_late"]),

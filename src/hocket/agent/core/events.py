@@ -39,7 +39,7 @@ class Survivor(Struct, frozen=True):
 
 
 class Disconnected(Struct, frozen=True):
-    is_cut: bool | None = False  # a replica's machine did not answer; none: a relay's did not
+    """The connection to a replica has ended, or could not be made."""
 
 
 class TaskStarted(Struct, frozen=True):

@@ -163,7 +163,7 @@ class AgentState:
         self._launch_table = launch_table
         self._machine = machine
         self._unready = self._unaccounted = ""
-        self._lacks_a_gpu = self._is_cut = False
+        self._lacks_a_gpu = False
         self._health = Health(checks_health)
         self._ramp_ups = RampUp(ramps_up), RampUp(ramps_up)  # for trainings, and for CPU jobs
         self._desired: Desired | None = None  # the last accepted by this incarnation
@@ -231,19 +231,15 @@ class AgentState:
             case Pong() | NewEpoch():
                 return self._hear_epoch(event.epoch)
             case Desired():
-                self._is_cut = False
                 instructions += self._hear_desired(event)
-            case Disconnected(is_cut):
+            case Disconnected():
                 self._replaces = self._sent = None
-                self._is_cut = self._is_cut if is_cut is None else is_cut
             case _ if isinstance(event, TaskEvent):
                 self._hear_of_task(event)
             case Unready(why, lacks_a_gpu):
                 self._unready, self._lacks_a_gpu = why, lacks_a_gpu
             case Unaccounted(what):
                 self._unaccounted = what
-        if self._is_cut:
-            self._note_cut()
         if self._desired is not None:
             instructions += self._reconcile(self._desired)
             if self._health.begin_check():
@@ -265,12 +261,6 @@ class AgentState:
         held = [slot for task in self._tasks.values() if not task.exit for slot in task.slots]
         assert len(held) == len(set(held)), "a slot holds two tasks"
         assert all(task.listed or self.registered for task in self._tasks.values())
-
-    def _note_cut(self) -> None:
-        """Also on a failure that came just before the cut was noticed, and is still unheard."""
-        for task in self._tasks.values():
-            if task.exit and task.exit.code and not task.adopted:
-                task.exit = replace(task.exit, cut_off=True)
 
     def _is_beside_trainings(self, name: TaskId) -> bool:
         """If so no health check follows it, since one may slow them."""

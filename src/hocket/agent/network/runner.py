@@ -52,6 +52,7 @@ from hocket.model.messages import (
     RackChecked,
     ReadLog,
 )
+from hocket.model.steps import PORT_OFFSET
 
 ROCE_VARIABLE = "HOCKET_ROCE_PORTS"
 
@@ -171,7 +172,8 @@ class NetworkRunner:
             await asyncio.to_thread(anchor_nat, anchor, launch.peers[launch.node_rank].server)
             async with self._changing_rules:
                 self._using_rules.add(name)
-                await self._rules.install(destinations, cgroup)
+                shims_ports = (peer.port + PORT_OFFSET for peer in launch.peers)
+                await self._rules.install(destinations, cgroup, shims_ports)
             log.info("Steering %s over its planned spines.", name)
         except OSError as error:
             why = str(error) or "it took too long"

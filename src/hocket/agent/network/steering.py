@@ -55,6 +55,7 @@ table ip {table} {{
     chain hold {{
         type filter hook output priority raw
         tcp flags & (syn | ack) == syn ip daddr {{ {peers} }} {owner} \
+            tcp dport != {{ {shims} }} \
             ip daddr . tcp sport . tcp dport != @held \
             add @held {{ ip daddr . tcp sport . tcp dport }} log group {group} drop
     }}
@@ -76,16 +77,20 @@ class Rules:
         self._namespace = namespace
         self._table = f"hocket_{server}"
 
-    async def install(self, peers: Iterable[bytes], cgroup: Cgroup | None) -> None:
+    async def install(
+        self, peers: Iterable[bytes], cgroup: Cgroup | None, shims_ports: Iterable[int] = (0,)
+    ) -> None:
         """Installs the rules.
 
-        Without a cgroup, the agent is handed every program's SYNs to these peers.
+        Without a cgroup, the agent is handed every program's SYNs to these peers. Those to their
+        shims are spared, or an agent that is away would look like a cut.
         """
         rules = _RULES.format(
             table=self._table,
             group=_LOG_GROUP,
             owner=cgroup_match(cgroup) if cgroup else "",
             peers=", ".join(map(socket.inet_ntoa, peers)),
+            shims=", ".join(map(str, sorted(set(shims_ports)))),
             ports=", ".join(f"{_MARK + port} : {port}" for port in PORTS),
         )
         await self._nft(rules)

@@ -26,7 +26,6 @@ class Saved(TypedDict, total=False):
 class Circumstances(TypedDict, total=False):
     cut_short: str
     lost_peer: int
-    cut_from: int
     ended_by: int
     left_steps: bool
     requeue: bool
@@ -37,13 +36,19 @@ class LostOutput(TypedDict, total=False):
     short_log: bool
 
 
-class ExitRecord(Saved, Circumstances, LostOutput):
+class Witnessed(TypedDict, total=False):
+    gaps: list[tuple[int, float, float]]
+    pause: tuple[None, float, float]
+    last_seen: list[tuple[int, float]]
+
+
+class ExitRecord(Saved, Circumstances, LostOutput, Witnessed):
     cause: str
     code: int | None
     detail: str
     rank: NotRequired[int]
     failed_s: NotRequired[float]
-    unreached: NotRequired[list[int]]
+    quiet_s: NotRequired[float]
     out_of_memory_gib: NotRequired[float]
 
 

@@ -6,17 +6,17 @@ After bad news the process is kept waiting until the job has been signalled, so 
 cannot go on as if the step had run.
 """
 
-import math
 import threading
 import time
 
 from hocket.agent.shim.orders import Json
-from hocket.agent.shim.outcome import Circumstances
+from hocket.agent.shim.outcome import Circumstances, ExitRecord
 from hocket.agent.shim.signals import wake_main_thread
-from hocket.agent.timeouts import CUT_COUNTS_S
+from hocket.agent.timeouts import STEP_FAILURE_COUNTS_S
 
 MOST_OPEN = 4096  # any more are not listed, and count as open for good
 _MOST_NODE_RANK = 1 << 20
+_MOST_S = 1e10
 
 
 class StepNews:
@@ -31,7 +31,7 @@ class StepNews:
         self._open: set[str] = set()
         self._has_overflowed = self._was_refused = False
         self._lost_peer: int | None = None
-        self._cut_from, self._cut_s = 0, -math.inf
+        self._failure: tuple[float, float, float] | None = None  # when it was told, and the news
 
     @property
     def has_lost_a_step(self) -> bool:
@@ -44,13 +44,14 @@ class StepNews:
     def hear(self, teller: str, body: Json, is_ending: bool) -> bool:
         """Takes a `model.steps.News`. True if it is bad, as any start is in an ending job."""
         what, node_rank = body["what"], int(body.get("node_rank", 0))
-        cut_from = body.get("cut_from")
-        if not all(0 <= each < _MOST_NODE_RANK for each in (node_rank, int(cut_from or 0))):
+        failed_s, quiet_s = float(body.get("failed_s", 0)), float(body.get("quiet_s", 0))
+        if not (0 <= failed_s < _MOST_S and 0 <= quiet_s < _MOST_S):
+            raise ValueError("a time is out of bounds")
+        if not 0 <= node_rank < _MOST_NODE_RANK:
             raise ValueError("the node rank is out of bounds")
         with self._lock:
-            if cut_from is not None:
-                self._cut_from, self._cut_s = int(cut_from), time.monotonic()
             if what == "over":
+                self._failure = (time.monotonic(), failed_s, quiet_s) if failed_s else None
                 self._open.discard(teller)
                 return False
             if what == "lost" and self._is_attended:
@@ -70,13 +71,18 @@ class StepNews:
                 wake_main_thread()
             return True
 
+    def date_by_its_step(self, crash: ExitRecord) -> None:
+        """An srun waits for a cut to end, so its script fails only after that."""
+        if self._failure and "failed_s" in crash:
+            told_s, failed_s, quiet_s = self._failure
+            if time.monotonic() < told_s + STEP_FAILURE_COUNTS_S:
+                crash.update({"failed_s": min(failed_s, crash["failed_s"]), "quiet_s": quiet_s})
+
     def circumstances(self) -> Circumstances:
         with self._lock:
             found = Circumstances()
             if self._open or self._has_overflowed:
                 found["left_steps"] = True
-            if time.monotonic() < self._cut_s + CUT_COUNTS_S:
-                found["cut_from"] = self._cut_from
             if self._lost_peer is not None:
                 found["cut_short"], found["lost_peer"] = "step_lost", self._lost_peer
             elif self._was_refused:

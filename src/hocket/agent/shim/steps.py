@@ -265,7 +265,6 @@ class Steps:
         if body["what"] in ("warned", "finished"):
             self.news.has_finished |= body["what"] == "finished" and not self._orders["processes"]
             return {"has_finished": self.news.has_finished}
-        self.peers.note_silent(body.get("unreached", ()))
         is_bad = self.news.hear(str(teller)[:MOST_NAME_LETTERS], body, self._is_closed)
         if is_bad and self.news.holds_back:
             raise Refusal("retry_later", "the job has yet to be signalled")

@@ -28,7 +28,6 @@ planner stops no job of that recipe until one of them has saved.
 
 from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
-from math import inf
 from typing import get_args
 
 from msgspec.structs import replace
@@ -37,7 +36,7 @@ from hocket.model.api import UNSAVED, JobStop, StopOutcome
 from hocket.model.arrays import id_order
 from hocket.model.messages import Exit
 from hocket.model.planning import StoppableChanged
-from hocket.scheduler.core.attempts import hardware
+from hocket.scheduler.core.attempts import cuts, hardware
 from hocket.scheduler.core.attempts.outcome import AT_TIME_LIMIT
 from hocket.scheduler.core.attempts.verdicts import EndedTask, Verdict, ended_tasks
 from hocket.scheduler.core.state import recipes
@@ -144,23 +143,10 @@ def _judged(state: State, job: Job, tasks: list[EndedTask]) -> Job:
         outcome, fault = "unconfirmed", f"on {server}, {why}"
     if outcome in ("failed", "killed") and (broken := hardware.fault(state, job)) is not None:
         outcome, fault = "lost", f"{state.server_name(broken)} had a fault of its hardware"
-    if outcome in ("failed", "killed") and (silent := held_up_by(state, job, tasks)) is not None:
+    if outcome in ("failed", "killed") and (cut := cuts.in_a_late_save(job, tasks)):
+        silent = job.latest.rows[cut.silent % job.latest.width].server
         outcome, fault = "lost", f"{state.server_name(silent)} was silent while the job saved"
     return _amend(job, outcome=outcome, fault=fault, output=end.output)
-
-
-def held_up_by(state: State, job: Job, tasks: list[EndedTask]) -> int | None:
-    """A server that was silent during a save for which a task on another ran out of time."""
-    late = [task for task in tasks if task.exit.save == "too_late"][:2]
-    for task in tasks:
-        if not (silence := task.row.silence):
-            continue
-        for other in late:
-            began_s = other.row.gone_s - job.spec.save_limit_s
-            is_meanwhile = silence.since_s < other.row.gone_s and began_s < (silence.until_s or inf)
-            if is_meanwhile and other is not task:
-                return task.row.server
-    return None
 
 
 def _ran_s(job: Job, task: EndedTask) -> float | None:

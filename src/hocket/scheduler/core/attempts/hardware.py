@@ -21,9 +21,11 @@ MOST_SOON = 10  # in a row; a further one is a failure like any other
 
 def fault(state: State, job: Job) -> int | None:
     """The server whose fault ended the job's attempt, if one did. Every task must be gone."""
-    if (server := job.latest.outcome.lost) is not None:
-        return server
-    return next((row.server for row in job.latest.rows if row.is_broken), None)
+    outcome, rows = job.latest.outcome, job.latest.rows
+    if outcome.lost is not None:
+        return outcome.lost
+    is_own = outcome.suspect is not None  # so any server that was lost had outlived the crash
+    return next((row.server for row in rows if (row.unhealthy if is_own else row.is_broken)), None)
 
 
 def outlives_faults(state: State, job: Job) -> bool:
@@ -33,7 +35,8 @@ def outlives_faults(state: State, job: Job) -> bool:
 def excuses(state: State, job: Job) -> bool:
     """Whether the job runs again after its failed attempt without using a restart."""
     is_likely = job.backoff.soon_faults < MOST_SOON or not came_soon(job)
-    is_hardware = fault(state, job) is not None or detours.meets_losses(state, job)
+    is_network = job.latest.outcome.by_the_network or detours.meets_losses(state, job)
+    is_hardware = is_network or fault(state, job) is not None
     return is_likely and outlives_faults(state, job) and is_hardware and not _lacked_memory(job)
 
 

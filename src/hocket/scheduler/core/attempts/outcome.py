@@ -10,17 +10,18 @@ why, so it reads a few `witnesses`.
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from functools import cached_property
 from typing import Literal
 
 from msgspec.structs import replace
 
 from hocket.model import words
+from hocket.scheduler.core.attempts import cuts
 from hocket.scheduler.core.attempts.verdicts import EndedTask, Verdict, ended_tasks
-from hocket.scheduler.core.state.attempt import NO_OUTCOME, Outcome, Row, StopCause
+from hocket.scheduler.core.state.attempt import NO_OUTCOME, Outcome, StopCause
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
-BRIEF_SILENCE_S = 15.0  # an agent restarts within this
 LIMIT_SLACK_S = 5.0  # an undated failure that is heard this shortly before a limit is its effect
 AT_TIME_LIMIT = "it reached its time limit"
 
@@ -52,12 +53,9 @@ CLAIMS: dict[Verdict, Claim] = {
 class Evidence:
     """Some or all of the rows of a job's latest attempt, sorted by what they claim."""
 
-    unnoticed_s = BRIEF_SILENCE_S  # for so long a server may be cut off before it counts as silent
-
     def __init__(self, job: Job, node_ranks: Iterable[int], name_of: Callable[[int], str]) -> None:
         self.job, self.attempt, self.name_of = job, job.latest, name_of
-        self._node_ranks = list(node_ranks)
-        self.tasks = ended_tasks(job, self._node_ranks)
+        self.tasks = ended_tasks(job, node_ranks)
         self.claiming = defaultdict[Claim, list[EndedTask]](list)
         for task in self.tasks:
             self.claiming[self._claim(task)].append(task)
@@ -66,12 +64,11 @@ class Evidence:
         return next(filter(None, (rule(self) for _, rule in RULES)), NO_OUTCOME)
 
     def witnesses(self) -> tuple[int, ...]:
-        """The first task of each kind, and a server that is still silent."""
+        """The first task of each kind, and one that saw a cut."""
         last_first = sorted(self.tasks, key=_precedence, reverse=True)
         firsts = {(self._claim(task), task.verdict): task.node_rank for task in last_first}
-        rows = self.attempt.rows
-        silent = (rank for rank in self._node_ranks if rows[rank].silence and not rows[rank].exit)
-        return tuple(sorted({*firsts.values(), *silent}))
+        seen = [cut.witness] if (cut := self.cut()) else []
+        return tuple(sorted({*firsts.values(), *seen}))
 
     def first(self, claim: Claim) -> EndedTask | None:
         return min(self.claiming[claim], key=_precedence, default=None)
@@ -105,47 +102,22 @@ class Evidence:
         was_changed = self.attempt.limit_version > 1 and task.exit.cause == "time_limit"
         return bool(was_changed and ran_s and left_s and ran_s < left_s)
 
-    def behind_a_cut(self) -> Row | None:
-        """The server of the first crash, if the whole job was cut off and so missed no peer."""
-        if not ((crash := self.first("crash")) and crash.exit.cut_off):
-            return None
-        for task in self.tasks:
-            if not (silence := task.row.silence):
-                return None
-            until_s = silence.until_s or task.row.gone_s
-            was_earlier = until_s < crash.row.gone_s - BRIEF_SILENCE_S
-            if was_earlier or until_s - silence.since_s <= BRIEF_SILENCE_S:
-                return None
-        return crash.row
+    @cached_property
+    def last_seen_s(self) -> dict[int, float]:
+        return cuts.last_seen_s(self.tasks)
 
-    def silent_at_the_crash(self) -> Row | None:
-        """A server that was away as another's task crashed, and may be the cause.
+    def cut(self) -> cuts.Cut | None:
+        """One that may have caused the first crash."""
+        dated_s = [task.exit.failed_s for task in self.claiming["crash"] if task.exit.failed_s]
+        return cuts.at_the_failure(self.tasks, min(dated_s)) if dated_s else None
 
-        The other shims say whether it was cut off, or only its agent was away. If none has
-        asked, the length of its silence decides. An srun waits for a cut to end, so its crash may
-        come just after that, and from the server that was cut off.
-        """
-        askers = [task for task in self.tasks if task.exit.unreached is not None]
-        unreached = {rank for task in askers for rank in task.exit.unreached or ()}
-        alone = {task.node_rank for task in askers if task.exit.unreached}
-        crashes = sorted((task.row.gone_s, task.node_rank) for task in self.claiming["crash"])[:2]
-        for node_rank in sorted(self._node_ranks):
-            row = self.attempt.rows[node_rank]
-            others = (at_s for at_s, other in crashes if other != node_rank or other in alone)
-            heard_s = next(others, None)
-            if not row.silence or heard_s is None:
-                continue
-            since_s, until_s = row.silence.since_s, row.silence.until_s
-            if since_s > crashes[0][0] + self.unnoticed_s * (node_rank in unreached):
-                continue
-            if until_s is None:
-                return row
-            was_asked = any(task.node_rank != node_rank for task in askers)
-            was_cut = node_rank in unreached or node_rank in alone
-            was_long = not was_asked and until_s - since_s > BRIEF_SILENCE_S
-            if (was_cut or was_long) and until_s >= heard_s - BRIEF_SILENCE_S * was_cut:
-                return row
-        return None
+    def outlived(self, lost: EndedTask, crash: EndedTask | None) -> bool:
+        """Whether a task that left no record was still there after the job had failed by itself."""
+        if not (crash and crash.exit.rank is not None and crash.exit.failed_s):
+            return False
+        has_no_record = lost.exit.cause == "lost" and not lost.exit.last_seen
+        seen_s = self.last_seen_s.get(lost.node_rank, 0.0)
+        return has_no_record and seen_s > crash.exit.failed_s + cuts.OUTLIVED_S
 
     def first_to_run(self) -> EndedTask | None:
         """A task that may have run the job's command. One that only serves steps has not."""
@@ -242,6 +214,8 @@ def _out_of_time(evidence: Evidence) -> Outcome | None:
     def came_first(failed: EndedTask) -> bool:
         if failed.exit.failed_s and task.exit.failed_s:  # by the job's own clock
             return failed.exit.failed_s < task.exit.failed_s
+        if task.exit.failed_s and (seen_s := evidence.last_seen_s.get(failed.node_rank)):
+            return seen_s < task.exit.failed_s - LIMIT_SLACK_S
         was_earlier = evidence.ended_s(failed) < heard_s - LIMIT_SLACK_S
         return was_earlier and not evidence.is_past_limit(failed)
 
@@ -281,34 +255,43 @@ def _out_of_memory(evidence: Evidence) -> Outcome | None:
 
 def _lost(evidence: Evidence) -> Outcome | None:
     """When a server dies, the processes on the others fail too, and may be heard of first."""
-    if not (task := evidence.first("lost")):
+    crash = evidence.first("crash")
+    earlier = (task for task in evidence.claiming["lost"] if not evidence.outlived(task, crash))
+    if not (task := min(earlier, key=_precedence, default=None)):
         return None
-    if (cut_off := _cut_off(evidence)) and cut_off.avoid == task.row.server:
-        return replace(cut_off, exit_code=None)
+    if (cut := _cut(evidence)) and cut.lost == task.row.server:
+        return replace(cut, exit_code=None)
     reason = evidence.in_words(task)
-    if crash := evidence.first("crash"):
+    if crash:
         reason += f", which may be why {evidence.in_words(crash)}"
     server = evidence.server_at_fault(task)
     return Outcome("failure", reason, avoid=server, lost=server)
 
 
-def _cut_off(evidence: Evidence) -> Outcome | None:
-    if not (crash := evidence.first("crash")):
+def _cut(evidence: Evidence) -> Outcome | None:
+    if not ((crash := evidence.first("crash")) and (cut := evidence.cut())):
         return None
-    if not (row := evidence.silent_at_the_crash() or evidence.behind_a_cut()):
-        return None
-    reason = f"{evidence.name_of(row.server)} went silent, and then {evidence.in_words(crash)}"
-    return Outcome("failure", reason, crash.code, avoid=row.server, lost=row.server)
+    reason = f"{_cut_in_words(evidence, cut)}, and then {evidence.in_words(crash)}"
+    server = None if cut.cut_off is None else evidence.server_of(cut.cut_off)
+    return Outcome("failure", reason, crash.code, avoid=server, lost=server, by_the_network=True)
 
 
-def _network_cut(evidence: Evidence) -> Outcome | None:
-    """Only srun saw it, so nobody knows which end is at fault, and no server is blamed."""
-    cut = (task for task in evidence.claiming["crash"] if task.exit.cut_from is not None)
-    if not (task := min(cut, key=_precedence, default=None)):
+def _earlier_cut(evidence: Evidence) -> Outcome | None:
+    """Nobody knows whether that was the cause, so neither a rank nor the hardware is blamed."""
+    crash = evidence.first("crash")
+    if not (crash and (cut := cuts.before_a_standstill(evidence.tasks, crash))):
         return None
-    other = evidence.name_of(evidence.server_of(task.exit.cut_from or 0))
-    reason = f"srun could not reach {other} for a time, and then {evidence.in_words(task)}"
-    return Outcome("failure", reason, task.code)
+    reason = f"{_cut_in_words(evidence, cut)} for a time, and later {evidence.in_words(crash)}"
+    return Outcome("failure", reason, crash.code)
+
+
+def _cut_in_words(evidence: Evidence, cut: cuts.Cut) -> str:
+    def name_of(node_rank: int) -> str:
+        return evidence.name_of(evidence.server_of(node_rank))
+
+    if cut.cut_off is not None:
+        return f"{name_of(cut.cut_off)} went silent"
+    return f"{name_of(cut.witness)} could not reach {name_of(cut.peer or 0)}"
 
 
 def _crashed(evidence: Evidence) -> Outcome | None:
@@ -361,8 +344,8 @@ RULES: list[tuple[str, Rule]] = [
     ("evicted", _unless_finished(_ordered("eviction"))),
     ("out of memory", _out_of_memory),
     ("server lost", _lost),
-    ("server cut off", _cut_off),
-    ("network cut", _network_cut),
+    ("network cut", _cut),
+    ("earlier cut", _earlier_cut),
     ("crashed", _crashed),
     ("declared failed", _ordered("failure")),
     ("saved unasked", _saved_unasked),

@@ -142,8 +142,6 @@ def gone(
     job = _with_its_end_dated(state, job.with_attempt(loss=loss) if loss else job, age_s)
     if consumed:
         job = job.with_attempt(consumed=(job.latest.consumed or Consumed()) + consumed)
-    if end.code and not job.stop_cause:
-        job = _with_a_silent_peer(state, job)
     job = _note_unsafe_end(state, job, task, end)
     job = judge(state, _note_lost_output(state, job, task, end), task.node_rank)
     if job.latest.rows.gone < job.latest.width:
@@ -214,15 +212,6 @@ def _silence(state: State, job: Job, number: int) -> Silence | None:
         return Silence(server.silent_since_s)
     is_recent = server.heard_again_s > job.latest.placed_uptime_s
     return Silence(server.silent_since_s, server.heard_again_s) if is_recent else None
-
-
-def _with_a_silent_peer(state: State, job: Job) -> Job:
-    """So that a first crash is put down to a dead server at once, and not only at its fence."""
-    for node_rank, row in enumerate(job.latest.rows if state.silent else ()):
-        if row.server in state.silent and not row.exit:
-            job = job.with_row(node_rank, silence=_silence(state, job, row.server))
-            return job.with_attempt(witnesses=(*job.latest.witnesses, node_rank))
-    return job
 
 
 def _note_unsafe_end(state: State, job: Job, task: Task, end: Exit) -> Job:

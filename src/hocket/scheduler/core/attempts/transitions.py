@@ -268,6 +268,9 @@ def judge(state: State, job: Job, *ended: int) -> Job:
         sentence = f"is stopping, because {outcome.reason}, but before it had agreed, {failure}"
     if sentence and [it.what.startswith(doing) for it in job.history[-2:]] == [True, True]:
         job = replace(job, history=job.history[:-1])  # the first cause and the latest are enough
+    if attempt.outcome.lost is not None and outcome.suspect is not None:  # a blame is refuted
+        refuted = f"{doing}, because {attempt.outcome.reason}"
+        job = replace(job, history=tuple(it for it in job.history if it.what != refuted))
     return move(state, job, "stop", sentence)
 
 

@@ -165,7 +165,8 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     suspect: int | None = None  # that process's server; see `bad_servers`
     avoid: int | None = None  # a server that the next attempt should keep off
     lost: int | None = None  # a server that was lost or cut off, if that is why it failed
-    out_of_memory: bool = False  # likewise
+    out_of_memory: bool = False  # that is why it failed
+    by_the_network: bool = False  # its servers saw a fault of the network as it failed
 
 
 class Outage(Struct, frozen=True, array_like=True, gc=False):
