@@ -3,8 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from hocket.model.messages import Exit
-from hocket.scheduler.core.state import commands
+from hocket.model.messages import Exit, Gap
 from tests.scheduler.core.test_stops import FAILED, stopped
 
 LATE = Exit("exited", 137, save="too_late")
@@ -19,7 +18,7 @@ def test_a_save_that_waited_for_a_silent_server_is_not_the_jobs_fault(
 ):
     job = stopped(site)
     if is_silent:
-        site.do(commands.Detached(0, (1,)))
+        first = replace(first, gaps=(Gap(1, 10.0, 300.0),))
     site.wait(300)
     site.report(0, job, first)
     site.wait(10)
