@@ -10,6 +10,6 @@ whenever an operator had removed the entry and added it again. Five tests failed
 **The fix** is that one, with the exception that it lacked. The last 64 removed entries are remembered. One that is added again, to begin before its old end, is the same entry and keeps its jobs.
 The streams' referee went by the name alone too, and now keeps its own record of which jobs are older than an entry.
 
-**Still open.** That exception [breaks a promise too](reservation-added-again-takes-its-jobs-back.md).
+**Superseded.** That exception [broke a promise too](reservation-added-again-takes-its-jobs-back.md), and is gone.
 
 **The test.** `test_a_job_stays_in_the_common_queue_once_its_reservation_is_over` in `tests/scheduler/queueing/test_starving_jobs.py`.

@@ -164,10 +164,10 @@ def test_a_job_that_joins_a_reservation_gives_up_the_first_place(site: Site) -> 
     reserve(site, "paper", 1, 1, **terms)
     submit(site, 1, 1, tenant="vision", reservation="paper")
     wide = submit(site, 4, 1)
-    site.do(commands.Unreserve("paper"))
+    site.do(commands.ChangeReservation("paper", ReservationChange(tenants=("default",))))
     site.do(commands.Update(wide, "alice", JobUpdate(time_limit_s=2 * HOUR_S)))
     site.run(60)
-    reserve(site, "paper", 1, 1, **terms)
+    site.do(commands.ChangeReservation("paper", ReservationChange(tenants=("vision",))))
     site.run(60)
     promised = site.first()
     site.run(3 * HOUR_S)
@@ -269,7 +269,6 @@ class WithCalendar(PoolsAdversary):
         self._urgent *= not self._is_calm
         self._promised: dict[str, tuple[str, float]] = {}  # by pool: a job, and its latest start
         self._facts: object = None  # a replaced server or a failed save may put a promise off
-        self._cut_short_s: dict[str, float] = {}  # by a removed entry's name: when it was to end
         self._strangers: dict[str, set[str]] = {}  # by name: the jobs that are older than the entry
         self.site.do(commands.SetShares("vision", 2))
         self.site.do(commands.SetFairShare(FairShareSettings(seed % 4 == 1)))
@@ -294,16 +293,13 @@ class WithCalendar(PoolsAdversary):
         where |= {"duration_s": random.choice([600, 4000]), "tenants": ("vision",)}
         name = random.choice("abc")
         if isinstance(self.site.do(commands.Reserve(NewReservation(name, start_s, **where))), Done):
-            is_new = start_s >= self._cut_short_s.pop(name, 0.0)
-            self._strangers.setdefault(name, set()).update(self.site.state.jobs if is_new else ())
+            self._strangers[name] = set(self.site.state.jobs)
 
     def _change(self) -> None:
         random, moved = self._random, ReservationChange(self.site.now_s + 1000)
         for entry in self.site.state.ledger.calendar[:1]:
             some = commands.Unreserve(entry.name), commands.ChangeReservation(entry.name, moved)
-            self.site.do(command := random.choice(some))
-            if isinstance(command, commands.Unreserve):
-                self._cut_short_s[entry.name] = entry.end_s
+            self.site.do(random.choice(some))
 
     def _extend(self) -> None:
         for job in list(self.site.state.placed())[:3]:

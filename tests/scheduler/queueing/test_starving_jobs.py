@@ -10,7 +10,6 @@ from hocket.model.sharing import FairShareSettings
 from hocket.model.spec import JobSpec
 from hocket.planner.cpu.planner import WithCpuJobs
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.queueing.site import DAY_S, Conduct, Site
 
 RESERVED = JobSpec(("train",), 8, reservation="paper", time_limit_s=9000)
@@ -68,12 +67,7 @@ def test_an_exclusion_delays_no_other_job_of_a_reservation():
     assert job in site.started_s
 
 
-ADDED_AGAIN = known_bug("to add it again within its old period counts as an edit")
-
-
-@pytest.mark.parametrize(
-    ("is_removed", "next_day"), [(False, 14), (True, 9), pytest.param(True, 7, marks=ADDED_AGAIN)]
-)
+@pytest.mark.parametrize(("is_removed", "next_day"), [(False, 14), (True, 9), (True, 7)])
 def test_a_job_stays_in_the_common_queue_once_its_reservation_is_over(is_removed, next_day):
     """The first was to last for 9 days."""
     site = site_with_a_reservation(1)
@@ -89,8 +83,7 @@ def test_a_job_stays_in_the_common_queue_once_its_reservation_is_over(is_removed
     site.elect()
     site.run(600)
     assert later not in site.started_s
-    with the_bug():
-        assert job in site.started_s
+    assert job in site.started_s
 
 
 def test_a_job_that_passes_an_exclusion_takes_no_server_that_is_awaited():

@@ -25,24 +25,10 @@ def reserve(state: State, command: Reserve) -> Done:
         raise Refused("conflict", f"the calendar already has {MOST_RESERVATIONS} entries")
     if new.end_s is None and new.duration_s is None:
         raise Refused("malformed", "give an end or a duration")
-    entry = Reservation(new.name, 0.0, 0.0, maintenance=new.maintenance)
+    first_job = state.ledger.next_job
+    entry = Reservation(new.name, 0.0, 0.0, maintenance=new.maintenance, first_job=first_job)
     entry = _with_terms(state, entry, new)
-    entry = replace(entry, first_job=first_job(state, entry))
     return _enter(state, _with_servers(state, entry, new))
-
-
-def first_job(state: State, entry: Reservation) -> int:
-    """An entry that was removed, and is added again to begin before its old end, keeps its jobs."""
-    for old in state.ledger.removed_calendar:
-        if old.name == entry.name and max(entry.start_s, state.ledger.date_s) < old.end_s:
-            return old.first_job
-    return state.ledger.next_job
-
-
-def note_removal(state: State, entry: Reservation) -> None:
-    others = (each for each in state.ledger.removed_calendar if each.name != entry.name)
-    bare = Reservation(entry.name, entry.start_s, entry.end_s, first_job=entry.first_job)
-    state.ledger.removed_calendar = (*others, bare)[-MOST_RESERVATIONS:]
 
 
 def change(state: State, command: ChangeReservation) -> Done:
@@ -62,7 +48,6 @@ def change(state: State, command: ChangeReservation) -> Done:
 def unreserve(state: State, command: Unreserve) -> Done:
     old = calendar.named(state, command.name)
     amend(state, (each for each in state.ledger.calendar if each is not old))
-    note_removal(state, old)
     rest = " Any jobs that wait for it join the common queue." * bool(old.tenants or old.users)
     return Done(f"The calendar no longer has {calendar.title(old)}.{rest}")
 
