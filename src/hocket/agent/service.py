@@ -32,6 +32,7 @@ from hocket.agent.executor.orders import Host, agent_tags
 from hocket.agent.executor.routes import Routes
 from hocket.agent.executor.runner import ProcessRunner
 from hocket.agent.executor.shim_code import shim_code
+from hocket.agent.executor.shutdown import is_last_report, note_how_to_run
 from hocket.agent.executor.use_meter import UseMeter
 from hocket.agent.network.counters import received_by_socket
 from hocket.agent.network.namespace import Namespace
@@ -43,6 +44,7 @@ from hocket.agent.shim.launch_table import LaunchTable
 from hocket.agent.shim.shm import new_tmpfs
 from hocket.agent.shim.tags import name_of
 from hocket.agent.telemetry.stalls import Stalls
+from hocket.agent.timeouts import INVENTORY_POLL_S
 from hocket.model import words
 from hocket.model.errors import HocketError
 from hocket.model.resources import Limit, Machine
@@ -89,6 +91,8 @@ async def serve(settings: AgentSettings) -> None:
     if await disk_calls.answers(opened := disk_calls.quick(AgentDisk(settings.data_folder).open)):
         opened.result()
     host = replace(_host(settings, tls), disk_calls=disk_calls)
+    if not is_last_report():
+        note_how_to_run(host.table.path)
     ipv4 = await own_ipv4(settings.address, site.replicas[0].host)
     audit = AuditFile(settings.audit_file, settings.server)
     audit.handler = audit_lines = BackgroundHandler([audit.handler])
@@ -130,7 +134,17 @@ async def serve(settings: AgentSettings) -> None:
         )
         noting = group.create_task(_recall_earlier_tasks(host, agent))
         await (host.disk_calls.answers(noting) if host.table.is_complete else noting)
+        if is_last_report():
+            agent.state.shut_down()
+            group.create_task(_leave_once_heard(agent))
         await agent.run()
+
+
+async def _leave_once_heard(agent: Agent) -> None:
+    while not agent.state.registered or agent.state.launches:  # noqa: ASYNC110 (it is brief)
+        await asyncio.sleep(INVENTORY_POLL_S)
+    log.info("The scheduler knows that this server's jobs have ended for a shutdown.")
+    signal.raise_signal(signal.SIGTERM)
 
 
 async def _recall_earlier_tasks(host: Host, agent: Agent) -> None:

@@ -280,3 +280,10 @@ def test_a_success_that_a_requeue_overrode_is_not_told_after_a_restore(state):
     feed(state, desired(2, replace(launch(), stop=True)), desired(3))
     [said] = feed(state, desired(4, launch(), to="void"))
     assert said.finished == ()
+
+
+def test_in_a_shutdown_it_hands_a_launch_back(state: AgentState) -> None:
+    state.shut_down()
+    (told,) = feed(state, desired(2, launch("1")))
+    assert isinstance(told, Status) and told.problem == "it is shutting down"
+    assert told.tasks[0].exit == Exit("unstarted", detail=told.problem)

@@ -80,6 +80,7 @@ from hocket.model.resources import SEATS, UNMEASURED, Machine
 from hocket.model.spec import as_line
 
 HANDED_BACK = Exit("unstarted", detail="the last few jobs there failed at once")
+SHUTTING_DOWN = "it is shutting down"
 
 
 @dataclass(slots=True)
@@ -163,7 +164,7 @@ class AgentState:
         self._launch_table = launch_table
         self._machine = machine
         self._unready = self._unaccounted = ""
-        self._lacks_a_gpu = False
+        self._lacks_a_gpu = self._is_shutting_down = False
         self._health = Health(checks_health)
         self._ramp_ups = RampUp(ramps_up), RampUp(ramps_up)  # for trainings, and for CPU jobs
         self._desired: Desired | None = None  # the last accepted by this incarnation
@@ -174,6 +175,10 @@ class AgentState:
         self._released: list[TaskStatus] = []  # by attempt
         self._untold_attempt = 0
         self._finished: deque[tuple[TaskStatus, Lifetime | None]] = deque(maxlen=MAX_FINISHED)
+
+    def shut_down(self) -> None:
+        """From now on it starts nothing, and hands back what has not begun."""
+        self._is_shutting_down = True
 
     def adopt(self, survivors: Iterable[Survivor]) -> None:
         """Takes over the tasks of an earlier agent. Call it before the first event."""
@@ -364,8 +369,9 @@ class AgentState:
             if name in self._tasks:
                 continue
             ramp_up = self._ramp_ups[not launch.slots]
-            if launch.stop:
-                self._tasks[name] = _Task(launch.places, launch.version, Exit("unstarted"))
+            if launch.stop or self._is_shutting_down:
+                end = Exit("unstarted", detail=SHUTTING_DOWN * self._is_shutting_down)
+                self._tasks[name] = _Task(launch.places, launch.version, end)
             elif ramp_up.hands_back and len(launch.peers) == 1:
                 self._tasks[name] = _Task(launch.places, launch.version, HANDED_BACK)
                 yield self._audit(desired, [launch], HANDED_BACK.detail)
@@ -470,7 +476,8 @@ class AgentState:
             for name, task in self._tasks.items()
             if task.listed
         )
-        standby = () if self._unready else (one for one in self.launches if one.standby)
+        unready = SHUTTING_DOWN if self._is_shutting_down else self._unready
+        standby = () if unready else (one for one in self.launches if one.standby)
         trainings = (task for task in self._tasks.values() if not (task.exit or task.is_cpu_job))
         meetings = (task.meeting for task in trainings if task.meeting)
         live = ((name, it.counts_as) for name, it in self._tasks.items() if not it.exit)
@@ -483,8 +490,8 @@ class AgentState:
             self._first_port,
             tasks,
             launch_table=self._launch_table,
-            problem=as_line(self._unaccounted or self._unready or self._health.problem),
-            check=None if self._unaccounted or self._unready else self._health.check,
+            problem=as_line(self._unaccounted or unready or self._health.problem),
+            check=None if self._unaccounted or unready else self._health.check,
             sick=self._health.is_sick,
             incomplete=bool(self._unaccounted),
             released=() if self.registered else tuple(self._released),
