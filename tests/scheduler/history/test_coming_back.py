@@ -143,11 +143,11 @@ def test_another_site_s_records_fill_no_gap(tmp_path):
         foreign.append(records.after(link, replace(job, user="mallory")))
         link = foreign[-1].envelope.link
     with closing(Database.open(file, "rwc")) as opened, opened.transaction():
-        own = records.envelope_of(opened.sealed(2)).link
+        first, own = (records.envelope_of(opened.sealed(each)).link for each in (1, 2))
         for serial in 3, 4, 5:
             opened.set_aside(serial)
         opened.take(Page([one.sealed for one in foreign[::-1]], {}), span)
-        assert opened.rest_before(5, [span.head]) == own
+        assert opened.rest_before(5, [first, span.head]) == own
 
 
 @pytest.mark.parametrize("is_confirmed", [False, True])
@@ -158,7 +158,7 @@ def test_nor_do_those_that_a_restore_may_have_forgotten(tmp_path, is_confirmed):
         ledger = (restored := Driver()).state.ledger
         ledger.history = replace(ledger.history, days=(Mark(at_backup),), readings={})
         begin_again(restored.state, Restored(int(restored.now_s)))
-        known = [*[later] * is_confirmed, Link(9, 0)]
+        known = [at_backup, *[later] * is_confirmed, Link(9, 0)]
         rest = opened.rest_before(9, known, ledger.history.forks)
         assert rest == (span.head if is_confirmed else at_backup)
 

@@ -15,7 +15,6 @@ from hocket.scheduler.history import records
 from hocket.scheduler.history.database import Database
 from hocket.scheduler.history.records import Span
 from hocket.scheduler.replication.peers import Page
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.history.test_answers import site
 from tests.scheduler.history.test_coming_back import lose_and_give_up
 from tests.scheduler.history.test_damage import finish, written
@@ -46,7 +45,6 @@ def test_a_history_with_a_gap_is_not_called_whole(site, monkeypatch, tmp_path):
     assert "whole" not in said[-1] and "given up" in str(lacks)
 
 
-@known_bug("0.3 kept no mark before the end of a site's first day")
 def test_a_site_from_0_3_that_has_lost_everything_adopts_no_other_site_s_records(tmp_path):
     file, span, jobs = written(tmp_path, 3)
     foreign = records.after(Link(), replace(jobs[0], user="mallory"))
@@ -55,5 +53,4 @@ def test_a_site_from_0_3_that_has_lost_everything_adopts_no_other_site_s_records
             opened.set_aside(serial)
         assert opened.rest_before(3, [span.head]) == Link()
         opened.take(Page([foreign.sealed], {}), span)
-        with the_bug():
-            assert opened.rest_before(3, [span.head]) == Link()
+        assert opened.rest_before(3, [span.head]) == Link()

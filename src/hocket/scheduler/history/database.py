@@ -168,18 +168,18 @@ class Database:
         return link
 
     def rest_before(self, serial: int, known: Sequence[Link], forks: Sequence[int] = ()) -> Link:
-        """The latest older record that may be of the history which has the `known` links.
+        """The latest older record that is surely of the history which has the `known` links.
 
-        Beyond one of its `forks`, only such a link tells its records from those that it forgot.
+        A run of records counts only if one of those links is in it, or just before it. Beyond one
+        of its `forks`, only a further link tells its records from those that it forgot.
         """
         while rest := self._links_from(serial - 1):
-            serial = self._before_the_run_of(rest[0]).serial + 1
+            serial = (before := self._before_the_run_of(rest[0])).serial + 1
             within = [link for link in known if serial <= link.serial <= rest[0].serial]
             last = next(filter(self.has, reversed(within)), Link())
-            is_contradicted = bool(self.sealed(serial - 1))  # by one that it does not follow from
             if passed := [fork for fork in forks if last.serial <= fork < rest[0].serial]:
                 serial = max(serial, passed[0] + 1)
-            elif self.has(within[-1]) if within else not is_contradicted:
+            elif self.has(within[-1]) if within else before.serial and before in known:
                 return rest[0]
             elif last.serial:
                 return last
