@@ -12,7 +12,6 @@ from hocket.scheduler import backup
 from hocket.scheduler.core.state.snapshot import CHUNK_BYTES, encode
 from hocket.scheduler.history import backup_file
 from hocket.store.managed.seed import VALUES_A_WRITE, with_lone_etcd
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.core.test_digest import digest
 
@@ -44,12 +43,10 @@ def test_etcds_own_tools_restore_a_backup_that_has_a_history(tmp_path):
     assert (tmp_path / "store").read_bytes() == plain
 
 
-@known_bug("a restored job needs its environment, and a backup has no key")
 def test_a_backup_alone_gives_away_no_token_of_a_job_s_environment(tmp_path):
     (site := Driver()).submit(JobSpec(("train",), login_env={"TOKEN": "alice's secret"}))
     file = tmp_path / "backup"
     with patch.object(backup, "_replay", AsyncMock(return_value=site.state)):
         asyncio.run(with_lone_etcd(tmp_path, None, partial(backup._replace_the_log, file)))
     found = b"".join(encode(asyncio.run(with_lone_etcd(tmp_path, file, backup._replay))))
-    with the_bug():
-        assert b"alice's secret" not in found
+    assert b"alice's secret" not in found

@@ -53,6 +53,7 @@ def doctor(site: SiteFolder = None, as_json: AsJson = False) -> None:
         findings.append(Finding("problem", f"no cluster was checked, because {error}", "site"))
     else:
         findings += _run("credentials", lambda: _credentials(found))
+        findings += _run("key", lambda: _key(found))
         findings += _run("limits", lambda: _limits(found))
         findings += _run("fencing", lambda: _fencing(found))
         findings += _run("store", lambda: _store(found))
@@ -128,6 +129,19 @@ def _credentials(site: Site) -> Iterator[Finding]:
             yield Finding("warning", f"{file} expires in {days:.0f} days; {renew}")
         elif not expired:
             yield Finding("ok", f"all are valid for another {days:.0f} days")
+
+
+def _key(site: Site) -> Iterator[Finding]:
+    if any(site.credentials_folder.glob("replica-*.pem")):
+        from hocket.scheduler.core.state.sealing import Keys
+
+        name, *former = Keys(site.read_keys()).names
+        others = f" (former keys here: {', '.join(former)})" if former else ""
+        yield Finding(
+            "ok",
+            f"{site.token_key_file} is the key {name} to jobs' environments{others}; it is in no "
+            "backup, so keep a copy in another safe place",
+        )
 
 
 def _limits(site: Site) -> Iterator[Finding]:
@@ -256,6 +270,10 @@ def _cluster(site: Site) -> Iterator[Finding]:
         what = f"no server is switched off under {words.listing(lacking)} as leader"
         yield Finding("problem", f"{what}; copy fencing.toml there, and restart it", "fencing")
     yield from _finished_jobs(view)
+    if view.lacking_keys:
+        what = f"jobs are held, since the replicas lack the key {words.listing(view.lacking_keys)}"
+        advice = "copy the former site's credentials/tokens.key to each, as credentials/former.key"
+        yield Finding("problem", f"{what}; {advice}, and restart it", "key")
     if view.unheard_server:
         yield Finding(
             "problem" if view.jobs.get("held") else "warning",

@@ -61,7 +61,11 @@ def backup(file: Path, site: SiteFolder = None) -> None:
         raise HocketError(f"{file} is a folder; name a file")
     lacks = _run(site, lambda operator: back_up(operator, file))
     with after_a_change():
-        typer.echo(f"Saved and checked {file}. It holds users' commands and environments.")
+        typer.echo(
+            f"Saved and checked {file}. It holds users' commands. Their environments are sealed "
+            f"with {find_site(site).token_key_file}, which is in no backup. Keep a copy of that "
+            "file in another safe place, since restored jobs are held without it."
+        )
         for what in lacks:
             typer.echo(f"It lacks {what}.", err=True)
 

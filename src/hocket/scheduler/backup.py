@@ -19,6 +19,7 @@ from hocket.model import words
 from hocket.model.errors import HocketError
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import snapshot
+from hocket.scheduler.core.state.sealing import PUBLIC_KEYS, Keys
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history import backup_file, copying
 from hocket.scheduler.history.records import Span
@@ -41,7 +42,7 @@ async def back_up(operator: Operator, target: Path) -> list[str]:
         await operator.copy_store(copy)
         try:
             with tempfile.TemporaryDirectory() as scratch:
-                work = partial(_replace_the_log, draft)
+                work = partial(_replace_the_log, draft, keys=Keys(operator.site.read_keys()))
                 span = await seed.with_lone_etcd(Path(scratch), copy, work)
                 await seed.check_backup(Path(scratch), draft, "the backup")
         except Exception as error:  # such as an entry that has halted the replicas
@@ -114,9 +115,10 @@ def _publish(draft: Path, target: Path) -> None:
     sync(target.parent)
 
 
-async def _replace_the_log(target: Path, folder: Path) -> Span:
+async def _replace_the_log(target: Path, folder: Path, keys: Keys = PUBLIC_KEYS) -> Span:
     etcdctl = partial(seed.etcdctl, folder)
     if (state := await _replay(folder)).ledger.position:
+        state.logins.seal_the_rest(keys)
         await etcdctl("alarm", "disarm")  # the store may be full
         for prefix in layout.LOG_PREFIX, layout.CHUNK_PREFIX:
             await etcdctl("del", prefix, "--prefix")

@@ -12,7 +12,8 @@ browser-ca.pem                 the same, but good only for the replicas' hosts
 callers-ca.pem, store-ca.pem   those that vouch for people, agents and relays, and for the store
 credentials/user-alice.pem     a key with its certificate; also operator-, server-, replica-
 credentials/store-0.pem        what replica 0 and its store member show to the store
-credentials/tokens.key         what the replicas sign browsers' tokens with
+credentials/tokens.key         what the replicas sign browsers' tokens with, and seal environments
+credentials/*.key              any former ones of those, which still open what they sealed
 authority/                     the keys that issue credentials; no running part needs them
 """
 
@@ -154,6 +155,18 @@ class Site(Struct, frozen=True):
     @property
     def token_key_file(self) -> Path:
         return self.credentials_folder / "tokens.key"
+
+    @property
+    def key_files(self) -> list[Path]:
+        """The present one comes first."""
+        former = set(self.credentials_folder.glob("*.key")) - {self.token_key_file}
+        return [self.token_key_file, *sorted(former)]
+
+    def read_keys(self) -> list[bytes]:
+        try:
+            return [file.read_bytes() for file in self.key_files]
+        except OSError as error:
+            raise BadFile(f"{error.filename}: {error.strerror}") from None
 
     @property
     def new_store_file(self) -> Path:

@@ -96,7 +96,7 @@ def export_site(site: Site, identity: Identity, folder: Path) -> Site:
     if identity.role == "replica":
         public += [site.cluster_file, site.callers_ca_file, site.store_ca_file]
         public += filter(Path.exists, [site.revoked_file, site.stays_file])
-        secret += [site.token_key_file, site.store_credentials_file(identity.number)]
+        secret += [*site.key_files, site.store_credentials_file(identity.number)]
         secret += filter(Path.exists, [site.fencing_file])
     for file in secret:
         write_secret(folder / file.relative_to(site.folder), file.read_bytes())

@@ -69,5 +69,5 @@ def test_two_servers_that_are_swapped_change_it(site: Driver):
 def test_a_wrong_value_in_a_shared_environment_changes_it(site: Driver):
     site.submit(JobSpec(("train",), login_env={"SEED": "1"}))
     before, pieces = digest(site.state), site.state.logins.pieces
-    pieces |= {name: piece.replace(b"1", b"2") for name, piece in pieces.items()}
+    pieces |= {name: piece[:-1] + bytes([piece[-1] ^ 1]) for name, piece in pieces.items()}
     assert digest(site.state) != before

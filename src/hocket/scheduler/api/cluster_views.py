@@ -128,6 +128,7 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
         max_delay_s=ledger.cluster.max_delay_s,
         restored_s=ledger.restored_s,
         unheard_server=replica.state.unheard_server() or "",
+        lacking_keys=sorted(state.logins.keys.keys() - (ledger.keys or replica.keys.names)),
         pods=_pods(state, racks),
         cores=ledger.cluster.cores,
         relays=[_relay(replica, number) for number in range(len(replica.relays.addresses))],

@@ -54,7 +54,7 @@ async def submit(call: Call[api.Submission]) -> api.Acknowledgement:
         spec = replace(spec, flow_factor=job_factor(spec.whole_env, spec.code, {}))
     limited, issued_ms = not call.is_operator, call.credential.issued_ms
     command = commands.Submit(call.caller.name, key, spec, limited, recipe_of(spec), issued_ms)
-    return await recall.submit(call.replica.history, call.replica.write, command)
+    return await recall.submit(call.replica.history, call.replica.write, command, call.replica.keys)
 
 
 def _check_checkpoint(spec: JobSpec) -> None:

@@ -187,10 +187,7 @@ class _Server:
 
     async def readiness(self, request: web.Request) -> web.Response:
         self._check_not_halted("unavailable")
-        if not self._services.replica.ready:
-            raise Refused(
-                "unavailable", "this replica is out of touch with the store or the leader"
-            )
+        self._services.replica.check_ready()
         return web.Response(text="ok\n")
 
     async def metrics(self, request: web.Request) -> web.Response:

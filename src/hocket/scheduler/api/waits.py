@@ -41,6 +41,11 @@ def _what_ends_it(job: JobDetail) -> Iterator[str]:
         yield f"It cannot be released a second time: `hocket cancel {job.job}`, and submit it anew."
     elif "restore" in job.holds or "revocation" in job.holds:
         yield f"An operator decides, with {release} or `hocket cancel {job.job}`."
+    elif "key" in job.holds:
+        yield (
+            "It is queued once the replicas have that key. An operator copies the former site's "
+            "credentials/tokens.key to each, as credentials/former.key, and restarts it."
+        )
     elif job.holds:
         who = "Only an operator can end the hold" if "operator" in job.holds else "The hold ends"
         if (array := split_id(job.job)[0]) != job.job:

@@ -30,6 +30,7 @@ from hocket.scheduler.core.jobs import (
     forgotten_keys,
     history,
     job_control,
+    keys_at_hand,
     revocations,
     updates,
 )
@@ -110,6 +111,7 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.TrustKeys: forgotten_keys.trust,
     commands.TrustMachines: replaced_machines.trust,
     commands.KeptRevocations: replaced_machines.note_witness,
+    commands.KeysAtHand: keys_at_hand.note,
     commands.Bootstrap: operations.bootstrap,
     commands.ClusterPiece: cluster_pieces.add,
     commands.Drain: operations.drain,

@@ -21,6 +21,7 @@ from hocket.scheduler.core.state.commands import (
 )
 from hocket.scheduler.core.state.history_marks import Reading
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.sealing import PUBLIC_KEYS, Keys
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history.keeper import Keeper
 from hocket.scheduler.history.queries import place_of, with_script
@@ -72,14 +73,16 @@ def judge(job: Job, command: Command) -> Result:
     return HANDLERS[type(command)](alone, command)
 
 
-async def submit(history: Keeper, write: Write, whole: Submit) -> Acknowledgement:
+async def submit(
+    history: Keeper, write: Write, whole: Submit, keys: Keys = PUBLIC_KEYS
+) -> Acknowledgement:
     """Looks in the history only if the state machine refuses what it cannot tell by itself.
 
     It may have to look again, since jobs go on leaving the state meanwhile.
     """
     history.check_room(whole.user)
     await _check_quota(history, whole.user, whole.key)
-    spec, shared = admission.split(history.state, whole)
+    spec, shared = admission.split(whole, keys)
     whole = replace(whole, spec=spec, shared=shared)
     command = _without_what_is_known(history.state, whole)
     for _ in range(TRIES):

@@ -6,6 +6,7 @@ A job is held for any of these, and is queued when none is left:
     a hold by an operator    until an operator does
     a restore                until an operator does, since it may have run: see `restore`
     a revocation             until an operator does: see `revocations`
+    a key that is lacking    until the leader has it: see `keys_at_hand`
     its `dependencies`       until those jobs have ended
     its array                until `arrays` lets it in
 
@@ -82,6 +83,9 @@ def enqueue(state: State, job: Job, event: Event, sentence: str | None) -> None:
     if is_revoked(state, job):
         hold_revoked(state, job)
         return
+    if elements.lacking_key(state, job):
+        hold(state, job, "key")
+        return
     job = resources.with_fewest_slots(state, job)
     job = replace(without_plan(job), reason="", revised=state.ledger.position)
     state.changes.facts += introduce(move(state, job, event, sentence), state.ledger)
@@ -130,6 +134,9 @@ def why_held(state: State, job: Job) -> str:
 def _why(state: State, job: Job, why: Hold) -> str:
     if why == "revocation":
         return REVOKED
+    if why == "key":
+        name = elements.lacking_key(state, job)
+        return f"its environment is sealed with the key {name}, which the replicas lack"
     if why != "restore":
         return f"{job.user if why == 'user' else 'an operator'} put it on hold"
     if job.released_to is None and job.may_repeat:

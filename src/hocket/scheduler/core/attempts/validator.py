@@ -34,7 +34,7 @@ from hocket.scheduler.core.attempts import (
     stop_proposals,
     transitions,
 )
-from hocket.scheduler.core.state import calendar, pools, recipes
+from hocket.scheduler.core.state import calendar, elements, pools, recipes
 from hocket.scheduler.core.state.attempt import Attempt, Row, Rows
 from hocket.scheduler.core.state.commands import Decided
 from hocket.scheduler.core.state.credentials import is_revoked
@@ -71,6 +71,8 @@ def carry_out(state: State, command: Decided) -> None:
     match command.decision, job:
         case Start(), Job(state="queued", array=None) as job if is_revoked(state, job):
             holds.hold_revoked(state, job)
+        case Start(), Job(state="queued", array=None) as job if elements.lacking_key(state, job):
+            holds.hold(state, job, "key")
         case Start() as start, Job(state="queued", array=None) as job:
             _start(state, job, start, command)
         case Replan() as replan, Job(is_placed=True, latest=Attempt(partly_released=False)) as job:

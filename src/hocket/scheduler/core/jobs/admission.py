@@ -30,6 +30,7 @@ from hocket.scheduler.core.state.job import Issued, Job
 from hocket.scheduler.core.state.job_facts import introduce
 from hocket.scheduler.core.state.ledger import Account
 from hocket.scheduler.core.state.recipes import recipe_of
+from hocket.scheduler.core.state.sealing import PUBLIC_KEYS, Keys
 from hocket.scheduler.core.state.sizes import STRING_BYTES, text_bytes
 from hocket.scheduler.core.state.spent import Spent
 from hocket.scheduler.core.state.state import State
@@ -57,7 +58,7 @@ def has_room(held: int, wanted: int, all_held: int, capacity: int) -> bool:
 
 def submit(state: State, command: Submit) -> Acknowledgement:
     user, key, ledger = command.user, command.key, state.ledger
-    spec, shared = split(state, command)
+    spec, shared = split(command)
     if known := state.by_key[user].get(key):
         first = state.jobs[known]
         first = replace(first, stored_spec=state.scripts.whole(first.spec))
@@ -302,11 +303,12 @@ def check_priority(state: State, tenant: str, priority: int) -> None:
         )
 
 
-def split(state: State, command: Submit) -> tuple[JobSpec, Shared]:
+def split(command: Submit, keys: Keys = PUBLIC_KEYS) -> tuple[JobSpec, Shared]:
+    """A replica does this with its own keys, before the submission enters the log."""
     if command.shared:
         return command.spec, command.shared
     spec, script = scripts.split(command.user, command.spec.without_secrets())
-    pieces = logins.split(command.user, command.spec.login_env or {})
+    pieces = logins.split(command.user, command.spec.login_env or {}, keys)
     return spec, Shared(b"".join(pieces), pieces, script)
 
 

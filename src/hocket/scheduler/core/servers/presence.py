@@ -44,15 +44,16 @@ from hocket.scheduler.core.state.commands import (
 )
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.plans import own_part
+from hocket.scheduler.core.state.sealing import PUBLIC_KEYS, Keys
 from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
 
 _FENCED = Exit("lost", detail="its server was fenced")
 
 
-def desired(state: State, number: int) -> Desired:
+def desired(state: State, number: int, keys: Keys = PUBLIC_KEYS) -> Desired:
     server, ledger = state.servers[number], state.ledger
-    launches = tuple(_launch(state, task) for task in server.tasks)
+    launches = tuple(_launch(state, task, keys) for task in server.tasks)
     spared = tuple(job for job in server.orphans if _may_finish(state, server, job))
     stamp, width = (
         (ledger.epoch, ledger.position),
@@ -98,15 +99,18 @@ def why_a_rival(server: Server, status: Status | None, issued_ms: int) -> str:
     return ""
 
 
-def _launch(state: State, task: Task) -> Launch:
+def _launch(state: State, task: Task, keys: Keys) -> Launch:
     job, cluster = state.jobs[task.job], state.ledger.cluster
     steered = cluster.routing == "probed"
-    spec = elements.spec_to_run(state, job)
+    opened = elements.spec_to_run(state, job, keys)
+    spec = opened or state.scripts.whole(job.spec)
     if job.scale < 1:
         spec = size_range.at_size(spec, job.accelerators)
     if job.time_left_s != spec.time_limit_s:
         spec = replace(spec, time_limit_s=job.time_left_s)
     attempt, row, orders = job.latest, state.row_of(task), orders_of(job)
+    if not (opened or row.started or orders.stop):  # it was placed before its key went
+        orders = orders._replace(too_late=True)
     has_paths = (
         steered or (cluster.routing == "pinned" and attempt.detours) or not cluster.paths_known
     )

@@ -90,6 +90,12 @@ class Unlisted(_Command, frozen=True):
     servers: tuple[int, ...]
 
 
+class KeysAtHand(_Command, frozen=True):
+    """The leader has the keys of these names. See `sealing`."""
+
+    names: tuple[str, ...]
+
+
 class Shared(Struct, frozen=True, array_like=True):
     """What was taken out of a submission's spec, to be stored once. See `logins` and `scripts`."""
 
@@ -480,6 +486,7 @@ Command = (
     | TrustMachines
     | KeptRevocations
     | Unlisted
+    | KeysAtHand
     | Stored
     | Announced
     | GiveUpHistory

@@ -15,6 +15,7 @@ from hocket.model.api import FINISHED, JobState
 from hocket.model.arrays import element_id, split_id
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.sealing import PUBLIC_KEYS, Keys
 from hocket.scheduler.core.state.state import State
 
 
@@ -47,12 +48,24 @@ def array_of(state: State, element: Job) -> Job:
     return state.jobs[split_id(element.id)[0]]
 
 
-def spec_to_run(state: State, job: Job) -> JobSpec:
-    """An element's login is kept only by its array."""
+def spec_to_run(state: State, job: Job, keys: Keys = PUBLIC_KEYS) -> JobSpec | None:
+    """None if these keys do not open its environment."""
     spec = state.scripts.whole(job.spec)
-    if login := (array_of(state, job) if job.is_element else job).login:
-        return replace(spec, login_env=state.logins.variables(login))
-    return spec
+    if not (login := _login_of(state, job)):
+        return spec
+    variables = state.logins.variables(login, keys)
+    return None if variables is None else replace(spec, login_env=variables)
+
+
+def lacking_key(state: State, job: Job) -> str:
+    """The name of the key to its environment, if the leader is known to lack that."""
+    name, at_hand = state.logins.key_of(_login_of(state, job)), state.ledger.keys
+    return name if at_hand and name not in at_hand else ""
+
+
+def _login_of(state: State, job: Job) -> bytes:
+    """An element's is kept only by its array."""
+    return (array_of(state, job) if job.is_element else job).login
 
 
 def made(state: State, array: Job, states: Iterable[JobState]) -> list[Job]:

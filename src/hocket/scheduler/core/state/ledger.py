@@ -95,6 +95,7 @@ class Ledger(Struct):
     recipes: dict[str, dict[str, RecipeStats]] = {}  # by user, then recipe, oldest first
     failed_saves: dict[str, dict[str, str]] = {}  # likewise: the job, until another save succeeds
     lags: dict[str, dict[str, Lag]] = {}  # likewise
+    keys: tuple[str, ...] = ()  # the names of the leader's, once it has said; see `sealing`
     revoked_ms: dict[str, int] = {}  # by identity: what was issued up to then is void
     agenda: dict[str, dict[str, None]] = {}  # by user, the jobs that need a follow-up
     # By role and person, and then by request, recent answers for retries, oldest first.

@@ -1,8 +1,9 @@
 """Submitters' environments, stored once however many jobs have them.
 
 The variables are dealt by name into a few pieces, and a job lists its pieces' digests. So a sweep
-that changes one variable for each job shares the other pieces. A piece holds secrets, and is
-dropped with the last unfinished job that has it.
+that changes one variable for each job shares the other pieces. A piece holds secrets, so it is
+sealed before it enters the log, opened only for a launch, and dropped with the last unfinished job
+that has it. Pieces from release 0.4 and earlier are in the clear.
 """
 
 import hashlib
@@ -12,22 +13,22 @@ from collections.abc import Iterator, Mapping
 
 from msgspec import msgpack
 
+from hocket.scheduler.core.state.sealing import Keys, key_name
+
 PIECES = 8
 DIGEST_BYTES = 12
 PIECE_BYTES = 200  # that one costs beside its text
 
-Pieces = dict[bytes, bytes]  # MessagePack, by digest
+Pieces = dict[bytes, bytes]  # sealed MessagePack, by digest
 
 
-def split(user: str, variables: Mapping[str, str]) -> Pieces:
+def split(user: str, variables: Mapping[str, str], keys: Keys) -> Pieces:
     """Users share no piece, so each pays for their own and learns nothing of another's."""
     dealt: list[dict[str, str]] = [{} for _ in range(PIECES)]
     for name in sorted(variables):
         dealt[zlib.crc32(name.encode()) % PIECES][name] = variables[name]
-    return {
-        hashlib.sha256(msgpack.encode(user) + piece).digest()[:DIGEST_BYTES]: piece
-        for piece in map(msgpack.encode, filter(None, dealt))
-    }
+    sealed = (keys.seal("environment", msgpack.encode(some)) for some in dealt if some)
+    return {hashlib.sha256(msgpack.encode(user) + it).digest()[:DIGEST_BYTES]: it for it in sealed}
 
 
 class Logins:
@@ -36,10 +37,25 @@ class Logins:
     def __init__(self) -> None:
         self.pieces: Pieces = {}
         self._jobs: Counter[bytes] = Counter()  # that have each piece
+        self.keys: Counter[str] = Counter()  # by name: how many pieces each has sealed
 
-    def variables(self, login: bytes) -> dict[str, str]:
-        pieces = (msgpack.decode(self.pieces[digest]) for digest in _digests(login))
-        return {name: value for piece in pieces for name, value in piece.items()}
+    def variables(self, login: bytes, keys: Keys) -> dict[str, str] | None:
+        """None if it takes another key."""
+        found: dict[str, str] = {}
+        for piece in map(self.pieces.__getitem__, _digests(login)):
+            if (text := keys.open("environment", piece) if key_name(piece) else piece) is None:
+                return None
+            found |= msgpack.decode(text)
+        return found
+
+    def key_of(self, login: bytes) -> str:
+        """Its name, or empty if it takes none. One key seals all the pieces of a login."""
+        return key_name(self.pieces[login[:DIGEST_BYTES]]) if login else ""
+
+    def seal_the_rest(self, keys: Keys) -> None:
+        """For a copy that is only to be saved."""
+        clear = {digest: piece for digest, piece in self.pieces.items() if not key_name(piece)}
+        self.pieces |= {digest: keys.seal("environment", it) for digest, it in clear.items()}
 
     def has_the_rest(self, login: bytes, pieces: Pieces) -> bool:
         return all(digest in pieces or digest in self.pieces for digest in _digests(login))
@@ -55,6 +71,10 @@ class Logins:
             self._jobs[digest] = after = before + sign
             if not (before and after):
                 more_bytes += sign * (PIECE_BYTES + len(self.pieces[digest]))
+                if name := key_name(self.pieces[digest]):
+                    self.keys[name] += sign
+                    if not self.keys[name]:
+                        del self.keys[name]
             if not after:
                 del self._jobs[digest], self.pieces[digest]
         return more_bytes
