@@ -3,7 +3,8 @@
 Each replica writes the state's oldest records to its own disk, and tells the others the last one's
 link. Equal links mean equal records, so one that has diverged is no copy. Whoever sees a majority
 proposes `Stored`. A replica whose history is not whole is no copy either, until it has fetched what
-it lacks from the others. If none has that, they store only what the state has no room for.
+it lacks from the others. It writes new records meanwhile, or each would leave it a new gap. If no
+replica has what it lacks, they store only what the state has no room for.
 """
 
 import asyncio
@@ -268,8 +269,7 @@ class Keeper:
         try:
             await self._clear_damage()
             span = self.span
-            if span.head != self._head:
-                self._forget_written(span.head)
+            self._forget_written()
             if await self._disk.salvage(span):
                 self._hold(HistoryHeld(fault="it is copying what is left of a damaged file"))
                 return True
@@ -303,22 +303,39 @@ class Keeper:
                 await self._disk.set_aside()
             self._damage = None
 
-    def _forget_written(self, head: Link) -> None:
+    def _forget_written(self) -> None:
+        """Those that have left the state."""
+        if (head := self.span.head) == self._head:
+            return
         links = [link for _, link in self._written]
         self._written = self._written[links.index(head) + 1 :] if head in links else []
         self._head, self._most_since_s = head, math.inf
 
     async def _fetch(self, lacking: Link, span: Span) -> bool:
-        if not self._all_lack(lacking):
+        is_whole_elsewhere = not all(map(self.trouble, self._holdings().keys() - {self._peers.me}))
+        if not (is_whole_elsewhere or self._all_lack(lacking)):
             self._written = []
         rest = await self._rest_before(lacking.serial)
         self._hold(HistoryHeld(self._last_written, lacking, rest))
+        asking = asyncio.create_task(self._page_of_any(lacking))
+        try:
+            while is_whole_elsewhere and not asking.done():
+                self._forget_written()
+                await self._store(self._held, may_wait=False)
+                await asyncio.wait([asking], timeout=HISTORY_ROUND_S)
+            page = await asking
+        finally:
+            asking.cancel()
+        if page is None:
+            return False
+        return await self._disk.write(partial(self._take, page, span)) != lacking
+
+    async def _page_of_any(self, wanted: Link) -> Page | None:
         reached = filter(self._peers.reaches, self._peers.others)
         for peer in sorted(reached, key=lambda peer: bool(self.trouble(peer))):
-            page = await self._page_of(peer, lacking)
-            if page and page.records:
-                return await self._disk.write(partial(self._take, page, span)) != lacking
-        return False
+            if (page := await self._page_of(peer, wanted)) and page.records:
+                return page
+        return None
 
     def _all_lack(self, link: Link) -> bool:
         lacked = [held.lacking for held in self._holdings().values()]
@@ -370,9 +387,9 @@ class Keeper:
                     page = await self.page(asked.wanted)
             self._peers.send(peer, HistoryPage(asked.question, page or Page([], {})))
 
-    async def _store(self, held: HistoryHeld) -> None:
+    async def _store(self, held: HistoryHeld, may_wait: bool = True) -> None:
         if len(due := self._due(held)) > len(self._written):
-            if len(due) < RECORDS_A_ROUND:  # or a stream would cost an entry for every few jobs
+            if may_wait and len(due) < RECORDS_A_ROUND:  # or every few jobs would cost an entry
                 await asyncio.sleep(self._stored_s + HISTORY_ROUND_S - now_s())
             await self._log_follower.barrier()  # an old state must not write over later records
             due = self._due(held)
@@ -405,10 +422,11 @@ class Keeper:
         return [(record.content, record.envelope.link) for record in made]
 
     def _due(self, held: HistoryHeld) -> list[Job | Reading]:
-        """None is due by its age while some are lacking, since the right disk may come back."""
+        """None is due by its age while all lack some, since the right disk may come back."""
         state, due = self.state, []
         excess_bytes = state.finished_bytes - RECENT_BYTES
-        old_s = -math.inf if held.lacking else state.ledger.uptime_s - HISTORY_RECENT_S
+        is_lost = held.lacking and self._all_lack(held.lacking)
+        old_s = -math.inf if is_lost else state.ledger.uptime_s - HISTORY_RECENT_S
         for _, one in islice(unstored(state), RECORDS_A_ROUND):
             uptime_s = one.finished_uptime_s if isinstance(one, Job) else one.uptime_s
             if uptime_s > old_s and excess_bytes <= 0:
@@ -460,18 +478,15 @@ class Keeper:
         """
         head = self.span.head
         own = {link for _, link in self._written if link.serial > head.serial}
-        sound = [
-            held.link
-            for held in self._holdings().values()
-            if not held.fault and (not held.lacking or self._all_lack(held.lacking))
-        ]
+        writers = [held for held in self._holdings().values() if not held.fault]
+        sound = [held.link for held in writers if not held.lacking or self._all_lack(held.lacking)]
         copies = sorted((link for link in sound if link in own), key=lambda link: -link.serial)
         if len(copies) <= (half := self._peers.replicas // 2):
             self._most_since_s = math.inf
             return
         self._most_since_s = min(self._most_since_s, now_s())
-        if len(copies) == len(sound):
-            link = copies[-1]
+        if all(held.link in own for held in writers):
+            link = min((held.link for held in writers), key=lambda link: link.serial)
         elif now_s() - self._most_since_s > 2 * HISTORY_ROUND_S:
             link = copies[half]
         else:
