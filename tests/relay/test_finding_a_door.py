@@ -7,6 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from hocket.agent import agent as module
+from hocket.agent import relay_search
 from hocket.agent.agent import Agent
 from hocket.agent.connection import Connection, Door
 from hocket.agent.timeouts import LONGEST_ANSWER_S
@@ -38,6 +39,7 @@ def test_it_reaches_a_sound_replica_before_it_could_be_switched_off(monkeypatch,
             raise TimeoutError
 
     monkeypatch.setattr(Connection, "open", open_)
+    monkeypatch.setattr(module, "OwnCuts", Mock())
     monkeypatch.setattr(Agent, "_converse", lambda *_: pause(PING_EVERY_S + LONGEST_ANSWER_S))
     monkeypatch.setattr(module, "time", Mock(monotonic=lambda: sum(waits_s)))
     monkeypatch.setattr(asyncio, "sleep", pause)
@@ -48,3 +50,35 @@ def test_it_reaches_a_sound_replica_before_it_could_be_switched_off(monkeypatch,
     with pytest.raises(Arrived):
         asyncio.run(agent._stay_connected())
     assert sum(waits_s) < PEER_SILENT_S + RELAY_LOST_S + SHORT_SILENCE_S, tried
+
+
+def test_it_stays_where_it_is_until_a_relay_that_it_prefers_greets_it(monkeypatch):
+    """The first is mute ten times. The second answers all along, but passes on no orders."""
+    tried, stays = [], []
+
+    async def open_(connection, host, port, tls, patience_s):
+        tried.append(host)
+        if host == "relay0" and tried.count(host) <= 10:
+            raise TimeoutError
+        is_a_try = connection is not agent._connection
+        if host == "relay1" and not is_a_try:
+            raise ConnectionError
+        if host == "relay0" and not is_a_try:
+            raise Arrived
+        if host == "relay0":
+            connection._receive(connection, Mock())
+
+    async def converse(_, connection):
+        stays.append(await connection.closed)
+
+    monkeypatch.setattr(Connection, "open", open_)
+    monkeypatch.setattr(module, "OwnCuts", Mock())
+    monkeypatch.setattr(Agent, "_converse", converse)
+    monkeypatch.setattr(relay_search, "TRY_RELAY_S", 0.0)
+    monkeypatch.setattr(relay_search, "LONGEST_CONNECT_S", 0.01)
+    relays = [Door(f"relay{n}", 1, Mock(), Identity.relay(n)) for n in range(2)]
+    agent = Agent([("replica", 1)], Mock(), "here", 9000, Mock(), Mock(), relays=relays)
+    with pytest.raises(Arrived):
+        asyncio.run(agent._stay_connected())
+    assert stays == ["the relay at relay0:1 answers"]
+    assert tried.count("replica") == 1 and tried[-2:] == ["relay0", "relay0"]

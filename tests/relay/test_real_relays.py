@@ -21,7 +21,9 @@ def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
         yield lab
 
 
-def test_a_job_runs_on_and_is_measured_while_a_leader_and_then_both_relays_die(lab: Lab) -> None:
+def test_a_job_runs_on_while_a_leader_and_both_relays_die_and_one_returns(
+    lab: Lab,
+) -> None:
     hocket, client = Terminal(lab.folder.parent), lab.client()
     looping = "hocket-emulate --loops 100000 --comm-fraction 0.2 --gbps 0.001 --iteration-ms 200"
     job = hocket.script("-n 16 --process-per server", f"echo begun; exec {looping}")
@@ -45,6 +47,8 @@ def test_a_job_runs_on_and_is_measured_while_a_leader_and_then_both_relays_die(l
     assert "relay-0 is out of reach" in hocket.attempt("doctor --json").stdout
     lab.relays[1].kill()
     is_served("replica")
+    lab.relays[1].start()
+    is_served("relay-1")
     status = client.status(job)
     assert (status.state, status.attempt) == ("running", 1)
     client.close()

@@ -344,25 +344,6 @@ async def merges_as_a_replica_would(scene, job, mouths):
 
 
 @in_a_scene
-async def test_an_agent_that_keeps_coming_to_a_replica_is_sent_away_ever_less_often(scene):
-    home, connection, times = scene.homes[1], Mock(), []
-    began_s = home.state.ledger.uptime_s
-    home.sessions.open(0, connection)
-    for second in range(1000):
-        arrives = second == 900  # at its relay, for a moment
-        scene.site.do(commands.Reported(0, FIRST_RELAY if arrives else 1, scene.hosts[0].status))
-        scene.steps += round(1 / STEP_S)
-        home.state.ledger.uptime_s = began_s + second
-        home.relays._peers.relays = () if second == 20 else (FIRST_RELAY,)  # it changes its home
-        home.relays.send_back_strays(home.state)
-        if not len(home.sessions):
-            times.append(second)
-            home.sessions.open(0, connection)
-    assert timeouts.RELAY_CALM_S < times[0] < 20 + timeouts.RELAY_CALM_S
-    assert times[2] < 900 <= times[3] < 900 + 2 * timeouts.RELAY_CALM_S
-
-
-@in_a_scene
 async def test_a_replica_that_is_just_back_leaves_agents_to_their_relays_for_a_moment(scene):
     home = scene.homes[1]
     home.relays.tend(is_ready=False)

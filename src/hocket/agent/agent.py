@@ -13,7 +13,7 @@ import secrets
 import ssl
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from typing import NoReturn, Protocol
 
 from msgspec.structs import replace
@@ -36,6 +36,7 @@ from hocket.agent.core.events import (
 from hocket.agent.core.state import AgentState
 from hocket.agent.core.status_size import fitted
 from hocket.agent.own_cuts import OwnCuts
+from hocket.agent.relay_search import first_to_greet
 from hocket.agent.shim.stopwatch import boot_s
 from hocket.agent.telemetry.reporting import Reporting, is_sendable
 from hocket.agent.telemetry.stalls import Stalls
@@ -149,6 +150,7 @@ class Agent:
     ) -> None:
         self._replicas = [Door(*each, tls) for each in random.sample(replicas, len(replicas))]
         self._relays = relays
+        self._better_door: Door | None = None  # a relay that has just greeted it
         self._own_cuts = OwnCuts([*self._replicas, *relays])
         self._runner = runner
         self._audit = audit
@@ -202,11 +204,17 @@ class Agent:
         """Before each replica it tries its relays, but for one that it has just left."""
         replicas, untried = itertools.cycle(self._replicas), iter(self._relays)
         while True:
-            door = self._first_fresh(untried, AVOID_RELAY_S) or self._choose(replicas)
+            door = self._better_door or self._first_fresh(untried, AVOID_RELAY_S)
+            door, self._better_door = door or self._choose(replicas), None
             if await self._visit(door) or not door.relay:
                 untried = iter([relay for relay in self._relays if relay is not door])
-            await asyncio.sleep(random.uniform(0, self._retry_s))
-            self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S)
+            if not self._better_door:
+                await asyncio.sleep(random.uniform(0, self._retry_s))
+                self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S)
+
+    async def _leave_for_a_relay(self, connection: Connection, better: Sequence[Door]) -> None:
+        self._better_door = await first_to_greet(better)
+        connection.close(f"{self._better_door} answers")
 
     def _choose(self, replicas: Iterator[Door]) -> Door:
         """The next replica to try: one that has not just failed, if there is any."""
@@ -227,7 +235,11 @@ class Agent:
             await connection.open(door.host, door.port, door.tls, patience_s)
             self._patience_s.clear()
             log.info("Connected to %s.", door)
-            why = await self._converse(connection)
+            with ExitStack() as stack:
+                if better := list(itertools.takewhile(lambda it: it is not door, self._relays)):
+                    search = asyncio.create_task(self._leave_for_a_relay(connection, better))
+                    stack.callback(search.cancel)
+                why = await self._converse(connection)
             log.warning("Left %s: %s.", door, why)
             return True
         except OSError as error:

@@ -6,16 +6,12 @@ from typing import Protocol
 
 from hocket.model.relays import FIRST_RELAY, RelayAddress, relays_of
 from hocket.scheduler.agents.relay_messages import Down
-from hocket.scheduler.agents.sessions import SHED_A_SWEEP, Session, Sessions
-from hocket.scheduler.core.state.state import State
+from hocket.scheduler.agents.sessions import Sessions
 from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.telemetry.merging import Part, merging_relay
 from hocket.scheduler.timeouts import (
-    LONGEST_ASTRAY_S,
-    RELAY_CALM_S,
     RELAY_LOST_S,
     RELAYS_FIRST_S,
-    STRAYS_EVERY_S,
     now_s,
 )
 from hocket.site.identity import Credential
@@ -43,12 +39,7 @@ class Relays:
         self._sessions = sessions
         self._choices_of = cache(partial(relays_of, relays=addresses))
         self._homeless_s: dict[int, float] = {}  # since when, by holder
-        self._homed_s: dict[int, float] = {}  # since when, by relay, apart from its moves
-        self._seen_s: dict[int, float] = {}  # when each last had a home
-        self._calm: set[int] = set()
-        self._strays: list[Session] = []
-        self._peace_s: dict[int, float] = {}  # by server: how long it is left where it is
-        self._searched_s = self._unready_s = now_s()
+        self._unready_s = now_s()
 
     def go_first_for(self, server: int) -> bool:
         """After an outage, agents are already waiting at the replicas when their relays open."""
@@ -81,38 +72,3 @@ class Relays:
         self._homeless_s = {holder: self._homeless_s.get(holder, now_s()) for holder in unreached}
         by_s = now_s() - RELAY_LOST_S
         return [n for n, since_s in self._homeless_s.items() if n < FIRST_RELAY or since_s < by_s]
-
-    def send_back_strays(self, state: State) -> None:
-        """Closes a few connections of agents that would prefer a relay which has come back.
-
-        An agent may be unable to reach it, so each is sent ever less often.
-        """
-        numbers = range(len(self.addresses))
-        seen = (n for n in numbers if self._peers.home_of(FIRST_RELAY + n) is not None)
-        self._seen_s |= dict.fromkeys(seen, now_s())
-        homed = (n for n, at_s in self._seen_s.items() if now_s() - at_s < RELAY_LOST_S)
-        self._homed_s = {relay: self._homed_s.get(relay, now_s()) for relay in homed}
-        calm = {n for n, since_s in self._homed_s.items() if now_s() - since_s > RELAY_CALM_S}
-        returned, self._calm = calm - self._calm, calm
-        for server in list(self._peace_s):
-            choices = self._choices_of(server)
-            has_arrived = state.servers[server].replica == FIRST_RELAY + choices[0]
-            if has_arrived or returned.intersection(choices):
-                del self._peace_s[server]
-        if calm and not self._strays and now_s() - self._searched_s > STRAYS_EVERY_S:
-            self._searched_s = now_s()
-            self._strays = [each for each in self._sessions if self._is_stray(state, each)]
-        some, self._strays = self._strays[:SHED_A_SWEEP], self._strays[SHED_A_SWEEP:]
-        for session in filter(partial(self._is_stray, state), some):
-            peace_s = self._peace_s.get(session.server, RELAY_CALM_S)
-            self._peace_s[session.server] = min(4 * peace_s, LONGEST_ASTRAY_S)
-            self._sessions.send_away(session)
-
-    def _is_stray(self, state: State, session: Session) -> bool:
-        for relay in self._choices_of(session.server):
-            if session.holder == FIRST_RELAY + relay:
-                return False
-            if relay in self._calm:
-                stayed_s = state.ledger.uptime_s - state.servers[session.server].connected_s
-                return stayed_s > self._peace_s.get(session.server, RELAY_CALM_S)
-        return False
