@@ -9,7 +9,7 @@ from tests.installed import needs
 pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
 
 HOLDER = """
-import collections, dataclasses, os, lightning
+import collections, dataclasses, os, threading, lightning
 from types import SimpleNamespace as Shard
 options, rank = dict(strategy="ddp", devices=2), int(os.environ["RANK"])
 def total(own): return torch.distributed.all_reduce(it := torch.tensor(own)) or int(it)
@@ -50,6 +50,7 @@ CASES = {
         "save": "[vars(it) for it in self.parts]",
         "load": "self.parts = [Shard(**it) for it in saved]",
         "step": "holder.parts[0].seen.add(str(rank))",
+        "result": "holder.parts[0].rank, sorted(holder.parts[0].seen)",
     },
     "of other lengths": WHOLE
     | {
@@ -65,8 +66,6 @@ CASES = {
     "one that the first rank lacks": WHOLE
     | {"first": "None", "step": "holder.parts = Shard(last=holder.parts) if rank else None"},
     "cyclic": WHOLE | {"first": "dict(rank=rank)", "step": "holder.parts['above'] = holder.parts"},
-    "only its tail": WHOLE
-    | {"first": "[]", "save": "self.parts[-2:]", "step": "holder.parts.append(rank)"},
     "a class": WHOLE | {"first": "[int, float][rank]", "step": "pass"},
     "many": WHOLE | {"first": "[Shard(at=at + rank) for at in range(1001)]", "step": "pass"},
     "with a tensor that only the first rank's share": WHOLE
@@ -147,6 +146,69 @@ CASES = {
         "step": "pass",
         "result": "holder.parts[0][0] is data, holder.parts[0][1]",
     },
+    "derived by the load": {
+        "first": "rank; self.twice = 2 * rank",
+        "save": "self.parts",
+        "load": "self.parts, self.twice = saved, 2 * saved",
+        "step": "pass",
+        "result": "holder.twice",
+    },
+    "beside two locks": {
+        "first": "dict(place=0, locks=[threading.Lock(), threading.Lock()])",
+        "save": "self.parts['place']",
+        "load": "self.parts['place'] = saved",
+        "step": "holder.parts['place'] += 1 + rank",
+        "result": "holder.parts['place']",
+    },
+    "two objects deep": WHOLE
+    | {
+        "first": "Shard(inner=Reader())",
+        "step": "holder.parts.inner.place += 1 + rank",
+        "result": "holder.parts.inner.place",
+    },
+    "a pick among plain lists": {
+        "first": "[[0], [0]]; self.one = self.parts[rank]",
+        "save": "(self.parts, self.one)",
+        "load": "self.parts, self.one = saved",
+        "step": "holder.one[0] += 1",
+        "result": "holder.parts",
+    },
+    "summed into an object that only the first rank's load makes": {
+        "first": "collections.defaultdict(Reader)",
+        "save": "total(self.parts[0].place)",
+        "load": "if not rank: self.parts[0].place = saved",
+        "step": "holder.parts[0].place += 1 + rank",
+        "result": "total(holder.parts[0].place)",
+    },
+    "gathered, and dealt out anew": {
+        "first": "[]",
+        "save": "sum(gather([(it.rank, it.at) for it in self.parts]), [])",
+        "load": "self.parts = [Shard(rank=it, at=at) for it, at in saved[rank::2]]",
+        "step": "holder.parts = holder.parts or [Shard(rank=rank, at=at) for at in range(2)]",
+        "result": "sorted(sum(gather([(it.rank, it.at) for it in holder.parts]), []))",
+    },
+    "a count, beside a lock and the attempt's own pid": {
+        "first": "dict(count=0, lock=__import__('threading').Lock(), pid=os.getpid())",
+        "save": "self.parts['count']",
+        "load": "self.parts['count'] = saved",
+        "step": "holder.parts['count'] += 1",
+        "result": "holder.parts['count'], holder.parts['pid'] == os.getpid()",
+    },
+    "in a set": IN_PLACE | {"first": "{Reader()}"},
+    "of a library's class": WHOLE
+    | {
+        "first": "__import__('omegaconf').OmegaConf.create(dict(a=0))",
+        "step": "holder.parts.a += 1 + rank",
+    },
+    "a list of datasets": {
+        "first": "[]",
+        "save": "len(self.parts)",
+        "load": "self.parts = [torch.utils.data.Subset(data, [])] * saved",
+        "step": "holder.parts += [torch.utils.data.Subset(data, [])] * (1 + rank)",
+        "result": "len(holder.parts)",
+    },
+    "equal in all ranks, and saved by the first": WHOLE
+    | {"first": "0", "save": "None if rank else self.parts", "step": "holder.parts += 1"},
 }
 
 
@@ -154,19 +216,6 @@ CASES = {
 def test_each_rank_gets_back_its_own_objects(tmp_path, case):
     text = script("habits", "Lightning", HOLDER.format(**CASES[case]))
     assert judge(tmp_path, text, [[3, 5]], ranks=2) == ("exact", "")
-
-
-def test_the_log_names_those_that_only_the_script_could_make(tmp_path):
-    case = {
-        "first": "[]",
-        "save": "len(self.parts)",
-        "load": "self.parts = [torch.utils.data.Subset(data, [])] * saved",
-        "step": "holder.parts += [torch.utils.data.Subset(data, [])] * (1 + rank)",
-        "result": "0",
-    }
-    job = run(tmp_path, script("habits", "Lightning", HOLDER.format(**case)), [3], ranks=2)
-    assert not job.error
-    assert "has the first rank's Holder.parts" in (tmp_path / "output").read_text()
 
 
 def test_a_listed_source_s_rows_are_not_copied_into_the_checkpoint(tmp_path):
@@ -178,12 +227,17 @@ def test_a_listed_source_s_rows_are_not_copied_into_the_checkpoint(tmp_path):
     assert (job.error, job.attempts) == ("", 2) and (tmp_path / "last").stat().st_size < 1 << 18
 
 
-def test_nor_are_the_rows_of_a_pool_that_are_alike_in_all_ranks(tmp_path):
-    case = dict(CASES["by their methods"])
-    case["first"] += "\n    def setup(self, *unused, **more):\n"
-    case["first"] += "        for at in 0, 1: self.parts[at].rows = numpy.full(1 << 18, at)"
-    job = run(tmp_path, script("habits", "Lightning", HOLDER.format(**case)), [3], ranks=2)
-    assert (job.error, job.attempts) == ("", 2) and (tmp_path / "last").stat().st_size < 1 << 18
+def test_a_large_tensor_that_all_ranks_have_is_written_once(tmp_path):
+    case = {
+        "first": "dict(count=0, average=torch.zeros(1 << 18)); self.same = self.parts['average']",
+        "save": "(self.parts, self.same)",
+        "load": "self.parts, self.same = saved",
+        "step": "holder.parts['count'] += 1 + rank; holder.same += 1",
+        "result": "holder.parts['count'], holder.parts['average'].sum()",
+    }
+    text = script("habits", "Lightning", HOLDER.format(**WHOLE | case))
+    assert judge(tmp_path, text, [[3]], ranks=2) == ("exact", "")
+    assert 1 << 20 < (tmp_path / "0/last").stat().st_size < 1.1 * (1 << 20)
 
 
 PICK = {
@@ -267,7 +321,7 @@ def test_and_its_own_pick_among_attributes_that_the_load_makes_anew(tmp_path):
 
 
 def test_a_rank_gets_back_its_own_of_what_cannot_be_pickled(tmp_path):
-    habit = "import threading" + HOLDER.format(
+    habit = HOLDER.format(
         first="dict(place=0, lock=threading.Lock())",
         save="self.parts['place']",
         load="self.parts['place'] = saved",
@@ -304,7 +358,7 @@ class Packer(lightning.Callback):
     def state_dict(self): return dict(scale=(folder / PATH).read_text(), seed=self.seed)
     def load_state_dict(self, state):
         (folder / PATH).write_text(state["scale"])
-        self.seed = state["seed"].upper()
+        self.seed = state["seed"]
 callbacks.append(packer := Packer())
 def after(model, self=packer): return f"{PATH} and {self.seed}"
 """

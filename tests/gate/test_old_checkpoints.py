@@ -2,9 +2,12 @@
 
 release_0_2/ has what that release's callbacks wrote for HABIT after step 5, and for some habits
 in scripts/, with the result that they gave with no stop. Never make it anew with later code.
-release_0_3/ has the same for COUNT, with the recorded step.
+release_0_3/ has the same for COUNT, with the recorded step. release_0_4/ has scripts of two ranks
+whose hooks save each rank's own state, with what that release wrote after step 4.
 """
 
+import json
+import re
 import shutil
 from ast import literal_eval
 from pathlib import Path
@@ -107,3 +110,16 @@ def test_one_of_release_0_3_resumes_exactly_and_can_be_stopped_again(tmp_path, f
     job = run(tmp_path, script("habits", framework, COUNT + "keep.append('model.count')"), [2])
     assert (job.error, job.declines, job.attempts, job.steps) == ("", [], 2, 4)
     assert ends_with(job, (tmp_path / "result").read_text())
+
+
+@pytest.mark.parametrize(
+    "archive", sorted((Path(__file__).parent / "release_0_4").iterdir()), ids=lambda it: it.stem
+)
+def test_one_of_release_0_4_gives_each_rank_its_own_and_can_be_stopped_again(tmp_path, archive):
+    shutil.unpack_archive(archive, tmp_path)
+    job = run(tmp_path, (tmp_path / "train.py").read_text(), [1], ranks=2)
+    assert (job.error, job.declines, job.attempts) == ("", [], 2)
+    for results in zip(job.results, json.loads((tmp_path / "results").read_text()), strict=True):
+        (weights, rest), (right, right_rest) = (re.split("], ", it, maxsplit=1) for it in results)
+        assert rest == right_rest
+        assert literal_eval(f"{weights}])") == pytest.approx(literal_eval(f"{right}])"), abs=1e-6)

@@ -6,7 +6,6 @@ from tests.gate.attempts import judge
 from tests.gate.corpus import script
 from tests.gate.test_by_rank import HOLDER
 from tests.installed import needs
-from tests.known_bugs import known_bug, the_bug
 
 pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
 
@@ -42,7 +41,6 @@ def test_a_rank_gets_back_its_pick_from_a_pool_within_a_pick(tmp_path):
     assert judge(tmp_path, text, [[3, 5]], ranks=2) == ("exact", "")
 
 
-@known_bug("`keep` fills the list with copies, after the load has picked")
 @pytest.mark.parametrize("ranks", [1, 2])
 def test_a_pick_from_a_list_that_is_kept_is_still_in_it(tmp_path, ranks):
     habit = HOLDER.format(
@@ -55,7 +53,21 @@ def test_a_pick_from_a_list_that_is_kept_is_still_in_it(tmp_path, ranks):
     habit = habit.replace("class Reader", "POOL = [Shard(number=0), Shard(number=1)]\nclass Reader")
     if ranks == 1:
         habit = habit.replace('dict(strategy="ddp", devices=2), int(os.environ["RANK"])', "{}, 0")
-    verdict, why = judge(tmp_path, script("habits", "Lightning", habit), [[3]], ranks=ranks)
-    assert verdict == "exact" or "not in list" in why
-    with the_bug():
-        assert verdict == "exact"
+    text = script("habits", "Lightning", habit)
+    assert judge(tmp_path, text, [[3, 5], [4]], ranks=ranks) == ("exact", "")
+
+
+def test_an_optimizer_is_made_from_what_a_kept_value_was_at_first(tmp_path):
+    habit = """
+keep.append("model.rate")
+def set_up(model): model.rate = 0.1
+def in_step(model):
+    model.rate /= 2
+    return model.first_rate
+"""
+    edit = (
+        "        parts = [self] if",
+        "        self.first_rate = self.rate\n        parts = [self] if",
+    )
+    text = script("habits", "Lightning", habit, edits=[edit])
+    assert judge(tmp_path, text, [[4]]) == ("exact", "")

@@ -1,8 +1,9 @@
 """To whom one member of a group sends in each collective, and how much.
 
 A framework says which collective it wants, and the library chooses how. These are the algorithms
-that NCCL and gloo use for large tensors: mostly rings, in the order of the group's ranks. Each
-function gives members of the group, with what they are sent as a multiple of the input's size.
+that NCCL and gloo use for large tensors: mostly rings. Gloo's follow the group's ranks, and
+NCCL's go server by server. Each function gives members by their places in the ring, with what they
+are sent as a multiple of the input's size.
 """
 
 from typing import NamedTuple
@@ -11,7 +12,7 @@ Sends = list[tuple[int, float]]
 
 
 class Member(NamedTuple):
-    rank: int  # within the group
+    rank: int  # its place in the ring
     size: int
     is_gloo: bool
 

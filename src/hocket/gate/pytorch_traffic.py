@@ -85,6 +85,8 @@ class _Group:
         self._backends = distributed.get_backend_config(group)
         self._known: dict[tuple[object, ...], Sends] = {}
         self._is_here: bool | None = None if len(self._ranks) <= SENT_RECORDS else False
+        self._is_in_order = self._ranks == sorted(self._ranks)  # so a server's members are adjacent
+        self._calls = 0
 
     def is_on_one_server(self) -> bool:
         """As far as is known."""
@@ -93,12 +95,27 @@ class _Group:
         return bool(self._is_here)
 
     def sends(self, algorithm: Callable[..., Sends], device: str, *peer: int) -> Sends:
+        self._calls += 1
+        if self._is_in_order and self._calls.bit_count() == 1 and self._places.are_dealt():
+            self._is_in_order, self._known = False, {}
         if (sends := self._known.get(key := (algorithm, device, *peer))) is None:
-            me = Member(self._rank, len(self._ranks), f"{device}:gloo" in self._backends)
-            sends, is_sure = self.by_server(algorithm(me, *peer))
-            if is_sure:
+            is_gloo = f"{device}:gloo" in self._backends
+            is_plain = is_gloo or self._is_in_order
+            is_ring_known = is_plain or self._places.look_up(self._ranks)
+            ring = self._by_servers() if is_ring_known and not is_plain else range(len(self._ranks))
+            me = Member(ring.index(self._rank), len(ring), is_gloo)
+            along = algorithm(me, *map(ring.index, peer))
+            sends, is_sure = self.by_server([(ring[at], amount) for at, amount in along])
+            if is_sure and is_ring_known:
                 self._known[key] = sends
         return sends
+
+    def _by_servers(self) -> Sequence[int]:
+        """NCCL's ring: each server's members together, in the order of the servers' first."""
+        members = defaultdict(list)
+        for member, rank in enumerate(self._ranks):
+            members[self._places.node_rank_of(rank)].append(member)
+        return [member for each in members.values() for member in each]
 
     def by_server(self, sends: Sends) -> tuple[Sends, bool]:
         """The sends added up by server, without this one, and whether none had to be guessed."""

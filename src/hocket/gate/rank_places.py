@@ -1,13 +1,16 @@
 """Which of a job's servers each rank runs on, in whatever order its launcher numbered them.
 
 Each rank writes its own server to PyTorch's store, and reads those of the ranks that it sends to.
-It never waits for one, since that rank may not report at all.
+It never waits for one, since that rank may not report at all. Only if ranks are *dealt* among the
+servers, and not given in equal blocks, does it need those of a whole group.
 """
 
 from collections.abc import Iterable
 from typing import Any
 
 from hocket.gate.channel import SENT_RECORDS
+
+_DEALT = "hocket/dealt"
 
 
 class RankPlaces:
@@ -19,6 +22,13 @@ class RankPlaces:
         self._known = {rank: node_rank}
         self._misses: dict[int, int] = {}  # by rank, how often it was wanted and not known
         store.set(_key(rank), str(node_rank))
+        block = f"hocket/block/{rank // self._per_server}"
+        if int(store.compare_set(block, "", str(node_rank))) != node_rank:
+            store.set(_DEALT, "")
+
+    def are_dealt(self) -> bool:
+        """As far as the ranks that have reported show. It asks the store."""
+        return bool(self._store.check([_DEALT]))
 
     def look_up(self, ranks: Iterable[int]) -> bool:
         """True if all are now known. A missing one is asked for ever more rarely."""

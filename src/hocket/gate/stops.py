@@ -15,7 +15,7 @@ In a job no signal handler is set. Outside Hocket, SIGTERM asks for the save, an
 exit with 143.
 """
 
-import math
+import gc
 import os
 import sys
 import threading
@@ -38,9 +38,9 @@ SLOW_SAVE = 3  # times the save limit, or what the job's saves have taken
 
 _PEER_FAILED = "another of its processes did not save; the job's log says why"
 _PEER_LOST = "another of its processes was lost while they saved"
-_TWO_IN_USE = (
-    "it uses two `Stops` in turn, and only one could save; use one whose `save` saves everything, "
-    "or `close` the one that is done"
+_ONE_AT_A_TIME = (
+    "this process already has an open `Stops` or `SaveOnSignal`, and only one could save; "
+    "use one whose `save` saves everything, or `close` the first"
 )
 
 _made: "list[weakref.ref[Stops]]" = []
@@ -68,8 +68,10 @@ class Stops:
         """Make it just before the loop: from now on Hocket counts on this process to save.
 
         `any_of` gives every process the logical or of all their flags. One process needs none.
+        It raises if another is open, since a stop would run only one's `save`.
         """
         self._any_of = collective(any_of)
+        self._refuse_another()
         self._objection = ""
         self._is_closed = False
         self._seen_ask = 0  # the shim's number for the last that `asked` has returned
@@ -78,12 +80,7 @@ class Stops:
         self._saved_from_s = 0.0  # while it is parked after a save that began unasked
         self._archives: list[Any] = []  # which it has open while it is parked
         self._signal = WarningSignal()
-        self._made_s = time.monotonic()
-        self._first_used_s, self._last_used_s = math.inf, -math.inf
-        self._longest_gap_s = 0.0  # between two uses
         self._thread = threading.get_ident()  # that used it last
-        self._save: object = None  # the last that it was given
-        self._has_saved = False  # for a forced end, and has gone on so that another can save
         self._register()
         _made.append(weakref.ref(self, _made.remove))
 
@@ -94,19 +91,9 @@ class Stops:
         `save` needs no barrier. If the others wait at one for a process that has failed, that
         process exits with 1 after three save limits, as if its error had not been caught.
         """
-        if self._has_saved:  # the other has missed its turn
-            self.park()
         ask, is_due = self.asked_or_due()
-        self._save = save if len(_made) > 1 else None
         if ask:
-            failure = _failure_of(save)
-            if ask.force and (others := self._unsaved_others()):
-                saves_more = self._any_of(any(it._save != save for it in others))
-                needed_s = self._longest_gap_s + time.monotonic() - self._last_used_s
-                is_late = 0 < ask.due_s < time.monotonic() + SLOW_SAVE * needed_s
-                self._has_saved = bool(saves_more and not self._any_of(bool(failure or is_late)))
-            if not self._has_saved:
-                self.park(failure)
+            self.park(_failure_of(save))
         elif is_due:
             began_s = time.monotonic()
             with self.saving():
@@ -164,10 +151,7 @@ class Stops:
     def _agree(self, is_due: bool) -> tuple[Ask | None, bool]:
         if self._pid != os.getpid() and not self._is_closed:
             self._register()  # this fork trains
-        gap_s = time.monotonic() - max(self._last_used_s, self._made_s)
-        self._longest_gap_s = max(self._longest_gap_s, gap_s)
-        self._last_used_s, self._thread = time.monotonic(), threading.get_ident()
-        self._first_used_s = min(self._first_used_s, self._last_used_s)
+        self._thread = threading.get_ident()
         is_asked = force = self._signal.has_come
         if shim := self._shim:
             shim.receive()
@@ -188,11 +172,6 @@ class Stops:
         A `failure`, as "cause; cure", declines the stop for all processes. If the ask was forced
         they wait all the same, and the save is shown as failed.
         """
-        if in_use := self._unsaved_others():
-            print(f"hocket: {_TWO_IN_USE}", file=sys.stderr)
-            # Its save may be whole, so the newest's counts where a failure would end the job.
-            if not self._is_forced or in_use[-1]._made_s > self._made_s:
-                failure = failure or _TWO_IN_USE
         flush_output()
         self._archives = find_archives()
         if not (shim := self._shim):
@@ -212,8 +191,6 @@ class Stops:
         elif self._is_forced:
             self._answer_until_killed(shim, failure or _PEER_FAILED)
         self._archives, self._saved_from_s = [], 0.0
-        for it in self, *self._others():
-            it._has_saved = False
         self._say(*self._said[:3]) if has_failed else self._say("ready")
 
     def set_objection(self, objection: str) -> None:
@@ -224,24 +201,23 @@ class Stops:
     def close(self) -> None:
         """For a process that goes on after its training. Hocket then declines stops at once."""
         self._is_closed = True
-        others = self._others()
         if self._shim:
             self._shim.close()
-            for it in others:
-                it.set_objection(it._objection)
         elif self._signal.is_caught and in_main_thread():
-            others[-1]._signal.catch() if others else self._signal.release()
+            self._signal.release()
 
-    def _others(self) -> list["Stops"]:
-        """Those that are open in this process. Threads that agree by `any_of` are ranks apart."""
-        alive = (it for each in _made.copy() if (it := each()) and it is not self)
-        found = (it for it in alive if it._pid == self._pid and not it._is_closed)
-        return [it for it in found if it._thread == self._thread or self._any_of is bool]
+    def _refuse_another(self) -> None:
+        """Threads that agree by `any_of` are ranks, and may have one each."""
 
-    def _unsaved_others(self) -> list["Stops"]:
-        """Those that take turns with this one."""
-        in_use = (it for it in self._others() if it._last_used_s > self._first_used_s)
-        return [it for it in in_use if not it._has_saved]
+        def is_open(it: "Stops | None") -> bool:
+            if it is None or it._is_closed or it._pid != os.getpid():
+                return False
+            return it._thread == threading.get_ident() or self._any_of is bool
+
+        if any(is_open(it()) for it in _made.copy()):
+            gc.collect()  # only garbage may refer to it
+            if any(is_open(it()) for it in _made.copy()):
+                raise RuntimeError(_ONE_AT_A_TIME)
 
     def _register(self) -> None:
         self._pid, self._shim, self._said = os.getpid(), connect(), _Said("")
@@ -250,15 +226,11 @@ class Stops:
             self._signal.catch()
 
     def _say(self, state: str, ask: int = 0, error: str = "", stranded: bool = False) -> None:
-        """On the others' connections too, since a shim heeds only one of each process."""
-        every = self, *self._others()
-        objection = next((it._objection for it in every if it._objection), "")
         of_saves = self._is_saving, self._timer.stall_s, self._saved_from_s
-        news = _Said(state, ask, error, objection, *of_saves, bool(self._archives), stranded)
-        for it in () if self._is_closed else every:
-            if it._shim and news != it._said:
-                it._said = news
-                it._shim.send(**news._asdict())
+        news = _Said(state, ask, error, self._objection, *of_saves, bool(self._archives), stranded)
+        if self._shim and not self._is_closed and news != self._said:
+            self._said = news
+            self._shim.send(**news._asdict())
 
     def _stay_while_any_is_asked(self, shim: ShimSocket) -> None:
         """A process answers an ask only while its own flag is sure to keep all of them parked.

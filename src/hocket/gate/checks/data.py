@@ -7,21 +7,21 @@ import random
 import signal
 import stat
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
-from pathlib import Path
+from pathlib import Path, PurePath
 from typing import Any
 from unittest.mock import patch
 
 import torch
-from torch.utils.data import IterableDataset
+from torch.utils.data import Dataset, IterableDataset
 
 from hocket.gate.checks import files
 from hocket.gate.checks.fingerprints import Fingerprint, fingerprint
 from hocket.gate.checks.snapshot import Snapshot
 from hocket.gate.draws import DataDraws, get_draws
 
-_ROWS = 12
+_ROWS, _INDICES, _MOST_DEPTH = 12, 256, 4
 _LONGEST_S = 60.0
 _LARGEST_CHOSEN_SEED = 1 << 32  # PyTorch's own has 64 random bits
 
@@ -64,6 +64,33 @@ def sample_rows(
         return rows, list(snapshot.changes()) if snapshot else []
 
     return in_a_fork(load) or (dict.fromkeys(indexed), list(indexed) if snapshot else [])
+
+
+def indices_of(datasets: dict[str, Any], skipped: Collection[str]) -> dict[str, Fingerprint]:
+    """What tells the rows of a split without loading any: lists of their numbers or files."""
+    return {
+        name: fingerprint(str(it))
+        for top, dataset in datasets.items()
+        if _is_indexed(dataset)
+        for name, it in _indices(top, dataset, _MOST_DEPTH)
+        if not f"{name}.".startswith(tuple(f"{each}." for each in skipped))
+    }
+
+
+def _indices(name: str, dataset: Any, depth: int) -> Iterator[tuple[str, list[object]]]:
+    for key, it in getattr(dataset, "__dict__", {}).items():
+        if isinstance(it, Dataset) and _is_indexed(it) and depth:
+            yield from _indices(f"{name}.{key}", it, depth - 1)
+        elif _is_flat(it) and len(it) == len(dataset):
+            some = it[:: len(it) // _INDICES + 1]
+            some = some if isinstance(some, (list, tuple)) else some.tolist()
+            if all(isinstance(each, (int, str, PurePath)) for each in some):
+                yield f"{name}.{key}", [PurePath(str(each)).name for each in some]
+
+
+def _is_flat(it: Any) -> bool:
+    arrays = torch.Tensor, sys.modules["numpy"].ndarray
+    return isinstance(it, (list, tuple)) or (isinstance(it, arrays) and it.ndim == 1)
 
 
 def in_a_fork(action: Callable[[], Any]) -> Any:

@@ -5,17 +5,28 @@ import pickle
 import time
 from collections import deque
 from collections.abc import Callable, Collection
-from types import FunctionType
-from typing import Any
+from copy import copy
+from types import FunctionType, SimpleNamespace
+from typing import Any, NamedTuple
 
 import torch
 from torch import distributed
 
+from hocket.gate.checks.packages import is_of_library
 from hocket.gate.checks.parts import checksum
 from hocket.gate.checks.snapshot import Place, Snapshot, saved_buffers
 
 _MISSING = object()
 _CLOCKS = {it.__name__: it for it in (time.time, time.monotonic, time.perf_counter)}
+
+
+class _Held(NamedTuple):
+    state: tuple[bool, bytes]
+    value: Any
+    members: Any  # a shallow copy of its `_members`, if it has any
+
+
+Held = dict[str, _Held]
 
 
 class Kept:
@@ -68,6 +79,49 @@ class Kept:
                 value = first
             if value is not get_at(place):
                 set_at(place, value)
+
+    def hold(self) -> Held:
+        """Unlike the `state`, it has the objects themselves, to which the script may refer."""
+        return {
+            name: _Held(state, value := get_at(self._places[name]), copy(_members(value)))
+            for name, state in self.state_if_any().items()
+        }
+
+    def put_back(self, held: Held) -> None:
+        """An object that has changed meanwhile is replaced by a copy of what it was."""
+        for name, ((is_in_place, _), value, members) in held.items():
+            value = self._first[name] if is_in_place else value
+            if members is not None and type(now := _members(value)) is type(members):
+                fill(now, members)
+            if value is not _MISSING and value is not get_at(self._places[name]):
+                set_at(self._places[name], value)
+        if held:
+            now = self.state_if_any()
+            self.restore({name: it.state for name, it in held.items() if it.state != now.get(name)})
+
+    def lend(self, state: dict[str, Any]) -> tuple[Held, Held]:
+        """Restores what can be taken back, and returns that as it was before, and as it is now.
+
+        A value of another type may be one that the script has yet to make.
+        """
+        before = {
+            name: it
+            for name, it in self.hold().items()
+            if name in state
+            and (it.members is not None or isinstance(it.value, (int, float, str, tuple)))
+            and type(pickle.loads(state[name][1])) is type(it.value)
+        }
+        self.restore({name: state[name] for name in before})
+        return before, {name: it for name, it in self.hold().items() if name in before}
+
+
+def _members(value: Any) -> Any:
+    if isinstance(value, (list, deque, dict, set)):
+        return value
+    is_plain = type(value) is SimpleNamespace or not is_of_library(type(value))
+    has_state = hasattr(type(value), "load_state_dict")
+    members = getattr(value, "__dict__", None)
+    return members if is_plain and not has_state and type(members) is dict else None
 
 
 class Clocks:

@@ -1,1 +1,1 @@
-"""Opens the checkpoints of release 0.2, which saved attributes that the script had not named."""
+"""Opens the checkpoints of releases 0.2 and 0.4, which saved attributes that no hook gave."""

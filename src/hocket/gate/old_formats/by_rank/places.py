@@ -12,7 +12,7 @@ from typing import Any
 import torch
 
 from hocket.gate.checks.kept import fill
-from hocket.gate.checks.outlines import (
+from hocket.gate.old_formats.by_rank.outlines import (
     dump_copies,
     dump_outline,
     has_no_pickle,
@@ -113,12 +113,6 @@ class Place:
         with suppress(Exception):
             if len(opaque) == len(set(opaque.values())):
                 return dump_outline(self._value, self.objects)
-        return None
-
-    def copies(self) -> bytes | None:
-        with suppress(Exception):
-            if self._are_saved_whole():
-                return dump_copies(self.objects, self._uncopied)
         return None
 
     def put(self, outline: bytes, objects: list[Any]) -> None:

@@ -1,0 +1,136 @@
+"""The attributes that a script's own hooks save and load, and whether those hooks lose any."""
+
+import io
+import pickle
+import re
+import resource
+import sys
+import zlib
+from collections import deque
+from collections.abc import Callable, Collection, Iterable
+from contextlib import suppress
+from typing import Any, NamedTuple
+
+import torch
+from torch import distributed
+
+from hocket.gate.checks.data import in_a_fork
+from hocket.gate.checks.packages import is_of_library
+from hocket.gate.checks.parts import checksum
+from hocket.gate.checks.snapshot import bookkeeping_of
+
+LOSSY = "gets back fewer values than it had; save all of it, or name it in `keep` or `harmless`"
+
+_CONTAINERS = list, deque, set, dict
+_COLLECTIVE = re.compile("_?(all|barrier|broadcast|gather|monitored|reduce|scatter|send|recv)")
+_ACTS_OUTSIDE = "os.", "shutil.", "subprocess.", "socket."  # audit events
+
+
+class Digest(NamedTuple):
+    sum: int
+    tensors: list[Any]  # each once, in the order in which they were met
+    marks: list[str]  # of those, alike for equal values on any device
+
+
+class Hooked:
+    def __init__(self, skipped: Collection[str] = ()) -> None:
+        self.owners: dict[str, tuple[Any, set[str]]] = {}  # with the names that their hooks use
+        self._skipped = skipped
+
+    def add(self, name: str, owner: Any, words: Iterable[str]) -> None:
+        if words:
+            known = self.owners.setdefault(name, (owner, set()))[1]
+            known.update(set(words) - bookkeeping_of(type(owner)))
+
+    def values(self) -> dict[str, Any]:
+        found = {
+            f"{name}.{key}": vars(owner)[key]
+            for name, (owner, words) in self.owners.items()
+            for key in sorted(words & vars(owner).keys())
+        }
+        return {name: it for name, it in found.items() if name not in self._skipped}
+
+    def empty_ones(self) -> set[str]:
+        return {key for key, it in self.values().items() if isinstance(it, _CONTAINERS) and not it}
+
+    def digest(self) -> int | None:
+        with suppress(Exception):  # one cannot be pickled
+            return digest(self.values()).sum
+        return None
+
+    def lost_by(
+        self, prepare: Callable[[], Callable[[], None]], empty: set[str]
+    ) -> list[str] | None:
+        """Those that a trial load leaves smaller, or None if the load finds fault with its input.
+
+        `prepare` gives the load, and `empty` names what a new attempt begins with empty. The trial
+        runs in a fork, and shows nothing if it needs a file, another rank or an accelerator.
+        """
+
+        def trial() -> list[str] | str:
+            before, load = {name: size(it) for name, it in self.values().items()}, prepare()
+            for name, it in self.values().items():
+                if name in empty and isinstance(it, _CONTAINERS):
+                    it.clear()
+            _shut_in()
+            try:
+                load()
+            except (LookupError, TypeError, AttributeError, AssertionError, ValueError):
+                return "failed"
+            return [name for name, it in self.values().items() if size(it) < before.get(name, 0)]
+
+        found = in_a_fork(trial) or []
+        return None if found == "failed" else list(found)
+
+
+def digest(value: Any) -> Digest:
+    """Unlike a pickle, it is alike in ranks whose values are equal and share the same objects."""
+    tensors: dict[int, tuple[int, Any]] = {}
+    marks: list[str] = []
+
+    class Pickler(pickle.Pickler):
+        def persistent_id(self, it: Any) -> Any:
+            if type(it) is str:
+                return it
+            if isinstance(it, (set, frozenset)) and all(type(one) in (str, int) for one in it):
+                return repr(sorted(map(repr, it)))
+            if not isinstance(it, torch.Tensor):
+                return None
+            if id(it) not in tensors:
+                tensors[id(it)] = len(tensors), it
+                marks.append(f"{type(it).__name__} {it.dtype} {it.shape} {checksum(it)}")
+            return tensors[id(it)][0]
+
+    Pickler(buffer := io.BytesIO()).dump(value)
+    total = zlib.crc32(repr(marks).encode(), zlib.crc32(buffer.getbuffer()))
+    return Digest(total, [it for _, it in tensors.values()], marks)
+
+
+def size(value: Any) -> int:
+    """How many values it holds, in containers, arrays and the script's own objects."""
+    count, seen, due = 0, set(), [value]
+    while due:
+        it = due.pop()
+        if isinstance(it, (torch.Tensor, sys.modules["numpy"].ndarray)):
+            count += torch.Size(it.shape).numel()
+        elif not (isinstance(it, (*_CONTAINERS, tuple)) or _is_the_script_s(it)):
+            count += 1
+        elif id(it) not in seen:
+            seen.add(id(it))
+            inner = it if isinstance(it, (*_CONTAINERS, tuple)) else vars(it)
+            due += inner.values() if isinstance(inner, dict) else inner
+    return count
+
+
+def _is_the_script_s(it: Any) -> bool:
+    return hasattr(it, "__dict__") and not (callable(it) or is_of_library(type(it)))
+
+
+def _shut_in() -> None:
+    def refuse(*unused: object, **more: object) -> None:
+        raise PermissionError("a trial load may act only on its own memory")
+
+    for name in filter(_COLLECTIVE.match, dir(distributed.ProcessGroup)):
+        setattr(distributed.ProcessGroup, name, refuse)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0))  # which binds native code too
+    sys.addaudithook(lambda event, _: refuse() if event.startswith(_ACTS_OUTSIDE) else None)
