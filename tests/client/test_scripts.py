@@ -7,7 +7,6 @@ import pytest
 from hocket.client import JobSpec, Refused
 from hocket.client.scripts import fit_to_launchers, launcher_notice
 from hocket.model.batch import Batch
-from tests.known_bugs import known_bug, the_bug
 
 FILES = {
     "run.sh": """#!/bin/bash
@@ -236,19 +235,69 @@ def test_a_script_that_only_names_a_launcher_runs_for_each_accelerator(tmp_path,
 def test_a_launcher_is_found_behind_variables_and_switches(tmp_path, script):
     (tmp_path / "run.sh").write_text(script)
     spec = fitted(tmp_path, "bash run.sh")
-    assert (spec.one_process_for_each(), spec.env) == ("server", {"LOCAL_RANK": "0"})
+    assert (spec.one_process_for_each(), spec.env["LOCAL_RANK"]) == ("server", "0")
+    assert spec.env["HOCKET_LAUNCHERS"] in ("torchrun", "accelerate", "deepspeed")
 
 
-@known_bug("a launcher counts even in a branch that is not taken")
-def test_a_script_that_passes_its_launcher_by_runs_for_each_accelerator(tmp_path):
-    script = "if [ $USE_DEEPSPEED = 1 ]; then deepspeed train.py; else python train.py; fi"
+@pytest.mark.parametrize(
+    "script",
+    [
+        "if [ $USE_DEEPSPEED = 1 ]; then deepspeed train.py; else python train.py; fi",
+        "if [ $A ]\nthen\n  torchrun a.py\nelif [ $B ]; then torchrun b.py\nelse ./train\nfi",
+        "if [ ! -d shards ]; then torchrun convert.py; fi; python -m train",
+        "if [ $DEBUG ]; then python train.py; exit; fi; torchrun train.py",
+        "[ $DEBUG ] && exec python -u $PROGRAM; torchrun train.py",
+        "[ $N -gt 1 ] && torchrun train.py || python train.py",
+        "[[ $A && $B ]] && { cd a; torchrun a.py; exit 0; }; python train.py",
+        "command -v mpirun >/dev/null && mpirun ./train || ./train",
+        "case $1 in\n  many) torchrun a.py ;;\n  *) python a.py ;;\nesac",
+        "RUN=python; if [ $N ]; then RUN=torchrun; fi; $RUN train.py",
+        "RUN=torchrun; [ $DEBUG ] && RUN=python; $RUN train.py",
+        'A="torchrun a.py"; B="python a.py"; if $MANY; then $A; else $B; fi',
+        'UNUSED="torchrun train.py"; python train.py',
+        "many() { torchrun a.py; }; function one { python a.py; }; [ $N ] && many || one",
+        "if [ $N ]; then sh inner.sh; else python train.py; fi",
+        "sh doubtful.sh",
+    ],
+)
+def test_a_launcher_that_may_not_run_is_asked_about(tmp_path, script):
     (tmp_path / "run.sh").write_text(script)
-    spec = fitted(tmp_path, "bash run.sh", env={"USE_DEEPSPEED": "0"})
-    with the_bug():
-        assert spec.one_process_for_each() == "accelerator"
+    (tmp_path / "inner.sh").write_text("torchrun train.py")
+    (tmp_path / "doubtful.sh").write_text("if [ $N ]; then torchrun a.py; else python a.py; fi")
+    with pytest.raises(Refused, match="or --process-per accelerator"):
+        fitted(tmp_path, "bash run.sh")
+    for each in "accelerator", "server", "job":
+        spec = fitted(tmp_path, "bash run.sh", process_per=each)
+        assert spec.one_process_for_each() == each
+        assert ("HOCKET_MPIRUN" in spec.env) == (each == "job" and "mpirun" in script)
+    assert fitted(tmp_path, "bash run.sh", accelerators=1).processes_on_a_server(1) == 1
 
 
-def test_so_does_one_whose_label_begins_with_a_launcher_s_name(tmp_path):
+@pytest.mark.parametrize(
+    "script",
+    [
+        "python prepare.py && torchrun train.py && python export.py",
+        "python prepare.py || exit 1; [ -e done ] && exit; torchrun train.py",
+        "if [ ! -d data ]; then python prepare.py; fi; torchrun train.py",
+        "if [ $A ]; then torchrun a.py; else deepspeed b.py; fi; python export.py",
+        "if [ $A ]; then torchrun a.py; else echo no; exit 1; fi; python export.py",
+        "if [ $DRY ]; then echo torchrun train.py; else torchrun train.py; fi",
+        "case $1 in a) torchrun a.py ;; b) torchrun b.py ;; *) exit 2 ;; esac; python export.py",
+        "for seed in 1 2; do torchrun a.py; done; python export.py",
+        "until torchrun a.py; do python mend.py; done",
+        "torchrun train.py || python report.py",
+        "if ! torchrun train.py; then python report.py; fi",
+        'CMD="torchrun a.py"; [ $A ] && CMD="$CMD --fast"; $CMD; python export.py',
+        "main() { python prepare.py; torchrun a.py; }; main; python export.py",
+        "again() { again; }; exec >log; again; torchrun a.py",
+    ],
+)
+def test_one_that_runs_whenever_a_program_does_is_not(tmp_path, script):
+    (tmp_path / "run.sh").write_text(script)
+    assert fitted(tmp_path, "bash run.sh").one_process_for_each() == "server"
+
+
+def test_a_label_that_begins_with_a_launcher_s_name_is_none(tmp_path):
     (tmp_path / "run.sh").write_text('NAME="deepspeed $DATE"; python train.py --name "$NAME"')
     assert fitted(tmp_path, "bash run.sh").one_process_for_each() == "accelerator"
 
@@ -318,12 +367,11 @@ def test_the_submitter_is_told_of_a_launcher_that_only_a_script_names(folder):
     assert not notice("torchrun", "train.py") and not notice("bash", "talks.sh")
 
 
-@known_bug("they may be in two branches, of which torchrun's is taken")
 def test_mpirun_beside_torchrun_is_not_started_on_each_server(tmp_path):
     (tmp_path / "run.sh").write_text("mpirun -np 4 ./prepare\ntorchrun train.py\n")
-    spec = fitted(tmp_path, "bash run.sh")
-    with the_bug():
-        assert spec.runs_once
+    with pytest.raises(Refused, match="mpirun, which must run once, and torchrun"):
+        fitted(tmp_path, "bash run.sh")
+    assert fitted(tmp_path, "bash run.sh", accelerators=8).processes_on_a_server(8) == 1
 
 
 def test_a_launcher_of_a_bare_name_is_found_after_any_switch(tmp_path):

@@ -384,6 +384,7 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     )
     left_steps: bool = False  # the job had started steps, and had not seen them all end
     lost_output: Line = ""  # why some of what it printed is not in its log or its output file
+    warning: Objection = ""  # as in `TaskStatus`
     short_log: bool = False  # the end of its log may be missing
     unhealthy: bool = False  # it did not end well, and a GPU was gone or the health check failed
     # If it has a time limit: how long it had run when it reached that, or was told to save.
@@ -419,6 +420,7 @@ class TaskStatus(Struct, frozen=True, omit_defaults=True, gc=False):
     answered_stop: Natural = 0  # the `proposed_stop` that it has prepared for, or declined
     declined: Objection = ""  # why it declined that stop; empty: it has prepared
     objection: Objection | None = None  # why it would decline a stop now; none: it has not said
+    warning: Objection | None = None  # what may be a mistake, as "cause; cure"; none: not said
     save_stall_s: Annotated[float, Meta(ge=0, le=1e6)] = 0.0  # for each save; 0: not measured
     limit_version: Natural = 0  # of the time limit that its shim has taken, unless it is the first
     age_s: Natural = 0  # from its start until now, or its end; 0: not known

@@ -23,14 +23,18 @@ else:
     open("/proc/self/comm", "w").write("pt_elastic")
 if line := sys.stdin.readline():
     worker = dict(each.split("=") for each in line.split())
-    subprocess.run(["cat", *sys.argv[1:]], env=os.environ | worker)
+    subprocess.run(["cat", *(it for it in sys.argv[1:] if it[:2] != "--")], env=os.environ | worker)
 """
+WORKER = (
+    "TORCHELASTIC_RESTART_COUNT=0 RANK={rank} WORLD_SIZE={size} LOCAL_RANK=0 LOCAL_WORLD_SIZE=1"
+)
 
 
 class Job:
     def __init__(self, stack, servers):
         self._stack, self._pids = stack, {}
         orders = {"peers": [None] * servers, "interactive": None}
+        self.variables = orders["environment"] = {"HOCKET_SLOTS": "0,1"}
         self.shims = [
             Worlds(orders | {"node_rank": rank, "processes": [{}]}, lambda _: False)
             for rank in range(servers)
@@ -41,10 +45,10 @@ class Job:
         process = subprocess.Popen(command, stdin=subprocess.PIPE, env=variables, text=True)
         self._pids[self._stack.enter_context(process).pid] = server
         if rank is not None:
-            world = f"RANK={rank} WORLD_SIZE={size} LOCAL_RANK=0 LOCAL_WORLD_SIZE=1"
-            worker = f"TORCHELASTIC_RESTART_COUNT=0 {world}"
+            worker = WORKER.format(rank=rank, size=size)
         if worker:
             print(worker, file=process.stdin, flush=True)
+        return process
 
     def watch(self):
         for rank, shim in enumerate(self.shims):
@@ -62,6 +66,10 @@ class Job:
         self.watch()
         eventually(lambda: len(self._worlds()) == len(self._pids))
         return [shim.verdict() for shim in self.shims]
+
+    def warning(self):
+        self.watch()
+        return eventually(lambda: max(shim.warning or "" for shim in self.shims))
 
     def fault(self):
         self.watch()
@@ -217,6 +225,67 @@ def test_a_rendezvous_that_nobody_can_join_ends_the_job(job, monkeypatch, other)
     if other != "runs nothing":
         job.run(0, rank=0 if other == "trains alone" else None)
     assert "--nnodes=2" in job.fault()
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        ["--nnodes=3"],
+        ["--nnodes", "3:8", "--rdzv-endpoint", "localhost:29400"],
+        ["--nnodes=1:2", "--rdzv_endpoint=server-of-another-job:29400"],
+        ["--nnodes=2", "--master-addr", "server-of-another-job"],
+    ],
+)
+def test_one_that_another_job_may_join_only_warns_until_it_has_met(job, monkeypatch, options):
+    monkeypatch.setattr(worlds, "RENDEZVOUS_S", 0.0)
+    monkeypatch.setattr(worlds, "ASK_WORLDS_S", 0.0)
+    first = job.run(0, *options, PET_NNODES="2", PET_MASTER_ADDR="localhost")
+    job.run(1, *options)
+    assert "unless it waits for another job" in job.warning()
+    assert [shim.fault for shim in job.shims] == ["", ""]
+    eventually(lambda: job.shims[0].warning)
+    assert "another job" in job.shims[0].last_warning(has_succeeded=False)
+    print(WORKER.format(rank=1, size=3), file=first.stdin, flush=True)
+    eventually(lambda: job.shims[0].warning == "")
+
+
+def test_a_launcher_that_was_read_and_never_ran_is_warned_of(job, monkeypatch):
+    job.variables["HOCKET_LAUNCHERS"] = "deepspeed"
+    assert "has deepspeed, but none" in job.shims[0].last_warning(has_succeeded=True)
+    assert job.shims[0].last_warning(has_succeeded=False) == ""
+    monkeypatch.setattr(worlds, "COPIES_S", 0.0)
+    assert "--process-per accelerator" in job.warning()
+    job.run(0, rank=0, size=4)
+    eventually(lambda: job.shims[0].warning == "")
+
+
+def test_so_is_another_than_was_read(job):
+    job.variables["HOCKET_LAUNCHERS"] = "mpirun"
+    job.run(0, rank=0, size=4)
+    assert "has mpirun, but torchrun ran" in job.warning()
+
+
+def test_and_one_that_was_not_read(job):
+    job.shims[0]._orders["processes"] *= 2
+    job.run(0, rank=0)
+    assert "started 2 times on each server" in job.warning()
+
+
+@pytest.mark.parametrize(
+    ("worker", "count"),
+    [("ACCELERATE_MIXED_PRECISION=no WORLD_SIZE=2", 2), (WORKER.format(rank=0, size=8), 8)],
+)
+def test_and_accelerate_s_number_of_processes_if_it_is_not_the_job_s(job, tmp_path, worker, count):
+    (tmp_path / "accelerate").write_text(TORCHRUN)
+    job.run(0, worker=worker, file=tmp_path / "accelerate")
+    assert f"started {count} processes, and the job has 4 accelerators" in job.warning()
+
+
+def test_and_separate_worlds_of_other_work(job):
+    for server in range(2):
+        job.run(server, rank=0, NAME=str(server))
+    assert job.verdicts() == ["", ""]
+    assert "separate worlds" in job.shims[0].last_warning(has_succeeded=True)
 
 
 def test_an_old_torchrun_s_rendezvous_is_known_by_its_socket(job, monkeypatch, tmp_path):

@@ -92,6 +92,13 @@ class TaskObjects(Struct, frozen=True):
     why: str
 
 
+class TaskWarns(Struct, frozen=True):
+    """What may be a mistake of its submitter's. Empty if nothing is."""
+
+    task: TaskId
+    warning: str
+
+
 class TaskSaves(Struct, frozen=True):
     """Each save after which it trains on stalls it for about this long."""
 
@@ -136,7 +143,7 @@ class HealthChecked(Struct, frozen=True):
 
 
 HealthEvent = HealthCheckDue | HealthChecked
-StopEvent = TaskAnswered | TaskObjects | TaskSaves | TaskHeld | TaskTookLimit
+StopEvent = TaskAnswered | TaskObjects | TaskWarns | TaskSaves | TaskHeld | TaskTookLimit
 TaskEvent = TaskStarted | TaskLasted | TaskPutOff | TaskLooped | TaskStalled | StopEvent | TaskGone
 Event = Desired | Pong | NewEpoch | Disconnected | TaskEvent | Unready | Unaccounted | HealthEvent
 

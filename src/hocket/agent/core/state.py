@@ -56,6 +56,7 @@ from hocket.agent.core.events import (
     TaskStalled,
     TaskStarted,
     TaskTookLimit,
+    TaskWarns,
     Unaccounted,
     Unready,
 )
@@ -112,6 +113,7 @@ class _Task:
     taken_limit: int = 0  # the version that its shim is known to have
     save_stall_s: float = 0.0
     objection: str | None = None
+    warning: str | None = None
     lifetime: Lifetime | None = None
 
     @property
@@ -132,6 +134,7 @@ class _Task:
             answered_stop=self.answer.stop if self.answer else 0,
             declined=as_line(self.answer.declined, MAX_OBJECTION_LETTERS) if self.answer else "",
             objection=self.objection and as_line(self.objection, MAX_OBJECTION_LETTERS),
+            warning=self.warning and as_line(self.warning, MAX_OBJECTION_LETTERS),
         )
 
 
@@ -292,6 +295,8 @@ class AgentState:
                 self._tasks[name].taken_limit = version
             case TaskObjects(name, why):
                 self._tasks[name].objection = why
+            case TaskWarns(name, warning):
+                self._tasks[name].warning = warning
             case TaskGone(name, exit, lifetime):
                 self._tasks[name].lifetime = lifetime
                 self._tasks[name].exit, self._tasks[name].listed = exit, True

@@ -25,9 +25,11 @@ def _cut(task: TaskStatus, letters: int) -> TaskStatus:
     end, success = (it and _cut_exit(it, letters) for it in (task.exit, task.success))
     task = replace(task, exit=end, success=success)
     objection = task.objection and task.objection[:letters]
-    return replace(task, declined=task.declined[:letters], objection=objection)
+    warning = task.warning and task.warning[:letters]
+    return replace(task, declined=task.declined[:letters], objection=objection, warning=warning)
 
 
 def _cut_exit(end: Exit, letters: int) -> Exit:
     end = replace(end, detail=end.detail[:letters], lost_output=end.lost_output[:letters])
+    end = replace(end, warning=end.warning[:letters])
     return replace(end, fault=end.fault[:letters], output=end.output[-letters:])

@@ -14,6 +14,7 @@ from hocket.agent.core.events import (
     TaskObjects,
     TaskSaves,
     TaskTookLimit,
+    TaskWarns,
 )
 from hocket.agent.executor.shims import ShimHandle
 from hocket.agent.executor.steps import exchange_stop_orders
@@ -66,6 +67,8 @@ class StopLink:
                 log.info("Stop %d of %s is proposed, and it %s.", report.answered, name, what)
             if report.save_stall_s != last.save_stall_s:
                 tell(TaskSaves(name, report.save_stall_s))
+            if report.warning is not None and report.warning != last.warning:
+                tell(TaskWarns(name, report.warning))
             last, self.is_saving = report, report.is_saving
             if report.objection is not None:
                 tell(TaskObjects(name, report.objection))

@@ -6,9 +6,10 @@ scripts and settings files led to that. `worlds` judges them.
 
 import os
 import re
+import socket
 import time
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 from itertools import islice
 from pathlib import Path
@@ -21,11 +22,26 @@ from hocket.agent.timeouts import TCP_BACKOFF_S
 
 SEPARATE_VARIABLE = "HOCKET_SEPARATE_WORLDS"  # a launcher that has it set to 1 is not judged
 STARTS_VARIABLE = "HOCKET_STARTS"  # how many launchers, and steps, the job's scripts have
+READ_VARIABLE = (
+    "HOCKET_LAUNCHERS"  # the kinds in its scripts, if they chose its number of processes
+)
 
 _LAUNCHER = re.compile(
     r"torchrun|torch\.distributed\.(run|launch)|accelerate(-launch|\.commands\.\w+)?"
     r"|deepspeed\.launcher\.launch|(mpirun|mpiexec)(\.\w+)?|orterun|prterun|prte"
 )
+_KINDS = {"accelerate": "accelerate", "deepspeed": "deepspeed", "mpi|orte|prte": "mpirun"}
+_LEAST_SERVERS = re.compile(r"(?:--nnodes?|--num[-_]machines|PET_NNODES)[= ]([0-9]{1,9})")
+_MEETS_AT = [  # the first that is given counts
+    re.compile(rf"(?:{it})[= ]\[?([^\s\]]+?)\]?(?::[0-9]+)?(?!\S)")
+    for it in (
+        "--rdzv[-_]endpoint",
+        "PET_RDZV_ENDPOINT",
+        "--master[-_]addr|--main[-_]process[-_]ip",
+        "PET_MASTER_ADDR",
+    )
+]
+_LOOPBACK = re.compile(r"localhost|127\.[0-9.]+|::1|0\.0\.0\.0")
 _TORCHRUN_TITLE = "pt_elastic"  # which it takes after its imports, though not in older releases
 _WORKER_VARIABLES = {  # by one that marks a worker: its rank and size, in the world and the server
     "TORCHELASTIC_RESTART_COUNT": ("RANK", "WORLD_SIZE", "LOCAL_RANK", "LOCAL_WORLD_SIZE"),
@@ -51,8 +67,10 @@ class World(NamedTuple):
 
 
 class Launcher:
-    def __init__(self, process: Process) -> None:
+    def __init__(self, process: Process, name: str) -> None:
         self.process = process
+        self.kind = next((kind for it, kind in _KINDS.items() if re.match(it, name)), "torchrun")
+        self.processes = 0  # that it has started on all servers, once that is known
         self.variables = _variables(process)
         self.command = work_digest(arguments := process.arguments(), self.variables)
         self.is_judged = self.variables.get(SEPARATE_VARIABLE) != "1"
@@ -67,13 +85,31 @@ class Launcher:
     def find_world(self) -> World | None:
         for child in self.process.children():
             variables, arguments = _variables(child), child.arguments()
+            if self._has_started_only(variables, arguments):
+                with suppress(ValueError):
+                    self.processes = int(variables.get("WORLD_SIZE", 1))
             if any(arguments) and (place := self._place_of(variables, arguments)):  # else it ended
                 rank, size, local, here = place
+                self.processes = size
                 starter = repr([self.variables.get(it) for it in ("SLURM_PROCID", "RANK")])
                 source = program_source(self.process.pid, arguments) if rank == local else ""
                 work = work_digest(arguments, self.variables, source)
                 return World(work, size, -(-size // max(here, 1)), rank == local, starter)
         return None
+
+    def meets_within(self, servers: int, addresses: Collection[str]) -> bool:
+        """Whether its options show that it needs only these servers. Else another job may join."""
+        of_torchrun = [f"{it}={self.variables[it]}" for it in self.variables if it[:4] == "PET_"]
+        settings = " ".join([*self.process.arguments(), *of_torchrun * (self.kind == "torchrun")])
+        if "--standalone" in settings:
+            return True
+        least = _LEAST_SERVERS.search(settings)
+        place = next(filter(None, (it.search(settings) for it in _MEETS_AT)), None)
+        if self.kind != "torchrun" and not (least and place):  # they are in a file
+            return False
+        own = {*addresses, name := socket.gethostname(), name.partition(".")[0]}
+        is_here = not place or place[1] in own or _LOOPBACK.fullmatch(place[1])
+        return bool(is_here) and int(least[1] if least else 1) <= servers
 
     def has_successor(self, launched: int) -> bool:
         """Whether the scripts have more launchers than those so far, or a later step."""
@@ -101,10 +137,13 @@ class Launcher:
         for mark in _WORKER_VARIABLES.keys() & given:
             with suppress(KeyError, ValueError):
                 return [int(variables[it]) for it in _WORKER_VARIABLES[mark]]
-        is_alone = _ACCELERATE_MARK in given and not variables.keys() & _OF_A_WORLD
-        if is_alone and self.process.arguments()[1 - len(arguments) :] == arguments[1:]:
-            return [0, 1, 0, 1]
-        return []
+        is_alone = not variables.keys() & _OF_A_WORLD
+        return [0, 1, 0, 1] if is_alone and self._has_started_only(variables, arguments) else []
+
+    def _has_started_only(self, variables: dict[str, str], arguments: list[str]) -> bool:
+        """Whether this child is Accelerate's only worker."""
+        is_marked = _ACCELERATE_MARK in variables.keys() - self.variables.keys()
+        return is_marked and self.process.arguments()[1 - len(arguments) :] == arguments[1:]
 
 
 class LauncherWatch:
@@ -113,6 +152,7 @@ class LauncherWatch:
     def __init__(self) -> None:
         self.launchers: dict[tuple[int, int], Launcher] = {}  # that run now, by id and start
         self.worlds = deque[World](maxlen=_WORLDS_KEPT)  # the latest, ended or not
+        self.latest: Launcher | None = None  # of those that no other has started
         self.has_other_work = False  # a program has done work, outside any launcher that is judged
         self.idle_s = 0.0  # for how long it has run only shells, srun and launchers that wait
         self._scanned_s = 0.0
@@ -132,7 +172,9 @@ class LauncherWatch:
                 source = _input_of(process)
                 is_busy |= source in given_inputs or not source.startswith("pipe:")
             elif key in self.launchers or _is_launcher(member):
-                launcher = found[key] = self.launchers.get(key) or Launcher(process)
+                launcher = found[key] = self.launchers.get(key) or Launcher(process, member.name)
+                if not (is_launched or key in self.launchers):
+                    self.latest = launcher
                 launcher.pass_time(process, passed_s if key in self.launchers else 0.0)
                 self.has_other_work |= not launcher.is_judged
                 is_busy |= bool(launcher.world) or launcher.waited_s <= 0

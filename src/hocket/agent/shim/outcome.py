@@ -47,6 +47,7 @@ class ExitRecord(Saved, Circumstances, LostOutput, Witnessed):
     code: int | None
     detail: str
     rank: NotRequired[int]
+    warning: NotRequired[str]
     failed_s: NotRequired[float]
     quiet_s: NotRequired[float]
     out_of_memory_gib: NotRequired[float]

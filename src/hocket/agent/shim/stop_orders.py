@@ -1,4 +1,4 @@
-"""What a shim and its agent tell each other about stops, and the time limit.
+"""What a shim and its agent tell each other about stops, the time limit and warnings.
 
 The agent sends all that it wants, and the answer is all that the shim has to report. It asks when
 its orders change, when the shim rings its bell, and when it adopts the task. So neither a lost
@@ -29,6 +29,7 @@ class Report(NamedTuple):
     answered: int = 0  # the latest stop that it has prepared for, or declined
     declined: str = ""  # why; empty if it has prepared
     objection: str | None = None  # why it would decline a stop now; none until it has looked
+    warning: str | None = None  # what may be a mistake of its submitter's; none: it never had one
     is_saving: bool = False  # unasked, and within its save limit
     save_stall_s: float = 0.0  # what such a save takes; 0 until that is known
     limit_version: int | None = None  # of its time limit; none: a shim of release 0.3 does not say

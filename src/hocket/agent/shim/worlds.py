@@ -1,9 +1,12 @@
-"""Fails a job whose launchers do not make one world. See docs/launchers.md.
+"""Fails a job whose launchers cannot make one world. See docs/launchers.md.
 
     fault             it is found when
     separate copies   the same work has a rank 0 in two places, and runs for `COPIES_S`, or is all
                       that the job did. A check that other work follows may run for `CHECK_COPIES_S`
     no rendezvous     torchrun has waited for `RENDEZVOUS_S`, and no server can still join it
+
+A rendezvous that another job may join is not failed. That, and what else may be a mistake, is only
+a `warning` in the job's status.
 
 A shim asks its neighbours only when one of these is due, so a sound job costs one question. In a
 slow rendezvous it asks earlier, and the wait begins anew whenever one of them does not answer.
@@ -18,6 +21,7 @@ from pathlib import Path
 from typing import TypedDict
 
 from hocket.agent.shim.launcher_watch import SEPARATE_VARIABLE, Launcher, LauncherWatch, World
+from hocket.agent.shim.misfits import misfit
 from hocket.agent.shim.orders import Json, Orders
 from hocket.agent.shim.peers import calling
 from hocket.agent.shim.process_tree import read_process
@@ -36,6 +40,10 @@ from hocket.agent.timeouts import (
 
 _SCAN_SHARE = 0.005  # of a core, at most
 _AT_ONCE = 32
+_WAITS_FOR_OTHERS = (
+    "torchrun has started no worker, and no server of this job is left to join it; unless it waits "
+    "for another job, check its --nnodes, each server's node rank, and the address to meet at"
+)
 
 
 class Report(TypedDict):
@@ -71,6 +79,9 @@ class Worlds:
         self._judged: set[Launcher] = set()
         self._checks: dict[Launcher, str] = {}  # copies that other work must follow, and the fault
         self._ask_at_s = 0.0
+        self._apart: World | None = None  # the latest, if another server has a rank 0 of other work
+        self._long_wait = ""  # why a rendezvous that is not failed may never end
+        self.warning: str | None = None  # until it has had one
         self._in_touch_s = time.monotonic()  # when there was last no sign of a cut
 
     def watch(self, strangers: Callable[[], Collection[int]]) -> None:
@@ -98,9 +109,20 @@ class Worlds:
             return self.fault or ("" if self._watch.has_other_work else self._copies(worlds))
         return self.fault
 
+    def last_warning(self, has_succeeded: bool) -> str:
+        """For a task that has ended. If it has failed, it may not have got to its launcher."""
+        self._long_wait *= not has_succeeded
+        return self._warning(is_launcher_due=has_succeeded or bool(self.warning))
+
+    def _warning(self, is_launcher_due: bool) -> str:
+        if self._long_wait or self._node_rank or not self._orders["processes"]:
+            return self._long_wait
+        apart = self._apart if self._apart in list(self._watch.worlds)[-1:] else None
+        return misfit(self._orders, self._watch, apart, is_launcher_due)
+
     def _keep_watch(self, strangers: Callable[[], Collection[int]]) -> None:
         children = Path(f"/proc/self/task/{os.getpid()}/children")  # of the main thread
-        pause_s = WORKER_POLL_S
+        pause_s, launcher_due_s = WORKER_POLL_S, time.monotonic() + COPIES_S
         while not (self.fault or self.is_over):
             began_s = time.thread_time()
             with suppress(OSError, IndexError, KeyError):  # a process ended as it was read
@@ -112,6 +134,10 @@ class Worlds:
             self._look_for_workers(time.monotonic() + pause_s)
             if fault := self._lasting_copies() or self._failed_rendezvous():
                 self.fault = fault
+            warning = self._warning(is_launcher_due=time.monotonic() > launcher_due_s)
+            if warning != (self.warning or ""):
+                self.warning = warning
+                wake_main_thread()
         wake_main_thread()
 
     def _look_for_workers(self, until_s: float) -> None:
@@ -143,6 +169,7 @@ class Worlds:
         for each in worlds:
             starters = {it.starter for it in local if it.work == each.work}
             if len(starters) < 2 and each.work not in elsewhere:
+                self._apart = world if elsewhere else None
                 return ""
         return (
             f"its launchers ran separate copies of one command, each with WORLD_SIZE={world.size} "
@@ -154,6 +181,8 @@ class Worlds:
         """Of a row of servers that wait, only the first asks all the others."""
         launchers = self._watch.launchers.values()
         waited_s = max((it.waited_s for it in launchers if not it.world), default=0.0)
+        if any(it.world for it in launchers):
+            self._long_wait = ""
         if 0 <= waited_s < self._patience_s() / 4:
             self._in_touch_s = time.monotonic() - waited_s
             return ""
@@ -172,6 +201,10 @@ class Worlds:
         self._ask_at_s = time.monotonic() + ASK_WORLDS_S
         self._watch.find_worlds()
         if not (has_failed and self._waiting()):
+            return ""
+        addresses = waiting[0].variables.get("HOCKET_ADDRESSES", "").split(",")
+        if self._servers == 1 or not waiting[0].meets_within(self._servers, addresses):
+            self._long_wait = _WAITS_FOR_OTHERS
             return ""
         if "--standalone" in waiting[0].process.arguments():
             return "torchrun --standalone waited for other servers (remove it, or add --nnodes=1)"

@@ -59,6 +59,7 @@ class Row(Struct, frozen=True, omit_defaults=True, gc=False):
     started: bool = False  # its agent has said so; this stays when it is gone
     stalled: bool = False  # it has stopped looping
     objection: str = ""  # why it would decline a stop, as it last said
+    warning: str = ""  # as in `TaskStatus`
     exit: Exit | None = None
     gone_s: float = 0.0  # the uptime when the exit was recorded
     silence: Silence | None = None  # its server's latest during the attempt, noted with the exit
