@@ -20,8 +20,8 @@ from bench.tiny import add_tiny
 from hocket.cli.output import print_table
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
-from hocket.model.plan import Placement, Plan
-from hocket.model.planning import JobAdopted, JobGone, JobQueued
+from hocket.model.plan import Placement
+from hocket.model.planning import JobView, Placed
 from hocket.planner.cpu.planner import CpuPlanner
 from hocket.sim.cpu_load import draw_cpu_jobs, with_sizes
 from hocket.sim.fault_generator import draw_faults
@@ -61,10 +61,10 @@ def speed(servers: int, queued: int) -> dict[str, float]:
     """Every server trains, so only the margins are free."""
     planner, random = CpuPlanner(with_sizes(Cluster.regular(servers // 20, 20))), Random(0)
     trainings = [
-        JobAdopted(
-            Request(f"training{first}", 160),
-            Placement(tuple(range(first, first + 20)), tuple(range(8))),
-            *(0.0, Plan(), None),
+        JobView(
+            name := f"training{first}",
+            Request(name, 160),
+            Placed(Placement(tuple(range(first, first + 20)), tuple(range(8))), 0.0),
         )
         for first in range(0, servers, 20)
     ]
@@ -73,7 +73,7 @@ def speed(servers: int, queued: int) -> dict[str, float]:
     for number in range(queued):
         cores, memory_gib = random.choice([1, 2, 4, 8, 8, 16, 16, 64]), random.randrange(100)
         job = Request(str(number), 0, number, cores=cores, memory_gib=memory_gib)
-        planner.takes(JobQueued(replace(job, may_run_again=random.random() < 0.5)))
+        planner.takes(JobView(job.name, replace(job, may_run_again=random.random() < 0.5)))
     running: list[str] = []
 
     def round_ms(now_s: float) -> float:
@@ -85,9 +85,9 @@ def speed(servers: int, queued: int) -> dict[str, float]:
     fill_ms, started = round_ms(0.0), len(running)
     refills_ms, beside_ms = [], []
     for turn in range(min(ROUNDS, started)):
-        planner.takes(JobGone(running.pop(random.randrange(len(running))), turn / 100))
+        planner.takes(JobView(running.pop(random.randrange(len(running)))))
         refills_ms.append(round_ms(turn / 100))
-        planner.takes(JobGone((training := random.choice(trainings)).request.name, turn / 100))
+        planner.takes(JobView((training := random.choice(trainings)).job))
         planner.takes(training)
         beside_ms.append(round_ms(turn / 100))
     return {

@@ -17,7 +17,7 @@ from bench.tiny import add_tiny
 from hocket.cli.output import print_table
 from hocket.model.cluster import Cluster
 from hocket.model.plan import Placement, Plan, Turns
-from hocket.model.planning import Decision, Fact, JobAdopted, JobQueued, Start, TimingSwitched
+from hocket.model.planning import Decision, Fact, JobView, Placed, SiteView, Start
 from hocket.planner.compiled import Records
 from hocket.planner.planner import Planner
 from hocket.planner.policies import make_planner
@@ -61,7 +61,9 @@ class Paired(Planner):
             if self._grid:
                 period_ms, slip_ms = LOOP_MS * (1 + self._grid[0]), LOOP_MS * self._grid[1]
                 plan = Plan(Turns(period_ms, second * period_ms / 2, slip_ms))
-            self.tell(JobAdopted(request, placement, now_s, plan, request.declared))
+            self.tell(
+                JobView(request.name, request, Placed(placement, now_s, plan, request.declared))
+            )
             starts.append(Start(request.name, placement, plan, request.declared))
         return starts
 
@@ -75,10 +77,11 @@ class Planned(Paired):
 
     def tell(self, fact: Fact) -> None:
         super().tell(fact)
-        if not isinstance(fact, JobQueued):
+        is_new = isinstance(fact, JobView) and fact.job not in self._planner.running
+        if not (isinstance(fact, JobView) and fact.waiting):
             self._planner.tell(fact)
-        if isinstance(fact, JobAdopted):
-            self._planner.tell(TimingSwitched(fact.request.name, on=True))
+        if isinstance(fact, JobView) and fact.placed and is_new:
+            self._planner.tell(SiteView(stale_plans=(fact.job,)))
 
     def decide(self, now_s: float) -> list[Decision]:
         decisions = super().decide(now_s) + self._planner.decide(now_s)

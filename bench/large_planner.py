@@ -15,8 +15,8 @@ from bench.tiny import add_tiny
 from hocket.cli.output import print_table
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
-from hocket.model.plan import Placement, Plan
-from hocket.model.planning import JobAdopted, JobQueued, Start
+from hocket.model.plan import Placement
+from hocket.model.planning import JobView, Placed, Start
 from hocket.planner.planner import Planner
 from hocket.planner.policies import make_planner
 from hocket.planner.warm import warm_up
@@ -43,7 +43,7 @@ def filled(cluster: Cluster, idle: int) -> Planner:
     for server in draw.sample(range(cluster.servers), cluster.servers - idle):
         request = Request(f"old{server}", 8, time_limit_s=draw.uniform(2e5, 1e6))
         placement = Placement((server,), tuple(range(8)))
-        planner.tell(JobAdopted(request, placement, -draw.uniform(0, 3600), Plan(), None))
+        planner.tell(JobView(request.name, request, Placed(placement, -draw.uniform(0, 3600))))
     planner.decide(0.0)
     return planner
 
@@ -59,7 +59,7 @@ def stream(cluster: Cluster, queued: int) -> dict[str, float]:
     """The reference workload's jobs take the tenth of the site that is idle."""
     planner = filled(cluster, cluster.servers // 10)
     for job in workload_for("tallow-mesh", 0).jobs[:queued]:
-        planner.tell(JobQueued(replace(job.request(cluster), submit_s=0.0)))
+        planner.tell(JobView(job.name, replace(job.request(cluster), submit_s=0.0)))
     calls = [decided(planner, 1.0)]
     while planner.busy:
         calls.append(decided(planner, 1.0 + len(calls) / 4))
@@ -70,7 +70,7 @@ def stream(cluster: Cluster, queued: int) -> dict[str, float]:
 def wide_s(cluster: Cluster, width: int, idle: int) -> float:
     """The longest call, for a job that declares nothing."""
     planner, longest_s = filled(cluster, idle), 0.0
-    planner.tell(JobQueued(Request("wide", 8 * width)))
+    planner.tell(JobView("wide", Request("wide", 8 * width)))
     for now_s in WAITS_S:
         started, took_s = decided(planner, now_s)
         longest_s = max(longest_s, took_s)

@@ -13,7 +13,7 @@ from concurrent.futures import ProcessPoolExecutor
 from bench.runs import workload_for
 from bench.tiny import add_tiny
 from hocket.cli.output import print_table
-from hocket.model.planning import Policy, Replan, TimingSwitched
+from hocket.model.planning import Policy, Replan, SiteView
 from hocket.planner.planner import Planner
 from hocket.planner.policies import make_planner
 from hocket.planner.warm import warm_up
@@ -44,7 +44,7 @@ def measure(name: str, policy: Policy, seed: int) -> dict[str, float]:
 def switch_timing(planner: Planner, now_s: float, *, on: bool) -> tuple[float, int]:
     """Every running job is solved again. Returns the time in ms, and the jobs given a new plan."""
     began_s = time.thread_time()
-    planner.tell(TimingSwitched(None, on))
+    planner.tell(SiteView(timing=on))
     decisions = planner.decide(now_s)
     while planner.busy:
         decisions += planner.decide(now_s)

@@ -13,8 +13,7 @@ from hocket.model.mesh import Mesh, mesh_of
 from hocket.model.plan import Pin, Placement, Plan, Turns
 from hocket.model.planning import (
     Fact,
-    JobAdopted,
-    JobGone,
+    JobView,
     Policy,
     RecipeLearned,
     Replan,
@@ -26,6 +25,7 @@ from hocket.model.planning import (
 from hocket.planner.estimation.estimator import Estimator
 from hocket.planner.network.fabric import fabric_of
 from hocket.planner.policies import make_planner
+from tests.planner.views import adopted, gone, saved, view_of
 
 LINK_GBPS = 400.0
 
@@ -80,12 +80,12 @@ class Driver:
         self.now_s += after_s
         for fact in facts:
             self.planner.tell(fact)
-            if isinstance(fact, JobGone):
+            if isinstance(fact, JobView) and not (fact.placed and fact.job in self.placements):
                 self.placements.pop(fact.job, None)
                 self.plans.pop(fact.job, None)
-            if isinstance(fact, JobAdopted):
-                self._place(fact.request.name, fact.placement)
-                self.plans[fact.request.name] = fact.plan
+                if fact.placed:
+                    self._place(fact.job, fact.placed.placement)
+                    self.plans[fact.job] = fact.placed.plan
         decisions = self.planner.decide(self.now_s)
         for _ in range(1000):
             if self.planner.busy:
@@ -116,10 +116,18 @@ class Driver:
         placement = Placement(tuple(servers), tuple(range(8)))
         size = len(placement.servers)
         request = Request(name, 8 * size, 0.0, profile, limit_s, mesh=mesh_of("ring", size))
-        self.tell(JobAdopted(request, placement, self.now_s, Plan(), profile))
+        self.tell(adopted(request, placement, self.now_s, Plan(), profile))
 
     def end(self, name: str, after_s: float = 0.0) -> list[Start | Replan]:
-        return self.tell(JobGone(name, self.now_s + after_s), after_s=after_s)
+        return self.tell(gone(name, self.now_s + after_s), after_s=after_s)
+
+    def view(self, name: str, **changes: object) -> JobView:
+        return view_of(self.planner, name, **changes)
+
+    def requeue(self, request: Request, after_s: float = 30.0) -> list[Start | Replan]:
+        """A job that was stopped has saved, and waits as this request."""
+        view = saved(self.view(request.name), request, self.now_s + after_s)
+        return self.tell(view, after_s=after_s)
 
     def turns(self, name: str) -> Turns:
         turns = self.plans[name].turns

@@ -13,15 +13,17 @@ from hocket.model.mesh import mesh_of
 from hocket.model.planning import (
     Fact,
     FlowsMeasured,
-    JobGone,
     JobMeasured,
-    JobQueued,
-    LinkChanged,
-    ServerChanged,
+    SiteView,
     Start,
-    TimingSwitched,
 )
 from tests.planner.driver import Driver, loop
+from tests.planner.views import (
+    link_at,
+    queued,
+    saved,
+    server_is,
+)
 
 RACK_OF = (0, 0, 0, 1, 1, 2, 2, 2, 2, 4, 4, 4, 5, 1)  # uneven, out of order, and rack 3 is empty
 POD_OF = (1, 0, 1, 2, 0, 3)  # so pod 2 is empty
@@ -83,15 +85,15 @@ class AnyFacts(RuleBasedStateMachine):
         if accelerators > 16 and pattern != "all_to_all" and name[-1] in "01248":
             request = replace(request, min_accelerators=16, size_step=16)
         self.sizes[name] = request.sizes
-        self.tell(JobQueued(replace(request, recipe=name[-1], stoppable=name[-1] != "1")))
+        self.tell(queued(replace(request, recipe=name[-1], stoppable=name[-1] != "1")))
 
     @precondition(lambda self: self.driver.stops)
     @rule()
     def save(self) -> None:
         if job := self.driver.planner.running.get(self.driver.stops.pop().job):
             assert job.request.stoppable
-            again = JobQueued(replace(job.request.whole, ran_s=1800.0))
-            self.tell(JobGone(job.request.name, self.driver.now_s, finished=False), again)
+            again = replace(job.request.whole, ran_s=1800.0)
+            self.tell(saved(self.driver.view(again.name), again, self.driver.now_s))
 
     @precondition(lambda self: self.driver.placements)
     @rule(data=st.data())
@@ -122,15 +124,15 @@ class AnyFacts(RuleBasedStateMachine):
     @rule(server=st.integers(0, len(RACK_OF) - 1), usable=st.booleans())
     def change_server(self, server: int, usable: bool) -> None:
         (self.unusable.discard if usable else self.unusable.add)(server)
-        self.tell(ServerChanged(server, usable))
+        self.tell(server_is(server, usable))
 
     @rule(link=st.integers(0, ALL_LINKS - 1), gbps=st.sampled_from([0.0, 100.0, 400.0]))
     def change_link(self, link: int, gbps: float) -> None:
-        self.tell(LinkChanged(link % len(self.driver.cluster.link_gbps), gbps))
+        self.tell(link_at(link % len(self.driver.cluster.link_gbps), gbps))
 
     @rule(job=st.none() | st.sampled_from("012"), on=st.booleans())
     def switch_timing(self, job: str | None, on: bool) -> None:
-        self.tell(TimingSwitched(job, on))
+        self.tell(self.driver.view(job, timing=on) if job else SiteView(timing=on))
 
     @invariant()
     def plans_make_sense(self) -> None:

@@ -3,19 +3,23 @@ from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
-from hocket.model.planning import JobGone, JobQueued, Start, Stop
+from hocket.model.planning import Start, Stop
 from hocket.planner.planner import Planner
 from hocket.planner.policies.baselines import BACKFILL_DEPTH, BestFit, FirstFit
 from hocket.planner.policies.choosing import tightest_racks
 from hocket.planner.policies.switches import PATIENCE_S, STOPS_AFTER_S, Switches, Tidy
 from hocket.sim.policies import planner_for
+from tests.planner.views import (
+    gone,
+    queued,
+)
 
 CLUSTER = Cluster.regular(2, 4)
 
 
 def submit(planner: Planner, *requests: Request, now_s: float = 0) -> dict[str, tuple[int, ...]]:
     for request in requests:
-        planner.tell(JobQueued(request))
+        planner.tell(queued(request))
     return {d.job: d.placement.servers for d in planner.decide(now_s) if isinstance(d, Start)}
 
 
@@ -47,7 +51,7 @@ def test_later_jobs_start_only_if_they_cannot_delay_the_first() -> None:
     )
     assert list(started) == ["left over", "short"]
     for name in ("running", "short"):
-        planner.tell(JobGone(name, 1000))
+        planner.tell(gone(name, 1000))
     assert list(submit(planner, now_s=1000)) == ["first"]
 
 
@@ -62,7 +66,7 @@ def holes_of_two(patience_s: float = PATIENCE_S) -> Switches:
     planner = Switches(CLUSTER, patience_s)
     submit(planner, *(Request(f"on {server}", 8) for server in range(8)))
     for server in (0, 1, 4, 5):
-        planner.tell(JobGone(f"on {server}", 0))
+        planner.tell(gone(f"on {server}", 0))
     return planner
 
 
@@ -86,13 +90,13 @@ def test_tidy_stops_as_few_younger_jobs_as_give_the_first_its_rack(
     planner = Tidy(CLUSTER)
     submit(planner, *(Request(f"on {n}", 8, submit_s, stoppable=n != 7) for n in range(8)))
     for server in (0, 4, 5):
-        planner.tell(JobGone(f"on {server}", 100))
+        planner.tell(gone(f"on {server}", 100))
     assert submit(planner, Request("first", 24, submit_s=5), now_s=100) == {}
     assert planner.decide(99 + STOPS_AFTER_S) == []
     assert planner.decide(100 + STOPS_AFTER_S) == [Stop(job, "room", "first") for job in stopped]
     for job in stopped:
         assert submit(planner, Request("would take the room", 16, 2000), now_s=2000) == {}
-        planner.tell(JobGone(job, 2010, finished=False))
+        planner.tell(gone(job, 2010, finished=False))
         assert submit(planner, now_s=2010) == {"first": (4, 5, 6)}
 
 

@@ -4,8 +4,13 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import Profile, Request
 from hocket.model.mesh import Dimension
 from hocket.model.plan import Plan
-from hocket.model.planning import JobGone, JobQueued, Replan, ServerChanged, TimingSwitched
+from hocket.model.planning import JobView, Replan, SiteView
 from hocket.planner.policies.cassini import AffinityGraph, Arc, Cassini, best_rotations, link_shares
+from tests.planner.views import (
+    gone,
+    queued,
+    server_is,
+)
 from tests.sim import reference
 
 HALF = Arc(360, 180, 1.0)
@@ -39,17 +44,17 @@ def test_a_declared_mesh_loads_the_links_that_its_flows_hash_to() -> None:
     assert link_shares(cluster, servers, mesh) == pytest.approx(expected)
 
 
-def request(name: str, loop_ms: float) -> JobQueued:
-    return JobQueued(Request(name, 24, declared=Profile(loop_ms, 0.45, 400)))
+def request(name: str, loop_ms: float) -> JobView:
+    return queued(Request(name, 24, declared=Profile(loop_ms, 0.45, 400)))
 
 
 def test_a_job_is_placed_beside_the_neighbour_it_fits_and_takes_turns_until_that_goes() -> None:
     planner = Cassini(Cluster.regular(5, 2, oversubscription=2))
-    planner.tell(ServerChanged(3, usable=False))
+    planner.tell(server_is(3, usable=False))
     for name, loop_ms in {"odd": 500, "even": 360}.items():
         planner.tell(request(name, loop_ms))
     planner.decide(0)
-    planner.tell(ServerChanged(3, usable=True))
+    planner.tell(server_is(3, usable=True))
     planner.tell(request("new", 360))
     planner.decide(1)
 
@@ -59,12 +64,12 @@ def test_a_job_is_placed_beside_the_neighbour_it_fits_and_takes_turns_until_that
     assert (new.period_ms, new.slip_ms) == (360, 18)
     assert 162 <= (new.shift_ms - even.shift_ms) % 360 <= 198
 
-    planner.tell(TimingSwitched(None, on=False))
+    planner.tell(SiteView(timing=False))
     assert [decision.plan for decision in planner.decide(2) if isinstance(decision, Replan)] == [
         Plan(),
         Plan(),
     ]
-    planner.tell(TimingSwitched(None, on=True))
+    planner.tell(SiteView(timing=True))
     planner.decide(3)
-    planner.tell(JobGone("even", 4))
+    planner.tell(gone("even", 4))
     assert planner.decide(4) == [Replan("new", Plan(), Profile(360, 0.45, 400))]

@@ -9,7 +9,11 @@ import pytest
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile, Report, Request
 from hocket.model.plan import Placement, Plan
-from hocket.model.planning import JobAdopted, JobMeasured, JobQueued, LinkChanged, Start, Stop
+from hocket.model.planning import (
+    JobMeasured,
+    Start,
+    Stop,
+)
 from hocket.planner.estimation.estimator import Estimator
 from hocket.planner.packing import selection
 from hocket.planner.placement.placer import Placer
@@ -17,6 +21,11 @@ from hocket.planner.policies import phased
 from hocket.planner.traffic.matrix import Matrix
 from hocket.planner.traffic.memory import forget_matrices
 from tests.planner.driver import Driver
+from tests.planner.views import (
+    adopted,
+    link_at,
+    queued,
+)
 
 HEAVY = Profile(500, 1.0, 4000)
 SIZES = range(201, 401)  # of servers, where 200 are idle
@@ -50,7 +59,7 @@ def half_full() -> Driver:
 def queue_every_size(driver: Driver, **fields: Any) -> None:
     for servers in SIZES:
         request = Request(str(servers), 8 * servers, time_limit_s=3600, user="mallory", **fields)
-        driver.planner.tell(JobQueued(request))
+        driver.planner.tell(queued(request))
 
 
 def test_heavy_declarations_are_worked_out_a_few_in_each_round(calls: Counter[str]) -> None:
@@ -61,7 +70,7 @@ def test_heavy_declarations_are_worked_out_a_few_in_each_round(calls: Counter[st
         driver.planner.decide(1.0)
         assert calls["shape"] < FEW
     assert not calls["shape"], "the work has an end"
-    driver.planner.tell(LinkChanged(0, 100.0))
+    driver.planner.tell(link_at(0, 100.0))
     driver.planner.decide(2.0)
     assert calls["shape"] < FEW
 
@@ -69,7 +78,7 @@ def test_heavy_declarations_are_worked_out_a_few_in_each_round(calls: Counter[st
 def test_one_recipe_at_many_sizes_is_not_inferred_for_each(calls: Counter[str]) -> None:
     driver, seen = half_full(), Request("seen", 8 * 30, user="mallory", recipe="train")
     placement = Placement(tuple(range(200, 230)), tuple(range(8)))
-    driver.tell(JobAdopted(seen, placement, 0.0, Plan(), None))
+    driver.tell(adopted(seen, placement, 0.0, Plan(), None))
     driver.tell(JobMeasured("seen", Report(120, 300.0, 3.0, 200.0, 199.0, 5e9, free_loops=120)))
     driver.end("seen", after_s=600)
     queue_every_size(driver, recipe="train")
@@ -82,7 +91,7 @@ def test_such_a_queue_does_not_use_up_the_effort_for_a_job_that_fits() -> None:
     driver = half_full()
     queue_every_size(driver, declared=HEAVY, submit_s=-1e7)
     light = Profile(500, 0.01, 1)
-    driver.planner.tell(JobQueued(Request("fits", 8 * 50, 0.0, light, 60.0, priority=-1)))
+    driver.planner.tell(queued(Request("fits", 8 * 50, 0.0, light, 60.0, priority=-1)))
     assert [each.job for each in driver.planner.decide(1.0) if isinstance(each, Start)] == ["fits"]
 
 
@@ -102,10 +111,10 @@ def test_rooms_are_made_a_few_in_each_round() -> None:
     for server in range(200):
         request = Request(f"on{server}", 8, stoppable=True)
         placement = Placement((server,), tuple(range(8)))
-        driver.planner.tell(JobAdopted(request, placement, 0.0, Plan(), None))
+        driver.planner.tell(adopted(request, placement, 0.0, Plan(), None))
     for number in range(200):  # each in a line of its own, so that all are considered
         request = Request(str(number), 8, priority=1, user=str(number), exclude="elsewhere")
-        driver.planner.tell(JobQueued(request))
+        driver.planner.tell(queued(request))
     driver.now_s = 7200.0
     stops = sum(isinstance(each, Stop) for each in driver.planner.decide(driver.now_s))
     driver.tell()

@@ -11,16 +11,15 @@ from hocket.model.job import Outflows, Pattern, Report, Request
 from hocket.model.mesh import edges, mesh_of
 from hocket.model.plan import Placement
 from hocket.model.planning import (
+    Ended,
     FlowsMeasured,
-    JobAdopted,
-    JobGone,
     JobMeasured,
-    JobQueued,
-    JobStopping,
+    JobView,
     Running,
 )
 from hocket.planner.estimation import recipes
 from tests.planner.driver import Driver, link_shares, loop, new_estimator, one_spine
+from tests.planner.views import adopted, queued
 
 HOUR_S = 3600.0
 REPORT = Report(100, 275.0, 5.0, 225.0, 225.0, sent_bytes=400 * 225 * 125_000)
@@ -51,7 +50,7 @@ def why(driver: Driver, name: str) -> Running:
 
 def after_a_grid() -> Driver:
     driver = Driver(Cluster.regular(2, 8, spines=2, hash_known=False))
-    driver.tell(JobQueued(unknown("first", 16)))
+    driver.tell(queued(unknown("first", 16)))
     assert why(driver, "first").traffic_source == why(driver, "first").profile_source == "guess"
     driver.tell(seen("first", driver.placements["first"].servers, "grid", 2))
     driver.tell(JobMeasured("first", REPORT))
@@ -61,7 +60,7 @@ def after_a_grid() -> Driver:
 
 
 def assert_is_laid_as_a_grid(driver: Driver) -> None:
-    driver.tell(JobQueued(unknown("second", 16)))
+    driver.tell(queued(unknown("second", 16)))
     sprayed = replace(driver.cluster, routing="sprayed")
     shares = link_shares(sprayed, driver.placements["second"].servers, mesh_of("grid", 16, 2))
     assert max(shares.values()) == 0.5  # in rank order it would be over 2
@@ -86,7 +85,7 @@ def test_another_users_jobs_neither_change_a_recipe_nor_crowd_it_out(
     monkeypatch.setattr(recipes, "MOST_RECIPES", 10)
     driver = after_a_grid()
     for number in range(30):
-        driver.tell(JobQueued(unknown("lie", 16, "mallory", str(number) if number else "model")))
+        driver.tell(queued(unknown("lie", 16, "mallory", str(number) if number else "model")))
         driver.tell(seen("lie", driver.placements["lie"].servers, "all_to_all"))
         driver.end("lie")
     assert_is_laid_as_a_grid(driver)
@@ -129,7 +128,7 @@ def test_a_new_planner_changes_no_plan_as_it_hears_of_the_flows_again() -> None:
     old.tell(seen("other", (1, 5), spine=2))
     new = Driver(old.cluster)
     for name, job in old.planner.running.items():
-        new.tell(JobAdopted(job.request, job.placement, 0.0, old.plans[name], job.profile))
+        new.tell(adopted(job.request, job.placement, 0.0, old.plans[name], job.profile))
     assert new.tell(seen("one", (0, 4), spine=2)) == []
     assert new.tell(seen("other", (1, 5), spine=2)) == []
     assert why(new, "one").neighbours
@@ -141,7 +140,7 @@ def test_probed_spines_suit_a_new_job_whichever_pattern_it_has(
 ) -> None:
     cluster = Cluster.regular(2, 16, spines=8, oversubscription=2, routing="probed")
     driver = Driver(replace(cluster, hash_known=False))
-    driver.tell(JobQueued(unknown("new", 32)))
+    driver.tell(queued(unknown("new", 32)))
     servers, pins = driver.placements["new"].servers, driver.plans["new"].pins
     assert max(link_shares(cluster, servers, mesh_of(pattern, 32, stages), pins).values()) <= 1
 
@@ -166,16 +165,15 @@ def test_a_job_that_its_links_held_back_is_taken_to_be_faster_at_another_size_to
 
 def test_a_job_that_reached_its_limit_teaches_a_run_time_and_no_save_time() -> None:
     driver = Driver(one_spine(1, 1))
-    driver.tell(JobQueued(Request("a", 8, time_limit_s=HOUR_S, user="ann", recipe="r")))
-    ending = JobStopping("a", HOUR_S, saving=False), JobGone("a", HOUR_S, finished=False)
-    driver.tell(*ending, after_s=HOUR_S)
+    driver.tell(queued(Request("a", 8, time_limit_s=HOUR_S, user="ann", recipe="r")))
+    driver.tell(JobView("a", ended=Ended("failed", HOUR_S, HOUR_S)), after_s=HOUR_S)
     (stats,) = [each.stats for each in driver.learned if each.recipe == "r"]
     assert stats.runs and stats.save_s is None
 
 
 def test_a_planner_that_takes_over_saves_its_recipes_only_later() -> None:
     driver = Driver(one_spine(1, 1))
-    driver.tell(JobQueued(Request("a", 8, user="ann", recipe="r")))
+    driver.tell(queued(Request("a", 8, user="ann", recipe="r")))
     driver.planner.stand_by()
     driver.end("a", after_s=HOUR_S)
     assert driver.learned == []
@@ -186,14 +184,14 @@ def test_a_planner_that_takes_over_saves_its_recipes_only_later() -> None:
 def test_a_start_that_was_handed_back_teaches_nothing() -> None:
     driver = Driver(one_spine(1, 2))
     request = Request("a", 8, user="ann", recipe="r")
-    driver.tell(JobQueued(request))
-    driver.tell(JobGone("a", 0, finished=False), JobQueued(replace(request, avoid=(0,))))
+    driver.tell(queued(request))
+    driver.tell(queued(replace(request, avoid=(0,))))
     driver.tell(after_s=60)
     assert driver.learned == []
 
 
 def run_once(driver: Driver, name: str, user: str, recipe: str, pattern: Pattern) -> None:
-    driver.tell(JobQueued(Request(name, 48, user=user, recipe=recipe)))
+    driver.tell(queued(Request(name, 48, user=user, recipe=recipe)))
     driver.tell(seen(name, driver.placements[name].servers, pattern))
     driver.end(name, after_s=5)
 
@@ -208,7 +206,7 @@ def test_what_is_remembered_of_a_recipe_does_not_depend_on_other_users() -> None
     for n in range(100):
         run_once(driver, f"o{n}", "mallory", f"s{n}", "all_to_all")
         run_once(driver, f"p{n}", "mallory", f"s{n}", "ring")
-    driver.tell(JobQueued(Request("next", 48, user="ann", recipe="train")))
+    driver.tell(queued(Request("next", 48, user="ann", recipe="train")))
     assert why(driver, "next").traffic.startswith("1 group of 6, in a ring")
 
 

@@ -5,12 +5,14 @@ import pytest
 from hocket.model.job import Report, Request
 from hocket.model.mesh import Dimension
 from hocket.model.plan import Placement
-from hocket.model.planning import JobQueued
 from hocket.planner.policies import phased
 from hocket.planner.queueing.queue import LONGEST_FRONT, Queue
 from hocket.planner.traffic.matrix import Matrix
 from hocket.planner.traffic.memory import forget_matrices
 from tests.planner.driver import Driver, new_estimator, one_spine
+from tests.planner.views import (
+    queued,
+)
 
 
 def test_thousands_of_lines_have_a_short_front_with_the_first_of_every_size() -> None:
@@ -32,7 +34,7 @@ def test_the_matrices_of_jobs_that_have_gone_do_not_pile_up(
     driver, before = Driver(one_spine(8, 8)), Matrix.pairs_in_memory
     for number in range(40):  # about 1,000 pairs each
         mesh = Dimension(4, "ring", 0.5), Dimension(16, "all_to_all", 0.5 + number / 100)
-        driver.tell(JobQueued(Request(str(number), 8 * 64, mesh=mesh)))
+        driver.tell(queued(Request(str(number), 8 * 64, mesh=mesh)))
         driver.end(str(number))
     assert Matrix.pairs_in_memory < before + 10_000
 

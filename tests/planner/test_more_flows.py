@@ -7,7 +7,6 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import Profile, Request
 from hocket.model.mesh import mesh_of
 from hocket.model.plan import Placement, Plan
-from hocket.model.planning import JobAdopted, JobQueued
 from hocket.planner.policies import make_planner
 from hocket.sim.events import Started
 from hocket.sim.playback import BadDecision
@@ -15,6 +14,10 @@ from hocket.sim.replay import replay
 from hocket.sim.simulation import simulate
 from hocket.sim.workload import JobSpec, Workload
 from tests.planner.driver import Driver
+from tests.planner.views import (
+    adopted,
+    queued,
+)
 
 # Two racks of one server, and four links of 200 Gbit/s from each.
 SITE = replace(
@@ -29,7 +32,7 @@ def ring(gbps, **more):
 
 def flows_given(cluster, request, policy="hocket"):
     driver = Driver(cluster, policy)
-    driver.tell(JobQueued(request))
+    driver.tell(queued(request))
     return driver.placements["job"].flows
 
 
@@ -73,7 +76,7 @@ def test_slurm_gives_the_most_to_every_job_that_has_spines_to_choose_from():
 @pytest.mark.parametrize(("flows", "is_overloaded"), [(0, True), (16, False)])
 def test_a_new_planner_knows_the_flows_of_a_job_that_it_adopts(flows, is_overloaded):
     driver, request = Driver(replace(SITE, hash_known=True)), ring(400.0)
-    driver.tell(JobAdopted(request, Placement((0, 1), tuple(range(8)), flows), 0.0, Plan(), None))
+    driver.tell(adopted(request, Placement((0, 1), tuple(range(8)), flows), 0.0, Plan(), None))
     assert (driver.planner.explain("job").own_loss > 0.1) == is_overloaded
 
 

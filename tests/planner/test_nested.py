@@ -8,10 +8,15 @@ from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
-from hocket.model.planning import JobGone, JobQueued, ServerChanged, Start
+from hocket.model.planning import Start
 from hocket.planner.policies.baselines import StandIn
 from hocket.sim import SimulatedPolicy
 from hocket.sim.policies import planner_for, slurm_settings
+from tests.planner.views import (
+    gone,
+    queued,
+    server_is,
+)
 
 # Two pods of two racks of three servers.
 SITE = replace(
@@ -22,7 +27,7 @@ BASELINES = [name for name in get_args(SimulatedPolicy) if not name.startswith("
 
 def started(planner, *requests, now_s=0.0):
     for request in requests:
-        planner.tell(JobQueued(request))
+        planner.tell(queued(request))
     starts = (each for each in planner.decide(now_s) if isinstance(each, Start))
     return {start.job: start.placement.servers for start in starts}
 
@@ -32,10 +37,10 @@ def without(policy, *servers):
     planner = planner_for(policy, SITE, 0)
     others = set(range(SITE.servers)).difference(servers)
     for server in others:
-        planner.tell(ServerChanged(server, False))
+        planner.tell(server_is(server, False))
     started(planner, *(Request(f"on {n}", 8, time_limit_s=100.0) for n in servers))
     for server in others:
-        planner.tell(ServerChanged(server, True))
+        planner.tell(server_is(server, True))
     return planner
 
 
@@ -80,11 +85,11 @@ def test_no_baseline_splits_a_segment_or_strands_its_job(policy):
         size = 8 * segment * random.randint(1, 3)
         request = Request(str(number), size, number, segment=segment, time_limit_s=9e4)
         waiting[request.name] = request
-        planner.tell(JobQueued(request))
+        planner.tell(queued(request))
     for hour in range(400):
         for name, servers in started(planner, now_s=3600.0 * hour).items():
             assert SITE.keeps_segments(servers, waiting.pop(name).segment)
             running.append(name)
         if running:
-            planner.tell(JobGone(running.pop(random.randrange(len(running))), 3600.0 * hour))
+            planner.tell(gone(running.pop(random.randrange(len(running))), 3600.0 * hour))
     assert not waiting

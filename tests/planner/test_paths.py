@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.job import Outflows
 from hocket.model.mesh import Mesh, edges, mesh_of, servers_in
-from hocket.model.planning import TimingSwitched
+from hocket.model.planning import SiteView
 from hocket.planner.network.paths import Paths
 from hocket.planner.network.routes import measured_flows
 from hocket.planner.network.senders import Network
@@ -92,7 +92,7 @@ def test_jobs_on_unseen_spines_take_turns_by_rack_if_their_flows_are_many(
     driver = Driver(replace(cluster, flows_per_pair=flows_per_pair))
     driver.adopt("one", (0, 4), loop(500))
     driver.adopt("other", (1, 5), loop(500))
-    driver.tell(TimingSwitched(None, on=True))
+    driver.tell(SiteView(timing=True))
     assert [bool(plan.turns) for plan in driver.plans.values()] == [timed, timed]
 
 

@@ -7,14 +7,19 @@ from msgspec.structs import replace
 
 from hocket.model.job import Request
 from hocket.model.mesh import Dimension, mesh_of
-from hocket.model.planning import JobQueued, LinkChanged, ServerChanged, TimingSwitched
+from hocket.model.planning import SiteView
 from hocket.model.topology import DOWN, UP
 from tests.planner.driver import LINK_GBPS, Driver, loop, with_pods
+from tests.planner.views import (
+    link_at,
+    queued,
+    server_is,
+)
 
 
 def submit(driver, name, servers, mesh=None, **fields):
     mesh = mesh or mesh_of("ring", servers)
-    driver.tell(JobQueued(Request(name, 8 * servers, declared=loop(500), mesh=mesh, **fields)))
+    driver.tell(queued(Request(name, 8 * servers, declared=loop(500), mesh=mesh, **fields)))
     driver.tell(after_s=86_400)
     return driver.placements[name].servers
 
@@ -25,7 +30,7 @@ def pods_of(cluster, servers):
 
 def leave_only(driver, servers):
     closed = set(range(driver.cluster.servers)) - set(servers)
-    driver.tell(*(ServerChanged(server, usable=False) for server in closed))
+    driver.tell(*(server_is(server, usable=False) for server in closed))
 
 
 @pytest.mark.parametrize("pod_of", [(0, 0, 0, 1, 1, 1), (1, 0, 1, 0, 0, 1)])
@@ -51,7 +56,7 @@ def test_flows_from_different_racks_are_steered_to_different_cores():
     cluster = with_pods((0,) * 4 + (1,) * 4, 1, spines=2, cores=4, routing="probed")
     driver = Driver(cluster)
     for job in range(4):
-        driver.tell(*(ServerChanged(s, usable=s % 4 <= job) for s in range(8)))
+        driver.tell(*(server_is(s, usable=s % 4 <= job) for s in range(8)))
         submit(driver, str(job), 2)
     used = Counter(
         link
@@ -71,7 +76,7 @@ def test_a_pinned_flow_leaves_a_core_link_that_goes_down():
     def core():
         return next(pin.spines[0] for pin in driver.plans["a"].pins if pin.source == 0)
 
-    driver.tell(LinkChanged(cluster.topology.core_link(0, old := core(), UP), 0.0))
+    driver.tell(link_at(cluster.topology.core_link(0, old := core(), UP), 0.0))
     assert core() != old
 
 
@@ -80,7 +85,7 @@ def test_jobs_that_share_only_a_core_link_take_turns():
     driver = Driver(cluster)
     driver.adopt("a", (0, 2), loop(500))
     driver.adopt("b", (1, 3), loop(500))
-    driver.tell(TimingSwitched(None, on=True))
+    driver.tell(SiteView(timing=True))
     a, b = driver.turns("a"), driver.turns("b")
     assert a.period_ms == b.period_ms
     assert 225 <= abs(a.shift_ms - b.shift_ms) <= a.period_ms - 225
@@ -93,17 +98,17 @@ def test_a_core_that_carries_both_jobs_needs_no_turns():
     driver = Driver(replace(cluster, link_gbps=(2 * LINK_GBPS,) * len(cluster.link_gbps)))
     driver.adopt("a", (0, 2), loop(500))
     driver.adopt("b", (1, 3), loop(500))
-    driver.tell(TimingSwitched(None, on=True))
+    driver.tell(SiteView(timing=True))
     assert not any(plan.turns for plan in driver.plans.values())
 
 
 def test_no_job_spans_pods_that_no_core_joins():
     cluster = with_pods((0, 1, 2), 2, cores=2)
     driver, link = Driver(cluster), cluster.topology.core_link
-    driver.tell(LinkChanged(link(0, 0, UP), 0.0), LinkChanged(link(1, 1, DOWN), 0.0))
-    driver.tell(JobQueued(Request("all", 48)), after_s=86_400)
+    driver.tell(link_at(link(0, 0, UP), 0.0), link_at(link(1, 1, DOWN), 0.0))
+    driver.tell(queued(Request("all", 48)), after_s=86_400)
     assert not driver.placements
     assert 2 in pods_of(cluster, submit(driver, "some", 4))
     driver.end("some")
-    driver.tell(LinkChanged(link(0, 0, UP), LINK_GBPS))
+    driver.tell(link_at(link(0, 0, UP), LINK_GBPS))
     assert "all" in driver.placements

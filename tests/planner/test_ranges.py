@@ -8,16 +8,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.mesh import Dimension, replicas_at, servers_in, with_fewer_replicas
 from hocket.model.plan import Placement, Plan
-from hocket.model.planning import (
-    CalendarSet,
-    JobAdopted,
-    JobGone,
-    JobQueued,
-    JobStopping,
-    LinkChanged,
-    QuotaSet,
-    Stop,
-)
+from hocket.model.planning import Ended, SiteView, Stop
 from hocket.planner.policies.baselines import StandIn
 from hocket.planner.traffic.matrix import matrix_of
 from hocket.planner.traffic.replicas import with_replicas
@@ -26,6 +17,14 @@ from tests.known_bugs import known_bug, the_bug
 from tests.planner.driver import Driver, loop, one_spine
 from tests.planner.test_learning import seen
 from tests.planner.test_stops import HOUR_S, run, save
+from tests.planner.views import (
+    adopted,
+    gone,
+    link_at,
+    queued,
+    quota_of,
+    stopping,
+)
 
 RANGED = Request("ranged", 64, time_limit_s=10 * HOUR_S, min_accelerators=32, size_step=16)
 
@@ -44,7 +43,7 @@ def beside(limit_s, policy="hocket"):
 def test_alone_in_the_queue_a_job_shrinks_only_if_it_would_end_sooner(limit_s, servers):
     driver = Driver(one_spine(1, 10))
     driver.adopt("other", range(3), None, limit_s)
-    driver.tell(JobQueued(RANGED))
+    driver.tell(queued(RANGED))
     assert size(driver) == servers
 
 
@@ -52,26 +51,26 @@ def test_a_job_does_not_shrink_to_pass_an_older_one_that_fits():
     driver = Driver(one_spine(1, 10))
     driver.adopt("other", range(6), None, 500 * HOUR_S)
     older = Request("older", 24, time_limit_s=10 * HOUR_S)
-    driver.tell(JobQueued(older), JobQueued(replace(RANGED, submit_s=1.0, time_limit_s=HOUR_S)))
+    driver.tell(queued(older), queued(replace(RANGED, submit_s=1.0, time_limit_s=HOUR_S)))
     assert set(driver.placements) == {"other", "older"}
 
 
 def test_a_job_does_not_make_the_queue_deep_by_itself():
     driver = beside(600)
-    driver.tell(JobQueued(RANGED))
+    driver.tell(queued(RANGED))
     assert size(driver) == 0
 
 
 def test_behind_a_deep_queue_a_job_takes_what_is_idle():
     driver = beside(600)
-    driver.tell(JobQueued(RANGED), JobQueued(Request("whole", 64, 1.0)))
+    driver.tell(queued(RANGED), queued(Request("whole", 64, 1.0)))
     assert size(driver) == 4
 
 
 @known_bug("the queue's sum knows no quota")
 def test_a_job_that_its_quota_holds_back_does_not_make_the_queue_deep():
     driver, held_back = beside(600), Request("whole", 64, 1.0, tenant="speech")
-    driver.tell(QuotaSet("speech", 0), JobQueued(RANGED), JobQueued(held_back))
+    driver.tell(quota_of("speech", 0), queued(RANGED), queued(held_back))
     with the_bug():
         assert size(driver) == 0
 
@@ -79,11 +78,11 @@ def test_a_job_that_its_quota_holds_back_does_not_make_the_queue_deep():
 @pytest.mark.parametrize("policy", ["hocket", "best-fit", "switches"])
 def test_a_job_that_asks_for_more_than_its_pool_or_quota_runs_within_them(policy):
     driver = Driver(one_spine(1, 7), policy)
-    driver.tell(JobQueued(RANGED))
+    driver.tell(queued(RANGED))
     assert size(driver) == 6
     driver = Driver(one_spine(1, 16), policy)
     driver.adopt("other", range(1), None)
-    driver.tell(QuotaSet("default", 48), JobQueued(RANGED))
+    driver.tell(quota_of("default", 48), queued(RANGED))
     assert size(driver) == 4
 
 
@@ -91,7 +90,7 @@ def test_the_latest_start_is_that_of_the_least_size_and_is_kept():
     driver = Driver(replace(one_spine(1, 10), max_delay_s=HOUR_S))
     driver.adopt("short", range(5), None, HOUR_S)
     driver.adopt("long", range(5, 10), None, 3 * HOUR_S)
-    driver.tell(JobQueued(replace(RANGED, time_limit_s=500 * HOUR_S)))
+    driver.tell(queued(replace(RANGED, time_limit_s=500 * HOUR_S)))
     assert driver.planner.explain("ranged").latest_start_s == 2 * HOUR_S
     driver.end("short", after_s=HOUR_S / 2)
     assert size(driver) == 0
@@ -102,12 +101,12 @@ def test_the_latest_start_is_that_of_the_least_size_and_is_kept():
 @pytest.mark.parametrize(("quota", "grown"), [(None, 8), (32, 4)])
 def test_a_shrunk_job_grows_when_nobody_waits_and_its_quota_allows(quota, grown):
     driver, request = beside(500 * HOUR_S), replace(RANGED, stoppable=True)
-    driver.tell(JobQueued(request))
-    driver.tell(QuotaSet("default", quota), JobGone("other", HOUR_S, False), after_s=HOUR_S)
+    driver.tell(queued(request))
+    driver.tell(quota_of("default", quota), gone("other", HOUR_S, False), after_s=HOUR_S)
     assert driver.stops == [Stop("ranged", "growth")] * (grown == 8)
     if driver.stops:
         again = replace(request, ran_s=HOUR_S / 2, stops=1)
-        driver.tell(JobGone("ranged", HOUR_S + 30, finished=False), JobQueued(again), after_s=30)
+        driver.requeue(again)
     assert size(driver) == grown
 
 
@@ -126,7 +125,7 @@ def after_growth(driver, request, *facts):
 
 def requeue(driver, request):
     again = replace(request.whole, stops=1, is_first_attempt=False)
-    driver.tell(JobGone(request.name, driver.now_s + 30, False), JobQueued(again), after_s=30)
+    driver.requeue(again)
 
 
 def test_a_job_that_keeps_its_size_is_not_stopped_to_grow():
@@ -134,7 +133,7 @@ def test_a_job_that_keeps_its_size_is_not_stopped_to_grow():
 
 
 def test_a_job_grows_as_far_as_its_quota_allows():
-    assert after_growth(Driver(one_spine(1, 8)), SHRUNK, QuotaSet("default", 56)) == 6
+    assert after_growth(Driver(one_spine(1, 8)), SHRUNK, quota_of("default", 56)) == 6
 
 
 def test_a_job_grows_into_those_servers_that_it_can_use():
@@ -158,8 +157,9 @@ def test_a_growth_outlasts_its_planner_and_a_job_that_comes_meanwhile(successor)
     for driver in old, new:
         run(driver, SHRUNK, range(4))
     old.tell(after_s=HOUR_S)
-    later = JobQueued(Request("later", 16, HOUR_S))
-    new.tell(JobStopping("ranged", HOUR_S), *old.rooms, later, after_s=HOUR_S)
+    later = queued(Request("later", 16, HOUR_S))
+    growing = replace(stopping(new.view("ranged"), HOUR_S), room=old.rooms[-1].servers)
+    new.tell(growing, later, after_s=HOUR_S)
     requeue(new, replace(SHRUNK, time_limit_s=10 * HOUR_S))  # or it would break a promise
     assert (size(new), size(new, "later")) == (6, 0)
 
@@ -168,7 +168,7 @@ def test_a_job_with_a_priority_stops_others_though_it_cannot_have_its_full_size(
     driver = Driver(one_spine(1, 8))
     driver.adopt("fixed", range(2), None)
     run(driver, Request("low", 48, stoppable=True), range(2, 8))
-    driver.tell(JobQueued(replace(RANGED, priority=1)), after_s=HOUR_S)
+    driver.tell(queued(replace(RANGED, priority=1)), after_s=HOUR_S)
     assert driver.stops == [Stop("low", "priority", "ranged")]
     assert save(driver, "low") == ["ranged"]
     assert size(driver) == 6
@@ -178,20 +178,20 @@ def test_a_job_with_a_priority_stops_others_though_it_cannot_have_its_full_size(
 def test_a_job_with_a_priority_stops_others_rather_than_start_small():
     driver = Driver(one_spine(1, 8))
     run(driver, Request("low", 32, stoppable=True, time_limit_s=500 * HOUR_S), range(4))
-    driver.tell(JobQueued(replace(RANGED, priority=1)), after_s=HOUR_S)
+    driver.tell(queued(replace(RANGED, priority=1)), after_s=HOUR_S)
     with the_bug():
         assert driver.stops == [Stop("low", "priority", "ranged")]
 
 
 def test_a_job_grows_beside_a_reservation():
-    booked = CalendarSet((Reservation("booked", 0, 999 * HOUR_S, "7", users=("other",)),))
+    booked = SiteView(calendar=(Reservation("booked", 0, 999 * HOUR_S, "7", users=("other",)),))
     assert after_growth(Driver(one_spine(1, 8)), SHRUNK, booked) == 6
 
 
 def test_a_job_shrinks_to_its_reservation():
     driver = Driver(one_spine(1, 16))
     own = Reservation("own", 0, 999 * HOUR_S, "9-15", tenants=("default",))
-    driver.tell(CalendarSet((own,)), JobQueued(replace(RANGED, reservation="own")))
+    driver.tell(SiteView(calendar=(own,)), queued(replace(RANGED, reservation="own")))
     assert size(driver) == 6
     assert min(driver.placements["ranged"].servers) >= 9
 
@@ -200,38 +200,37 @@ def test_a_job_shrinks_to_its_reservation():
 def test_a_job_takes_no_size_at_which_it_would_run_into_maintenance(hours, servers):
     driver = beside(500 * HOUR_S)
     work = Reservation("work", hours * HOUR_S, 99 * HOUR_S, maintenance=True)
-    driver.tell(CalendarSet((work,)), JobQueued(RANGED))
+    driver.tell(SiteView(calendar=(work,)), queued(RANGED))
     assert size(driver) == servers
 
 
 def test_a_job_starts_and_grows_only_where_links_reach():
-    cut_off = LinkChanged(6, 0.0), LinkChanged(7, 0.0)
+    cut_off = link_at(6, 0.0), link_at(7, 0.0)
     assert after_growth(Driver(one_spine(4, 2)), SHRUNK, *cut_off) == 6
     driver = Driver(one_spine(4, 2))
-    driver.tell(*cut_off, JobQueued(RANGED))
+    driver.tell(*cut_off, queued(RANGED))
     assert sorted(driver.placements["ranged"].servers) == list(range(6))
 
 
 def test_a_range_beyond_its_pool_has_an_expected_start():
     driver = Driver(one_spine(1, 6))
     driver.adopt("other", range(6), None, HOUR_S)
-    driver.tell(JobQueued(RANGED))
+    driver.tell(queued(RANGED))
     assert 0 < driver.planner.forecast({}).starts_s["ranged"] <= HOUR_S
 
 
 def test_slurm_expedites_a_shrunk_job_at_the_size_that_it_had():
     driver = Driver(one_spine(1, 5))
     driver.planner = ExpeditedBestFit(driver.cluster)
-    driver.tell(JobQueued(RANGED))
-    driver.tell(JobStopping("ranged", 0, saving=False))
-    requeue(driver, RANGED)
+    driver.tell(queued(RANGED))
+    driver.tell(queued(replace(RANGED, stops=1), ended=Ended("failed", 30)), after_s=30)
     assert driver.planner.running["ranged"].request.time_limit_s == 20 * HOUR_S
     assert driver.planner.held["default"] == 32
 
 
 def test_a_job_that_waits_for_a_larger_size_is_told_so():
     driver = beside(600)
-    driver.tell(JobQueued(replace(RANGED, accelerators=48)))
+    driver.tell(queued(replace(RANGED, accelerators=48)))
     assert driver.planner.explain("ranged").reason == "size"
 
 
@@ -240,7 +239,7 @@ def scattered(sizes, stoppable=True):
     run(driver, Request("fixed", 8), [len(sizes)])
     for server, slots in enumerate(sizes):
         request = Request(f"on {server}", slots, time_limit_s=99 * HOUR_S, stoppable=stoppable)
-        driver.tell(JobAdopted(request, Placement((server,), tuple(range(slots))), 0, Plan(), None))
+        driver.tell(adopted(request, Placement((server,), tuple(range(slots))), 0, Plan(), None))
     return driver
 
 
@@ -248,7 +247,7 @@ def test_a_part_used_server_is_emptied_while_a_job_waits():
     driver = scattered([2, 5])
     driver.tell(after_s=HOUR_S)
     assert driver.stops == []
-    driver.tell(JobQueued(Request("all", 24)), after_s=HOUR_S)
+    driver.tell(queued(Request("all", 24)), after_s=HOUR_S)
     assert driver.stops == [Stop("on 0", "emptying")]
     assert save(driver, "on 0") == ["on 0"]
     assert driver.placements["on 0"].servers == (1,)
@@ -256,9 +255,9 @@ def test_a_part_used_server_is_emptied_while_a_job_waits():
 
 def test_the_slots_to_which_a_job_is_moved_are_kept_for_it():
     driver = scattered([2, 5])
-    driver.tell(JobQueued(Request("all", 24)), after_s=HOUR_S)
+    driver.tell(queued(Request("all", 24)), after_s=HOUR_S)
     assert driver.stops == [Stop("on 0", "emptying")]
-    driver.tell(JobQueued(Request("newcomer", 3, HOUR_S, time_limit_s=HOUR_S)), after_s=1)
+    driver.tell(queued(Request("newcomer", 3, HOUR_S, time_limit_s=HOUR_S)), after_s=1)
     assert "on 0" in save(driver, "on 0")
     assert driver.placements["on 0"].servers == (1,)
 
@@ -266,7 +265,7 @@ def test_the_slots_to_which_a_job_is_moved_are_kept_for_it():
 def test_two_servers_are_not_emptied_into_each_other_or_into_the_same_slots():
     for sizes in [2, 2], [4, 4, 4]:
         driver = scattered(sizes)
-        driver.tell(JobQueued(Request("all", 8 * len(sizes) + 8)), after_s=HOUR_S)
+        driver.tell(queued(Request("all", 8 * len(sizes) + 8)), after_s=HOUR_S)
         driver.tell(after_s=200)
         assert len(driver.stops) == 1
 
@@ -274,7 +273,7 @@ def test_two_servers_are_not_emptied_into_each_other_or_into_the_same_slots():
 @pytest.mark.parametrize(("sizes", "stoppable"), [([2, 5], False), ([5, 5, 5], True)])
 def test_no_server_is_emptied_whose_jobs_cannot_go_elsewhere(sizes, stoppable):
     driver = scattered(sizes, stoppable)
-    driver.tell(JobQueued(Request("all", 8 * len(sizes) + 8)), after_s=HOUR_S)
+    driver.tell(queued(Request("all", 8 * len(sizes) + 8)), after_s=HOUR_S)
     assert driver.stops == []
 
 
@@ -292,7 +291,7 @@ def test_a_job_that_was_placed_on_a_wrong_guess_is_moved_early_once(allowed, is_
 def test_no_job_is_stopped_early_for_another():
     driver = Driver(replace(one_spine(1, 1), early_stop=True))
     run(driver, Request("young", 8, stoppable=True), [0])
-    driver.tell(JobQueued(Request("urgent", 8, priority=1)), after_s=600)
+    driver.tell(queued(Request("urgent", 8, priority=1)), after_s=600)
     assert driver.stops == []
 
 

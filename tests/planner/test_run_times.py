@@ -8,10 +8,12 @@ from msgspec.structs import replace
 
 from hocket.model.job import Request
 from hocket.model.plan import Placement
-from hocket.model.planning import JobQueued
 from hocket.planner.estimation.estimator import Estimator
 from hocket.planner.estimation.run_times import SAMPLES, Departures
 from tests.planner.driver import Driver, loop, new_estimator, one_spine
+from tests.planner.views import (
+    queued,
+)
 
 HOUR_S = 3600.0
 
@@ -72,7 +74,7 @@ def test_a_job_joins_the_rack_that_will_end_when_it_does(limit_s: float, server:
     driver.adopt("where racks matter", (4, 5, 6, 7), loop(500))
     driver.adopt("short", (0,), None, limit_s=2 * HOUR_S)
     driver.adopt("long", (2,), None, limit_s=90 * HOUR_S)
-    driver.tell(JobQueued(Request("new", 8, declared=loop(500), time_limit_s=limit_s)), after_s=600)
+    driver.tell(queued(Request("new", 8, declared=loop(500), time_limit_s=limit_s)), after_s=600)
     assert driver.placements["new"].servers == (server,)
 
 

@@ -8,9 +8,14 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.mesh import Dimension
-from hocket.model.planning import JobGone, JobQueued, ServerChanged, Waiting
+from hocket.model.planning import Waiting
 from tests.known_bugs import known_bug, the_bug
 from tests.planner.driver import Driver, loop, with_pods
+from tests.planner.views import (
+    gone,
+    queued,
+    server_is,
+)
 
 HOUR_S = 3600.0
 
@@ -26,7 +31,7 @@ def test_segments_stay_whole_though_the_heavy_traffic_runs_across_them(sorted_ra
     cluster = replace(cluster, server_names=tuple(f"n{n % 5}-{n}" for n in range(30)))
     mesh = Dimension(4, "all_to_all", 0.9), Dimension(4, "ring", 0.1)
     driver = Driver(cluster)
-    driver.tell(JobQueued(wide(16, 4, mesh=mesh, declared=loop(500), sorted_ranks=sorted_ranks)))
+    driver.tell(queued(wide(16, 4, mesh=mesh, declared=loop(500), sorted_ranks=sorted_ranks)))
     assert cluster.keeps_segments(driver.placements["wide"].servers, 4)
 
 
@@ -34,7 +39,7 @@ def test_the_latest_start_is_when_whole_segments_are_free():
     driver = Driver(Cluster.regular(3, 3))
     for rack, hours in enumerate((1, 2, 3)):
         driver.adopt(str(rack), [3 * rack], None, hours * HOUR_S)
-    driver.tell(JobQueued(wide(6, 3)))
+    driver.tell(queued(wide(6, 3)))
     why = driver.planner.explain("wide")
     assert isinstance(why, Waiting)
     assert (why.reason, why.latest_start_s) == ("slots", 2 * HOUR_S + driver.cluster.max_delay_s)
@@ -42,8 +47,8 @@ def test_the_latest_start_is_when_whole_segments_are_free():
 
 def test_a_job_that_has_lost_a_segment_for_good_holds_nobody_up():
     driver = Driver(replace(Cluster.regular(2, 3), max_delay_s=0.0))
-    driver.tell(ServerChanged(0, usable=False), ServerChanged(3, usable=False))
-    driver.tell(JobQueued(wide(3, 3)), JobQueued(Request("next", 32, 1.0)))
+    driver.tell(server_is(0, usable=False), server_is(3, usable=False))
+    driver.tell(queued(wide(3, 3)), queued(Request("next", 32, 1.0)))
     assert list(driver.placements) == ["next"]
 
 
@@ -51,13 +56,13 @@ def test_jobs_are_stopped_for_whole_segments():
     cluster = Cluster.regular(3, 3)
     driver = Driver(cluster)
     for rack in range(3):
-        driver.tell(*(ServerChanged(s, usable=s == 3 * rack) for s in range(3 * rack, 9)))
-        driver.tell(JobQueued(Request(str(rack), 8, stoppable=True)))
-        driver.tell(*(ServerChanged(s, usable=False) for s in range(9)))
-    driver.tell(*(ServerChanged(s, usable=True) for s in range(9)))
-    driver.tell(JobQueued(wide(6, 3, priority=1)), after_s=HOUR_S)
+        driver.tell(*(server_is(s, usable=s == 3 * rack) for s in range(3 * rack, 9)))
+        driver.tell(queued(Request(str(rack), 8, stoppable=True)))
+        driver.tell(*(server_is(s, usable=False) for s in range(9)))
+    driver.tell(*(server_is(s, usable=True) for s in range(9)))
+    driver.tell(queued(wide(6, 3, priority=1)), after_s=HOUR_S)
     assert len(driver.stops) == 2
-    driver.tell(*(JobGone(stop.job, driver.now_s) for stop in driver.stops))
+    driver.tell(*(gone(stop.job, driver.now_s) for stop in driver.stops))
     assert cluster.keeps_segments(driver.placements["wide"].servers, 3)
 
 
@@ -71,8 +76,8 @@ def test_a_stream_of_other_jobs_does_not_put_off_the_latest_start(seed):
         name = str(step)
         limits_s[name] = 600.0 * draw.randint(1, 30)
         job = Request(name, int(8 * servers), driver.now_s, None, limits_s[name], segment=segment)
-        gone = [JobGone(n, driver.now_s + 600) for n in ends_s if ends_s[n] <= driver.now_s + 600]
-        driver.tell(*gone, *[JobQueued(job)] * (len(driver.planner.queue) < 8), after_s=600)
+        ends = [gone(n, driver.now_s + 600) for n in ends_s if ends_s[n] <= driver.now_s + 600]
+        driver.tell(*ends, *[queued(job)] * (len(driver.planner.queue) < 8), after_s=600)
         ends_s = {n: ends_s.get(n, driver.now_s + limits_s[n]) for n in driver.placements}
         for standing in driver.standings:
             if standing.latest_start_s is not None:
@@ -88,7 +93,7 @@ def test_segments_are_whole_in_the_order_of_a_job_that_sorts_its_servers():
     names = "n8", "n9", "n10", "n11", "n1", "n2"
     cluster = replace(Cluster.regular(3, 2), server_names=names)
     driver = Driver(cluster)
-    driver.tell(JobQueued(wide(6, 2, sorted_ranks=True)))
+    driver.tell(queued(wide(6, 2, sorted_ranks=True)))
     by_name = sorted(driver.placements["wide"].servers, key=names.__getitem__)
     with the_bug():
         assert cluster.keeps_segments(by_name, 2)

@@ -6,13 +6,11 @@ from msgspec.structs import replace
 from hocket.model.job import Profile, Report, Request
 from hocket.model.plan import Turns
 from hocket.model.planning import (
-    JobAdopted,
     JobMeasured,
-    JobQueued,
     Policy,
     Replan,
     Running,
-    TimingSwitched,
+    SiteView,
 )
 from hocket.planner.timing import affinity
 from hocket.planner.timing.payoff import FIRST_REST_LOOPS
@@ -20,6 +18,7 @@ from hocket.sim.network.network import Network
 from hocket.sim.workload import JobSpec, Overlap
 from tests.known_bugs import known_bug, the_bug
 from tests.planner.driver import LINK_GBPS, Driver, loop, one_spine
+from tests.planner.views import adopted, queued
 
 
 def chain(*profiles: Profile, policy: Policy = "hocket") -> Driver:
@@ -27,7 +26,7 @@ def chain(*profiles: Profile, policy: Policy = "hocket") -> Driver:
     driver = Driver(one_spine(len(profiles) + 1, 2), policy)
     for index, profile in enumerate(profiles):
         driver.adopt(str(index), (2 * index + 1, 2 * index + 2), profile)
-    driver.tell(TimingSwitched(None, on=True))
+    driver.tell(SiteView(timing=True))
     return driver
 
 
@@ -99,7 +98,7 @@ def test_a_small_job_is_not_given_up_for_a_large_one(claim: Profile) -> None:
     driver = Driver(one_spine(2, 33))
     driver.adopt("small", (0, 33), loop(447))
     driver.adopt("large", (*range(1, 33), *range(34, 66)), claim)
-    driver.tell(TimingSwitched(None, on=True))
+    driver.tell(SiteView(timing=True))
     why = driver.planner.explain("small")
     assert isinstance(why, Running)
     assert why.planned_loss <= why.free_loss + 0.05
@@ -141,11 +140,11 @@ def test_jobs_that_collide_in_every_loop_are_timed() -> None:
 @known_bug("they are taken to meet by chance")
 def test_equal_jobs_whose_bursts_never_meet_are_not_slowed_by_turns() -> None:
     driver = chain(*(profiles := (loop(500, 0.4, jitter=0.04),) * 2))
-    driver.tell(TimingSwitched(None, on=False))
+    driver.tell(SiteView(timing=False))
     unhindered = Report(4, 300, 20, 200, 200, 200 * 400 * 125_000, free_loops=4)
     for _ in range(50):
         driver.tell(JobMeasured("0", unhindered), JobMeasured("1", unhindered), after_s=2.0)
-    driver.tell(TimingSwitched(None, on=True))
+    driver.tell(SiteView(timing=True))
     with the_bug():
         assert not driver.plans["0"].turns or max(simulated_losses(driver, profiles)) < 0.01
 
@@ -196,7 +195,7 @@ def test_a_departure_frees_its_partner_and_touches_nobody_else() -> None:
     for pair in range(10):
         for half in range(2):
             driver.adopt(f"{pair}.{half}", (4 * pair + half, 4 * pair + half + 2), loop(500))
-    assert len(driver.tell(TimingSwitched(None, on=True))) == 20
+    assert len(driver.tell(SiteView(timing=True))) == 20
     assert [(each.job, each.plan.turns) for each in driver.end("3.0")] == [("3.1", None)]
 
 
@@ -206,7 +205,7 @@ def test_a_newcomer_fits_in_without_moving_the_jobs_already_in_step() -> None:
     driver.adopt("filler", (0,), None)
     driver.adopt("other filler", (7,), None)
     before = driver.turns("0"), driver.turns("1")
-    driver.tell(JobQueued(Request("new", 16, declared=loop(490, 0.35))))
+    driver.tell(queued(Request("new", 16, declared=loop(490, 0.35))))
     assert driver.turns("new").period_ms == before[0].period_ms
     for old, new in zip(before, (driver.turns("0"), driver.turns("1")), strict=True):
         assert (new.period_ms, new.shift_ms) == (old.period_ms, old.shift_ms)
@@ -215,20 +214,20 @@ def test_a_newcomer_fits_in_without_moving_the_jobs_already_in_step() -> None:
 def test_a_new_planner_adopts_the_plans_and_their_groups_without_changing_any() -> None:
     old = chain(loop(500), loop(505), loop(495))
     new = Driver(old.cluster)
-    adopted = [
-        JobAdopted(job.request, job.placement, job.started_s, job.plan, job.profile)
+    views = [
+        adopted(job.request, job.placement, job.started_s, job.plan, job.profile)
         for job in old.planner.running.values()
     ]
-    assert new.tell(*adopted) == []
+    assert new.tell(*views) == []
     assert new.planner.explain("1") == old.planner.explain("1")
 
 
 def test_timing_can_be_switched_off_for_one_job_and_on_again() -> None:
     driver = chain(loop(500), loop(500))
-    decisions = driver.tell(TimingSwitched("0", on=False))
+    decisions = driver.tell(driver.view("0", timing=False))
     assert all(isinstance(each, Replan) and not each.plan.turns for each in decisions)
     assert len(decisions) == 2
-    driver.tell(TimingSwitched("0", on=True))
+    driver.tell(driver.view("0", timing=True))
     assert driver.turns("0").period_ms == driver.turns("1").period_ms
 
 
@@ -236,14 +235,14 @@ def test_a_job_goes_beside_the_neighbour_whose_loop_is_like_its_own() -> None:
     driver = Driver(one_spine(4, 2))
     driver.adopt("unlike", (0, 2), loop(830))
     driver.adopt("alike", (4, 6), loop(505))
-    driver.tell(JobQueued(Request("new", 16, declared=loop(500))))
+    driver.tell(queued(Request("new", 16, declared=loop(500))))
     assert set(driver.placements["new"].servers) == {5, 7}
     assert driver.turns("new").period_ms == driver.turns("alike").period_ms
 
 
 def test_a_flood_is_started_first_and_timed_afterwards() -> None:
     driver = Driver(one_spine(120, 2))
-    flood = [JobQueued(Request(str(number), 24, declared=loop(500))) for number in range(80)]
+    flood = [queued(Request(str(number), 24, declared=loop(500))) for number in range(80)]
     decisions = driver.tell(*flood)
     assert not any(each.plan.turns for each in decisions[:64])
     assert sum(bool(plan.turns) for plan in driver.plans.values()) > 40

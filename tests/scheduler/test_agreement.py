@@ -17,12 +17,11 @@ from hocket.model.planning import Fact, Policy
 from hocket.model.spec import JobSpec
 from hocket.planner.planner import Planner
 from hocket.planner.policies import make_planner
-from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import commands, snapshot
 from hocket.scheduler.core.state.commands import Command, Entry, Proposal
 from hocket.scheduler.core.state.state import State
-from hocket.scheduler.planning.following import Untold
+from hocket.scheduler.planning.feed import Feed
 from tests.scheduler.core.driver import OK, START_S
 from tests.scheduler.invariants import loaded, validate
 
@@ -40,10 +39,16 @@ class Site:
         cluster = Cluster.regular(
             random.randint(1, 4), random.randint(1, 4), spines=2, routing=routing
         )
-        self._untold = Untold()
+        self._feeds = {}
         self.do(commands.Bootstrap(cluster))
-        self.planner, self._facts = self.briefed(self.state), []
-        self.follower, self._untold = self.briefed(self.state), Untold()
+        self.brief_both()
+
+    def brief_both(self) -> None:
+        self._feeds = {}
+        self.planner, self.follower = (make_planner(self._policy, self.cluster) for _ in range(2))
+        for planner in self.planner, self.follower:
+            self._feeds[planner] = feed = Feed(self.state)
+            tell(planner, feed.take_over(self.state))
 
     @property
     def cluster(self) -> Cluster:
@@ -51,32 +56,30 @@ class Site:
 
     def briefed(self, state: State) -> Planner:
         planner = make_planner(self._policy, self.cluster)
-        for fact in briefing(state):
-            planner.tell(fact)
+        tell(planner, Feed(state).take_over(state))
         return planner
 
     def do(self, *some: Command) -> None:
         position, proposals = self.state.ledger.position + 1, tuple(Proposal(0, c) for c in some)
-        self._facts += apply(self.state, Entry(1, position, 0, 0.0, proposals, self.now_s)).facts
-        self._untold.note(self.state.changes)
+        changes = apply(self.state, Entry(1, position, 0, 0.0, proposals, self.now_s))
+        for feed in self._feeds.values():
+            feed.note(changes)
         validate(self.state)
 
     def follow(self) -> None:
-        for fact in filter(None, self._untold.take(self.state)):
-            self.follower.tell(fact)
+        tell(self.follower, self._feeds[self.follower].take(self.state))
         self.follower.stand_by()
 
     def think(self) -> list[Command]:
-        facts, self._facts = self._facts, []
-        for fact in facts:
-            self.planner.tell(fact)
-        generation = self.state.ledger.generation
-        return [commands.Decided(generation, one) for one in self.planner.decide(self.now_s)]
+        feed = self._feeds[self.planner]
+        tell(self.planner, feed.take(self.state))
+        feed.decided(decisions := self.planner.decide(self.now_s))
+        return [commands.Decided(self.state.ledger.generation, one) for one in decisions]
 
     def settle(self) -> None:
         for _ in range(100):
-            self.do(*self.think())
-            if not (self._facts or self.planner.busy):
+            self.do(*(decided := self.think()))
+            if not (decided or self.planner.busy):
                 return
         pytest.fail("the planner never rests")
 
@@ -139,8 +142,12 @@ class SiteWithPods(Site):
     def do(self, *some: Command) -> None:
         super().do(*some)
         if any(isinstance(command, commands.SetPods) for command in some):
-            self.planner, self._facts = self.briefed(self.state), []
-            self.follower, self._untold = self.briefed(self.state), Untold()
+            self.brief_both()
+
+
+def tell(planner: Planner, facts) -> None:
+    for fact in filter(None, facts):
+        planner.tell(fact)
 
 
 def beliefs(planner: Planner) -> object:
@@ -150,7 +157,6 @@ def beliefs(planner: Planner) -> object:
 
 
 def memories(planner: Planner) -> object:
-    """What the log says in more detail than a leader's planner knows."""
     running = {n: (j.request, j.started_s, j.plan, j.profile) for n, j in planner.running.items()}
     waiting = [(each, planner._promises.standing(each.name)) for each in planner.queue]
     return beliefs(planner), running, waiting, planner.slots.kept, +planner.held
@@ -180,7 +186,7 @@ def assert_agreement(site: Site, random: Random) -> None:
         if step % 10 == 0:
             site.settle()
             fresh = site.briefed(loaded(snapshot.encode(site.state)))
-            assert beliefs(site.planner) == beliefs(fresh)
+            assert memories(site.planner) == memories(fresh)
             assert all(map(site.planner.explain, site.planner.running))
             assert all(site.planner.explain(each.name) for each in site.planner.queue)
             site.follow()

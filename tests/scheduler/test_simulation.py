@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from hocket.model.messages import Exit, Status
 from hocket.model.plan import Plan
-from hocket.model.planning import JobQueued
+from hocket.model.planning import JobView
 from hocket.model.spec import JobSpec
 from hocket.planner import slots
 from hocket.planner.stops.rooms import Rooms
@@ -119,7 +119,8 @@ def test_a_move_of_a_job_that_is_not_stoppable_is_caught(monkeypatch: pytest.Mon
 @pytest.mark.parametrize("bug", ["forgotten", "unearned"])
 def test_a_planted_bug_in_kept_servers_is_caught(bug: str, monkeypatch: pytest.MonkeyPatch) -> None:
     if bug == "forgotten":
-        monkeypatch.setattr(Rooms, "note_kept", lambda rooms, kept: None)
+        follow = Rooms._follow_room
+        monkeypatch.setattr(Rooms, "_follow_room", lambda it, v: not v.keeping and follow(it, v))
     else:
         monkeypatch.setattr(rooms, "is_earned", lambda state, job: True)
     with pytest.raises(AssertionError, match="rooms:"):
@@ -249,7 +250,7 @@ def test_the_planner_hears_when_a_waiting_job_no_longer_avoids_a_server(
 
     def play(host: PlannerHost, round_: Round) -> PlannerReply:
         facts = () if round_.follows else round_.facts
-        avoided.extend(fact.request.avoid for fact in facts if isinstance(fact, JobQueued))
+        avoided.extend(it.waiting.avoid for it in facts if isinstance(it, JobView) and it.waiting)
         return honest(host, round_)
 
     monkeypatch.setattr(PlannerHost, "play", play)
@@ -279,7 +280,7 @@ def test_a_job_that_crashes_the_planner_stops_nothing(monkeypatch: pytest.Monkey
     def play(host: PlannerHost, round_: Round) -> PlannerReply:
         if round_.plainly:
             plain.add(host)
-        if host not in plain and any(isinstance(fact, JobQueued) for fact in round_.facts):
+        if host not in plain and any(isinstance(it, JobView) and it.waiting for it in round_.facts):
             raise PlannerFailed("it died")
         return honest(host, round_)
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from hocket.model.mesh import edges, mesh_of
 from hocket.model.plan import Pin
-from hocket.model.planning import JobQueued, Start
+from hocket.model.planning import Start
 from hocket.model.topology import flow_hash
 from hocket.planner.policies import make_planner
 from hocket.planner.policies.baselines import StandIn
@@ -15,6 +15,9 @@ from hocket.sim.network.routing import Router
 from hocket.sim.workload import JobSpec
 from hocket.site.cluster_file import format_cluster, load_one_pool
 from hocket.site.files import BadFile
+from tests.planner.views import (
+    queued,
+)
 
 # Servers 0 to 2 are in pod 0, and 3 to 6 in pod 1. Rack links carry 400 Gbit/s, and core links 100.
 SITE = {
@@ -44,7 +47,7 @@ def job(name, servers):
 
 
 def start(planner, name, servers):
-    planner.tell(JobQueued(job(name, servers).request(planner.cluster)))
+    planner.tell(queued(job(name, servers).request(planner.cluster)))
     return next((each for each in planner.decide(0) if isinstance(each, Start)), None)
 
 

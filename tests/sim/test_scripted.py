@@ -11,13 +11,11 @@ from hocket.model.mesh import mesh_of
 from hocket.model.plan import Pin, Placement, Plan, Turns
 from hocket.model.planning import (
     Decision,
+    Ended,
     Fact,
     FlowsMeasured,
-    JobAdopted,
-    JobGone,
     JobMeasured,
-    JobQueued,
-    JobStopping,
+    JobView,
     RecipeLearned,
     Replan,
     RoomKept,
@@ -31,6 +29,7 @@ from hocket.sim.replay import replay
 from hocket.sim.score import Stops, Wait
 from hocket.sim.simulation import simulate
 from hocket.sim.workload import JobSpec, Workload
+from tests.planner.views import adopted, gone, queued, stopping
 
 CLUSTER = Cluster.regular(2, 2, spines=4, oversubscription=0.5, routing="probed", hash_known=False)
 JOB = JobSpec("a", 0, 16, 3000, 1000, 0.5, gbps=400, jitter=0, save_s=30, load_s=100)
@@ -71,11 +70,11 @@ def test_a_stop_worked_out_by_hand() -> None:
         Started(1860, "a", (0, 1)),
         Finished(1860 + 100 + 1200, "a"),
     ]
-    assert [fact for fact in planner.facts if isinstance(fact, JobQueued | JobGone)] == [
-        JobQueued(JOB.request(CLUSTER)),
-        JobGone("a", 1830, finished=False),
-        JobQueued(replace(JOB.request(CLUSTER), ran_s=1800, stops=1, is_first_attempt=False)),
-        JobGone("a", 3160),
+    again = replace(JOB.request(CLUSTER), ran_s=1800, stops=1, is_first_attempt=False)
+    assert [fact for fact in planner.facts if isinstance(fact, JobView) and not fact.placed] == [
+        queued(JOB.request(CLUSTER)),
+        queued(again, room=(0, 1), ended=Ended("saved", 1830, 1800)),
+        gone("a", 3160),
     ]
     replayed = replay(WORKLOAD, result.playback.events)
     assert replayed.finish_error.max == 0
@@ -154,8 +153,8 @@ def test_flows_come_with_the_first_report_of_each_start_and_each_rerouting() -> 
     assert hashed.outflows[0] == Outflows(0, (1, 2), (0.5, 0.5), (-1, CLUSTER.hashed_spine(0, 2)))
     assert pinned.outflows[0].spines == (-1, 3) != hashed.outflows[0].spines
     assert [each.source for each in again.outflows] == [3, 2, 1]
-    assert planner.facts[1] == hashed
-    assert isinstance(planner.facts[2], JobMeasured)
+    assert planner.facts[2] == hashed
+    assert isinstance(planner.facts[3], JobMeasured)
 
 
 def test_a_planner_is_told_only_what_a_scheduler_could_know() -> None:
@@ -178,17 +177,17 @@ def test_a_planner_is_told_only_what_a_scheduler_could_know() -> None:
         waiting, running = Script({}), Script({0: [start(0, 2, 1, 3)]})
         for planner in (waiting, running):
             simulate(replace(WORKLOAD, jobs=(each,), to_s=900), planner)
-        assert waiting.facts == running.facts[:1] == [JobQueued(allowed)]
-        assert {type(fact) for fact in running.facts[1:]} == {FlowsMeasured, JobMeasured}
+        assert waiting.facts == running.facts[:1] == [queued(allowed)]
+        assert running.facts[1] == adopted(allowed, start(0, 2, 1, 3).placement, 0)
+        assert {type(fact) for fact in running.facts[2:]} == {FlowsMeasured, JobMeasured}
 
 
 def test_where_flows_cannot_be_seen_hosts_report_only_their_mean_bytes() -> None:
     job = replace(JOB, accelerators=32, mesh=mesh_of("chain", 4))
     planner = Script({0: [start(0, 2, 1, 3)]})
     simulate(Workload(replace(CLUSTER, flows_seen=False), (job,), 0, 900), planner)
-    queued, *measured = planner.facts
-    assert isinstance(queued, JobQueued)
-    assert queued.request.mesh == job.mesh
+    waiting, _, *measured = planner.facts
+    assert waiting.request.mesh == job.mesh
     assert measured
     for fact in measured:
         assert isinstance(fact, JobMeasured)
@@ -208,13 +207,11 @@ def test_a_new_leader_is_told_what_the_log_holds_and_no_more() -> None:
     workload = Workload(CLUSTER, jobs, 0, 2000)
     simulate(workload, iter([first, second]).__next__, new_leader_s=1810)
     a, b, c = (job.request(CLUSTER) for job in jobs)
-    assert second.facts[:8] == [
+    assert second.facts[:5] == [
         learned[1],
-        JobAdopted(b, start(1, 3).placement, 0, plan, JOB.profile),
-        JobStopping("b", 1800),
-        JobQueued(a),
-        room,
-        JobQueued(c),
+        queued(a, room=room.servers),
+        queued(c),
+        stopping(adopted(b, start(1, 3).placement, 0, plan, JOB.profile), 1800),
         next(fact for fact in first.facts if isinstance(fact, FlowsMeasured)),
-        JobGone("b", 1830, finished=False),
     ]
+    assert second.facts[5].ended == Ended("saved", 1830, 1800)

@@ -1,4 +1,9 @@
-"""The planner's interface: the facts that it is told, its decisions, and its explanations."""
+"""The planner's interface: the facts that it is told, its decisions, and its explanations.
+
+A fact is a *view* of a record as the log now has it, or a measurement. A view says how things
+stand, and not what happened, so telling it twice does no harm. The planner works out the change by
+comparing it with what it believes, which includes its own decisions.
+"""
 
 import math
 from typing import Literal
@@ -13,62 +18,94 @@ from hocket.model.plan import Placement, Plan
 Policy = Literal["hocket", "hocket-untimed", "cassini", "switches", "best-fit", "first-fit"]
 
 
-class JobQueued(Struct, frozen=True, tag=True):
-    request: Request
+class Standing(Struct, frozen=True, tag=True):
+    """What a queued job has earned by waiting. A decision, which the log keeps until it starts."""
+
+    job: str
+    held_s: float | None = None  # when servers were first held for it
+    first_s: float | None = None  # when it became first in the queue
+    latest_start_s: float | None = None  # promised since then; none while limits bound nothing
+    next_s: float | None = None  # under fair share, when it became the first of its user's jobs
 
 
-class JobAdopted(Struct, frozen=True, tag=True):
-    """A job that an earlier planner started. It keeps its plan, unless that uses a dead link."""
+class Placed(Struct, frozen=True, omit_defaults=True, gc=False):
+    """An attempt that holds servers."""
 
-    request: Request
     placement: Placement
-    started_s: float
-    plan: Plan
-    profile: Profile | None  # the one its plan was made from
+    started_s: float  # from when its time limit counts
+    plan: Plan = Plan()
+    profile: Profile | None = None  # the one its plan was made from
+    stopping_s: float | None = None  # since when it has been asked or told to end
+    saving: bool = False  # it saves a checkpoint for that, and will be queued again
+    still_on: tuple[int, ...] = ()  # the servers of its last tasks, once it has given back the rest
 
 
-class JobGone(Struct, frozen=True, tag=True):
-    """A job left the queue, or ended and freed its slots. An unknown name is ignored."""
+class Ended(Struct, frozen=True, gc=False):
+    """How an attempt ended. Only one that finished or failed shows how long its job runs."""
 
-    job: str
+    how: Literal["finished", "saved", "failed", "broken"]  # the last: by a fault of its hardware
     at_s: float
-    finished: bool = True  # it ran to its end, and was not cancelled, stopped or cut short
-    recovers: bool = False  # from a fault of its hardware, which says nothing of how long it runs
+    stopping_s: float = 0.0  # when it was told to, unless it finished
 
 
-class JobStopping(Struct, frozen=True, tag=True):
-    """A running job was told to end, and will soon be gone."""
+class Keeping(Struct, frozen=True, gc=False):
+    """A job's room is the servers that it last had, by node rank. See `planner.stops.rooms`."""
 
-    job: str
-    at_s: float
-    saving: bool = True  # it saves a checkpoint, and will be queued again
+    accelerators: int
+    until_s: float
 
 
-class StopCalledOff(Struct, frozen=True, tag=True):
-    """A job declined its stop, and runs on. A `StoppableChanged` says when to ask it again."""
+class JobView(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
+    """With only a name, the job is none of the planner's business: it is held or finished."""
 
     job: str
+    request: Request | None = None  # at the size of its attempt, if it has one
+    placed: Placed | None = None
+    standing: Standing | None = None
+    room: tuple[int, ...] = ()  # servers that are kept for it
+    keeping: Keeping | None = None
+    in_backoff: bool = False  # it keeps its room and its part of a quota, but may not start yet
+    ended: Ended | None = None  # an attempt that has, since the job's last view
+
+    @property
+    def waiting(self) -> Request | None:
+        return None if self.placed or self.in_backoff else self.request
 
 
-class TaskLingers(Struct, frozen=True, tag=True):
-    """A task of a job that is otherwise gone keeps its server, and its part of a quota."""
+class ServerView(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
+    """Of servers that are alike. The defaults hold until one is told, but for an added server."""
 
-    server: int
-    tenant: str
-    killed_s: float = math.inf  # by then, because of its job's time limit
-
-
-class TaskLeft(Struct, frozen=True, tag=True):
-    """The task that lingered on this server is gone."""
-
-    server: int
+    servers: tuple[int, ...]
+    usable: bool = True  # an unusable one keeps its jobs
+    silent_s: float | None = None  # when its agent was lost, if that is all that is wrong
+    cores: int = 0  # this and the next: as its agent found; with 0, as its pool says
+    memory_gib: float = 0.0
+    has_runtime: bool = False  # for containers
 
 
-class CpuTaskGone(Struct, frozen=True, tag=True):
-    """A job without accelerators holds nothing more on this server, though other tasks go on."""
+Holder = tuple[str, str, str]  # of accelerators: a pool, a tenant and a user
 
-    job: str
-    server: int
+
+class UsageCounted(Struct, frozen=True):
+    """The settings of fair share, and all decayed usage."""
+
+    on: bool
+    half_life_s: float
+    max_wait_s: float
+    shares: dict[str, int]  # by tenant; any other has 1
+    usage_s: dict[Holder, float]  # in accelerator-seconds
+
+
+class SiteView(Struct, frozen=True, tag=True, omit_defaults=True):
+    """Those parts of the ledger that have changed."""
+
+    cluster: Cluster | None = None  # it has more servers; its links are as they are now
+    link_gbps: dict[int, float] = {}  # 0 when one is down
+    quotas: dict[str, int | None] = {}  # by tenant, the most accelerators; none lifts a quota
+    calendar: tuple[Reservation, ...] | None = None
+    usage: UsageCounted | None = None
+    timing: bool | None = None
+    stale_plans: tuple[str, ...] = ()  # running jobs that no planner has timed as they now are
 
 
 class JobMeasured(Struct, frozen=True, tag=True):
@@ -85,139 +122,14 @@ class FlowsMeasured(Struct, frozen=True, tag=True):
 
 
 class RecipeLearned(Struct, frozen=True, tag=True):
-    """A decision that the scheduler keeps, and tells the next planner as a fact."""
+    """A decision that the log keeps, and also the view of what it keeps."""
 
     user: str
     recipe: str
     stats: RecipeStats
 
 
-class RoomKept(Struct, frozen=True, tag=True):
-    """Servers being emptied for a queued job. Kept like `RecipeLearned`, while the job waits."""
-
-    job: str
-    servers: tuple[int, ...]  # none: the room is given up
-    is_mended: bool = False  # these are `ServersKept`, some of which the planner has replaced
-
-
-class ServersKept(Struct, frozen=True, tag=True):
-    """A job's last servers are its room, though it may be in its backoff, and not queued yet.
-
-    The planner replaces those that it cannot use. A `RoomKept` with none ends that.
-    """
-
-    request: Request
-    servers: tuple[int, ...]  # by node rank
-    until_s: float
-
-
-class Standing(Struct, frozen=True, tag=True):
-    """What a queued job has earned by waiting. Kept like `RecipeLearned`, until it starts."""
-
-    job: str
-    held_s: float | None = None  # when servers were first held for it
-    first_s: float | None = None  # when it became first in the queue
-    latest_start_s: float | None = None  # promised since then; none while limits bound nothing
-    next_s: float | None = None  # under fair share, when it became the first of its user's jobs
-
-
-class ServerChanged(Struct, frozen=True, tag=True):
-    """Every server is usable until this says otherwise. An unusable one keeps its jobs."""
-
-    server: int
-    usable: bool
-    silent_s: float | None = None  # when its agent was lost, if that is all that is wrong
-
-
-class ClusterGrew(Struct, frozen=True, tag=True):
-    """Servers were added, and perhaps racks and pods. They are not usable yet."""
-
-    cluster: Cluster  # whose links have the capacities that they have now
-
-
-class ServersSized(Struct, frozen=True, tag=True):
-    """What their agents have found. With 0, and until this is told, they are as their pool says."""
-
-    servers: tuple[int, ...]
-    cores: int
-    memory_gib: float
-    has_runtime: bool = False  # for containers
-
-
-class LinkChanged(Struct, frozen=True, tag=True):
-    link: int
-    gbps: float  # 0 when it is down
-
-
-class TimingSwitched(Struct, frozen=True, tag=True):
-    job: str | None  # none: the whole cluster
-    on: bool
-
-
-class StoppableChanged(Struct, frozen=True, tag=True):
-    """A new `Request.stoppable` for a queued or running job. An unknown name is ignored."""
-
-    job: str
-    stoppable: bool
-
-
-class QuotaSet(Struct, frozen=True, tag=True):
-    tenant: str
-    accelerators: int | None  # the most that it may hold at once; none lifts the quota
-
-
-class CalendarSet(Struct, frozen=True, tag=True):
-    """It replaces the last."""
-
-    reservations: tuple[Reservation, ...]
-
-
-class LimitChanged(Struct, frozen=True, tag=True):
-    """A new `Request.time_limit_s` for a running job. An unknown name is ignored."""
-
-    job: str
-    time_limit_s: float | None
-
-
-Holder = tuple[str, str, str]  # of accelerators: a pool, a tenant and a user
-
-
-class UsageCounted(Struct, frozen=True, tag=True):
-    """The settings of fair share, and all decayed usage. It replaces the last."""
-
-    on: bool
-    half_life_s: float
-    max_wait_s: float
-    shares: dict[str, int]  # by tenant; any other has 1
-    usage_s: dict[Holder, float]  # in accelerator-seconds
-
-
-Fact = (
-    JobQueued
-    | JobAdopted
-    | JobGone
-    | JobStopping
-    | StopCalledOff
-    | TaskLingers
-    | TaskLeft
-    | CpuTaskGone
-    | JobMeasured
-    | FlowsMeasured
-    | RecipeLearned
-    | RoomKept
-    | ServersKept
-    | Standing
-    | ServerChanged
-    | ClusterGrew
-    | ServersSized
-    | LinkChanged
-    | TimingSwitched
-    | StoppableChanged
-    | QuotaSet
-    | CalendarSet
-    | LimitChanged
-    | UsageCounted
-)
+Fact = JobView | ServerView | SiteView | RecipeLearned | JobMeasured | FlowsMeasured
 
 
 class Start(Struct, frozen=True, tag=True):
@@ -251,6 +163,14 @@ class Stop(Struct, frozen=True, tag=True):
     job: str
     reason: StopReason
     for_job: str | None = None
+
+
+class RoomKept(Struct, frozen=True, tag=True):
+    """Servers being emptied for a queued job. The log keeps them while the job waits."""
+
+    job: str
+    servers: tuple[int, ...]  # none: the room is given up
+    is_mended: bool = False  # the job is `Keeping` them, and the planner has replaced some
 
 
 Decision = Start | Replan | Stop | RoomKept | Standing | RecipeLearned
@@ -314,3 +234,131 @@ class Reasons(Struct, frozen=True, tag=True):
 AND = ","  # ends each name of a question about several jobs, for their `Reasons`
 WHOLE_QUEUE = "*"  # asked about in place of a job, for a `Forecast`
 PlannerAnswer = Explanation | Forecast | Reasons | None
+
+
+# No planner reads what follows.
+class JobQueued(Struct, frozen=True, tag=True):
+    request: Request
+
+
+class JobAdopted(Struct, frozen=True, tag=True):
+    """A job that an earlier planner started. It keeps its plan, unless that uses a dead link."""
+
+    request: Request
+    placement: Placement
+    started_s: float
+    plan: Plan
+    profile: Profile | None  # the one its plan was made from
+
+
+class JobGone(Struct, frozen=True, tag=True):
+    """A job left the queue, or ended and freed its slots. An unknown name is ignored."""
+
+    job: str
+    at_s: float
+    finished: bool = True  # it ran to its end, and was not cancelled, stopped or cut short
+    recovers: bool = False  # from a fault of its hardware, which says nothing of how long it runs
+
+
+class JobStopping(Struct, frozen=True, tag=True):
+    """A running job was told to end, and will soon be gone."""
+
+    job: str
+    at_s: float
+    saving: bool = True  # it saves a checkpoint, and will be queued again
+
+
+class StopCalledOff(Struct, frozen=True, tag=True):
+    """A job declined its stop, and runs on. A `StoppableChanged` says when to ask it again."""
+
+    job: str
+
+
+class TaskLingers(Struct, frozen=True, tag=True):
+    """A task of a job that is otherwise gone keeps its server, and its part of a quota."""
+
+    server: int
+    tenant: str
+    killed_s: float = math.inf  # by then, because of its job's time limit
+
+
+class TaskLeft(Struct, frozen=True, tag=True):
+    """The task that lingered on this server is gone."""
+
+    server: int
+
+
+class CpuTaskGone(Struct, frozen=True, tag=True):
+    """A job without accelerators holds nothing more on this server, though other tasks go on."""
+
+    job: str
+    server: int
+
+
+class ServersKept(Struct, frozen=True, tag=True):
+    """A job's last servers are its room, though it may be in its backoff, and not queued yet.
+
+    The planner replaces those that it cannot use. A `RoomKept` with none ends that.
+    """
+
+    request: Request
+    servers: tuple[int, ...]  # by node rank
+    until_s: float
+
+
+class ServerChanged(Struct, frozen=True, tag=True):
+    """Every server is usable until this says otherwise. An unusable one keeps its jobs."""
+
+    server: int
+    usable: bool
+    silent_s: float | None = None  # when its agent was lost, if that is all that is wrong
+
+
+class ClusterGrew(Struct, frozen=True, tag=True):
+    """Servers were added, and perhaps racks and pods. They are not usable yet."""
+
+    cluster: Cluster  # whose links have the capacities that they have now
+
+
+class ServersSized(Struct, frozen=True, tag=True):
+    """What their agents have found. With 0, and until this is told, they are as their pool says."""
+
+    servers: tuple[int, ...]
+    cores: int
+    memory_gib: float
+    has_runtime: bool = False  # for containers
+
+
+class LinkChanged(Struct, frozen=True, tag=True):
+    link: int
+    gbps: float  # 0 when it is down
+
+
+class TimingSwitched(Struct, frozen=True, tag=True):
+    job: str | None  # none: the whole cluster
+    on: bool
+
+
+class StoppableChanged(Struct, frozen=True, tag=True):
+    """A new `Request.stoppable` for a queued or running job. An unknown name is ignored."""
+
+    job: str
+    stoppable: bool
+
+
+class QuotaSet(Struct, frozen=True, tag=True):
+    tenant: str
+    accelerators: int | None  # the most that it may hold at once; none lifts the quota
+
+
+class CalendarSet(Struct, frozen=True, tag=True):
+    """It replaces the last."""
+
+    reservations: tuple[Reservation, ...]
+
+
+class LimitChanged(Struct, frozen=True, tag=True):
+    """A new `Request.time_limit_s` for a running job. An unknown name is ignored."""
+
+    job: str
+    time_limit_s: float | None

@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Container, Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from itertools import chain
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -13,27 +14,16 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import Profile, Request
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import (
-    CalendarSet,
-    ClusterGrew,
     Decision,
+    Ended,
     Explanation,
     Fact,
     Forecast,
-    JobAdopted,
-    JobGone,
-    JobQueued,
-    LimitChanged,
-    LinkChanged,
-    QuotaSet,
+    JobView,
+    Placed,
     Running,
-    ServerChanged,
-    ServersKept,
-    ServersSized,
-    Standing,
-    StoppableChanged,
-    TaskLeft,
-    TaskLingers,
-    TimingSwitched,
+    ServerView,
+    SiteView,
     Waiting,
 )
 from hocket.planner.island_search import Want
@@ -60,11 +50,19 @@ class Job:
     profile: Profile | None
 
 
-class Planner(ABC):
-    """`tell` it what happened, then call `decide` until `busy` is false, and every `TICK_S`.
+class _Lingering(NamedTuple):
+    """The last tasks of a job that is otherwise gone. They keep servers, and part of a quota."""
 
-    A planner takes its own decisions as done. If one cannot be carried out, tell it that the job
-    is gone and queue the job again.
+    tenant: str = ""
+    servers: frozenset[int] = frozenset()
+    killed_s: float = math.inf  # by then, because of its time limit
+
+
+class Planner(ABC):
+    """`tell` it how things stand, then call `decide` until `busy` is false, and every `TICK_S`.
+
+    A planner takes its own decisions as done until it is told their jobs' views. So once its
+    decisions are in the log, tell it those: each confirms a decision or undoes it.
     """
 
     def __init__(self, cluster: Cluster) -> None:
@@ -76,13 +74,15 @@ class Planner(ABC):
         self.running: dict[str, Job] = {}
         self.timing_on = True
         self.busy = False  # the last `decide` used up its budget and left work to do
+        self._has_news = True  # since a policy last looked for jobs to start
+        self._leads = False  # it has begun to decide, so the plans in the log are its own
         self._quotas: dict[str, int] = {}
         # Where pools share a quota, `_quotas` has this pool's part for now. Their owner sets these.
         self.site_quotas: Mapping[str, int] = self._quotas
         self.short_of_quota: Container[str] = ()  # tenants whose jobs in all pools want more
         self.held: Counter[str] = Counter()  # accelerators, by tenant
-        self._lingering: dict[int, str] = {}  # the tenant, by server
-        self._ending_s: dict[int, float] = {}  # of those, until when each is taken to be ending
+        self._lingering: dict[str, _Lingering] = {}  # by job
+        self._ending: dict[int, tuple[str, float]] = {}  # by such a server: the tenant, until when
         self._in_backoff: dict[str, Request] = {}  # jobs that keep servers, and so their quota
         self._sizes = Sizes(cluster.pool(None), cluster.servers)
         self._with_needs: dict[str, None] = {}  # jobs that ask for cores, memory or a runtime
@@ -103,8 +103,10 @@ class Planner(ABC):
             if (too_small := self._sizes.too_small_for(request)) != request.too_small:
                 self._bar(name, too_small=too_small)
         self._is_resized = False
-        self._ending_s = {
-            n: min(s, now_s + ENDING_S) for n, s in self._ending_s.items() if s > now_s
+        self._ending = {
+            server: (tenant, min(until_s, now_s + ENDING_S))
+            for server, (tenant, until_s) in self._ending.items()
+            if until_s > now_s
         }
         self._follow_calendar(now_s)
         islands = self.slots.islands
@@ -123,90 +125,137 @@ class Planner(ABC):
 
     def tell(self, fact: Fact) -> None:
         match fact:
-            case JobQueued(request):
-                self._end_backoff(request.name)
-                self.queue.add(self._sized(request))
-            case ServersKept(request) if not self.queue.get(request.name):
-                self._end_backoff(request.name)
-                self._in_backoff[request.name] = request
-                self.held[request.tenant] += request.accelerators
-            case JobAdopted(request, placement, started_s, plan, profile):
-                self._run(Job(self._sized(request), placement, started_s, plan, profile))
-            case JobGone(name):
-                self._end_backoff(name)
-                self.queue.discard(name)
-                self._promises.forget(name)
-                self._with_needs.pop(name, None)
-                self.calendar.forget(name)
-                if job := self.running.pop(name, None):
-                    self.slots.release(job.placement)
-                    self._promises.release(job.placement)
-                    self.held[job.request.tenant] -= job.request.accelerators
-            case Standing():
-                self._promises.recall(fact)
-            case TaskLingers(server, _, killed_s) if server in self._lingering:  # a new time limit
-                self._promises.reopen(self.slots.whole(server))
-                self._promises.take(self.slots.whole(server), killed_s)
-            case TaskLingers(server, tenant, killed_s):
-                self._lingering[server], self._ending_s[server] = tenant, math.inf
-                self.slots.take(self.slots.whole(server))
-                self._promises.take(self.slots.whole(server), killed_s)
-                self.held[tenant] += self.slots.width
-            case TaskLeft(server):
-                self._ending_s.pop(server, None)
-                self.slots.release(self.slots.whole(server))
-                self._promises.release(self.slots.whole(server))
-                self.held[self._lingering.pop(server)] -= self.slots.width
-            case _:
-                self._change_site(fact)
+            case JobView():
+                self._follow_job(fact)
+            case ServerView():
+                self._follow_servers(fact)
+            case SiteView():
+                self._follow_site(fact)
 
-    def _end_backoff(self, name: str) -> None:
-        if request := self._in_backoff.pop(name, None):
-            self.held[request.tenant] -= request.accelerators
+    def _follow_job(self, view: JobView) -> None:
+        name, request, placed = view.job, view.request, view.placed
+        whole = placed if placed and not placed.still_on else None
+        if (job := self.running.get(name)) and not (whole and self._is_as_run(job, whole)):
+            self._end(job, view.ended)
+        self._follow_last_tasks(name, request, placed)
+        self._follow_backoff(view)
+        if request and whole:
+            self._follow_running(self._sized(request), whole)
+        elif waiting := view.waiting:
+            if (waiting := self._sized(waiting)) != self.queue.get(name):
+                self._enqueue(waiting)
+            self._has_news |= self._promises.follow(name, view.standing)
+        else:
+            self._forget(name)
 
-    def _change_site(self, fact: Fact) -> None:
-        match fact:
-            case ServerChanged(server, usable, silent_s):
-                (self.slots.silent.discard if silent_s is None else self.slots.silent.add)(server)
-                self.slots.set_usable(server, usable)
-                self._promises.note(fact)
-            case ClusterGrew(cluster):
-                self._grow(cluster)
-            case ServersSized():
-                self._sizes.note(fact)
-                self._is_resized = True
-            case CalendarSet(reservations):
-                self._promises.reopen()
-                self.calendar.note(reservations, self.cluster.servers)
-            case LinkChanged(link, gbps):
-                self.slots.set_link(link, gbps)
-            case QuotaSet(tenant, None):
+    def _is_as_run(self, job: Job, placed: Placed) -> bool:
+        """The log may shorten a plan's pins, so a planner that leads goes by its own."""
+        has_its_plan = self._leads or (job.plan, job.profile) == (placed.plan, placed.profile)
+        return has_its_plan and job.placement == placed.placement
+
+    def _follow_running(self, request: Request, placed: Placed) -> None:
+        if (job := self.running.get(request.name)) is None:
+            self._promises.forget(request.name)
+            self._adopt(
+                Job(request, placed.placement, placed.started_s, placed.plan, placed.profile)
+            )
+        elif (job.request, job.started_s) != (request, placed.started_s):
+            self._revise(job, request, placed.started_s)
+
+    def _follow_backoff(self, view: JobView) -> None:
+        if known := self._in_backoff.pop(view.job, None):
+            self.held[known.tenant] -= known.accelerators
+        if view.request and view.keeping and view.in_backoff:
+            self._in_backoff[view.job] = view.request.at_size(view.keeping.accelerators)
+            self.held[view.request.tenant] += view.keeping.accelerators
+        self._has_news |= known != self._in_backoff.get(view.job)
+
+    def _follow_last_tasks(self, name: str, request: Request | None, placed: Placed | None) -> None:
+        slots, old, new = self.slots, self._lingering.pop(name, _Lingering()), _Lingering()
+        if request and placed and placed.still_on:
+            killed_s = request.killed_s(placed.started_s)
+            new = _Lingering(request.tenant, frozenset(placed.still_on), killed_s)
+            self._lingering[name] = new
+        for server in old.servers - new.servers:
+            self._ending.pop(server, None)
+            slots.release(slots.whole(server))
+            self._promises.release(slots.whole(server))
+            self.held[old.tenant] -= slots.width
+        for server in old.servers & new.servers if old.killed_s != new.killed_s else ():
+            self._promises.reopen(slots.whole(server))
+            self._promises.take(slots.whole(server), new.killed_s)
+        for server in new.servers - old.servers:
+            self._ending[server] = new.tenant, math.inf
+            slots.take(slots.whole(server))
+            self._promises.take(slots.whole(server), new.killed_s)
+            self.held[new.tenant] += slots.width
+        self._has_news |= old != new
+
+    def _follow_servers(self, view: ServerView) -> None:
+        self._has_news, silent = True, self.slots.silent
+        self._is_resized |= self._sizes.note(view)
+        for server in view.servers:
+            (silent.discard if view.silent_s is None else silent.add)(server)
+            self._promises.note_silence(server, view.silent_s)
+            if view.usable == (server in self.slots.unusable):
+                self.slots.set_usable(server, view.usable)
+
+    def _follow_site(self, view: SiteView) -> None:
+        self._has_news = True
+        if view.cluster:
+            self._grow(view.cluster)
+        for link, gbps in view.link_gbps.items():
+            self.slots.set_link(link, gbps)
+        if view.calendar is not None:
+            self._promises.reopen()
+            self.calendar.note(view.calendar, self.cluster.servers)
+        if view.timing is not None:
+            self.timing_on = view.timing
+        self._set_quotas(view.quotas)
+
+    def _set_quotas(self, quotas: Mapping[str, int | None]) -> None:
+        are_others = any((most is None) == (it in self._quotas) for it, most in quotas.items())
+        for tenant, accelerators in quotas.items():
+            if accelerators is None:
                 self._quotas.pop(tenant, None)
-                self.queue.set_apart(set(self._quotas))
-            case QuotaSet(tenant, int(accelerators)):
-                if tenant not in self._quotas:
-                    self.queue.set_apart({*self._quotas, tenant})
+            else:
                 self._quotas[tenant] = accelerators
-            case TimingSwitched(None, on):
-                self.timing_on = on
-            case _:
-                self._change_job(fact)
+        if are_others:
+            self.queue.set_apart(set(self._quotas))
 
-    def _change_job(self, fact: Fact) -> None:
-        match fact:
-            case TimingSwitched(str(name), on):
-                self._amend(name, timing=on)
-            case StoppableChanged(name, stoppable):
-                self._amend(name, stoppable=stoppable)
-                self._mark(name)
-            case LimitChanged(name, time_limit_s) if name in self.running:
-                self._set_limit(self.running[name], time_limit_s)
-                self._mark(name)
+    def _enqueue(self, request: Request) -> None:
+        """Or changes a waiting job's request."""
+        self.queue.add(request)
+        self._has_news = True
 
-    def _set_limit(self, job: Job, time_limit_s: float | None) -> None:
-        self._promises.reopen(job.placement)
-        job.request = replace(job.request, time_limit_s=time_limit_s)
-        self._promises.take(job.placement, job.request.killed_s(job.started_s))
+    def _adopt(self, job: Job) -> None:
+        """A job that another planner started."""
+        self._run(job)
+        self._has_news = True
+
+    def _revise(self, job: Job, request: Request, started_s: float) -> None:
+        """Most often the log has only dated a start a moment later than its decision."""
+        old, (job.request, job.started_s) = job.request, (request, started_s)
+        if not math.isclose(old.time_limit_s or math.inf, request.time_limit_s or math.inf):
+            self._promises.reopen(job.placement)
+            self._has_news = True
+        self._promises.take(job.placement, request.killed_s(started_s))
+
+    def _end(self, job: Job, ended: Ended | None) -> None:
+        """With no word of how it ended, its start was refused, or it is to be adopted afresh."""
+        del self.running[job.request.name]
+        self.slots.release(job.placement)
+        self._promises.release(job.placement)
+        self.held[job.request.tenant] -= job.request.accelerators
+        self._has_news = True
+
+    def _forget(self, name: str) -> None:
+        """A job that neither runs nor waits."""
+        self._has_news |= name in self.queue.names
+        self.queue.discard(name)
+        self._promises.forget(name)
+        self._with_needs.pop(name, None)
+        self.calendar.forget(name)
 
     def _grow(self, cluster: Cluster) -> None:
         self.cluster = cluster
@@ -250,15 +299,19 @@ class Planner(ABC):
         most = (slots.largest + len(returning)) * slots.width
         if self.calendar.entries:
             front = map(self._in_time, front)
+
+        def could_hold(job: Request) -> bool:
+            return slots.could_hold(job, returning) if _has_constraints(job) else job.fewest <= most
+
+        def at_its_largest(job: Request) -> Request:
+            if _has_constraints(job):
+                return slots.at_its_largest(job, returning)
+            return job.up_to(most)
+
         fitting = {
-            each.name: (
-                slots.at_its_largest(each, returning) if _is_fussy(each) else each.up_to(most)
-            )
-            if each.min_accelerators
-            else each
+            each.name: at_its_largest(each) if each.min_accelerators else each
             for each in (*self._promises.promised(self.queue), *front)
-            if (slots.could_hold(each, returning) if _is_fussy(each) else each.fewest <= most)
-            or slots.is_shut_out(each)
+            if could_hold(each) or slots.is_shut_out(each)
         }
         jobs = sorted(fitting.values(), key=lambda each: (-each.priority, slots.is_choosy(each)))
         if not self.calendar.entries:
@@ -309,7 +362,7 @@ class Planner(ABC):
         return self._could_fit(request) and self.within_quota(request)
 
     def _could_fit(self, request: Request) -> bool:
-        if _is_fussy(request):
+        if _has_constraints(request):
             return self.slots.could_hold(request)
         return self._is_small_enough(request)
 
@@ -337,8 +390,7 @@ class Planner(ABC):
         return wants
 
     def _found_an_island(self) -> None:
-        """For a policy that does not look at its queue in every round."""
-        return
+        self._has_news = True
 
     def _sized(self, request: Request) -> Request:
         request = self.calendar.marked(request)
@@ -349,13 +401,11 @@ class Planner(ABC):
 
     def _bar(self, name: str, **fields: object) -> None:
         """Amends what bears on the servers that a job may have."""
-        self._amend(name, **fields)
-
-    def _amend(self, name: str, **fields: object) -> None:
         if job := self.running.get(name):
             job.request = replace(job.request, **fields)
         elif waiting := self.queue.get(name):
-            self.queue.add(replace(waiting, **fields))
+            self._enqueue(replace(waiting, **fields))
+        self._has_news = True
 
     def _claim_quotas(self, requests: Iterable[Request]) -> Iterator[Request]:
         """Those within quota if each claims its share in order, or large jobs would starve."""
@@ -378,7 +428,7 @@ class Planner(ABC):
             or self._promises.standing(request.name).first_s is not None
         ):
             return False
-        ending = sum(self._lingering[server] == request.tenant for server in self._ending_s)
+        ending = sum(tenant == request.tenant for tenant, _ in self._ending.values())
         later = request.up_to(left + ending * self.slots.width)
         return later.accelerators > request.up_to(left).accelerators
 
@@ -403,6 +453,6 @@ class Planner(ABC):
         self.held[job.request.tenant] += job.request.accelerators
 
 
-def _is_fussy(request: Request) -> bool:
+def _has_constraints(request: Request) -> bool:
     """Whether it matters to a job which servers there are, and not only how many."""
     return request.is_restricted or request.segment > 1 or bool(request.avoid)

@@ -9,7 +9,7 @@ from bisect import bisect_left
 from functools import cached_property
 
 from hocket.model.job import Request
-from hocket.model.planning import ServersSized
+from hocket.model.planning import ServerView
 from hocket.model.pool import Pool
 from hocket.model.resources import ServerSize
 
@@ -23,16 +23,24 @@ class Sizes:
         self._too_small: dict[tuple[int, int, bool], frozenset[int]] = {}
 
     def grow(self, servers: int) -> None:
-        added = tuple(range(len(self._sizes), servers))
-        self._sizes += [self._declared] * len(added)
-        self.note(ServersSized(added, 0, 0.0))
+        self._without_runtime.update(range(len(self._sizes), servers))
+        self._sizes += [self._declared] * (servers - len(self._sizes))
+        self._forget_answers()
 
-    def note(self, fact: ServersSized) -> None:
-        size = self._declared.capped(fact.cores, fact.memory_gib)
-        for server in fact.servers:
+    def note(self, view: ServerView) -> bool:
+        """Returns whether that is news."""
+        size, lacking = self._declared.capped(view.cores, view.memory_gib), self._without_runtime
+        changed = [
+            n for n in view.servers if self._sizes[n] != size or (n in lacking) == view.has_runtime
+        ]
+        for server in changed:
             self._sizes[server] = size
-        self._without_runtime.difference_update(fact.servers)
-        self._without_runtime.update(() if fact.has_runtime else fact.servers)
+            (lacking.discard if view.has_runtime else lacking.add)(server)
+        if changed:
+            self._forget_answers()
+        return bool(changed)
+
+    def _forget_answers(self) -> None:
         self._too_small.clear()
         vars(self).pop("_in_order", None)
 

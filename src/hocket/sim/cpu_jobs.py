@@ -11,15 +11,12 @@ from collections.abc import Iterable
 from msgspec import Struct
 from msgspec.structs import replace
 
-from hocket.model.planning import Decision, Fact, JobStopping, ServerChanged
+from hocket.model.planning import Decision, Fact, JobView, ServerView
 from hocket.model.resources import ServerSize
 from hocket.model.spec import JobSpec
 from hocket.planner.cpu.planner import CpuPlanner
 from hocket.scheduler.core.attempts import tasks
-from hocket.scheduler.core.attempts.validator import carry_out
-from hocket.scheduler.core.state.commands import Decided
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.job_facts import introduce
 from hocket.scheduler.core.state.ledger import Account
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.spent import Spent
@@ -76,7 +73,7 @@ class CpuJobs:
         self._hear()
         while self._planner.busy:
             for start in self._planner.decide(now_s):
-                carry_out(state, Decided(state.ledger.generation, start))
+                self._scheduler.commit(start)
                 for task in (own := self._tasks(start.job)):
                     tasks.started(state, task)
                 if own:
@@ -112,7 +109,7 @@ class CpuJobs:
         record = Job(
             name, job.user, name, spec, 0, job.submit_s, False, queued_uptime_s=job.submit_s
         )
-        state.changes.facts += introduce(state.put_job(record), state.ledger)
+        state.put_job(record)
 
     def _hear(self) -> None:
         """A job ends at once when it is told to, or its server goes silent."""
@@ -120,11 +117,12 @@ class CpuJobs:
             for fact in facts:
                 if not self._planner.takes(fact):
                     self._for_trainings.append(fact)
-                elif isinstance(fact, JobStopping):
+                elif isinstance(fact, JobView) and fact.job in self._state.by_state["stopping"]:
                     for task in self._tasks(fact.job):
                         tasks.gone(self._state, task, KILLED)
-                if isinstance(fact, ServerChanged) and fact.server in self._state.silent:
-                    for task in self._state.servers[fact.server].tasks:
+                servers = fact.servers if isinstance(fact, ServerView) else ()
+                for number in filter(self._state.silent.__contains__, servers):
+                    for task in self._state.servers[number].tasks:
                         if task.seat:
                             tasks.lost(self._state, task, LOST)
 

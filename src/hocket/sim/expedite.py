@@ -3,8 +3,8 @@
 from itertools import chain
 
 from hocket.model.cluster import Cluster
-from hocket.model.planning import Decision, Fact, JobStopping
-from hocket.planner.planner import TICK_S
+from hocket.model.planning import Decision, Ended
+from hocket.planner.planner import TICK_S, Job
 from hocket.planner.policies.baselines import BestFit
 from hocket.planner.policies.switches import Switches, Tidy
 
@@ -16,13 +16,12 @@ class ExpeditedBestFit(BestFit):
         super().__init__(cluster, *settings)
         self._failed: dict[str, tuple[list[int], float]] = {}  # the servers kept, and until when
 
-    def tell(self, fact: Fact) -> None:
-        if isinstance(fact, JobStopping) and not fact.saving:
-            servers = list(self.running[fact.job].placement.servers)
-            if len(servers) > 1:
-                self._failed[fact.job] = servers, fact.at_s + KEEP_S
-                self._set_kept(servers, True)
-        super().tell(fact)
+    def _end(self, job: Job, ended: Ended | None) -> None:
+        servers = list(job.placement.servers)
+        if ended and ended.how in ("failed", "broken") and len(servers) > 1:
+            self._failed[job.request.name] = servers, ended.stopping_s + KEEP_S
+            self._set_kept(servers, True)
+        super()._end(job, ended)
 
     def decide(self, now_s: float) -> list[Decision]:
         starts: list[Decision] = []

@@ -5,28 +5,18 @@ planner by the code that a real site runs. Only admission is left out: a workloa
 """
 
 import math
-from collections.abc import Container, Iterator
+from collections.abc import Container
 
 from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.messages import FAILED_CHECK, Exit, Status, TaskStatus
-from hocket.model.planning import (
-    Decision,
-    Fact,
-    JobAdopted,
-    JobQueued,
-    RecipeLearned,
-    ServersKept,
-    Start,
-    Stop,
-)
+from hocket.model.planning import Decision, Fact, JobView, RecipeLearned, SiteView, Start, Stop
 from hocket.model.spec import JobSpec
 from hocket.model.usage import FairShare
 from hocket.scheduler.core.attempts import (
     backoff,
-    checkpoints,
     lifecycle,
     rooms,
     save_advice,
@@ -35,7 +25,6 @@ from hocket.scheduler.core.attempts import (
     tasks,
     transitions,
 )
-from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.attempts.validator import carry_out, objection
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.servers import operations, presence
@@ -51,11 +40,11 @@ from hocket.scheduler.core.state.commands import (
     SetLink,
 )
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.job_facts import introduce, reintroduce, with_new_requests
 from hocket.scheduler.core.state.ledger import Account, Ledger
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.spent import Spent
-from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.state import Changes, State
+from hocket.scheduler.planning.feed import Feed
 from hocket.sim.playback import BadDecision
 
 FINISHED = Exit("exited", 0)
@@ -74,7 +63,7 @@ class Scheduler:
         operations.bootstrap(state, Bootstrap(cluster))
         for server in range(cluster.servers):
             presence.report(state, Reported(server, 0, Status("boot", "", "simulated", 1)))
-        state.changes.facts.clear()  # a planner takes every server to be usable
+        self._feed, state.changes = Feed(state), Changes()
 
     @property
     def next_alarm_s(self) -> float:
@@ -84,9 +73,9 @@ class Scheduler:
         return max(min(due_s, default=math.inf), self.state.ledger.uptime_s)
 
     def advance(self, now_s: float) -> None:
-        ledger, untold = self.state.ledger, self.state.changes.facts
-        entry = Entry(ledger.epoch, ledger.position + 1, 0, now_s, (), now_s)
-        apply(self.state, entry).facts[:0] = untold
+        ledger = self.state.ledger
+        self._note_changes()
+        apply(self.state, Entry(ledger.epoch, ledger.position + 1, 0, now_s, (), now_s))
 
     def submit(self, request: Request) -> None:
         state, user = self.state, request.user
@@ -103,7 +92,7 @@ class Scheduler:
         state.ledger.accounts.setdefault(user, Account()).spent.setdefault(spec.tenant, Spent())
         recipe = request.recipe or f"job {job_id} alone"
         job = Job(job_id, user, job_id, spec, 0, request.submit_s, request.timing, recipe=recipe)
-        state.changes.facts += introduce(state.put_job(job), state.ledger)
+        state.put_job(job)
 
     def turns_down(self, start: Start) -> bool:
         """Whether jobs keep failing on one of its servers. It then goes back to the planner."""
@@ -111,16 +100,13 @@ class Scheduler:
         job = state.jobs.get(self._ids.get(start.job, ""))
         if not job or objection(state, job, placement):  # `carry_out` refuses those
             return False
-        if is_steered := backoff.steer_away(state, job, placement):
-            state.changes.facts += reintroduce(state.jobs[job.id], state.ledger)
-        return is_steered
+        return backoff.steer_away(state, job, placement)
 
     def carry_out(self, decision: Decision) -> None:
         state, own = self.state, decision
         if not isinstance(own, RecipeLearned):
             own = replace(own, job=self._ids.get(own.job, ""))
-        untold = len(state.changes.facts)
-        carry_out(state, Decided(state.ledger.generation, own))
+        self.commit(own)
         if isinstance(decision, Start):
             if not (placed := self._tasks(decision.job)):
                 raise BadDecision(f"{decision.job} cannot have the slots of {decision.placement}")
@@ -128,8 +114,11 @@ class Scheduler:
                 tasks.started(state, task)
         elif isinstance(decision, Stop) and not self.accept_stop(decision.job):
             raise BadDecision(f"{decision.job} may not be stopped")
-        # These only confirm the decision. A step later, they would wake the planner for nothing.
-        del state.changes.facts[untold:]
+
+    def commit(self, decision: Decision) -> None:
+        """One that names its job by number."""
+        carry_out(self.state, Decided(self.state.ledger.generation, decision))
+        self._feed.decided([decision])
 
     def save_every_s(self, start: Start) -> float:
         """The advice that this start would come with."""
@@ -248,18 +237,17 @@ class Scheduler:
 
     def news(self) -> list[Fact]:
         """What the planner has not been told yet."""
-        checkpoints.tell_planner(self.state)
-        self.state.changes.saves.clear()
-        facts, self.state.changes.facts = self.state.changes.facts, []
-        if changed := self.state.changes.new_requests:
-            facts += with_new_requests(self.state, changed)
-            changed.clear()
-        return list(map(self._named, facts))
+        self._note_changes()
+        return list(map(self._named, filter(None, self._feed.take(self.state))))
 
-    def briefing(self) -> Iterator[Fact]:
+    def briefing(self) -> list[Fact]:
         """All that a new planner is told, in place of the news."""
-        self.state.changes.facts.clear()
-        return map(self._named, briefing(self.state))
+        self._feed, self.state.changes = Feed(self.state), Changes()
+        return list(map(self._named, filter(None, self._feed.take_over(self.state))))
+
+    def _note_changes(self) -> None:
+        self._feed.note(self.state.changes)
+        self.state.changes = Changes()
 
     def _job(self, name: str) -> Job:
         return self.state.jobs[self._ids[name]]
@@ -271,17 +259,18 @@ class Scheduler:
 
     def _named(self, fact: Fact) -> Fact:
         """A CPU job has no name but its number."""
-        if isinstance(fact, JobQueued | JobAdopted | ServersKept) and fact.request.accelerators:
-            now = fact.request
-            asked = self._requests[now.name].at_size(now.accelerators)
-            request = replace(
-                asked,
-                stoppable=now.stoppable,
-                ran_s=now.ran_s,
-                stops=now.stops,
-                avoid=now.avoid,
-                is_first_attempt=now.is_first_attempt,
-            )
-            return replace(fact, request=request)
-        job = getattr(fact, "job", None)
-        return replace(fact, job=self._requests[job].name) if job in self._requests else fact
+        if isinstance(fact, SiteView):
+            names = tuple(self._requests[job].name for job in fact.stale_plans)
+            return replace(fact, stale_plans=names)
+        if not (isinstance(fact, JobView) and (asked := self._requests.get(fact.job))):
+            return fact
+        request = (now := fact.request) and replace(
+            asked.at_size(now.accelerators),
+            stoppable=now.stoppable,
+            ran_s=now.ran_s,
+            stops=now.stops,
+            avoid=now.avoid,
+            is_first_attempt=now.is_first_attempt,
+        )
+        standing = fact.standing and replace(fact.standing, job=asked.name)
+        return replace(fact, job=asked.name, request=request, standing=standing)

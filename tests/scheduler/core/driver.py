@@ -9,12 +9,14 @@ from hocket.model.cluster import Cluster
 from hocket.model.formats import STATE
 from hocket.model.messages import FAILED_CHECK, NOT_CHECKED_YET, Exit, Status, TaskStatus
 from hocket.model.plan import Placement, Plan, Turns
-from hocket.model.planning import Decision, Start
+from hocket.model.planning import Decision, JobView, Start
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import commands, elements
 from hocket.scheduler.core.state.commands import Command, Entry, Proposal, Result
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.planning import views
+from hocket.scheduler.planning.feed import Feed
 from hocket.scheduler.replication.log import decode_entry
 from tests.scheduler.invariants import validate
 
@@ -32,6 +34,10 @@ def check_in(problem: str):
     if problem.startswith(FAILED_CHECK):
         return "failed"
     return "awaited" if problem == NOT_CHECKED_YET else None
+
+
+def briefing(state: State) -> list:
+    return list(filter(None, Feed(state).take(state)))
 
 
 class Driver:
@@ -156,6 +162,16 @@ class Driver:
         server = self.state.servers[number]
         fence = commands.Fence(number, server.incarnation, "off", server.silent_since_s)
         assert self.refusal(fence) is None
+
+    def view(self, job: str) -> JobView:
+        """As a planner is told it."""
+        return views.job_view(job, self.state.jobs.get(job), self.state.ledger)
+
+    def news(self) -> list:
+        """The views of jobs and servers that the last entry has changed."""
+        list((feed := Feed(self.state)).take(self.state))
+        feed.note(self.state.changes)
+        return list(filter(None, feed.take(self.state)))
 
     def state_of(self, job: str) -> str:
         return elements.shown(self.state, job).state

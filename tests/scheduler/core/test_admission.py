@@ -2,7 +2,6 @@ import pytest
 
 from hocket.model.api import Acknowledgement
 from hocket.model.mesh import Dimension
-from hocket.model.planning import JobQueued
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.jobs import admission
 from hocket.scheduler.core.state.commands import (
@@ -89,8 +88,7 @@ def test_a_job_that_could_never_fit_is_refused(site: Driver, spec: JobSpec) -> N
 
 def test_the_planner_is_told_the_mesh_between_servers(site: Driver) -> None:
     site.submit(JobSpec(("x",), 32, mesh="tp=4,pp=2"))
-    (queued,) = site.state.changes.facts
-    assert isinstance(queued, JobQueued)
+    (queued,) = site.news()
     assert queued.request.mesh == (Dimension(2, "chain", 0.2), Dimension(2, "ring", 0.8))
 
 

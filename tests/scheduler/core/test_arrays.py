@@ -4,7 +4,6 @@ from msgspec.structs import replace
 from hocket.model.api import Acknowledgement, Done
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import RELEASED_ATTEMPTS, Exit
-from hocket.model.planning import JobQueued
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.jobs import admission
 from hocket.scheduler.core.jobs.arrays import MOST_QUEUED
@@ -39,13 +38,12 @@ def counts(site: Driver, array: str) -> object:
 
 def test_a_large_array_makes_few_jobs_and_the_next_takes_the_arrays_place(site: Driver) -> None:
     array = site.submit(sweep("0-9999"))
-    assert len(site.state.changes.facts) == len(queued(site)) == MOST_QUEUED
+    assert len(site.news()) == len(queued(site)) == MOST_QUEUED
     assert (counts(site, array), site.state_of(f"{array}_9999")) == ({"queued": 10_000}, "queued")
     submitted_s = site.state.ledger.uptime_s
     site.wait(50)
     site.place(f"{array}_0", 0)
-    [fact] = site.state.changes.facts
-    assert isinstance(fact, JobQueued)
+    [fact] = (view for view in site.news() if view.waiting)
     assert (fact.request.name, fact.request.submit_s) == (f"{array}_{MOST_QUEUED}", submitted_s)
 
 

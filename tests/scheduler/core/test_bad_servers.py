@@ -3,11 +3,9 @@
 from msgspec.structs import replace
 
 from hocket.model.messages import Exit
-from hocket.model.planning import JobQueued
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.state import commands, snapshot
-from tests.scheduler.core.driver import OK, Driver
+from tests.scheduler.core.driver import OK, Driver, briefing
 from tests.scheduler.invariants import loaded
 
 WHOLE_SERVER = JobSpec(("train",), 8)
@@ -39,13 +37,13 @@ def test_a_restart_backs_off_and_avoids_for_a_while_the_server_that_failed_first
         site.report(0, job, replace(CRASH, rank=0, failed_s=2.0), attempt=attempt)
         site.state = loaded(snapshot.encode(site.state))
         site.wait(backoff_s - 0.5)
-        assert not site.state.changes.facts and not list(briefing(site.state))
+        assert not site.news() and not briefing(site.state)
         site.wait(0.5)
-        (queued,) = site.state.changes.facts
-        assert isinstance(queued, JobQueued) and queued.request.avoid == (1,)
+        (queued,) = site.news()
+        assert queued.waiting.avoid == (1,)
         site.do(commands.Drain(1, None))
     site.wait(300)
-    assert site.state.changes.new_requests == [job] and not site.state.jobs[job].request.avoid
+    assert site.news() == [site.view(job)] and not site.view(job).waiting.avoid
 
 
 def test_a_job_that_is_cancelled_while_it_backs_off_does_not_come_back(site: Driver) -> None:
@@ -53,7 +51,7 @@ def test_a_job_that_is_cancelled_while_it_backs_off_does_not_come_back(site: Dri
     site.report(0, job, CRASH)
     site.do(commands.Cancel(job, "alice"))
     site.wait(1)
-    assert not site.state.changes.facts
+    assert not site.news()
 
 
 def test_one_user_loses_two_jobs_to_a_bad_server_and_then_ever_fewer(site: Driver) -> None:

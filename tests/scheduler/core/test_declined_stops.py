@@ -6,9 +6,11 @@ from msgspec.structs import replace
 from hocket.model.api import StopSettings
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import PROPOSAL_SLACK_S, Exit
-from hocket.model.planning import JobStopping, RoomKept, Stop, StopCalledOff, StoppableChanged
+from hocket.model.planning import (
+    RoomKept,
+    Stop,
+)
 from hocket.scheduler.core.attempts import hangs, stop_proposals
-from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands, snapshot
@@ -38,15 +40,20 @@ def watch(site, seconds):
         site.do(*watchdog.overdue(site.state, (), site.now_s))
 
 
+def told(site):
+    """Of each job that the planner hears of: since when it stops, if it saves, and if it may."""
+    return [(it.placed.stopping_s, it.placed.saving, it.request.stoppable) for it in site.news()]
+
+
 def test_a_stop_is_ordered_only_once_every_task_has_prepared(site):
     job, asked_s = asked(site), site.now_s
-    assert site.state.changes.facts == [JobStopping(job, asked_s)]
+    assert told(site) == [(asked_s, True, True)]
     assert site.state.changes.servers == {0, 1}
     site.now_s += 20
     for _ in range(2):
         site.say(0, job, answered_stop=1)
     site.state = loaded(snapshot.encode(site.state))
-    assert list(briefing(site.state))[1:] == [JobStopping(job, asked_s)]
+    assert site.view(job).placed.stopping_s == asked_s
     assert (site.state_of(job), orders(site)) == ("running", {(1, False, False)})
     site.say(1, job, answered_stop=1)
     assert site.state.changes.servers == {0, 1}
@@ -63,7 +70,7 @@ def test_a_decline_costs_nothing_and_frees_what_the_planner_had_kept(site, serve
     site.say(0, job, answered_stop=1)
     site.say(server, job, answered_stop=1, declined=WHY)
     changes, record = site.state.changes, site.state.jobs[job]
-    assert changes.facts == [StopCalledOff(job), RoomKept(job, ()), StoppableChanged(job, False)]
+    assert told(site) == [(None, False, False)] and not site.view(job).room
     assert (changes.servers, orders(site)) == ({0, 1}, {(0, False, False)})
     (stop,) = record.stops
     assert (stop.outcome, stop.accelerator_s) == ("declined", 0)
@@ -143,7 +150,7 @@ def test_a_gang_that_is_moved_off_a_server_that_cannot_start_it_runs_again(site)
 
 def test_nor_can_one_that_is_cancelled(site):
     site.do(commands.Cancel(job := asked(site), "alice"))
-    assert site.state.changes.facts == [StopCalledOff(job), JobStopping(job, site.now_s, False)]
+    assert told(site) == [(site.now_s, False, True)]
     site.say(0, job, answered_stop=1, declined=WHY)
     assert (orders(site), site.state.jobs[job].stops) == ({(0, True, False)}, ())
 
@@ -190,7 +197,7 @@ def test_the_planner_asks_ever_more_rarely(site):
         site.decide(Stop(job, "placement"))
         assert orders(site) == {(0, False, False)}
         site.wait(1)
-        assert site.state.changes.facts == [StoppableChanged(job, True)]
+        assert told(site) == [(None, False, True)]
         site.decide(Stop(job, "placement"))
 
 
@@ -199,7 +206,7 @@ def test_the_planner_and_the_user_hear_of_an_objection_in_advance(site):
     for server, why in (1, WHY), (0, WHY), (0, ""), (1, None), (1, ""):
         site.say(server, job, objection=why)
         shown = stop_proposals.objection(site.state, site.state.jobs[job])
-        heard.append(([fact.stoppable for fact in site.state.changes.facts], shown[:10]))
+        heard.append(([fact.request.stoppable for fact in site.news()], shown[:10]))
     assert heard == [
         ([False], "on server1"),
         ([], "on server0"),
@@ -215,7 +222,7 @@ def test_naming_the_trainer_reaches_the_servers_and_ends_the_pause(site):
     both = JobUpdate(name="other", trainer="train.py")
     assert site.refusal(commands.Update(job, "alice", both)) == "conflict"
     site.do(update := commands.Update(job, "alice", JobUpdate(trainer="train.py")))
-    assert site.state.changes.facts == [StoppableChanged(job, True)]
+    assert told(site) == [(None, False, True)]
     assert site.state.changes.servers == {0, 1}
     assert desired(site.state, 1).launches[0].spec.trainer == "train.py"
     assert site.submit(STOPPABLE, site.state.jobs[job].key) == job

@@ -3,7 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from hocket.model.planning import JobQueued
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.test_size_ranges import RANGE, limit_s, told
 
@@ -27,7 +26,7 @@ def test_a_job_that_waited_is_released_only_at_a_size_that_is_named(site):
     assert site.refusal(release(job, 20)) == site.refusal(release(job, 8)) == "conflict"
     assert site.state_of(job) == "held"
     site.do(release(job, 16))
-    assert list(told(site, JobQueued).sizes) == [16]
+    assert list(told(site, "waiting").sizes) == [16]
     site.place(job, 0, 1, 2, 3)
     assert site.state_of(job) == "queued"
     site.place(job, 0, 1)
@@ -39,7 +38,7 @@ def test_a_later_backup_has_that_size(site):
     for accelerators in 24, None:
         restore(site)
         site.do(release(job, accelerators))
-        assert list(told(site, JobQueued).sizes) == [24]
+        assert list(told(site, "waiting").sizes) == [24]
 
 
 @pytest.mark.parametrize("has_a_task_begun", [False, True])
@@ -50,7 +49,7 @@ def test_a_start_that_may_have_been_withdrawn_shows_no_size(site, has_a_task_beg
     restore(site)
     assert "--accelerators" in site.do(release(job)).message
     site.do(release(job, 32))
-    assert list(told(site, JobQueued).sizes) == [32]
+    assert list(told(site, "waiting").sizes) == [32]
 
 
 def test_a_job_that_ran_before_the_backup_keeps_that_size(site):
@@ -58,7 +57,7 @@ def test_a_job_that_ran_before_the_backup_keeps_that_size(site):
     restore(site)
     assert site.refusal(release(job, 16)) == "conflict"
     site.do(release(job))
-    assert list(told(site, JobQueued).sizes) == [24]
+    assert list(told(site, "waiting").sizes) == [24]
 
 
 def test_a_resizable_job_keeps_its_range(site):
@@ -66,7 +65,7 @@ def test_a_resizable_job_keeps_its_range(site):
     restore(site)
     assert site.refusal(release(job, 32)) == "conflict"
     site.do(release(job))
-    assert list(told(site, JobQueued).sizes) == [32, 24, 16]
+    assert list(told(site, "waiting").sizes) == [32, 24, 16]
 
 
 def test_no_other_release_takes_a_size(site):

@@ -3,14 +3,17 @@ import pytest
 from hocket.model.api import NewServer
 from hocket.model.messages import Exit, Peer
 from hocket.model.plan import Placement, Plan, Turns
-from hocket.model.planning import JobAdopted, JobGone, JobQueued, Replan, ServerChanged, Start
+from hocket.model.planning import (
+    Replan,
+    ServerView,
+    Start,
+)
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.ledger import Spent
-from tests.scheduler.core.driver import OK, START_S, WHOLE, Driver, dated_key
+from tests.scheduler.core.driver import OK, START_S, WHOLE, Driver, briefing, dated_key
 
 PAIR = JobSpec(("train",), 16)
 RESTARTING = JobSpec(("train",), 16, restarts=1)
@@ -56,7 +59,7 @@ def test_a_bad_placement_goes_back_to_the_planner(site: Driver, placement: Place
     job = site.submit(PAIR)
     site.decide(Start(job, placement, Plan(), None))
     assert (site.state_of(job), site.busy_slots) == ("queued", [1, 0, 0, 0])
-    assert list(map(type, site.state.changes.facts)) == [JobGone, JobQueued]
+    assert site.view(job).waiting
 
 
 def test_an_earlier_planner_is_ignored(site: Driver) -> None:
@@ -74,7 +77,7 @@ def test_only_a_different_plan_gets_a_version_and_a_new_planner_adopts_it(site: 
         site.decide(Replan(job, TIMED, None))
     assert [desired(site.state, n).launches[0].version for n in (0, 1)] == [2, 2]
     (adopted,) = briefing(site.state)
-    assert isinstance(adopted, JobAdopted) and adopted.plan == TIMED
+    assert adopted.placed.plan == TIMED
 
 
 def test_a_restart_waits_until_the_last_attempt_is_gone(site: Driver) -> None:
@@ -130,7 +133,7 @@ def test_a_silent_server_keeps_its_slots_until_it_is_fenced(site: Driver) -> Non
     watchdog = Watchdog()
     assert not watchdog.overdue(site.state, [], 0.0)
     site.do(*watchdog.overdue(site.state, [], 1.0))
-    assert JobGone(job, START_S, finished=False) in site.state.changes.facts
+    assert [(it.placed.still_on, it.ended.how) for it in site.news()] == [((1,), "failed")]
     assert (site.state_of(job), site.busy_slots) == ("stopping", [0, 8, 0, 0])
     assert site.refusal(commands.Fence(1, "earlier", "off")) == "conflict"
     site.fence(1)
@@ -188,7 +191,7 @@ def test_a_server_that_returns_from_a_fence_is_used_once_its_orphans_are_gone(si
     site.report(1, job, OK, boot="second")
     assert not site.state.servers[1].usable  # until the agent has forgotten the orphan's exit
     site.report(1, boot="second")
-    assert site.state.changes.facts == [ServerChanged(1, usable=True)]
+    assert site.news() == [ServerView((1,), usable=True)]
 
 
 def test_what_is_left_of_a_partly_released_gang_runs_free(site: Driver) -> None:

@@ -13,7 +13,7 @@ from hocket.model.job import Outflows
 from hocket.model.mesh import mesh_of
 from hocket.model.messages import Flows, RackChecked
 from hocket.model.plan import Pin, Plan
-from hocket.model.planning import LinkChanged, Replan
+from hocket.model.planning import Replan
 from hocket.model.pool import Pool
 from hocket.model.spec import JobSpec
 from hocket.model.topology import UP, Link
@@ -25,6 +25,7 @@ from hocket.scheduler.planning.pool_cluster import PoolCluster
 from hocket.scheduler.telemetry.flows import MeasuredFlows
 from hocket.site.cluster_file import format_cluster, load_cluster
 from hocket.site.files import BadFile
+from tests.planner.views import link_at
 from tests.scheduler.core.driver import Driver
 
 FLAT = Cluster.regular(4, 2, spines=2, routing="probed", hash_known=False)
@@ -114,9 +115,9 @@ def test_a_pool_has_its_share_of_its_pods_links():
     whole = PODS.with_pools([Pool("a", 8, 400), Pool("b", 8, 400)], (0, 0, 0, 0, 0, 0, 1, 1))
     part = PoolCluster(whole, "b")
     assert (part.cluster.pod_of, part.cluster.link_gbps) == ((0,), (100.0,) * 4 + (25.0,) * 8)
-    changed = part.fact_within(LinkChanged(whole.topology.named("core2>pod1"), 10))
-    assert (part.cluster.link_name(changed.link), changed.gbps) == ("core2>pod0", 5)
-    assert part.fact_within(LinkChanged(whole.topology.named("core2>pod0"), 10)) is None
+    changed = part.fact_within(link_at(whole.topology.named("core2>pod1"), 10))
+    assert changed.link_gbps == {part.cluster.topology.named("core2>pod0"): 5}
+    assert not part.fact_within(link_at(whole.topology.named("core2>pod0"), 10)).link_gbps
 
 
 def test_a_flow_between_pods_loads_its_core_or_else_all():

@@ -60,7 +60,7 @@ def test_no_room_is_kept_on_a_server_that_the_job_may_not_use(site: Driver) -> N
     for server, kept in (1, (1,)), (0, ()), (2, ()):
         site.decide(RoomKept(job, (server,)))
         assert site.state.jobs[job].room == kept
-    assert site.state.changes.facts == [RoomKept(job, ())]
+    assert not site.view(job).room
 
 
 def test_an_exclusion_holds_for_a_new_server_of_the_same_name(site: Driver) -> None:

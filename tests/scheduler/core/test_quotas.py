@@ -1,8 +1,6 @@
-from hocket.model.planning import JobQueued, TaskLeft, TaskLingers
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.state import commands, snapshot
-from tests.scheduler.core.driver import OK, Driver
+from tests.scheduler.core.driver import OK, Driver, briefing
 from tests.scheduler.invariants import loaded
 
 
@@ -16,7 +14,7 @@ def test_a_start_that_a_lower_quota_has_overtaken_goes_back_to_the_planner(site:
     site.do(commands.SetQuota("vision", 15))
     site.place(job, 1)
     assert site.state_of(job) == "queued"
-    assert isinstance(site.state.changes.facts[-1], JobQueued)
+    assert site.view(job).waiting
     site.do(commands.SetQuota("vision", 16))
     site.place(job, 1)
     assert site.state_of(job) == "starting"
@@ -27,15 +25,14 @@ def test_tasks_that_linger_still_count_against_the_quota(site: Driver) -> None:
     gang = site.run(job_of(24), 0, 1, 2)
     site.report(0, gang, OK)
     site.do(commands.PartialRelease(gang, 1))
-    left = [TaskLingers(1, "vision"), TaskLingers(2, "vision")]
-    assert site.state.changes.facts[1:] == left
-    assert list(briefing(loaded(snapshot.encode(site.state))))[1:] == left
+    for *_, view in site.news(), briefing(loaded(snapshot.encode(site.state))):
+        assert (view.request.tenant, view.placed.still_on) == ("vision", (1, 2))
 
     pair = site.submit(job_of(16))
     site.place(pair, 0, 3)
     assert site.state_of(pair) == "queued"
     site.report(1, gang, OK)
-    assert site.state.changes.facts == [TaskLeft(1)]
+    assert [view.placed.still_on for view in site.news()] == [(2,)]
     site.place(pair, 0, 3)
     assert site.state_of(pair) == "starting"
 

@@ -14,13 +14,12 @@ from hocket.model.messages import PROPOSAL_SLACK_S, TaskStatus
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import RoomKept, Start, Stop
 from hocket.scheduler.api.job_lists import summary
-from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands, elements, snapshot
 from hocket.scheduler.replication.log import decode_entry
-from tests.scheduler.core.driver import Driver
+from tests.scheduler.core.driver import Driver, briefing
 from tests.scheduler.core.test_digest import digest
 from tests.scheduler.core.test_outcome import EXITS
 from tests.scheduler.invariants import loaded

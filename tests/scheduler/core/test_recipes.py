@@ -2,11 +2,10 @@ import pytest
 
 from hocket.model.job import RecipeStats
 from hocket.model.messages import Exit
-from hocket.model.planning import JobGone, JobQueued, RecipeLearned
+from hocket.model.planning import RecipeLearned
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.state import recipes, snapshot
-from tests.scheduler.core.driver import OK, Driver
+from tests.scheduler.core.driver import OK, Driver, briefing
 from tests.scheduler.invariants import loaded
 
 
@@ -50,13 +49,12 @@ def test_the_planner_hears_of_user_and_recipe_and_whether_a_job_ran_to_its_end(
 ) -> None:
     for end in OK, Exit("exited", 1):
         job = site.submit(JobSpec(("train",), 8, recipe="llama"))
-        (queued,) = site.state.changes.facts
-        assert isinstance(queued, JobQueued)
+        (queued,) = site.news()
         request = queued.request
         assert (request.user, request.recipe, request.mesh) == ("alice", "llama", ())
         site.place(job, 0)
         site.report(0, job, end)
-        assert JobGone(job, site.now_s, finished=end == OK) in site.state.changes.facts
+        assert site.news()[0].ended.how == ("finished" if end == OK else "failed")
 
 
 def test_recipes_reach_the_next_planner_and_a_flood_evicts_only_its_own(

@@ -14,9 +14,9 @@ from hocket.model.messages import Exit, Holding, Launch, Meeting, Status, TaskSt
 from hocket.model.planning import QuotaSet
 from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler.api import steps
-from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands, snapshot
+from hocket.scheduler.planning import views
 from tests.scheduler.core.driver import OK, START_S, Driver, dated_key
 from tests.scheduler.invariants import contents, loaded
 
@@ -162,12 +162,12 @@ def test_a_forgotten_job_counts_against_its_tenant_s_quota(site: Driver) -> None
     for server in 1, 2, 3:
         register(site, server)
     register(site, 0, TaskStatus("999", 1), holdings=(Holding("999", "default", "bob", 8),))
-    assert QuotaSet("default", 0) in site.state.changes.facts
-    assert QuotaSet("default", 0) in briefing(loaded(snapshot.encode(site.state)))
+    assert views.quotas(site.state) == {"default": 0}
+    assert views.quotas(loaded(snapshot.encode(site.state))) == {"default": 0}
     site.place(job := site.submit(ONE, new_key(RESTORED_S)), 1)
     assert site.state_of(job) == "queued"
     site.report(0, boot="again")
-    assert QuotaSet("default", 8) in site.state.changes.facts
+    assert views.quotas(site.state) == {"default": 8}
     site.place(job, 1)
     assert site.state_of(job) == "starting"
 
@@ -197,13 +197,13 @@ def test_a_server_that_is_added_later_holds_up_no_quota(
 
 def test_a_quota_is_of_use_again_once_the_last_server_is_heard_or_fenced(site: Driver) -> None:
     site.do(commands.SetQuota("default", 8), commands.Restored(RESTORED_S))
-    assert site.state.changes.facts[-1] == QuotaSet("default", 0)
+    assert views.quotas(site.state) == {"default": 0}
     site.now_s = RESTORED_S + 60
     for server in 1, 2, 3:
         register(site, server)
-    assert QuotaSet("default", 0) in briefing(loaded(snapshot.encode(site.state)))
+    assert views.quotas(loaded(snapshot.encode(site.state))) == {"default": 0}
     site.fence(0)
-    assert QuotaSet("default", 8) in site.state.changes.facts
+    assert views.quotas(site.state) == {"default": 8}
     site.place(job := site.submit(ONE, new_key(RESTORED_S)), 1)
     assert site.state_of(job) == "starting"
 

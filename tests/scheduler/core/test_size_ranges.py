@@ -6,13 +6,11 @@ from msgspec.structs import replace
 from hocket.model.api import PoolSettings, Problem
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Exit
-from hocket.model.planning import JobAdopted, JobQueued, ServersKept
 from hocket.model.size_range import sizes_of
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
-from tests.scheduler.core.driver import OK
+from tests.scheduler.core.driver import OK, briefing
 from tests.scheduler.core.test_stops import SAVED
 
 RANGE = JobSpec(("train",), 32, min_accelerators=16, time_limit_s=10_000, pattern="ring")
@@ -24,7 +22,8 @@ def ranged(least, most, **fields):
 
 
 def told(site, kind):
-    (request,) = (fact.request for fact in briefing(site.state) if isinstance(fact, kind))
+    """The request of the one job whose view has this field set."""
+    (request,) = (fact.request for fact in briefing(site.state) if getattr(fact, kind, None))
     return request
 
 
@@ -97,14 +96,14 @@ def test_quota_and_usage_count_the_size_that_it_has(site):
 
 def test_the_limit_grows_as_it_shrinks_and_time_is_charged_at_scale(site):
     job = site.run(replace(STOPPABLE, resizable=True), 0, 1)
-    running = told(site, JobAdopted)
+    running = told(site, "placed")
     assert (running.accelerators, running.mesh[0].size) == (16, 2)
     assert limit_s(site) == running.time_limit_s == 20_000
     site.wait(2300)
     site.requeue(job)
     for server in 0, 1:
         site.report(server, job, SAVED)
-    queued = told(site, JobQueued)
+    queued = told(site, "waiting")
     assert (list(queued.sizes), queued.ran_s) == ([32, 24, 16], 1150)
     site.place(job, 0, 1, 2)
     assert limit_s(site) == (10_000 - (2300 - 300) / 2) / 0.75
@@ -116,7 +115,7 @@ def test_after_a_hardware_fault_it_keeps_its_servers_and_its_size(site):
     site.wait(2300)
     site.fence(1)
     site.report(0, job, replace(OK, code=1))
-    assert told(site, ServersKept).accelerators == 16
+    assert told(site, "keeping").accelerators == 16
     site.wait(60)
     site.place(job, 0, 2)
     assert limit_s(site) == 20_000 - 2000
@@ -127,7 +126,7 @@ def test_it_keeps_the_size_at_which_it_ran_unless_it_is_resizable(site):
     site.requeue(job)
     for server in 0, 1:
         site.report(server, job, SAVED)
-    queued = told(site, JobQueued)
+    queued = told(site, "waiting")
     assert (list(queued.sizes), queued.mesh[0].size, queued.time_limit_s) == ([16], 2, 20_000)
     site.place(job, 0, 1, 2, 3)
     assert site.state_of(job) == "queued"
@@ -139,7 +138,7 @@ def test_an_attempt_that_never_ran_fixes_no_size(site):
     job = site.submit(RANGE)
     site.place(job, 0, 1, 2, 3)
     site.fence(3)
-    assert list(told(site, JobQueued).sizes) == [32, 24, 16]
+    assert list(told(site, "waiting").sizes) == [32, 24, 16]
 
 
 def test_nor_does_one_that_is_stopped_before_it_begins(site):
@@ -150,7 +149,7 @@ def test_nor_does_one_that_is_stopped_before_it_begins(site):
     for server in range(4):
         site.say(server, job, exit=Exit("unstarted"))
     assert (site.state.jobs[job].state, site.state.jobs[job].stop_cause) == ("queued", "checkpoint")
-    assert list(told(site, JobQueued).sizes) == [32, 24, 16]
+    assert list(told(site, "waiting").sizes) == [32, 24, 16]
     site.place(job, 0, 1)
     assert desired(site.state, 0).launches[0].earlier_runs == 0
 
@@ -171,4 +170,4 @@ def test_an_updated_limit_is_for_the_full_size_too(site):
 @pytest.mark.parametrize("resizable", [False, True])
 def test_the_planner_is_told_whether_a_job_will_keep_its_first_size(site, resizable):
     site.submit(replace(STOPPABLE, resizable=resizable))
-    assert told(site, JobQueued).keeps_its_size != resizable
+    assert told(site, "waiting").keeps_its_size != resizable

@@ -3,11 +3,10 @@
 import pytest
 
 from hocket.model.messages import Exit
-from hocket.model.planning import JobQueued, Standing
+from hocket.model.planning import Standing
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.state import commands, snapshot
-from tests.scheduler.core.driver import START_S, Driver
+from tests.scheduler.core.driver import START_S, Driver, briefing
 from tests.scheduler.invariants import loaded
 
 
@@ -17,18 +16,18 @@ def first_in_the_queue(site: Driver) -> Standing:
     return standing
 
 
-def test_a_new_planner_is_told_the_standing_after_the_job(site: Driver) -> None:
+def test_a_new_planner_is_told_the_standing_with_the_job(site: Driver) -> None:
     standing = first_in_the_queue(site)
-    queued, told = briefing(loaded(snapshot.encode(site.state)))
-    assert isinstance(queued, JobQueued) and queued.request.number == int(standing.job)
-    assert told == standing
+    (queued,) = briefing(loaded(snapshot.encode(site.state)))
+    assert queued.waiting.number == int(standing.job)
+    assert queued.standing == standing
 
 
 def test_a_job_that_is_handed_back_keeps_its_standing(site: Driver) -> None:
     standing = first_in_the_queue(site)
     site.do(commands.Detached(0, (0,)))
     site.place(standing.job, 0)
-    assert site.state.changes.facts[-1] == standing
+    assert site.view(standing.job).standing == standing
 
 
 def test_a_job_that_is_withdrawn_before_it_ran_keeps_its_standing(site: Driver) -> None:
@@ -37,7 +36,7 @@ def test_a_job_that_is_withdrawn_before_it_ran_keeps_its_standing(site: Driver) 
     site.report(0, problem="its disk is full")
     site.do(commands.AbortGang(standing.job, 1))
     site.report(0, standing.job, Exit("unstarted"))
-    assert site.state.changes.facts[-1] == standing
+    assert site.view(standing.job).standing == standing
 
 
 @pytest.mark.parametrize("end", [None, Exit("spawn_failed")])

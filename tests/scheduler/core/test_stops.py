@@ -6,23 +6,16 @@ from msgspec.structs import replace
 from hocket.model.api import StopSettings
 from hocket.model.messages import Exit
 from hocket.model.planning import (
-    JobAdopted,
-    JobGone,
-    JobQueued,
-    JobStopping,
     RoomKept,
     Stop,
-    StoppableChanged,
 )
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.attempts import checkpoints
-from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.attempts.checkpoints import stops_of
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands, snapshot
 from tests.known_bugs import known_bug, the_bug
-from tests.scheduler.core.driver import OK, START_S, Driver
+from tests.scheduler.core.driver import OK, START_S, Driver, briefing
 
 STOPPABLE = JobSpec(("train",), 16, stoppable=True, checkpoint="/run")
 SAVED = Exit("exited", 0, save="in_time", checkpoint_changed=True)
@@ -40,7 +33,7 @@ def stopped(site: Driver, spec: JobSpec = STOPPABLE) -> str:
 
 def test_a_stopped_job_saves_and_runs_again_without_a_restart(site: Driver) -> None:
     job = stopped(site)
-    assert list(briefing(site.state))[1:] == [JobStopping(job, site.now_s)]
+    assert (site.view(job).placed.stopping_s, site.view(job).placed.saving) == (site.now_s, True)
     (launch,) = desired(site.state, 0).launches
     assert launch.stop and launch.save
     site.now_s += 30
@@ -48,8 +41,8 @@ def test_a_stopped_job_saves_and_runs_again_without_a_restart(site: Driver) -> N
     site.place(job, 2, 3)
     assert (site.state_of(job), site.busy_slots) == ("stopping", [0, 8, 0, 0])
     site.report(1, job, SAVED)
-    gone, queued = site.state.changes.facts
-    assert gone == JobGone(job, site.now_s, finished=False) and isinstance(queued, JobQueued)
+    (queued,) = site.news()
+    assert (queued.ended.how, queued.ended.at_s) == ("saved", site.now_s) and queued.waiting
     assert (queued.request.submit_s, queued.request.ran_s) == (START_S, 2000)
     site.now_s += 5
     site.place(job, 2, 3)
@@ -73,8 +66,8 @@ def test_any_other_stop_is_refused_and_the_planner_is_put_right(
         site.report(0, job, OK)
     site.decide(Stop(job, "placement"))
     assert site.state_of(job) == "running"
-    gone, adopted = site.state.changes.facts
-    assert gone == JobGone(job, site.now_s, finished=False) and isinstance(adopted, JobAdopted)
+    adopted = site.view(job)
+    assert adopted.placed.stopping_s is None
     assert adopted.request.stoppable == (obstacle in ("young", "ending"))
 
 
@@ -99,7 +92,7 @@ def test_a_job_has_succeeded_only_if_the_signal_reached_none_of_it(
     site.report(1, job, second)
     may_stop = site.state.ledger.planner_may_stop(site.state.jobs[job])
     assert (site.state_of(job), may_stop) == (state, stoppable)
-    assert JobGone(job, site.now_s, finished=second == OK) in site.state.changes.facts
+    assert (site.news()[0].ended.how == "finished") == (second == OK)
 
 
 def test_a_cancellation_overrides_a_stop_and_cuts_the_saving_short(site: Driver) -> None:
@@ -143,18 +136,17 @@ def test_a_stop_that_a_restore_forgot_is_neither_a_success_nor_a_failure(
 def test_room_is_kept_for_the_next_planner_until_the_job_starts(site: Driver) -> None:
     job = site.submit(STOPPABLE)
     site.decide(RoomKept(job, (2, 3)))
-    assert list(briefing(site.state))[1:] == [RoomKept(job, (2, 3))]
+    assert site.view(job).room == (2, 3)
     site.place(job, 2, 3)
     site.decide(RoomKept(job, (0, 1)))
-    assert not list(briefing(site.state))[1:]
+    assert not site.view(job).room
 
 
 def test_room_that_a_refused_stop_will_never_empty_is_given_up(site: Driver) -> None:
     young, urgent = site.run(STOPPABLE, 0, 1), site.submit(JobSpec(("x",), 32))
     site.decide(RoomKept(urgent, (0, 1, 2, 3)))
     site.decide(Stop(young, "priority", urgent))
-    assert RoomKept(urgent, ()) in site.state.changes.facts
-    assert not any(isinstance(fact, RoomKept) for fact in briefing(site.state))
+    assert [(view.job, view.room) for view in site.news()] == [(urgent, ())]
 
 
 def test_an_operator_moves_only_stoppable_jobs_and_only_off_a_drained_server(site: Driver) -> None:
@@ -184,20 +176,20 @@ def test_after_a_failed_save_no_job_of_the_recipe_is_stopped_until_one_has_saved
     (stop,) = site.state.jobs[job].stops
     assert (stop.outcome, stop.output) == ("failed", "No space left")
     assert stop.fault == "on server0, it exited with code 1"
-    changed = [fact for fact in site.state.changes.facts if isinstance(fact, StoppableChanged)]
-    assert changed == [StoppableChanged(alike, False), StoppableChanged(waiting, False)]
+    told = {view.job: view.request.stoppable for view in site.news()}
+    assert told == {job: False, alike: False, waiting: False}
 
     loader = snapshot.Loader()
     for chunk in snapshot.encode(site.state):
         loader.feed(chunk)
-    known = [f.request for f in briefing(loader.finish()) if isinstance(f, JobQueued | JobAdopted)]
+    known = [view.request for view in briefing(loader.finish())]
     assert [request.name for request in known if request.stoppable] == [unlike]
     site.decide(Stop(alike, "placement"))
     assert site.state_of(alike) == "running"
 
     site.requeue(alike)
     leave(site, alike, SAVED, SAVED)
-    assert StoppableChanged(job, True) in site.state.changes.facts
+    assert site.view(job) in site.news() and site.view(job).request.stoppable
     assert not site.state.ledger.failed_saves
 
 
@@ -297,17 +289,6 @@ def test_a_site_can_cap_how_long_a_job_may_take_to_leave(site: Driver) -> None:
         assert site.refusal(commands.Submit("alice", "key", spec, limited=True)) == "forbidden"
     site.submit(JobSpec(("x",), grace_s=30))
     site.submit(replace(STOPPABLE, save_limit_s=120))
-
-
-def test_a_failed_save_reads_few_of_a_long_queue_and_the_rest_as_they_start(
-    site: Driver, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(checkpoints, "QUEUED_TOLD", 3)
-    *_, last = (site.submit(STOPPABLE) for _ in range(10))
-    leave(site, stopped(site), FAILED, FAILED)
-    assert sum(isinstance(fact, StoppableChanged) for fact in site.state.changes.facts) == 3
-    site.place(last, 2, 3)
-    assert StoppableChanged(last, False) in site.state.changes.facts
 
 
 def orders(site: Driver, server: int) -> tuple[bool, bool]:

@@ -5,7 +5,7 @@ import pytest
 from hocket.model.api import Acknowledgement
 from hocket.model.job_control import JobUpdate
 from hocket.model.plan import Placement, Plan
-from hocket.model.planning import JobGone, JobQueued, Standing, Start
+from hocket.model.planning import Standing, Start
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import (
@@ -46,10 +46,10 @@ def test_what_a_change_costs_and_that_a_start_decided_before_it_is_dropped(
     submitted_s, seen = ledger.uptime_s, ledger.position
     site.now_s += 50
     site.do(*asked)
-    changed, facts = site.state.jobs[job], site.state.changes.facts
+    changed, facts = site.state.jobs[job], site.news()
     assert changed.request.submit_s == (submitted_s if keeps_age else ledger.uptime_s)
     assert (changed.standing is not None) == keeps_promise
-    assert list(map(type, facts)) == ([] if keeps_promise else [JobGone, JobQueued])
+    assert keeps_promise or [view.standing for view in facts] == [None]
     start = Start(job, Placement((0,), WHOLE), Plan(), None)
     site.do(Decided(ledger.generation, start, seen))
     assert site.state_of(job) == ("starting" if keeps_promise else "queued")

@@ -17,12 +17,11 @@ from hocket.model.cluster import Cluster
 from hocket.model.formats import STATE
 from hocket.model.planning import Policy
 from hocket.planner.cpu.planner import WithCpuJobs
-from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.calendar import upkeep
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import commands, snapshot
-from hocket.scheduler.core.state.job_facts import with_new_requests
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.planning.feed import Feed
 from hocket.scheduler.planning.pools import planner_for
 from hocket.scheduler.replication.log import decode_entry
 from tests.scheduler.core.driver import START_S
@@ -42,7 +41,7 @@ class GeneratedSite:
         self.records = []  # of the history, sealed
         self._random, self._after_entry = Random(seed), after_entry
         self._policy, self._epoch = POLICIES[seed % len(POLICIES)], 1
-        self._facts, self._requests, self._generation = [], [], -1
+        self._feed, self._generation, self._restored_s = Feed(self.state), -1, 0
         self.makers = Makers(self, self._random)
         self._do(commands.Bootstrap(CLUSTER))
 
@@ -75,8 +74,7 @@ class GeneratedSite:
         entry = commands.Entry(self._epoch, position, 0, self.date_s, proposals, self.now_s)
         self.entries.append(STATE.encode(entry))
         changes = apply(self.state, decode_entry(self.entries[-1]))
-        self._facts += changes.facts
-        self._requests += changes.new_requests
+        self._feed.note(changes)
         self.answers.append(gist(changes.results.get(1)))
         if position % ENTRIES_A_SNAPSHOT == 0:
             self.snapshots[position] = b"".join(snapshot.encode(self.state))
@@ -84,19 +82,20 @@ class GeneratedSite:
 
     def _plan(self):
         for _ in range(ROUNDS):
-            ledger = self.state.ledger
-            facts = self._facts + with_new_requests(self.state, self._requests)
-            if self._generation != ledger.generation:
-                self._generation, facts = ledger.generation, list(briefing(self.state))
+            ledger, take = self.state.ledger, self._feed.take
+            if (self._generation, self._restored_s) != (ledger.generation, ledger.restored_s):
+                self._generation, self._restored_s = ledger.generation, ledger.restored_s
+                self._feed = Feed(self.state)
+                take = self._feed.take_over
                 stands_in = self._random.random() < 0.1
                 trainings = planner_for(self._policy, ledger.cluster, stands_in)
                 self._planner = WithCpuJobs(trainings=trainings, cluster=ledger.cluster)
-            self._facts, self._requests = [], []
-            for fact in facts:
+            for fact in filter(None, take(self.state)):
                 self._planner.tell(fact)
             for decision in self._planner.decide(self.now_s):
                 self._do(commands.Decided(self._generation, decision))
-            if not (self._facts or self._requests or self._planner.busy):
+                self._feed.decided([decision])
+            if not (self._feed.is_behind or self._planner.busy):
                 return
         raise AssertionError(f"the planner never comes to rest: {self.state.changes.notes}")
 

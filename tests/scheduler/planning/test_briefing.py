@@ -7,7 +7,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from hocket.model.planning import Fact, QuotaSet
+from hocket.model.planning import Fact, JobView
 from hocket.scheduler.planning import driver
 from hocket.scheduler.planning.planner_process import PlannerReply, Round
 from tests.scheduler.core.driver import Driver
@@ -22,10 +22,10 @@ class Briefed(Exception):
 def test_other_work_has_its_turn_after_every_few_jobs(monkeypatch: pytest.MonkeyPatch) -> None:
     made, told, seen = 0, 0, [0]
 
-    def standing_facts(_: object) -> Iterator[Fact]:
+    def take(*_: object) -> Iterator[Fact]:
         nonlocal made
         for made in range(1, FACTS + 1):  # noqa: B007
-            yield QuotaSet("tenant", 1)
+            yield JobView("1")
 
     async def play(round_: Round) -> PlannerReply:
         nonlocal told
@@ -43,7 +43,7 @@ def test_other_work_has_its_turn_after_every_few_jobs(monkeypatch: pytest.Monkey
         with suppress(Briefed):
             await task
 
-    monkeypatch.setattr(driver, "standing_facts", standing_facts)
+    monkeypatch.setattr(driver.Feed, "take", take)
     asyncio.run(lead())
     assert sum(seen) == FACTS
     assert max(seen) <= 250

@@ -1,6 +1,7 @@
 """`why` is answered in the planner's spare time."""
 
 import asyncio
+import math
 from unittest.mock import Mock
 
 import pytest
@@ -52,4 +53,4 @@ def test_a_question_that_has_timed_out_is_dropped(monkeypatch: pytest.MonkeyPatc
     monkeypatch.setattr(explanations, "EXPLAIN_S", 0.0)
     waiting = explanations.Explanations()
     assert asyncio.run(waiting.ask("mallory", "1")) is None
-    assert waiting.due_s is None
+    assert waiting.due_s == math.inf

@@ -1,10 +1,8 @@
-"""A follower's planner knows what a newly briefed one does, whatever the log has held."""
+"""A running planner knows what a newly briefed one does, whatever the log has held."""
 
-from collections import Counter
 from random import Random
 
 import pytest
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from hocket.model.api import NewServer, PodSettings
@@ -14,15 +12,12 @@ from hocket.model.job_control import JobUpdate
 from hocket.model.plan import Placement, Plan, Turns
 from hocket.model.planning import RecipeLearned, Replan, RoomKept, Standing, Start
 from hocket.model.sharing import FairShareSettings
-from hocket.scheduler.core.attempts.briefing import standing_facts
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands
-from hocket.scheduler.planning.following import Untold
-from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import Round
-from hocket.scheduler.planning.pools import Pools
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.core.test_random_attempts import GangMeddler
+from tests.scheduler.planning.knowledge import assert_knows, briefed, play
 from tests.scheduler.pooled_jobs import POOLS
 
 TWO_TIERS = replace(Cluster.regular(4, 3, spines=4), min_run_s=0.0)
@@ -117,77 +112,32 @@ class SiteMeddler(GangMeddler):
         )
 
 
-def play(host, round_):
-    return host.play(msgpack.decode(msgpack.encode(round_), type=Round))
-
-
-def briefed(state):
-    host = PlannerHost("hocket")
-    play(host, Round(state.ledger.cluster, list(standing_facts(state)), follows=True))
-    return host
-
-
-def knowledge(planner, rooms_overlap):
-    """Of rooms that overlap, a planner keeps whichever it was told first.
-
-    A lingering task's sure end is told once, to a leader's too, though a peer may start later.
-    """
-    if isinstance(planner, Pools):
-        each = ((n, knowledge(pool.planner, rooms_overlap)) for n, pool in planner._pools.items())
-        return {(name, what): it for name, known in each for what, it in known.items()}
-    planner.catch_up(0.0)
-    rooms, promises, network = planner._rooms, planner._promises, planner._network
-    ends_s = promises._ends_s.tolist()
-    known = {
-        "running": {
-            name: (job.request, job.placement, job.started_s, job.plan, job.profile)
-            for name, job in planner.running.items()
-        },
-        "waiting": {each.name: (each, promises.standing(each.name)) for each in planner.queue},
-        "leaving": {name: leaving[1:] for name, leaving in rooms.leaving.items()},
-        "stoppable": set(planner._mover._stoppable.jobs),
-        "usable": planner.slots.usable().tolist(),
-        "lingering": planner._lingering,
-        "sure ends": [own for n, own in enumerate(ends_s) if n not in planner._lingering],
-        "held": (+planner.held, +planner._fair_share._held, planner._quotas),
-        "usage": planner._fair_share.is_on and +Counter(planner._fair_share._site.usage_s),
-        "links": (network._link_gbps, network.fabric.lane_gbps.tolist()),
-        "turns": {name: sender.node.turns for name, sender in network.senders.items()},
-        "recipes": {user: dict(own) for user, own in planner._estimator.recipes._users.items()},
-        "measured": set(planner._estimator._jobs),
-    }
-    if not rooms_overlap:
-        known["rooms"] = {name: rooms.servers_of(name) for name in rooms}
-        known["kept"] = {name: kept.until_s for name, kept in rooms.kept.items()}
-        known["idle"] = planner.slots.idle
-        known["to give up"] = rooms.news()
-    return known
-
-
-def assert_follows(cluster, seed, steps):
+def assert_follows(cluster, seed, steps, leads):
+    """A leader's decisions reach the log together with whatever else has happened meanwhile."""
     site, random, watchdog = Driver(cluster), Random(seed), Watchdog()
-    state, meddler = site.state, SiteMeddler(site, seed)
-    follower, untold = briefed(state), Untold()
+    state, meddler, decided = site.state, SiteMeddler(site, seed), []
+    host, feed = briefed(state)
     for _ in range(steps):
         site.now_s += random.choice([1] * 30 + [200])
         elections = random.random() < 0.02
         site.epoch += elections
-        settings = state.ledger.generation + elections, state.ledger.restored_s
-        site.do(meddler.command(), *watchdog.overdue(state, (), site.now_s))
-        untold.note(state.changes)
+        settings = state.ledger.generation + elections * (not leads), state.ledger.restored_s
+        command, overdue = meddler.command(), watchdog.overdue(state, (), site.now_s)
+        is_a_rivals = leads and isinstance(command, commands.Decided)
+        site.do(*[command] * (not is_a_rivals), *decided, *overdue)
+        feed.note(state.changes)
+        decided = []
         if settings != (state.ledger.generation, state.ledger.restored_s):
-            follower, untold = briefed(state), Untold()
-        elif random.random() < 0.1:
-            play(follower, Round(facts=list(filter(None, untold.take(state))), follows=True))
-            kept = [server for job in state.jobs.values() for server in job.room]
-            overlap = len(set(kept)) < len(kept)
-            hosts = follower, briefed(state)
-            found, due = (knowledge(each._planner.trainings, overlap) for each in hosts)
-            for what in due:
-                assert found[what] == due[what], what
+            host, feed = briefed(state)
+        elif random.random() < 0.1 + 0.2 * leads:
+            play(host, Round(facts=list(filter(None, feed.take(state))), follows=not leads))
+            assert_knows(host, state)
+            decisions = play(host, Round(decide_at_s=site.now_s)).decisions if leads else []
+            feed.decided(decisions)
+            decided = [commands.Decided(state.ledger.generation, each) for each in decisions]
 
 
 @pytest.mark.parametrize("site", SITES)
-@pytest.mark.parametrize("seed", range(5))
-def test_a_followers_planner_knows_what_a_briefed_one_does(site, seed):
-    assert_follows(SITES[site], seed, steps=800)
+@pytest.mark.parametrize(("seed", "leads"), [(seed, seed > 2) for seed in range(6)])
+def test_a_running_planner_knows_what_a_briefed_one_does(site, seed, leads):
+    assert_follows(SITES[site], seed, 800, leads)

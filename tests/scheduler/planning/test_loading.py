@@ -12,11 +12,11 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile
 from hocket.model.plan import Plan, Turns
-from hocket.model.planning import Replan, Standing, TimingSwitched
+from hocket.model.planning import Replan, SiteView, Standing
 from hocket.model.spec import JobSpec
 from hocket.planner.warm import warm_up_the_stand_in
 from hocket.scheduler import timeouts
-from hocket.scheduler.core.attempts.briefing import briefing
+from hocket.scheduler.core.attempts import stale_plans
 from hocket.scheduler.core.state import snapshot
 from hocket.scheduler.core.state.commands import Command
 from hocket.scheduler.planning import driver, planner_process
@@ -241,7 +241,7 @@ def test_so_do_they_under_the_next_leader() -> None:
 
     asyncio.run(lead())
     assert all(site.state.jobs[job].plan.turns for job in jobs)
-    assert not any(isinstance(fact, TimingSwitched) for fact in briefing(site.state))
+    assert stale_plans.view(site.state) == SiteView()
 
 
 @pytest.mark.slow

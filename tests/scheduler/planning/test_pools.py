@@ -9,18 +9,20 @@ from hocket.model.job import Outflows, Profile, Request
 from hocket.model.plan import Pin, Placement, Plan
 from hocket.model.planning import (
     FlowsMeasured,
-    JobAdopted,
-    JobGone,
-    JobQueued,
-    LinkChanged,
     RecipeLearned,
     Replan,
     Running,
-    ServerChanged,
     Start,
 )
 from hocket.scheduler.planning.pool_cluster import PoolCluster
 from hocket.scheduler.planning.pools import planner_for
+from tests.planner.views import (
+    adopted,
+    gone,
+    link_at,
+    queued,
+    server_is,
+)
 from tests.scheduler.pooled_jobs import POOLS
 
 
@@ -58,16 +60,16 @@ def story(cluster: Cluster, racks_before: int) -> Iterator[object]:
     one, other = first, first + 3
     pins = Pin(one, other, (1,)), Pin(other, one, (1,))
     at = Placement((one, other), (0, 1, 2, 3))
-    planner.tell(JobAdopted(request("a", 2), at, 0.0, Plan(pins=pins), Profile(400, 0.4, 200)))
-    planner.tell(ServerChanged(first + 7, usable=False))
-    planner.tell(JobQueued(replace(request("b", 4), avoid=(first + 1,))))
-    planner.tell(JobQueued(request("c", 2)))
+    planner.tell(adopted(request("a", 2), at, 0.0, Plan(pins=pins), Profile(400, 0.4, 200)))
+    planner.tell(server_is(first + 7, usable=False))
+    planner.tell(queued(replace(request("b", 4), avoid=(first + 1,))))
+    planner.tell(queued(request("c", 2)))
     yield from decide(1.0)
     flows = tuple(Outflows(pin.source, (pin.destination,), (1.0,), pin.spines) for pin in pins)
     planner.tell(FlowsMeasured("a", flows))
-    planner.tell(LinkChanged(first_link + 2, 0.0))
+    planner.tell(link_at(first_link + 2, 0.0))
     yield from decide(100.0)
-    planner.tell(JobGone("b", 200.0))
+    planner.tell(gone("b", 200.0))
     yield from decide(1000.0)
 
 
@@ -75,8 +77,8 @@ def test_pools_share_a_racks_links_by_what_their_servers_can_send() -> None:
     whole = Cluster.regular(3, 3, oversubscription=1).with_pools(POOLS, [0, 0, 0, 0, 0, 1, 1, 1, 1])
     small = PoolCluster(whole, "small")
     assert small.cluster.link_gbps == (240, 240, 1200, 1200)
-    assert small.fact_within(LinkChanged(3, 100)) == LinkChanged(1, 20)
-    assert small.fact_within(LinkChanged(1, 100)) is None
+    assert small.fact_within(link_at(3, 100)) == link_at(1, 20)
+    assert not small.fact_within(link_at(1, 100)).link_gbps
 
 
 def test_a_pool_decides_as_a_cluster_of_its_own() -> None:

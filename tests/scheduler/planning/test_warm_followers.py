@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.api import NewServer
-from hocket.model.planning import ClusterGrew
+from hocket.model.planning import SiteView
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.planning.planner_host import PlannerHost
@@ -145,7 +145,8 @@ def test_a_planner_that_lags_is_owed_one_copy_of_the_cluster(site, after_leader)
     node, grown = site.nodes[(site.state.ledger.leader + after_leader) % 3], []
 
     async def lag(round_):
-        grown.extend(it.cluster.servers for it in round_.facts if isinstance(it, ClusterGrew))
+        sites = (it for it in round_.facts if isinstance(it, SiteView))
+        grown.extend(it.cluster.servers for it in sites if it.cluster)
         await asyncio.sleep(3.0)
         return await node._play(round_)
 

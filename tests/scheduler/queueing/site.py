@@ -8,16 +8,15 @@ from typing import NamedTuple
 from hocket.model.api import Acknowledgement
 from hocket.model.cluster import Cluster
 from hocket.model.messages import Exit, Launch, Status, TaskStatus
-from hocket.model.planning import Decision, Fact, Policy, Waiting
+from hocket.model.planning import Decision, Policy, Waiting
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.calendar import upkeep
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands, snapshot
-from hocket.scheduler.core.state.job_facts import with_new_requests
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.planning.feed import Feed
 from hocket.scheduler.planning.pools import planner_for
 from tests.scheduler.invariants import loaded
 
@@ -50,8 +49,7 @@ class Site:
         self._conducts: dict[str, Conduct] = {}
         self._ends: dict[tuple[int, str, int], _End] = {}  # by server, job and attempt
         self._limits: dict[tuple[int, str, int], tuple[float, int]] = {}  # its start, and version
-        self._facts: list[Fact] = []
-        self._new_requests: list[str] = []
+        self._feed, self._has_news = Feed(self.state), False
         self._to_report = set(range(cluster.servers))
         self._keys, self._generation = count(), -1
         self.do(commands.Bootstrap(cluster))
@@ -63,8 +61,8 @@ class Site:
         date_s = self.now_s + DAY_S * (position % 7 - 3) * (not self.has_true_clock)
         entry = commands.Entry(self._epoch, position, 0, date_s, proposals, self.now_s)
         changes = apply(self.state, entry)
-        self._facts += changes.facts
-        self._new_requests += changes.new_requests
+        self._feed.note(changes)
+        self._has_news |= bool(some or changes.replaced or changes.replaced_servers)
         self._to_report |= changes.servers
         return changes.results.get(1)
 
@@ -133,6 +131,7 @@ class Site:
             for decision in self.planner.decide(self.now_s):
                 self.before_commit(decision)
                 self.do(commands.Decided(self._generation, decision))
+                self._feed.decided([decision])
             self.after_round()
             if self.is_at_rest:
                 return
@@ -140,16 +139,15 @@ class Site:
 
     @property
     def is_at_rest(self) -> bool:
-        return not (self._facts or self._new_requests or self._to_report or self.planner.busy)
+        return not (self._has_news or self._to_report or self.planner.busy)
 
     def _tell_planner(self) -> None:
         state = self.state
-        facts = self._facts + with_new_requests(state, self._new_requests)
+        take, self._has_news = self._feed.take, False
         if self._generation != state.ledger.generation:
-            self._generation, facts = state.ledger.generation, list(briefing(state))
-            self.planner = self._new_planner()
-        self._facts, self._new_requests = [], []
-        for fact in facts:
+            self._generation, self._feed = state.ledger.generation, Feed(state)
+            self.planner, take = self._new_planner(), self._feed.take_over
+        for fact in filter(None, take(state)):
             self.planner.tell(fact)
 
     def _new_planner(self):

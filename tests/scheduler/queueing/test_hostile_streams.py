@@ -143,7 +143,7 @@ def let_any_job_share_a_server(patch: pytest.MonkeyPatch) -> None:
 
 
 def forget_standings(patch: pytest.MonkeyPatch) -> None:
-    patch.setattr(Promises, "recall", lambda promises, standing: None)
+    patch.setattr(Promises, "follow", lambda promises, name, standing: False)
 
 
 def keep_rooms(patch: pytest.MonkeyPatch) -> None:

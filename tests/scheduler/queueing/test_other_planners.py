@@ -8,10 +8,13 @@ from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
-from hocket.model.planning import JobQueued, Policy, Waiting
+from hocket.model.planning import Policy, Waiting
 from hocket.model.spec import JobSpec
 from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import Round
+from tests.planner.views import (
+    queued,
+)
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct, Site
 from tests.scheduler.queueing.test_pools import PoolsAdversary
 
@@ -37,7 +40,7 @@ def test_another_policy_keeps_a_promise_and_still_backfills(policy: Policy) -> N
 
 def test_best_fit_makes_promises_while_it_stands_in() -> None:
     host = PlannerHost("hocket")
-    facts = [JobQueued(Request(name, 8, time_limit_s=100.0)) for name in "ab"]
+    facts = [queued(Request(name, 8, time_limit_s=100.0)) for name in "ab"]
     cluster = replace(Cluster.regular(1, 1), max_delay_s=50.0)
     reply = host.play(Round(cluster, [*facts], 0.0, explain="b", plainly=True))
     assert reply.explanation == Waiting("slots", first=True, latest_start_s=150.0)

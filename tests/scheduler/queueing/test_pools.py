@@ -12,10 +12,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.planning import (
     Decision,
-    JobQueued,
     Policy,
-    QuotaSet,
-    ServerChanged,
     Start,
     Stop,
     Waiting,
@@ -26,6 +23,11 @@ from hocket.planner.queueing.promise import Promise
 from hocket.planner.queueing.queue import LONGEST_FRONT
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.planning.pools import Pools
+from tests.planner.views import (
+    queued,
+    quota_of,
+    server_is,
+)
 from tests.scheduler.pooled_jobs import POOLS, in_any_pool
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct, Site
 from tests.scheduler.queueing.test_hostile_streams import Adversary
@@ -207,15 +209,15 @@ def test_a_long_queue_in_a_full_pool_ties_up_one_jobs_worth_of_a_quota() -> None
 def test_a_long_queue_does_not_have_all_its_exclusions_read(policy: Policy) -> None:
     """Each may take a millisecond, and a planner that is silent for long is taken to have hung."""
     planner = make_planner(policy, Cluster.regular(1, 3))
-    planner.tell(QuotaSet("default", 16))
-    planner.tell(ServerChanged(1, usable=False))
-    planner.tell(JobQueued(Request("running", 8, 0.0)))
+    planner.tell(quota_of("default", 16))
+    planner.tell(server_is(1, usable=False))
+    planner.tell(queued(Request("running", 8, 0.0)))
     planner.decide(0.0)
     for number in range(1000):
-        planner.tell(JobQueued(Request(str(number), 16, 1.0, exclude=f"server2,other{number}")))
+        planner.tell(queued(Request(str(number), 16, 1.0, exclude=f"server2,other{number}")))
     for number in range(1000, 1100):
-        planner.tell(JobQueued(Request(str(number), 1, 2.0)))
-    planner.tell(JobQueued(Request("last", 1, 3.0)))
+        planner.tell(queued(Request(str(number), 1, 2.0)))
+    planner.tell(queued(Request("last", 1, 3.0)))
     assert isinstance(planner.explain("last"), Waiting)
     planner.decide(4.0)
     assert planner.slots.excluded.cache_info().misses < 100
@@ -223,10 +225,10 @@ def test_a_long_queue_does_not_have_all_its_exclusions_read(policy: Policy) -> N
 
 def test_the_exclusions_of_the_foremost_jobs_are_read_once() -> None:
     planner = make_planner("hocket", Cluster.regular(1, 2))
-    planner.tell(JobQueued(Request("running", 16, 0.0)))
+    planner.tell(queued(Request("running", 16, 0.0)))
     planner.decide(0.0)
     for number in range(LONGEST_FRONT):
         request = Request(str(number), 8, 1.0, user=str(number // 30), exclude=f"other{number}")
-        planner.tell(JobQueued(request))
+        planner.tell(queued(request))
     planner.decide(1.0)
     assert planner.slots.excluded.cache_info().misses <= LONGEST_FRONT + 1

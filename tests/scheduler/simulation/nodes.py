@@ -5,17 +5,21 @@ from collections.abc import Callable
 from functools import partial
 from itertools import pairwise
 
+from msgspec.structs import replace
+
 from hocket.model.cluster import Cluster
 from hocket.model.formats import STATE
 from hocket.model.plan import Pin, Plan, Turns
 from hocket.model.planning import Policy, Replan, RoomKept, Start, Stop
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.planning.driver import FACTS_A_ROUND
 from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication.log import Log
 from hocket.scheduler.replication.peers import FROM_PEER, PeerMessage, Peers
 from hocket.site.power import Power
+from tests.scheduler.planning.knowledge import assert_knows
 from tests.scheduler.simulation.disks import Platter, SimulatedDisk
 from tests.scheduler.simulation.loops import Loop, Timeline
 from tests.scheduler.simulation.store import Store, StoreClient
@@ -31,6 +35,7 @@ class Network:
         self.stop_chance = 0.0  # that a planner tries to stop a job in a round, allowed or not
         self.decline_chance = 0.0  # that a task declines a stop
         self.policy: Policy = "best-fit"
+        self.compares_planners = False  # each with a new one, whenever it has heard everything
         self.before_start: Callable[[Replica, Start], None] = lambda replica, start: None
         self.power_of: Callable[[int], Power | None] = lambda replica: None
         self.cuts: list[tuple[str, str]] = []  # from, to; "*" is anyone
@@ -97,6 +102,10 @@ class Node:
     async def _play(self, round_: Round) -> PlannerReply:
         """With new plans at random, and now and then a crash."""
         timeline, unreliability = self._network.timeline, self._network.unreliability
+        if self._network.compares_planners and self._is_all_the_news(round_):
+            self._planner.play(replace(round_, decide_at_s=None))
+            assert_knows(self._planner, self.replica.state, but_for_plans=not round_.follows)
+            round_ = replace(round_, facts=[])
         await asyncio.sleep(timeline.random.uniform(0, 0.02))
         if self._network.policy == "best-fit" and timeline.chance(unreliability / 4):
             self._planner = PlannerHost(self._network.policy)
@@ -114,6 +123,12 @@ class Node:
                 if self._network.stop_chance and timeline.chance(self._network.stop_chance):
                     decisions += [Stop(job.id, "placement"), RoomKept(job.id, (0,))]
         return PlannerReply(decisions, outcome.busy, outcome.explanation)
+
+    def _is_all_the_news(self, round_: Round) -> bool:
+        planning = self.replica.planning
+        is_last = round_.decide_at_s is not None or round_.follows
+        is_last = is_last and len(round_.facts) < FACTS_A_ROUND
+        return is_last and planning._is_briefed() and not planning._feed.is_behind
 
 
 def _pins(job: Job, turns: Turns) -> tuple[Pin, ...]:

@@ -7,7 +7,7 @@ from hocket.cli.doctor import _racks
 from hocket.model.api import RackMismatch
 from hocket.model.job import Outflows
 from hocket.model.messages import Flows, RackChecked
-from hocket.model.planning import FlowsMeasured, Stop
+from hocket.model.planning import FlowsMeasured
 from hocket.model.spec import JobSpec
 from hocket.scheduler.agents import rack_checks
 from hocket.scheduler.replication.peers import Greeting, Peers
@@ -130,13 +130,3 @@ def test_a_server_in_the_wrong_rack_is_named() -> None:
     assert (
         "a spine between gpu0 and gpu1, but the cluster file has them in one rack" in finding.what
     )
-
-
-def test_a_planner_whose_stop_is_refused_hears_of_the_jobs_flows_again() -> None:
-    site, job, measured, _ = running_gang()
-    measured.from_agent(0, Flows(job, 1, THERE))
-    measured.from_agent(2, Flows(job, 1, BACK))
-    told = measured.take_news()
-    site.decide(Stop(job, "placement"))
-    measured.changed(site.state.changes)
-    assert measured.take_news() == told != []

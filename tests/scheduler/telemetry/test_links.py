@@ -11,12 +11,12 @@ from hocket.model.detours import Sighting
 from hocket.model.job import Outflows, Report
 from hocket.model.messages import Exit, Flows, LinksChecked, Measurement
 from hocket.model.plan import Pin, Plan
-from hocket.model.planning import LinkChanged, Replan
+from hocket.model.planning import Replan
 from hocket.model.spec import JobSpec
 from hocket.model.topology import UP, Link
-from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
+from hocket.scheduler.planning.feed import Feed
 from hocket.scheduler.telemetry.flows import MeasuredFlows
 from hocket.scheduler.telemetry.links import LinkWatch
 from hocket.scheduler.telemetry.loops import LoopTelemetry
@@ -90,7 +90,11 @@ def test_a_slow_link_is_found_and_its_job_starts_again_round_it():
     site.check(0.7, times=1)
     assert site.found == {CABLE: pytest.approx(GBPS / 10, rel=0.35)}
     assert site.state.asked_to_stop == {job} and other not in site.links.hindering
-    told = Counter(fact.link for fact in briefing(site.state) if isinstance(fact, LinkChanged))
+    told = Counter(
+        link
+        for it in Feed(site.state).take_over(site.state)
+        for link in getattr(it, "link_gbps", ())
+    )
     assert [*told.values()] == [2, 2]  # as a rate, and as a change that no planner has answered
     site.measured.reset_mock()
     site.loop(job, 2000)

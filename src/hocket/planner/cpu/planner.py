@@ -14,26 +14,15 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.planning import (
-    CalendarSet,
-    ClusterGrew,
-    CpuTaskGone,
     Decision,
     Explanation,
     Fact,
     Forecast,
-    JobAdopted,
-    JobGone,
-    JobQueued,
-    LimitChanged,
-    LinkChanged,
-    ServerChanged,
-    ServersSized,
+    JobView,
+    ServerView,
+    SiteView,
     Standing,
     Start,
-    StoppableChanged,
-    TaskLeft,
-    TaskLingers,
-    UsageCounted,
 )
 from hocket.planner.cpu.pool import CpuPool
 
@@ -57,8 +46,6 @@ class CpuPlanner:
         self._requests: dict[str, Request] = {}  # of queued and running jobs of both kinds
         self._link_gbps = list(cluster.link_gbps)
         self._is_relinked = True  # since the pools were last told
-        self._unusable: set[int] = set()
-        self._lingering: set[int] = set()  # servers, which count as full
         self._add_servers(range(cluster.servers), usable=True)
 
     @property
@@ -70,30 +57,22 @@ class CpuPlanner:
 
     def takes(self, fact: Fact) -> bool:
         """Notes any fact, and says whether it is of a CPU job."""
-        is_own = self.has(getattr(fact, "job", None) or "")
         match fact:
-            case JobQueued(request) | JobAdopted(request):
-                self._requests[request.name], is_own = request, not request.accelerators
-                if isinstance(fact, JobAdopted):
-                    self._pool_for(request).run(request, fact.placement, fact.started_s)
-                elif is_own:
-                    self._pool_for(request).add(request)
-            case JobGone(name) if name in self._requests:
-                self._pool_for(self._requests.pop(name)).forget(name)
-            case Standing(name, next_s=next_s) if is_own and next_s is not None:
-                self._pool_for(self._requests[name]).next_s[name] = next_s
-            case CpuTaskGone(name, server) if is_own:
-                self._pool_of(server).free(name, server)
-            case LimitChanged(name, time_limit_s) if is_own:
-                self._pool_for(self._requests[name]).set_limit(name, time_limit_s)
-            case StoppableChanged(name, stoppable) if is_own:
-                pool = self._pool_for(self._requests[name])
-                if waiting := pool.queue.get(name):
-                    pool.forget(name)
-                    pool.add(replace(waiting, stoppable=stoppable))
+            case JobView(name, request):
+                known = self._requests.pop(name, None)
+                if request:
+                    self._requests[name] = request
+                if request := request or known:
+                    self._pool_for(request).follow_job(fact)
+                    return not request.accelerators
+            case ServerView(servers):
+                for server in servers:
+                    self._pool_of(server).follow_server(server, fact)
+            case SiteView():
+                self._follow_site(fact)
             case _:
-                self._change_site(fact)
-        return is_own
+                return self.has(getattr(fact, "job", ""))
+        return False
 
     def follow(self, decisions: list[Decision], now_s: float) -> None:
         """Those of the trainings' planner."""
@@ -112,33 +91,19 @@ class CpuPlanner:
         pool = self._pool_for(self._requests[name])
         return pool.explain(request) if (request := pool.queue.get(name)) else None
 
-    def _change_site(self, fact: Fact) -> None:
-        match fact:
-            case ServerChanged(server, usable):
-                self._mark(server, self._unusable, not usable)
-            case TaskLingers(server) | TaskLeft(server):
-                self._mark(server, self._lingering, isinstance(fact, TaskLingers))
-            case ServersSized(servers, cores, memory_gib, has_runtime):
-                for server in servers:
-                    self._pool_of(server).resize(server, cores, memory_gib, has_runtime)
-            case ClusterGrew(cluster):
-                added, self._cluster = range(self._cluster.servers, cluster.servers), cluster
-                self._unusable.update(added)
-                self._add_servers(added, usable=False)
-                self._link_gbps, self._is_relinked = list(cluster.link_gbps), True
-            case LinkChanged(link, gbps):
-                self._link_gbps[link], self._is_relinked = gbps, True
-            case CalendarSet(reservations):
-                for pool in self._pools.values():
-                    pool.note_calendar(reservations)
-            case UsageCounted():
-                for pool in self._pools.values():
-                    pool.note_usage(fact)
-
-    def _mark(self, server: int, marked: set[int], is_marked: bool) -> None:
-        (marked.add if is_marked else marked.discard)(server)
-        is_out = server in self._unusable or server in self._lingering
-        self._pool_of(server).set_usable(server, not is_out)
+    def _follow_site(self, view: SiteView) -> None:
+        if cluster := view.cluster:
+            added, self._cluster = range(self._cluster.servers, cluster.servers), cluster
+            self._add_servers(added, usable=False)
+            self._link_gbps = list(cluster.link_gbps)
+        for link, gbps in view.link_gbps.items():
+            self._link_gbps[link] = gbps
+        self._is_relinked |= bool(cluster or view.link_gbps)
+        for pool in self._pools.values():
+            if view.calendar is not None:
+                pool.note_calendar(view.calendar)
+            if view.usage:
+                pool.note_usage(view.usage)
 
     def _add_servers(self, servers: range, usable: bool) -> None:
         by_pool = defaultdict[CpuPool, list[int]](list)

@@ -21,7 +21,15 @@ from hocket.model.calendar import Reservation
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.plan import Placement, Plan
-from hocket.model.planning import Standing, Start, UsageCounted, Waiting
+from hocket.model.planning import (
+    JobView,
+    Placed,
+    ServerView,
+    Standing,
+    Start,
+    UsageCounted,
+    Waiting,
+)
 from hocket.model.pool import Pool
 from hocket.model.resources import ServerSize
 from hocket.model.usage import cores_of
@@ -59,9 +67,13 @@ class _Holder:
     """A running job of either kind."""
 
     request: Request
-    servers: Numbers
-    slots: int
+    placement: Placement
+    servers: Numbers  # those, by the pool's own numbers
     started_s: float
+
+    @property
+    def slots(self) -> int:
+        return len(self.placement.slots)
 
     @property
     def killed_s(self) -> float:
@@ -85,7 +97,7 @@ class CpuPool:
         self._site = UsageCounted(False, math.inf, math.inf, {}, {})
         self._cores: Counter[User] = Counter()  # that running CPU jobs hold
         self._relinked: Cluster | None = None  # as it is now, if its links have changed
-        self.next_s: dict[str, float] = {}  # by job, since when it has been its user's next
+        self._next_s: dict[str, float] = {}  # by job, since when it has been its user's next
         self._keepers: dict[str | None, _Keeper] = {}  # by reservation
         self._sought_s: dict[str | None, float] = {}  # likewise, if one was sought just now
 
@@ -106,19 +118,11 @@ class CpuPool:
         own = tuple(each.within(self._name, self._own) for each in reservations)
         self._calendar.note(own, len(self._servers))
 
-    def set_limit(self, name: str, time_limit_s: float | None) -> None:
-        if holder := self._holders.get(name):
-            holder.request = replace(holder.request, time_limit_s=time_limit_s)
-            self._keepers, self.is_due = {}, True
-
-    def set_usable(self, server: int, usable: bool) -> None:
-        self._room.set_usable(self._own[server], usable)
-        self.is_due = True
-
-    def resize(self, server: int, cores: int, memory_gib: float, has_runtime: bool) -> None:
+    def follow_server(self, server: int, view: ServerView) -> None:
         own, lacking = self._own[server], self._without_runtime
-        self._resized[own] = cores, memory_gib
-        (lacking.discard if has_runtime else lacking.add)(own)
+        self._room.set_usable(own, view.usable)
+        self._resized[own] = view.cores, view.memory_gib
+        (lacking.discard if view.has_runtime else lacking.add)(own)
         self.is_due = True
 
     def note_usage(self, counted: UsageCounted) -> None:
@@ -126,29 +130,51 @@ class CpuPool:
             self.queue.split_by_user(counted.on)
         self._site = counted
 
-    def add(self, request: Request) -> None:
+    def follow_job(self, view: JobView) -> None:
+        """Of a training, only where it runs matters."""
+        name, waiting = view.job, view.waiting
+        if view.request and view.placed:
+            self._follow_holder(view.request, view.placed)
+        elif not waiting or waiting.accelerators:
+            if name in self._holders or name in self.queue.names:
+                self._forget(name)
+        else:
+            if self._calendar.marked(waiting) != self.queue.get(name):
+                self._forget(name)
+                self._add(waiting)
+            self._next_s.pop(name, None)
+            if view.standing and view.standing.next_s is not None:
+                self._next_s[name] = view.standing.next_s
+
+    def _follow_holder(self, request: Request, placed: Placed) -> None:
+        holder, placement = self._holders.get(request.name), placed.placement
+        if placed.still_on:
+            placement = replace(placement, servers=placed.still_on)
+        if not holder or holder.placement != placement:
+            self.run(request, placement, placed.started_s)
+            return
+        if holder.request.time_limit_s != request.time_limit_s and not holder.slots:
+            self._keepers, self.is_due = {}, True
+        holder.request = replace(holder.request, time_limit_s=request.time_limit_s)
+        holder.started_s = placed.started_s
+
+    def _add(self, request: Request) -> None:
         self.queue.add(self._calendar.marked(request))
         self.is_due = True
 
     def run(self, request: Request, placement: Placement, started_s: float) -> None:
-        self.forget(request.name)
+        self._forget(request.name)
         servers = np.fromiter(map(self._own.__getitem__, placement.servers), np.int64)
-        holder = _Holder(request, servers, len(placement.slots), started_s)
+        holder = _Holder(request, placement, servers, started_s)
         self._holders[request.name] = holder
-        self._count(holder, servers, +1)
+        self._count(holder, +1)
 
-    def free(self, name: str, server: int) -> None:
-        holder, own = self._holders.get(name), self._own[server]
-        if holder and holder in self._on[own]:
-            self._count(holder, np.array([own]), -1)
-            holder.servers, self.is_due = holder.servers[holder.servers != own], True
-
-    def forget(self, name: str) -> None:
+    def _forget(self, name: str) -> None:
         self.queue.discard(name)
         self._calendar.forget(name)
-        self.next_s.pop(name, None)
+        self._next_s.pop(name, None)
         if holder := self._holders.pop(name, None):
-            self._count(holder, holder.servers, -1)
+            self._count(holder, -1)
         self._keepers = {key: it for key, it in self._keepers.items() if it.request.name != name}
         self.is_due = True
 
@@ -156,7 +182,7 @@ class CpuPool:
         for due in filter(
             None, map(self.queue.get, self._calendar.advance(now_s, self.queue.names))
         ):
-            self.add(due)
+            self._add(due)
         for reservation, keeper in list(self._keepers.items()):
             keeper.request = self.queue.get(keeper.request.name) or keeper.request
             if _reservation(keeper.request) != reservation:
@@ -191,8 +217,8 @@ class CpuPool:
     def _note_next(self, now_s: float) -> Iterator[Standing]:
         """Begins the maximum wait of each user's foremost job."""
         for user in self.queue.users if self._site.on else ():
-            if (name := self._front_of(user)[0].name) not in self.next_s:
-                self.next_s[name] = now_s
+            if (name := self._front_of(user)[0].name) not in self._next_s:
+                self._next_s[name] = now_s
                 yield Standing(name, next_s=now_s)
 
     def _front_of(self, user: User) -> list[Request]:
@@ -210,8 +236,8 @@ class CpuPool:
             return Waiting("behind", behind=keeper.request.name)
         return Waiting("new")
 
-    def _count(self, holder: _Holder, servers: Numbers, sign: int) -> None:
-        self._room.hold(request := holder.request, servers, holder.slots, sign)
+    def _count(self, holder: _Holder, sign: int) -> None:
+        self._room.hold(request := holder.request, servers := holder.servers, holder.slots, sign)
         for server in servers.tolist():
             others = [each for each in self._on[server] if each is not holder]
             self._on[server] = (*others, holder) if sign > 0 else tuple(others)
@@ -303,7 +329,7 @@ class CpuPool:
 
         def place(user: User) -> tuple[object, ...]:
             job, tenant_s = fronts[user][-1], levels_s[user[0]] / site.shares.get(user[0], 1)
-            next_s = self.next_s.get(job.name, math.inf)
+            next_s = self._next_s.get(job.name, math.inf)
             owed_s = next_s if next_s <= now_s - site.max_wait_s else math.inf
             return -job.priority, owed_s, tenant_s, levels_s[user], queue.place(job)
 

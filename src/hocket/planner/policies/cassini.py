@@ -22,7 +22,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.mesh import Mesh, edges, mesh_of
 from hocket.model.plan import Plan, Turns
-from hocket.model.planning import Decision, Fact, JobGone, Replan, Start, TimingSwitched
+from hocket.model.planning import Decision, Ended, Replan, SiteView, Start
 from hocket.model.topology import flow_hash
 from hocket.planner.planner import Job
 from hocket.planner.policies.baselines import BestFit
@@ -117,13 +117,20 @@ class Cassini(BestFit):
         self._graph = AffinityGraph()
         self._disturbed: set[str] = set()
 
-    def tell(self, fact: Fact) -> None:
-        super().tell(fact)
-        if isinstance(fact, JobGone) and fact.job in self._graph.arcs:
-            self._disturbed.update(self._graph.neighbours(fact.job))
-            self._graph.remove(fact.job)
-        elif isinstance(fact, TimingSwitched):
-            self._disturbed.update(self.running)
+    def _follow_site(self, view: SiteView) -> None:
+        super()._follow_site(view)
+        self._disturbed.update(view.stale_plans if view.timing is None else self.running)
+
+    def _revise(self, job: Job, request: Request, started_s: float) -> None:
+        if request.timing != job.request.timing:
+            self._disturbed.add(request.name)
+        super()._revise(job, request, started_s)
+
+    def _end(self, job: Job, ended: Ended | None) -> None:
+        super()._end(job, ended)
+        if (name := job.request.name) in self._graph.arcs:
+            self._disturbed.update(self._graph.neighbours(name))
+            self._graph.remove(name)
 
     def decide(self, now_s: float) -> list[Decision]:
         decisions = super().decide(now_s)

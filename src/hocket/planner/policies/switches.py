@@ -11,7 +11,7 @@ from collections.abc import Iterable
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
-from hocket.model.planning import Decision, Fact, JobGone, Stop, StopCalledOff
+from hocket.model.planning import Decision, JobView, Stop
 from hocket.planner.planner import Job
 from hocket.planner.policies.baselines import (
     BACKFILL_DEPTH,
@@ -79,10 +79,10 @@ class Tidy(Switches):
         self._saving: set[str] = set()
         self._room_for: str | None = None
 
-    def tell(self, fact: Fact) -> None:
-        if isinstance(fact, JobGone | StopCalledOff):
-            self._saving.discard(fact.job)
-        super().tell(fact)
+    def _follow_job(self, view: JobView) -> None:
+        super()._follow_job(view)
+        if view.job not in self.running or (view.placed and view.placed.stopping_s is None):
+            self._saving.discard(view.job)
 
     def decide(self, now_s: float) -> list[Decision]:
         self.busy = False

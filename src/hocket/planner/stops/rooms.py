@@ -17,7 +17,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from hocket.model.job import Request
-from hocket.model.planning import RoomKept, ServersKept, Waiting
+from hocket.model.planning import JobView, RoomKept, Waiting
 from hocket.planner.planner import Job
 from hocket.planner.queueing.calendar import Calendar
 from hocket.planner.queueing.promise import Promise, Promises
@@ -37,6 +37,13 @@ class Leaving(NamedTuple):
     @property
     def killed_s(self) -> float:
         return self.since_s + max(self.job.request.grace_s, self.job.request.save_limit_s)
+
+
+class Kept(NamedTuple):
+    """Of a job whose room began as its last servers."""
+
+    request: Request  # at the size that it had
+    until_s: float
 
 
 class Takeover(NamedTuple):
@@ -64,10 +71,10 @@ class _Room:
 class Rooms:
     def __init__(self, slots: Slots, promises: Promises) -> None:
         self._slots, self._promises = slots, promises
-        self.kept: dict[str, ServersKept] = {}  # the jobs whose rooms began as their last servers
+        self.kept: dict[str, Kept] = {}
         self._rooms: dict[str, _Room] = {}
         self._given_up: dict[str, None] = {}
-        self._overlapping: dict[str, RoomKept | ServersKept] = {}  # the log has them, but not we
+        self._overlapping: dict[str, JobView] = {}  # the log has these rooms, but not we
         self.leaving: dict[str, Leaving] = {}
 
     def __contains__(self, name: object) -> bool:
@@ -82,21 +89,38 @@ class Rooms:
     def servers_of(self, name: str) -> tuple[int, ...]:
         return self._rooms[name].servers if name in self._rooms else ()
 
-    def note_leaving(self, job: Job, since_s: float, saving: bool) -> None:
-        self.leaving.setdefault(job.request.name, Leaving(job, since_s, saving))
+    def follow(self, view: JobView, job: Job | None) -> bool:
+        """Takes the log's word for a job's stop and its room. Returns whether that is news."""
+        return self._follow_stop(view, job) | self._follow_room(view)
+
+    def _follow_stop(self, view: JobView, job: Job | None) -> bool:
+        """The next `release` gives up the rooms that needed a job to leave, if it stays."""
+        known, placed = self.leaving.get(view.job), view.placed
+        if not (job and placed) or placed.stopping_s is None:
+            return self.leaving.pop(view.job, None) is not None
+        unusable = known.unusable if known else frozenset()
+        self.leaving[view.job] = Leaving(job, placed.stopping_s, placed.saving, unusable)
+        return not known or known.saving != placed.saving
+
+    def _follow_room(self, view: JobView) -> bool:
+        name, kept, known = view.job, None, self.kept.get(view.job)
+        if view.request and view.keeping:
+            kept = Kept(view.request.at_size(view.keeping.accelerators), view.keeping.until_s)
+        self._given_up.pop(name, None)
+        self._overlapping.pop(name, None)
+        is_moved = view.room != self.servers_of(name) or bool(kept) != bool(known)
+        if is_moved:
+            self.keep(name, view.room, logged=True)
+        if view.room and name not in self._rooms:  # another job was to have some of them
+            self._overlapping[name] = view
+        elif kept:
+            self.kept[name] = kept
+            self._promises.keep(name, view.room, kept.request.killed_s(kept.until_s))
+        return is_moved or kept != known
 
     def note_stop(self, job: Job, now_s: float) -> None:
         unusable = frozenset(self._slots.unusable.intersection(job.placement.servers))
         self.leaving.setdefault(job.request.name, Leaving(job, now_s, True, unusable))
-
-    def note_gone(self, name: str) -> Leaving | None:
-        if name in self.kept or isinstance(self._overlapping.get(name), ServersKept):
-            self._drop(name)
-        return self.leaving.pop(name, None)
-
-    def note_staying(self, name: str) -> None:
-        """The next `release` gives up the rooms that needed this job to leave."""
-        self.leaving.pop(name, None)
 
     def slots_being_left(self) -> Counter[int]:
         """By server. A job with a server that has gone down may never be seen to leave."""
@@ -111,25 +135,10 @@ class Rooms:
             for server in servers:
                 self._slots.set_kept(server, True)
 
-    def note_room(self, room: RoomKept) -> None:
-        self._given_up.pop(room.job, None)
-        self.keep(room.job, room.servers, logged=True)
-        if room.servers and room.job not in self._rooms:
-            self._overlapping[room.job] = room
-
-    def note_kept(self, kept: ServersKept) -> None:
-        name = kept.request.name
-        self.note_room(RoomKept(name, kept.servers))
-        if name in self._rooms:
-            self.kept[name] = kept
-            self._promises.keep(name, kept.servers, kept.request.killed_s(kept.until_s))
-        else:  # another job was to have some of them
-            self._overlapping[name] = kept
-
-    def stand_by(self) -> None:
-        """Another planner settles whose the servers are, and the log may show that bit by bit."""
-        for fact in list(self._overlapping.values()):
-            self.note_kept(fact) if isinstance(fact, ServersKept) else self.note_room(fact)
+    def retry_overlaps(self) -> None:
+        """Views come one at a time, so a later one may have freed those servers."""
+        for view in list(self._overlapping.values()):
+            self._follow_room(view)
 
     def cede_closed(self, queue: Queue, calendar: Calendar) -> None:
         """It takes back those that are open again, unless they are in another room by now."""
@@ -290,8 +299,7 @@ class Rooms:
 
     def news(self) -> list[RoomKept]:
         """What the log has not been told."""
-        lost = (name for name, fact in self._overlapping.items() if isinstance(fact, ServersKept))
-        news = [RoomKept(name, ()) for name in (*lost, *self._given_up)]
+        news = [RoomKept(name, ()) for name in (*self._overlapping, *self._given_up)]
         self._overlapping, self._given_up = {}, {}
         for name, room in self._rooms.items():
             if not room.logged:

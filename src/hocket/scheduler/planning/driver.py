@@ -1,13 +1,12 @@
-"""How a replica drives its planner: facts from the log go in, and decisions come out to the log.
+"""How a replica drives its planner: its `Feed` goes in, and decisions come out to the log.
 
-The planner assumes that its decisions take effect, so each is either applied or answered by a fact
-that undoes it. A new epoch or a changed setting raises the state's *generation*: decisions that are
-still on their way are then ignored, so a planner that has made any is briefed anew. A *round* of
-planning begins only when the last one's decisions are in the log, so a planner that dies leaves
-none pending.
+The planner assumes that its decisions take effect. A *round* of planning begins only when the last
+one's are in the log, with the views that confirm or undo them. So a planner that dies leaves none
+pending. A new epoch or a changed setting raises the state's *generation*: decisions that are still
+on their way are then ignored, so a planner that has made any is replaced, and briefed.
 
-A follower's planner decides nothing, and is kept up to date (see `following`). So an election does
-not outdate it, and it places jobs as soon as its replica leads.
+A follower's planner has the same feed, but decides nothing. So an election does not outdate it, and
+it places jobs as soon as its replica leads.
 
 The planner runs in another process, where `planner_host` calls its `decide`. All of its times are
 uptimes, so no wall clock can mislead it.
@@ -33,24 +32,21 @@ from hocket.model.planning import (
     Decision,
     Fact,
     Forecast,
-    JobAdopted,
     JobMeasured,
+    JobView,
     PlannerAnswer,
     Replan,
     Start,
     Waiting,
 )
 from hocket.scheduler import timeouts
-from hocket.scheduler.core.attempts.briefing import overdue_switches, standing_facts
 from hocket.scheduler.core.jobs import arrays
 from hocket.scheduler.core.state.commands import Decided, Result
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.job_facts import with_new_requests
 from hocket.scheduler.core.state.ledger import Ledger
-from hocket.scheduler.core.state.state import Changes
+from hocket.scheduler.core.state.state import Changes, State
 from hocket.scheduler.planning.explanations import Explanations
-from hocket.scheduler.planning.following import Untold
-from hocket.scheduler.planning.pending import Pending
+from hocket.scheduler.planning.feed import Feed
 from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
 from hocket.scheduler.replication.leadership import Leadership
 from hocket.scheduler.replication.log_follower import LogFollower
@@ -92,14 +88,13 @@ class Planning:
         self._epoch, self._elections = log_follower.state.ledger.epoch, 0
         self._briefed: tuple[int, int] | None = None  # for which `_settings`
         self._deciding_in: int | None = None  # the epoch, once the planner has taken over
-        self._untold = Untold()  # until then
+        self._feed = Feed(State())
+        self._tick_s = -math.inf  # when it is to decide even with no news
         self._failed_s: deque[float] = deque([-math.inf] * FAILURES_BORNE, FAILURES_BORNE)
         self.plainly = False
         self._is_loading = True
         self._answered_s = -math.inf
         self._awaited_s = math.inf  # since when a job may have waited only for that
-        self._facts = Pending()
-        self._new_requests: list[str] = []
         self._measured: dict[str, Measurement] = {}
         self._explanations = Explanations()
         self._wake = asyncio.Event()
@@ -110,14 +105,9 @@ class Planning:
         if changes is None or not self._is_briefed():
             self._briefed = None
             self._note_waiting()
-            self._wake.set()
-        elif self._deciding_in is None:
-            self._untold.note(changes)
-            if self._leadership.leading:
-                self._wake.set()
-        elif changes.facts or changes.new_requests:
-            self._facts.add(changes.facts)
-            self._new_requests += changes.new_requests
+        else:
+            self._feed.note(changes)
+        if self._leadership.leading or not self._briefed:
             self._wake.set()
 
     def measured(self, job: Job, measurement: Measurement) -> None:
@@ -148,7 +138,7 @@ class Planning:
             if self._is_briefed() and self.plainly == plainly:
                 await (self._plan() if self._is_current() else self._follow())
                 continue
-            self._briefed, self._facts, self._measured, self.plainly = None, Pending(), {}, False
+            self._briefed, self._measured, self.plainly = None, {}, False
             if self._may_brief(plainly):
                 await self._brief(plainly)
             elif self._is_loading:
@@ -163,7 +153,7 @@ class Planning:
         return reply
 
     def _settings(self) -> tuple[int, int]:
-        """It changes whenever the state does in a way that no fact tells."""
+        """It changes whenever the state does in a way that no view tells."""
         ledger = self._log_follower.state.ledger
         return ledger.generation - self._elections, ledger.restored_s
 
@@ -198,8 +188,8 @@ class Planning:
 
     async def _brief(self, plainly: bool) -> None:
         state = self._log_follower.state
-        self._briefed, self._deciding_in, self._untold = self._settings(), None, Untold()
-        facts = chain(standing_facts(state), _measured(self._flows.take_all))
+        self._briefed, self._deciding_in, self._feed = self._settings(), None, Feed(state)
+        facts = chain(self._feed.take(state), _measured(self._flows.take_all))
         self.plainly = plainly
         if plainly and self._keeps_failing():
             logger.error("Placing jobs by best-fit for a while, because the planner keeps failing.")
@@ -211,23 +201,22 @@ class Planning:
     async def _follow(self) -> None:
         """Tells the planner what the log has changed. On a leader, it then takes over."""
         state, leading = self._log_follower.state, self._leadership.leading
-        facts = self._untold.take(state)
         if leading:
-            self._deciding_in = state.ledger.epoch
-            await self._tell(chain(self._noting_adoptions(facts), overdue_switches(state)))
+            self._deciding_in, self._tick_s = state.ledger.epoch, -math.inf
+            await self._tell(self._with_flows_due(self._feed.take_over(state)))
             return
-        await self._tell(self._noting_adoptions(facts))
+        await self._tell(self._with_flows_due(self._feed.take(state)))
         await self._tell(iter(_measured(self._flows.take_news)))
         if timeouts.now_s() > self._answered_s + PLANNER_TICK_S:
             await self._play(Round())  # so that one that is dead or hung is replaced in good time
         if not self._leadership.leading:
             await timeouts.wait(self._wake, FOLLOWING_S)
 
-    def _noting_adoptions(self, facts: Iterator[Fact | None]) -> Iterator[Fact | None]:
+    def _with_flows_due(self, facts: Iterator[Fact | None]) -> Iterator[Fact | None]:
+        """A follower adopts a job afresh whenever its plan changes."""
         for fact in facts:
-            if isinstance(fact, JobAdopted):
-                with contained("tell the planner of flows"):
-                    self._flows.note_told([fact])
+            if isinstance(fact, JobView) and fact.placed:
+                self._flows.tell_again(fact.job)
             yield fact
 
     async def _tell(self, facts: Iterator[Fact | None]) -> None:
@@ -235,16 +224,32 @@ class Planning:
             await self._play(Round(facts=some, follows=not self._leadership.leading))
 
     async def _plan(self) -> None:
-        ledger = self._log_follower.state.ledger
-        generation, seen = ledger.generation, ledger.position
-        facts = [*self._facts.take(), *self._take_new_requests(), *_measured(self._flows.take_news)]
-        facts += self._take_measurements()
+        """Holds a round if there is news or a tick is due, and then answers a `why` question."""
+        state = self._log_follower.state
+        generation, seen = state.ledger.generation, state.ledger.position
+        news = self._feed.take(state)
+        while len(facts := await _next_round_of(news)) == FACTS_A_ROUND and self._is_current():
+            await self._play(Round(facts=facts))
+            self._tick_s = -math.inf
+        if (facts or timeouts.now_s() >= self._tick_s) and self._is_current():
+            facts += *_measured(self._flows.take_news), *self._take_measurements()
+            is_busy = await self._decide(facts, generation, seen)
+            self._tick_s = timeouts.now_s() + (0.0 if is_busy else PLANNER_TICK_S)
+        if self._is_current():
+            await self._explanations.answer_one(self._ask_planner)
+        until_s = min(self._tick_s, self._explanations.due_s)
+        if not self._feed.is_behind and self._is_current() and timeouts.now_s() < until_s:
+            await timeouts.wait(self._wake, until_s - timeouts.now_s())
+
+    async def _decide(self, facts: list[Fact], generation: int, seen: int) -> bool:
+        """Returns once the decisions are in the log, and says whether the planner is still busy."""
         results: list[Awaitable[Result]] = []
         stale_s = timeouts.now_s() + FACTS_FRESH_S
         try:
             for _ in range(CALLS_A_ROUND):
                 was_loading = self._is_loading
                 outcome = await self._play(Round(None, facts, self._leadership.uptime_s))
+                self._feed.decided(outcome.decisions)
                 results += self._propose(generation, seen, outcome, was_loading)
                 has_started = any(isinstance(each, Start) for each in outcome.decisions)
                 is_fresh = self._is_current() and timeouts.now_s() < stale_s
@@ -256,31 +261,12 @@ class Planning:
             raise
         if results:
             await results[-1]
-        await self._explain_until(timeouts.now_s() + (0.0 if outcome.busy else PLANNER_TICK_S))
-
-    async def _explain_until(self, tick_s: float) -> None:
-        """Answers `why` questions until the next tick, or until there are new facts.
-
-        A planner that is never idle still answers now and then.
-        """
-        while self._is_current():
-            await self._explanations.answer_one(self._ask_planner)
-            if self._facts or timeouts.now_s() >= tick_s:
-                return
-            due_s = self._explanations.due_s
-            until_s = tick_s if due_s is None else min(due_s, tick_s)
-            await timeouts.wait(self._wake, until_s - timeouts.now_s())
-            if self._facts:
-                return
+        return outcome.busy
 
     async def _ask_planner(self, job: str) -> PlannerAnswer:
         backlogs = arrays.backlogs(self._log_follower.state) if job == WHOLE_QUEUE else {}
         explanation = (await self._play(Round(explain=job, backlogs=backlogs))).explanation
         return _with_dates(explanation, self._log_follower.state.ledger)
-
-    def _take_new_requests(self) -> list[Fact]:
-        names, self._new_requests = self._new_requests, []
-        return with_new_requests(self._log_follower.state, names)
 
     def _take_measurements(self) -> list[Fact]:
         """Facts for the loops that jobs have run under their present plans.

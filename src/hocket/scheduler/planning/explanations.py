@@ -6,6 +6,7 @@ long as the answer took. Users take turns, and all who ask about one job share o
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 
 from hocket.model.planning import PlannerAnswer
@@ -22,9 +23,9 @@ class Explanations:
         self._rested_s = 0.0
 
     @property
-    def due_s(self) -> float | None:
-        """When the planner may next be asked, if anybody waits."""
-        return self._rested_s if self._waiting else None
+    def due_s(self) -> float:
+        """When the planner is next to be asked. Never, while nobody waits."""
+        return self._rested_s if self._waiting else math.inf
 
     async def ask(self, user: str, job: str) -> PlannerAnswer:
         """The planner's explanation of a job. A question whose askers have all left is dropped."""

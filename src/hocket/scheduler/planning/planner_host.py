@@ -18,16 +18,7 @@ from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
 from hocket.model.frames import frame
-from hocket.model.planning import (
-    AND,
-    WHOLE_QUEUE,
-    ClusterGrew,
-    JobAdopted,
-    JobQueued,
-    Policy,
-    Reasons,
-    Waiting,
-)
+from hocket.model.planning import AND, WHOLE_QUEUE, JobView, Policy, Reasons, SiteView, Waiting
 from hocket.planner.cpu.planner import WithCpuJobs
 from hocket.planner.warm import warm_up, warm_up_the_stand_in
 from hocket.scheduler.core.state.interning import interned_request
@@ -50,10 +41,10 @@ class PlannerHost:
             self._planner = self._new_planner(_as_steered(round_.cluster), round_.plainly)
         planner = self._planner
         for fact in round_.facts:
-            if isinstance(fact, JobQueued | JobAdopted):
+            if isinstance(fact, JobView) and fact.request:
                 planner.tell(replace(fact, request=interned_request(fact.request)))
-            elif isinstance(fact, ClusterGrew):
-                planner.tell(ClusterGrew(_as_steered(fact.cluster)))
+            elif isinstance(fact, SiteView) and fact.cluster:
+                planner.tell(replace(fact, cluster=_as_steered(fact.cluster)))
             else:
                 planner.tell(fact)
         if round_.follows:

@@ -14,24 +14,18 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import Outflows
 from hocket.model.plan import Pin, Placement, Plan
 from hocket.model.planning import (
-    CalendarSet,
     Decision,
     Explanation,
     Fact,
     FlowsMeasured,
-    JobAdopted,
-    JobQueued,
-    LinkChanged,
+    JobView,
     RecipeLearned,
     Replan,
     RoomKept,
     Running,
-    ServerChanged,
-    ServersKept,
-    ServersSized,
+    ServerView,
+    SiteView,
     Start,
-    TaskLeft,
-    TaskLingers,
 )
 
 _Number = Callable[[int], int]
@@ -69,31 +63,27 @@ class PoolCluster:
         """None if it is of another pool."""
         own = self._own_server.__getitem__
         match fact:
-            case ServerChanged(server) | TaskLingers(server) | TaskLeft(server):
-                return replace(fact, server=own(server)) if server in self._own_server else None
-            case ServersSized(servers):
+            case JobView():
+                return _job_view(fact, own)
+            case ServerView(servers):
                 servers = tuple(own(server) for server in servers if server in self._own_server)
                 return replace(fact, servers=servers) if servers else None
-            case CalendarSet(reservations):
-                pool = self.cluster.pool(None).name
-                return CalendarSet(tuple(it.within(pool, self._own_server) for it in reservations))
-            case LinkChanged(link, gbps):
-                at = self._own_link.get(link)
-                return None if at is None else LinkChanged(at, gbps * self._shares[at])
+            case SiteView():
+                return self._site_view(fact)
             case RecipeLearned(_, recipe):
                 pool, slash, name = recipe.rpartition("/")
                 return replace(fact, recipe=name) if pool + slash == self._recipe_prefix else None
             case FlowsMeasured(job, outflows):
                 return FlowsMeasured(job, tuple(filter(None, map(self._outflows, outflows))))
-            case RoomKept(_, servers) | ServersKept(_, servers):
-                fact = replace(fact, servers=tuple(map(own, servers)))
-            case JobAdopted(_, placement, _, plan):
-                fact = replace(fact, placement=_placement(placement, own), plan=_plan(plan, own))
-        if isinstance(fact, JobQueued | JobAdopted | ServersKept) and fact.request.avoid:
-            return replace(
-                fact, request=replace(fact.request, avoid=tuple(map(own, fact.request.avoid)))
-            )
         return fact
+
+    def _site_view(self, view: SiteView) -> SiteView:
+        """Without the cluster, which is `Pools`' business."""
+        links = ((self._own_link.get(link), gbps) for link, gbps in view.link_gbps.items())
+        link_gbps = {at: gbps * self._shares[at] for at, gbps in links if at is not None}
+        pool, calendar = self.cluster.pool(None).name, view.calendar
+        calendar = calendar and tuple(each.within(pool, self._own_server) for each in calendar)
+        return replace(view, cluster=None, link_gbps=link_gbps, calendar=calendar)
 
     def decision_outside(self, decision: Decision) -> Decision:
         outer = self._servers.__getitem__
@@ -131,6 +121,20 @@ def _gbps_by_rack_and_pod(cluster: Cluster, servers: Iterable[int]) -> list[dict
         for totals, place in zip(gbps, cluster.place_of(server), strict=True):
             totals[place] += pool.server_gbps if pool.accelerators_per_server else 0.0
     return gbps
+
+
+def _job_view(view: JobView, number: _Number) -> JobView:
+    request, placed = view.request, view.placed
+    if request and request.avoid:
+        request = replace(request, avoid=tuple(map(number, request.avoid)))
+    if placed:
+        placed = replace(
+            placed,
+            placement=_placement(placed.placement, number),
+            plan=_plan(placed.plan, number),
+            still_on=tuple(map(number, placed.still_on)),
+        )
+    return replace(view, request=request, placed=placed, room=tuple(map(number, view.room)))
 
 
 def _placement(placement: Placement, number: _Number) -> Placement:

@@ -22,20 +22,17 @@ from functools import partial
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.planning import (
-    ClusterGrew,
     Decision,
     Explanation,
     Fact,
+    FlowsMeasured,
     Forecast,
-    JobAdopted,
-    JobGone,
-    JobQueued,
+    JobMeasured,
+    JobView,
     Policy,
-    QuotaSet,
-    ServersKept,
+    SiteView,
     Standing,
     Start,
-    UsageCounted,
 )
 from hocket.planner.planner import Planner
 from hocket.planner.policies import make_planner
@@ -58,12 +55,12 @@ class _Pool:
     def __init__(self, make: _Make, cluster: Cluster, name: str) -> None:
         self.part = PoolCluster(cluster, name)
         self.planner = make(self.part.cluster)
-        self.quotas: dict[str, int] = {}  # as its planner has been told them
+        self.quotas: dict[str, int | None] = {}  # as its planner has been told them
 
     def grow(self, part: PoolCluster) -> None:
         """Another pool's server changes this one's share of a rack's links too."""
         if part.cluster != self.part.cluster:
-            self.planner.tell(ClusterGrew(part.cluster))
+            self.planner.tell(SiteView(part.cluster))
         self.part = part
 
 
@@ -87,27 +84,23 @@ class Pools:
 
     def tell(self, fact: Fact) -> None:
         match fact:
-            case JobQueued(request) | JobAdopted(request) | ServersKept(request):
-                self._pool_of[request.name] = self._pools[self._cluster.pool(request.pool).name]
-                self._tell_of_job(request.name, fact)
-            case JobGone(name):
+            case JobView(name, request):
+                if request:
+                    self._pool_of[name] = self._pools[self._cluster.pool(request.pool).name]
                 self._tell_of_job(name, fact)
-                self._pool_of.pop(name, None)
                 self._standings.pop(name, None)
-            case QuotaSet(tenant, int(accelerators)):
-                self._quotas[tenant] = accelerators
-                for pool in self._pools.values():
-                    self._allow(pool, {tenant: accelerators})
-            case QuotaSet(tenant):
-                self._quotas.pop(tenant, None)
-                for pool in self._pools.values():
-                    pool.quotas.pop(tenant, None)
-                    pool.planner.tell(fact)
-            case _ if job := getattr(fact, "job", None):
-                self._note(fact)
-                self._tell_of_job(job, fact)
+                if fact.standing:
+                    self._standings[name] = fact.standing
+                if not request:
+                    self._pool_of.pop(name, None)
+            case JobMeasured(name) | FlowsMeasured(name):
+                self._tell_of_job(name, fact)
             case _:
-                self._tell_of_site(fact)
+                if isinstance(fact, SiteView):
+                    self._note_site(fact)
+                for pool in self._pools.values():
+                    if own := pool.part.fact_within(fact):
+                        pool.planner.tell(own)
 
     def decide(self, now_s: float) -> list[Decision]:
         decisions: list[Decision] = []
@@ -138,20 +131,24 @@ class Pools:
         each = (pool.planner.forecast(backlogs).starts_s for pool in self._pools.values())
         return Forecast({job: at_s for starts_s in each for job, at_s in starts_s.items()})
 
-    def _tell_of_site(self, fact: Fact) -> None:
-        if isinstance(fact, UsageCounted):
-            self._max_wait_s = fact.max_wait_s if fact.on else math.inf
+    def _note_site(self, view: SiteView) -> None:
+        if usage := view.usage:
+            self._max_wait_s = usage.max_wait_s if usage.on else math.inf
+        for tenant, accelerators in view.quotas.items():
+            if accelerators is None:
+                self._quotas.pop(tenant, None)
+            else:
+                self._quotas[tenant] = accelerators
         for name, pool in self._pools.items():
-            if isinstance(fact, ClusterGrew):
-                pool.grow(PoolCluster(fact.cluster, name))
-            elif own := pool.part.fact_within(fact):
-                pool.planner.tell(own)
+            pool.quotas |= view.quotas
+            if view.cluster:
+                pool.grow(PoolCluster(view.cluster, name))
 
     def _tell_of_job(self, name: str, fact: Fact) -> None:
         if (pool := self._pool_of.get(name)) and (own := pool.part.fact_within(fact)):
             pool.planner.tell(own)
 
-    def _note(self, news: Fact | Decision) -> None:
+    def _note(self, news: Decision) -> None:
         if isinstance(news, Standing):
             self._standings[news.job] = news
         elif isinstance(news, Start):
@@ -216,6 +213,6 @@ class Pools:
         """Returns whether anything changed."""
         changed = {name: most for name, most in allowances.items() if pool.quotas.get(name) != most}
         pool.quotas |= changed
-        for tenant, accelerators in changed.items():
-            pool.planner.tell(QuotaSet(tenant, accelerators))
+        if changed:
+            pool.planner.tell(SiteView(quotas=dict(changed)))
         return bool(changed)

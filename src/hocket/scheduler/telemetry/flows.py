@@ -14,7 +14,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.flows import MOST_DESTINATIONS, MOST_ENTRIES
 from hocket.model.job import Outflows
 from hocket.model.messages import Flows
-from hocket.model.planning import Fact, FlowsMeasured, JobAdopted
+from hocket.model.planning import FlowsMeasured
 from hocket.model.topology import Topology
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import Changes
@@ -111,13 +111,11 @@ class MeasuredFlows:
             if name in self._jobs and not self._running(name, self._jobs[name].attempt):
                 del self._jobs[name]
                 self._untold.pop(name, None)
-        self.note_told(changes.facts if changes else ())
 
-    def note_told(self, facts: Iterable[Fact]) -> None:
-        """A planner that is told a job afresh forgets its flows."""
-        for fact in facts:
-            if isinstance(fact, JobAdopted) and (job := self._jobs.get(fact.request.name)):
-                self._untold[fact.request.name], job.untold = job, set(job.by_source)
+    def tell_again(self, name: str) -> None:
+        """A planner that adopts a job afresh forgets its flows."""
+        if job := self._jobs.get(name):
+            self._untold[name], job.untold = job, set(job.by_source)
 
     def _follow_pods(self) -> None:
         """Forgets the flows of jobs whose paths are numbered anew, until agents send them."""

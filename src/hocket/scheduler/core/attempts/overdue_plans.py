@@ -4,7 +4,7 @@ A new planner adopts jobs as they are. So it is told of these again, in case the
 before its plans were in the log.
 """
 
-from hocket.model.planning import Fact, LinkChanged, TimingSwitched
+from hocket.model.planning import LinkChanged, TimingSwitched
 from hocket.scheduler.core.state.commands import Decided
 from hocket.scheduler.core.state.ledger import Unanswered
 from hocket.scheduler.core.state.state import State
@@ -25,16 +25,3 @@ def tell(state: State, fact: LinkChanged | TimingSwitched) -> None:
 def note_decision(state: State, command: Decided) -> None:
     if (seen := command.seen) and command.is_last and state.ledger.unanswered:
         state.ledger.unanswered = tuple(it for it in state.ledger.unanswered if it.position > seen)
-
-
-def facts(state: State) -> list[Fact]:
-    ledger, found = state.ledger, list[Fact]()
-    cluster, changed = ledger.cluster, ledger.changed_gbps()
-    for link, name in dict.fromkeys((each.link, each.job) for each in ledger.unanswered):
-        if link and (number := cluster.topology.number(link)) is not None:
-            found.append(LinkChanged(number, changed.get(number, cluster.link_gbps[number])))
-        elif name and (job := state.jobs.get(name)) and job.is_placed:
-            found.append(TimingSwitched(name, job.timing))
-        elif not (link or name):
-            found.append(TimingSwitched(None, ledger.timing))
-    return found

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from hocket.model.job import Request
 from hocket.model.planning import (
     CpuTaskGone,
-    Fact,
     JobAdopted,
     JobGone,
     JobQueued,
@@ -20,9 +19,9 @@ from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.state import State
 
 
-def introduce(job: Job, ledger: Ledger) -> list[Fact]:
+def introduce(job: Job, ledger: Ledger) -> list[object]:
     """The facts that make a job known to a planner. There are none for a held or finished job."""
-    facts: list[Fact] = []
+    facts: list[object] = []
     if job.state == "queued" and not job.backoff.until_s:
         facts.append(JobQueued(_request(job, ledger)))
         if job.standing:
@@ -44,12 +43,12 @@ def introduce(job: Job, ledger: Ledger) -> list[Fact]:
     return facts
 
 
-def reintroduce(job: Job, ledger: Ledger) -> list[Fact]:
+def reintroduce(job: Job, ledger: Ledger) -> list[object]:
     """The facts that make a planner forget a job and learn it afresh, if it has the job wrong."""
     return [JobGone(job.id, ledger.uptime_s, finished=False), *introduce(job, ledger)]
 
 
-def with_new_requests(state: State, names: Iterable[str]) -> list[Fact]:
+def with_new_requests(state: State, names: Iterable[str]) -> list[object]:
     """The facts for jobs whose request changed while they were queued.
 
     They are sent only between rounds, when no start can be on its way. One may have landed since.

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import JobEvent, JobState
 from hocket.model.arrays import split_id
-from hocket.model.planning import Fact, Holder, QuotaSet, RecipeLearned, ServerChanged, ServersSized
+from hocket.model.planning import Holder, QuotaSet, RecipeLearned, ServerChanged, ServersSized
 from hocket.model.usage import cores_of
 from hocket.scheduler.core.state.array_index import ArrayIndex
 from hocket.scheduler.core.state.attempt import Row
@@ -37,9 +37,10 @@ WHOLE_SHARE_BYTES = 150_000_000  # the jobs of a user who holds more keep only t
 class Changes:
     results: dict[int, Result] = field(default_factory=dict)  # by ticket
     servers: set[int] = field(default_factory=set)  # whose desired state may differ
-    facts: list[Fact] = field(default_factory=list)
+    facts: list[object] = field(default_factory=list)
     new_requests: list[str] = field(default_factory=list)  # queued jobs whose request changed
     replaced: dict[str, Job | None] = field(default_factory=dict)  # jobs, as they were before
+    replaced_servers: dict[int, Server] = field(default_factory=dict)  # as they were before
     recipes: list[RecipeLearned] = field(default_factory=list)  # that the planner has learned
     ended: list[str] = field(default_factory=list)  # jobs whose attempt is over
     waits_s: list[tuple[str, float]] = field(default_factory=list)  # of first placements; by tenant
@@ -228,6 +229,7 @@ class State:
             self.server_numbers[self.server_name(number)] = number
         self.changes.servers.add(number)
         if (old := self.servers[number]) != server:  # most reports change only a task's row
+            self.changes.replaced_servers.setdefault(number, old)
             self.servers[number] = server
             self._index_server(number, old, server)
 

@@ -1,0 +1,192 @@
+"""Keeps one planner up to date with the state, whether it leads or follows.
+
+An entry's `Changes` name the records that it replaced. The feed remembers what each was when the
+planner last heard, and tells it those whose view now differs. To a new planner every record is a
+change. So no handler has to think of the planner, and the cost follows what has changed.
+"""
+
+from collections import defaultdict
+from collections.abc import Container, Iterable, Iterator, Mapping
+from copy import copy
+from itertools import chain
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from hocket.model.arrays import id_order
+from hocket.model.calendar import Reservation
+from hocket.model.cluster import Cluster
+from hocket.model.planning import Decision, Fact, JobView, RecipeLearned, ServerView, SiteView
+from hocket.scheduler.core.attempts import stale_plans
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.ledger import Ledger
+from hocket.scheduler.core.state.recipes import remembered
+from hocket.scheduler.core.state.server import Server
+from hocket.scheduler.core.state.state import Changes, State
+from hocket.scheduler.planning import views
+
+_Recipe = tuple[str, str]  # a user's
+_JobChange = tuple[str, Job | None, Job | None]  # a job's record as it was told, and as it is
+_ServerChange = tuple[int, Server | None, Server]
+
+Key = TypeVar("Key")
+
+_UNTOLD_SERVER = ServerView(())
+_NO_NEWS = SiteView()
+
+
+class Feed:
+    """For a planner that was just made for the state's cluster, until the generation rises."""
+
+    def __init__(self, state: State) -> None:
+        queued = sorted(state.by_state["queued"], key=id_order)
+        placed = (job.id for job in state.placed())
+        self._jobs: dict[str, Job | None] = dict.fromkeys(chain(placed, queued))
+        self._servers: dict[int, Server | None] = dict.fromkeys(range(len(state.servers)))
+        self._recipes = remembered(state)
+        self._site = _ToldSite(state.ledger)
+        # Whether a job is stoppable also depends on how others of its recipe have saved.
+        self._stoppable = defaultdict[_Recipe, dict[str, None]](dict)
+        self._rejudged: dict[_Recipe, None] = {}
+        self._decided: list[str] = []
+        self.is_behind = True  # there may be something to take
+
+    def note(self, changes: Changes) -> None:
+        for name, job in changes.replaced.items():
+            self._jobs.setdefault(name, job)
+        for number, server in changes.replaced_servers.items():
+            self._servers.setdefault(number, server)
+        self._recipes += changes.recipes
+        self._rejudged.update(dict.fromkeys(changes.saves))
+        self.is_behind = True
+
+    def decided(self, decisions: Iterable[Decision]) -> None:
+        """The next `take` confirms or undoes these, so it must come after they are applied."""
+        self._decided += (each.job for each in decisions if not isinstance(each, RecipeLearned))
+        self.is_behind |= bool(self._decided)
+
+    def take(self, state: State) -> Iterator[Fact | None]:
+        """The news as of this call. It may be read at leisure, but to its end before the next.
+
+        None marks work that gave no fact.
+        """
+        alike = (self._stoppable.get(recipe, ()) for recipe in self._rejudged)
+        doubted = dict.fromkeys(chain(self._decided, *alike))
+        told = {name: state.jobs.get(name) for name in doubted} | self._jobs
+        jobs = [(name, old, state.jobs.get(name)) for name, old in told.items()]
+        servers = [(number, old, state.servers[number]) for number, old in self._servers.items()]
+        site, recipes = self._site.take(state), self._recipes
+        self._jobs, self._servers, self._recipes, self._rejudged, self._decided = {}, {}, [], {}, []
+        self.is_behind = False
+        job_views = self._job_views(jobs, doubted, copy(state.ledger)) if jobs else ()
+        return chain([site] * (site != _NO_NEWS), recipes, _server_views(servers), job_views)
+
+    def take_over(self, state: State) -> Iterator[Fact | None]:
+        """As `take`, for a planner that is about to decide for the first time."""
+        overdue = stale_plans.view(state)
+        return chain(self.take(state), [overdue] * (overdue != _NO_NEWS))
+
+    def _job_views(
+        self, jobs: list[_JobChange], doubted: Container[str], ledger: Ledger
+    ) -> Iterator[JobView | None]:
+        """New attempts go last, so that no slot is ever held twice.
+
+        The `doubted` jobs are told even if their records have not changed.
+        """
+        started = []
+        for name, old, new in jobs:
+            self._index(name, old, new)
+            if new and new.is_placed and not (old and old.is_placed and old.attempt == new.attempt):
+                started.append(new)
+                yield JobView(name) if old and old.is_placed else None
+                continue
+            view = views.job_view(name, new, ledger)
+            if new and _has_ended(old, new):
+                yield replace(view, ended=views.end_of(new, ledger.uptime_s))
+            elif name in doubted or view != views.job_view(name, old, ledger):
+                yield view
+            else:
+                yield None
+        for job in started:
+            view = views.job_view(job.id, job, ledger)
+            is_over = job.latest.partly_released
+            yield replace(view, ended=views.end_of(job, ledger.uptime_s)) if is_over else view
+
+    def _index(self, name: str, old: Job | None, new: Job | None) -> None:
+        if not (job := new or old) or not job.spec.stoppable:
+            return
+        alike = self._stoppable[recipe := (job.user, job.recipe)]
+        if new and not new.is_finished:
+            alike[name] = None
+        else:
+            alike.pop(name, None)
+        if not alike:
+            del self._stoppable[recipe]
+
+
+def _has_ended(old: Job | None, new: Job) -> bool:
+    """Whether an attempt has given back its servers between these two records."""
+
+    def holds_all(job: Job) -> bool:
+        return job.is_placed and not job.latest.partly_released
+
+    return old is not None and (holds_all(old) or old.attempt != new.attempt) and not holds_all(new)
+
+
+def _server_views(servers: list[_ServerChange]) -> Iterator[ServerView | None]:
+    alike = defaultdict[ServerView, list[int]](list)
+    for number, old, new in servers:
+        view = views.server_view(new)
+        if view != (views.server_view(old) if old else _UNTOLD_SERVER):
+            alike[view].append(number)
+        yield None
+    yield from (replace(view, servers=tuple(numbers)) for view, numbers in alike.items())
+
+
+class _ToldSite:
+    """The ledger is changed in place, so this keeps a copy of what the planner knows of it."""
+
+    def __init__(self, ledger: Ledger) -> None:
+        self._cluster = ledger.cluster
+        self._link_gbps: dict[int, float] = {}  # where not as built
+        self._quotas: dict[str, int] = {}
+        self._calendar: tuple[tuple[Reservation, ...], float] = (), 0.0  # with the dates' origin
+        self._counted: tuple[object, ...] = ()  # what the usage was told by, if fair share is on
+        self._timing = True
+
+    def take(self, state: State) -> SiteView:
+        ledger, share = state.ledger, state.ledger.fair_share
+        link_gbps, quotas = ledger.changed_gbps(), views.quotas(state)
+        calendar = ledger.calendar, ledger.origin_s * bool(ledger.calendar)
+        settings = share.half_life_s, share.max_wait_s
+        counted = (share.counted_s, settings, dict(share.shares)) if share.on else ()
+        view = SiteView(
+            cluster=self._grown(ledger, link_gbps),
+            link_gbps={
+                link: link_gbps.get(link, ledger.cluster.link_gbps[link])
+                for link in _differing(self._link_gbps, link_gbps)
+            },
+            quotas={tenant: quotas.get(tenant) for tenant in _differing(self._quotas, quotas)},
+            calendar=None if calendar == self._calendar else views.calendar(ledger),
+            usage=None if counted == self._counted else share.fact(),
+            timing=None if ledger.timing == self._timing else ledger.timing,
+        )
+        self._link_gbps, self._quotas, self._calendar = link_gbps, quotas, calendar
+        self._counted, self._timing = counted, ledger.timing
+        return view
+
+    def _grown(self, ledger: Ledger, link_gbps: dict[int, float]) -> Cluster | None:
+        """A new rack or pod may give the links new numbers."""
+        old, new = self._cluster, ledger.cluster
+        if old.servers == new.servers:
+            return None
+        told = ((old.topology.link(link), gbps) for link, gbps in self._link_gbps.items())
+        numbered = ((new.topology.number(link), gbps) for link, gbps in told)
+        self._link_gbps = {link: gbps for link, gbps in numbered if link is not None}
+        self._cluster = new
+        rates = (link_gbps.get(link, built) for link, built in enumerate(new.link_gbps))
+        return replace(new, link_gbps=tuple(rates))
+
+
+def _differing(old: Mapping[Key, object], new: Mapping[Key, object]) -> list[Key]:
+    return [] if old == new else [key for key in {**old, **new} if old.get(key) != new.get(key)]

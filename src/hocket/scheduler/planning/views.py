@@ -1,0 +1,89 @@
+"""The planner's view of each kind of record. These are pure functions of the state."""
+
+from msgspec.structs import replace
+
+from hocket.model.calendar import Reservation
+from hocket.model.job import Request
+from hocket.model.planning import Ended, JobView, Keeping, Placed, ServerView
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.ledger import Ledger
+from hocket.scheduler.core.state.server import Server
+from hocket.scheduler.core.state.state import State
+
+
+def job_view(name: str, job: Job | None, ledger: Ledger) -> JobView:
+    if job is None or job.array:
+        return JobView(name)
+    if job.is_placed:
+        request = _request(job, ledger).at_size(job.accelerators)
+        return JobView(name, request, _placed(job), room=job.room)
+    keeping = Keeping(job.accelerators, job.keeps_until_s) if job.keeps_until_s else None
+    in_backoff = bool(job.backoff.until_s)
+    if job.state != "queued" or (in_backoff and not keeping):
+        return JobView(name)
+    standing = None if in_backoff else job.standing
+    return JobView(name, _request(job, ledger), None, standing, job.room, keeping, in_backoff)
+
+
+def _request(job: Job, ledger: Ledger) -> Request:
+    stoppable = ledger.planner_may_stop(job)
+    request = replace(job.request, stoppable=stoppable, mesh=job.mesh(ledger.cluster))
+    if not job.spec.min_accelerators:
+        return request
+    if len(sizes := job.sizes(ledger.cluster)) == 1:
+        return replace(request.at_size(sizes[0]), asked=0, asked_mesh=())
+    request = replace(request, min_accelerators=sizes[-1], size_step=-sizes.step)
+    return replace(request, keeps_its_size=not job.spec.resizable)
+
+
+def _placed(job: Job) -> Placed:
+    attempt = job.latest
+    placed = Placed(job.placement, attempt.launched_uptime_s, job.plan, job.profile)
+    if attempt.partly_released or (attempt.rows.gone and not job.placement.slots):
+        placed = replace(placed, still_on=tuple(attempt.live_servers))
+    if job.state == "stopping":
+        saving = job.stop_cause == "checkpoint"
+        return replace(placed, stopping_s=attempt.stopped_uptime_s, saving=saving)
+    if attempt.proposal:
+        return replace(placed, stopping_s=attempt.proposal.uptime_s, saving=True)
+    return placed
+
+
+def end_of(job: Job, now_s: float) -> Ended | None:
+    """Of its latest attempt, which is over or partly released. None if that never ran."""
+    attempt, cause = job.latest, job.stop_cause
+    if cause == "withdrawal":
+        return None
+    if cause is None:
+        return Ended("finished", now_s)
+    if cause == "checkpoint":
+        return Ended("saved", now_s, attempt.stopped_uptime_s)
+    outages = attempt.outages
+    is_broken = outages.is_open and outages.latest[-1].server is not None
+    return Ended("broken" if is_broken else "failed", now_s, attempt.stopped_uptime_s)
+
+
+def server_view(server: Server) -> ServerView:
+    """It names no server, so that equal views can be merged."""
+    is_only_silent = server.state == "silent" and replace(server, replica=0).usable
+    silent_s = server.silent_since_s if is_only_silent else None
+    return ServerView((), server.usable, silent_s, *server.equipment)
+
+
+def quotas(state: State) -> dict[str, int]:
+    """The planner knows nothing of orphans, so it gets only what they leave."""
+    if state.quotas_in_doubt:
+        return dict.fromkeys(state.ledger.quotas, 0)
+    left = dict(state.ledger.quotas)
+    for tenant in state.held_by_orphans.keys() & left.keys():
+        left[tenant] = max(0, left[tenant] - state.held_by_orphans[tenant])
+    return left
+
+
+def calendar(ledger: Ledger) -> tuple[Reservation, ...]:
+    """With uptimes in place of dates."""
+    shift_s = ledger.origin_s
+    return tuple(
+        replace(each, start_s=each.start_s - shift_s, end_s=each.end_s - shift_s)
+        for each in ledger.calendar
+    )

@@ -1,0 +1,105 @@
+"""What a planner believes, to compare with a new planner that is briefed from the same state."""
+
+from collections import Counter
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from hocket.planner.policies.baselines import StandIn
+from hocket.scheduler.planning.feed import Feed
+from hocket.scheduler.planning.planner_host import PlannerHost
+from hocket.scheduler.planning.planner_process import Round
+from hocket.scheduler.planning.pools import Pools
+from tests.planner.views import view_of
+
+
+def play(host, round_):
+    return host.play(msgpack.decode(msgpack.encode(round_), type=Round))
+
+
+def briefed(state, policy="hocket", plainly=False):
+    """A new follower's planner, and its feed."""
+    host, feed = PlannerHost(policy), Feed(state)
+    facts = list(filter(None, feed.take(state)))
+    play(host, Round(state.ledger.cluster, facts, plainly=plainly, follows=True))
+    return host, feed
+
+
+def assert_knows(host, state, but_for_plans=False):
+    """It must have heard all its feed, and have decided nothing since."""
+    running = _by_pool(host)
+    plainly = any(isinstance(planner, StandIn) for planner in running.values())
+    fresh, _ = briefed(state, host._policy, plainly)
+    assert _of_cpu_jobs(host) == _of_cpu_jobs(fresh), "CPU jobs"
+    for pool, new in _by_pool(fresh).items():
+        unsettled = _unsettled(running[pool]) | _unsettled(new)
+        found, due = (_knowledge(each, unsettled, but_for_plans) for each in (running[pool], new))
+        for what in due:
+            assert found[what] == due[what], f"{what}: {found[what]} and not {due[what]}"
+
+
+def _by_pool(host):
+    planner = host._planner.trainings
+    if isinstance(planner, Pools):
+        return {name: pool.planner for name, pool in planner._pools.items()}
+    return {"": planner}
+
+
+def _unsettled(planner):
+    """Jobs on which it has a decision to give, as for a room that overlaps another."""
+    rooms = getattr(planner, "_rooms", None)
+    return {
+        *planner._promises._unsaved,
+        *((*rooms._overlapping, *rooms._given_up) if rooms else ()),
+    }
+
+
+def _unmarked(request):
+    """A planner works these out for itself, as it next decides."""
+    return replace(request, too_small=frozenset(), closed=frozenset(), reserved=False)
+
+
+def _job(planner, name, unsettled, but_for_plans):
+    view = view_of(planner, name)
+    view = replace(view, request=view.request and _unmarked(view.request))
+    if view.placed and but_for_plans:
+        view = replace(view, placed=replace(view.placed, plan=None, profile=None))
+    return replace(view, room=(), keeping=None, standing=None) if unsettled else view
+
+
+def _knowledge(planner, unsettled, but_for_plans):
+    slots, rooms = planner.slots, getattr(planner, "_rooms", ())
+    names = {*planner.running, *planner.queue.names, *planner._in_backoff}
+    known = {
+        "jobs": {name: _job(planner, name, unsettled, but_for_plans) for name in sorted(names)},
+        "rooms": unsettled or set(rooms),
+        "lingering": planner._lingering,
+        "servers": (slots.unusable, slots.silent, planner._sizes._sizes),
+        "runtimes": planner._sizes._without_runtime,
+        "free slots": slots._free,
+        "sure ends": planner._promises._ends_s.tolist(),
+        "held": {tenant: held for tenant, held in planner.held.items() if held},
+        "quotas": dict(planner.site_quotas),
+        "calendar": planner.calendar.entries,
+        "timing": planner.timing_on,
+    }
+    if share := getattr(planner, "_fair_share", None):
+        known["shares"] = +share._held, share.is_on and +Counter(share._site.usage_s)
+    if network := getattr(planner, "_network", None):
+        known["stoppable"] = set(planner._mover._stoppable.jobs), +planner._mover._priorities
+        known["links"] = network._link_gbps, network.fabric.lane_gbps.tolist()
+        known["senders"] = set(network.senders)
+        assert planner._estimator._jobs.keys() <= names, "it remembers jobs that are gone"
+    return known
+
+
+def _of_cpu_jobs(host):
+    return {
+        name: (
+            {request.name: _unmarked(request) for request in pool.queue},
+            {job: (it.placement, it.killed_s) for job, it in pool._holders.items()},
+            pool._room._usable.tolist(),
+            pool._next_s,
+        )
+        for name, pool in host._planner._cpu._pools.items()
+    }
