@@ -650,10 +650,8 @@ def test_a_script_s_other_server_keeps_its_time_limit_until_the_script_starts(
     assert job.end().state == "succeeded"
 
 
-@known_bug("node lists give its --address")
 def test_a_server_with_another_address_is_listed_by_its_host_name(client, tmp_path):
     test = "[ $(hostname) = $(scontrol show hostnames) ]"
     (script := tmp_path / "job.sh").write_text(f"#!/bin/bash\n#SBATCH --gpus=1\n{test}\n")
     job = client.submit(replace(batch_job(script, client.pools()), workdir=str(tmp_path))).job
-    with the_bug():
-        assert client.wait(job).state == "succeeded"
+    assert client.wait(job).state == "succeeded"

@@ -1,6 +1,8 @@
 """A batch script gets what Slurm would give it, and is told the truth about that."""
 
 import os
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -170,11 +172,24 @@ def test_an_element_s_srun_takes_its_array_s_number(client, commands):
     assert Path("trained").exists()
 
 
-@known_bug("only the complaint of the script's own shell is known to be no line of an old log")
-def test_a_script_whose_wrapper_found_no_srun_does_not_succeed(client, commands):
-    done = shell("sbatch --wait --wrap 'PATH=/nowhere; /usr/bin/nice srun /bin/touch trained; :'")
-    with the_bug():
-        assert done.returncode or Path("trained").exists()
+@pytest.mark.parametrize("wrapper", ["nice", "timeout 600", "env A=1", "xargs", "sh -c"])
+def test_a_script_whose_wrapper_found_no_srun_does_not_succeed(client, wrapper):
+    step = "'srun /bin/true'" if wrapper == "sh -c" else "srun /bin/true"
+    job = submit(f"\n#SBATCH -n1\nPATH=/nowhere\n/usr/bin/{wrapper} {step}\n:")
+    output(client, job, "failed")
+    assert "found no srun" in client.status(job).reason
+
+
+def test_a_script_finds_its_host_name_in_its_node_list(client):
+    script = """
+#SBATCH -N2
+set -e
+head=$(scontrol show hostnames | head -n 1)
+[ $(hostname) = $head ] && [ $(hostname -s) = $head ] && [ $HOSTNAME = $head ] || exit 1
+[ "$(srun hostname | sort)" = "$(scontrol show hostnames | sort)" ]
+[ "$(srun bash -c 'echo $HOSTNAME' | sort)" = "$(scontrol show hostnames | sort)" ]
+hostname --version"""
+    assert output(client, submit(script))[0].startswith("hostname")
 
 
 def test_a_killed_step_adds_nothing_to_the_file_of_a_later_one(client):
@@ -193,3 +208,16 @@ def test_long_names_of_its_tasks_files_do_not_make_a_step_too_large(client):
     folder = Path(*["é" * 100] * 15)
     output(client, submit(f"\n#SBATCH -N1\nsrun -n16 -O -o {folder}/%t true"))
     assert len(list(folder.iterdir())) == 16
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+@pytest.mark.parametrize("has_an_account", [False, True])
+def test_a_user_s_script_that_runs_another_has_srun_in_usr_bin(tmp_path, has_an_account):
+    (tmp_path / "bin").mkdir()
+    (tmp_path / "bin/srun-of-this-test").touch()
+    program = f"""import os
+from hocket.agent.shim.usr_bin import show_commands
+show_commands(dict(script="sh inner.sh", folder="{tmp_path}"), False, {has_an_account})
+print(os.path.exists("/usr/bin/srun-of-this-test"))"""
+    is_shown = has_an_account and not Path("/usr/bin/srun").exists()
+    assert subprocess.check_output([sys.executable, "-c", program], text=True) == f"{is_shown}\n"

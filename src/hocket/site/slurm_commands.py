@@ -25,6 +25,8 @@ SLURM_COMMANDS = (
 )
 PYTHON_VARIABLE = "HOCKET_PYTHON"  # which the next program's first line names
 _IN_JOBS = Path(__file__).with_name("slurm-command")
+LISTED_HOSTNAME = Path(__file__).with_name("listed-hostname")
+LISTED_VARIABLE = "HOCKET_LISTED_HOSTNAME"  # tells srun that HOSTNAME is each node's listed name
 
 
 def links_for_jobs() -> dict[str, str]:

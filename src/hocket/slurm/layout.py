@@ -13,6 +13,7 @@ from hocket.model import file_patterns, hostlist
 from hocket.model.batch import GPUS_VARIABLE, TORCHRUN_VARIABLE
 from hocket.model.errors import HocketError
 from hocket.model.rendezvous import Rendezvous
+from hocket.site.slurm_commands import LISTED_VARIABLE
 from hocket.slurm.binding import gpus_of_task, listed_hosts, nodes_by_rank, nodes_in
 from hocket.slurm.commands import SRUN, overridden
 from hocket.slurm.environment import exported
@@ -122,6 +123,7 @@ def lay_out(
             "SLURM_GPUS_ON_NODE": str(len(places)),
             "SLURM_STEP_GPUS": ",".join(slots[place] for place in places),
         }
+        of_node |= {"HOSTNAME": hosts[node]} if LISTED_VARIABLE in os.environ else {}
         for local, rank in enumerate(ranks[node_id]):
             own = gpus_of_task(asked, places, local)
             variables = of_node | {

@@ -237,6 +237,7 @@ class Makers:
             looped=one(False, True),
             held=launch.must_end,
             objection=one(None, None, "", "", "", "no trainer; name one"),
+            warning=one(*[None] * 6, "", "no launcher ran; check it"),
             limit_version=one(0, launch.limit_version),
             success=one(*[None] * 30, OK),
             answered_stop=launch.proposed_stop,

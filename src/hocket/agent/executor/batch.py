@@ -36,12 +36,19 @@ from hocket.model.batch import (
     through_env,
 )
 from hocket.model.messages import Launch
-from hocket.site.slurm_commands import PYTHON_VARIABLE, links_for_jobs
+from hocket.site.slurm_commands import (
+    LISTED_HOSTNAME,
+    LISTED_VARIABLE,
+    PYTHON_VARIABLE,
+    links_for_jobs,
+)
 
 USUAL_INTERPRETER = "/bin/bash"
 SHELL_BATCH = Batch(script="", requeue=False)  # stands in for a script, in an interactive job
 
 _FIRST_LINE_LETTERS = 255  # the kernel reads no more
+_READS_NODE_LIST = re.compile(r"NODELIST|show\s+hostname")
+_READS_HOSTNAME = re.compile(r"\$\{?HOSTNAME\b")
 
 # A login shell's profile may replace the PATH, and only bash reads the prelude after that. Others
 # find `_HOOK` in place of their script's #! line. It mends the PATH, and writes that line back.
@@ -55,10 +62,11 @@ def batch_orders(batch: Batch, folder: Path) -> BatchOrders:
     if asked := batch.notice:
         number = signal.Signals[asked.signal].value
         notice = NoticeOrders(signal=number, before_s=asked.before_s, to_script=asked.to_script)
+    listed = {"hostname": str(LISTED_HOSTNAME)} if _READS_NODE_LIST.search(batch.script) else {}
     return BatchOrders(
         folder=str(folder),
         script=_with_hook(batch.script),
-        commands=links_for_jobs(),
+        commands=links_for_jobs() | listed,
         notice=notice,
         may_requeue=batch.requeue,
     )
@@ -154,6 +162,8 @@ def batch_variables(
         "SLURM_GPUS_ON_NODE": len(devices) or None,
         "SLURM_RESTART_COUNT": launch.earlier_runs or None,
     }
+    if _READS_NODE_LIST.search(batch.script) and _READS_HOSTNAME.search(batch.script):
+        variables |= {"HOSTNAME": variables["SLURMD_NODENAME"], LISTED_VARIABLE: 1}
     if index is not None and spec.array:
         indices = parse_array(spec.array).indices
         variables |= {

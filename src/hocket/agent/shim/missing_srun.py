@@ -1,34 +1,51 @@
 """Notices that a batch script has lost `srun` from its PATH, and so lacks a step.
 
 Slurm's is in /usr/bin, so scripts that set their PATH anew count on it. Only bash can be given ours
-again. Any other shell prints that it found none, after the script's path, which is this task's own.
+again. Any other program prints that it found none, but so may an old log that the job shows. So a
+complaint fails the job only if it has the script's path, which is this task's own, or if the script
+both sets its PATH anew and has that very program start srun. Any other is a warning.
 """
 
 import re
 from pathlib import Path
 
 from hocket.agent.shim.batch_folder import SCRIPT_FILE, BatchOrders
+from hocket.agent.shim.usr_bin import NEW_PATH
 
 NO_SRUN = "its script set the PATH anew, and so found no srun (keep $PATH in the new one)"
+MAYBE_NO_SRUN = "its output says that srun was not found; if a step is missing, check its PATH"
 
 _AFTER_THE_PATH = rb"[\w :[\]]{1,24} (srun: (command )?not found|not found: srun\n)"
+_OF_ANY_PROGRAM = re.compile(  # as from coreutils, xargs or a shell
+    rb"(?m)^(?:\S*/)?([\w.-]{1,64}): [\w :]{0,40}\W{0,3}srun\W{0,3}: "
+    rb"(?:No such file|(?:command )?not found)"
+)
 _OVERLAP_BYTES = 256  # a shell may write one complaint in several parts
 
 
 class MissingSrun:
     def __init__(self, batch: BatchOrders | None) -> None:
-        self._complaint = None
+        self._complaint, self._script = None, batch["script"] if batch else ""
         if batch and batch["script"]:
             script = bytes(Path(batch["folder"], SCRIPT_FILE))
             self._complaint = re.compile(re.escape(script) + _AFTER_THE_PATH)
         self._last = b""
         self._was_said = False
+        self.is_suspected = False
 
     def hear(self, output: bytes) -> None:
         if self._complaint:
             text = self._last + output
             self._last = text[-_OVERLAP_BYTES:]
-            self._was_said |= bool(self._complaint.search(text))
+            if b"srun" in text:
+                programs = set(_OF_ANY_PROGRAM.findall(text))
+                self.is_suspected |= bool(programs)
+                self._was_said |= any(map(self._starts_srun, programs))
+                self._was_said |= bool(self._complaint.search(text))
 
     def has_cost_a_step(self) -> bool:
         return self._was_said
+
+    def _starts_srun(self, program: bytes) -> bool:
+        line = rf"(?m)^[^#\n]*(?<![\w.-]){re.escape(program.decode())} [^;:|&\n]*\bsrun "
+        return bool(NEW_PATH.search(self._script) and re.search(line, self._script))

@@ -1,7 +1,8 @@
 """Shows a job's `srun` and its kin in /usr/bin, where Slurm has its own, to that job alone.
 
 A script that sets its PATH anew counts on that, and so do the programs that it starts. The folder
-is then read-only, so other scripts are spared. It needs root.
+is then read-only, which matters only to root. So a job that runs as root gets it if its own text
+sets the PATH, and any other also if it runs a file that may. It needs an agent that runs as root.
 """
 
 import re
@@ -12,12 +13,14 @@ from hocket.agent.shim.batch_folder import COMMANDS_FOLDER, BatchOrders
 from hocket.agent.shim.shm import lay_beneath, own_mounts
 
 _USR_BIN = Path("/usr/bin")
-_NEW_PATH = re.compile(r"^[^#\n]*(\bPATH=(?![^;\n]*\$\{?PATH\b)|\benv +-i\b)", re.MULTILINE)
+_OTHER_FILE = re.compile(r"\.(ba)?sh\b|(?<![\w./-])(source |\. |\./)")
+NEW_PATH = re.compile(r"^[^#\n]*(\bPATH=(?![^;\n]*\$\{?PATH\b)|\benv +-i\b)", re.MULTILINE)
 
 
-def show_commands(batch: BatchOrders, has_own_mounts: bool) -> None:
+def show_commands(batch: BatchOrders, has_own_mounts: bool, has_an_account: bool) -> None:
     """For the thread that forks the job."""
-    is_needed = "srun" in batch["script"] and _NEW_PATH.search(batch["script"])
+    sets_its_path = "srun" in batch["script"] and NEW_PATH.search(batch["script"])
+    is_needed = sets_its_path or (has_an_account and _OTHER_FILE.search(batch["script"]))
     if is_needed and not (_USR_BIN / "srun").exists():
         with suppress(OSError):
             if not has_own_mounts:

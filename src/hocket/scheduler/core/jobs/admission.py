@@ -18,7 +18,7 @@ from hocket.model.api import Acknowledgement, Problem
 from hocket.model.arrays import parse_array
 from hocket.model.batch import KILL_WAIT_S
 from hocket.model.job_control import JobUpdate
-from hocket.model.launchers import STARTS_VARIABLE
+from hocket.model.launchers import READ_VARIABLE, STARTS_VARIABLE
 from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s, key_restored_s
 from hocket.scheduler.core.attempts import holds, resources
 from hocket.scheduler.core.jobs import dependencies, forgotten_keys, pacing
@@ -151,7 +151,7 @@ def duplicate(state: State, job: Job, command: Submit) -> Acknowledgement:
 
 def _without_guesses(spec: JobSpec) -> JobSpec:
     """A client takes these from its environment and from files, which may differ between tries."""
-    env = {name: spec.env[name] for name in spec.env.keys() - {STARTS_VARIABLE}}
+    env = {name: spec.env[name] for name in spec.env.keys() - {READ_VARIABLE, STARTS_VARIABLE}}
     return replace(spec, env=env, flow_factor=0, sorted_ranks=False)
 
 
