@@ -1,20 +1,33 @@
 """Upgrades a running lab from an earlier release by the runbook's steps, and checks every job.
 
 It needs the repository's history. The figure is the time in which nothing could be submitted.
+A user goes on submitting throughout, and each job that was acknowledged must run once.
 """
 
 import argparse
 import json
 import os
+import random
 import subprocess
 import sys
 import tempfile
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
+
+import psutil
 
 from bench.tiny import add_tiny
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.lab.node import Node
+from hocket.model.api import FINISHED
+from hocket.model.spec import new_key
+from hocket.scheduler.history import disk
+from hocket.scheduler.history.database import Database
+from hocket.scheduler.upgrade.old_release import ARCHIVE
 from tests.waiting import eventually
 
 RELEASES = {1: "4c3e1ae", 5: "9f4f987", 6: "123313d3", 7: "ad0ef6bb"}  # by their state's format
@@ -37,20 +50,39 @@ EXPECTED = {  # the state, the exit code and how often it ran
     "queued": ("succeeded", 0, 1),
     "queued-batch": ("succeeded", 0, 1),
     "held": ("succeeded", 0, 1),
+    "array": ("succeeded", 0, 3),
+    "cpu": ("succeeded", 0, 1),
+    "requeued-batch": ("succeeded", 0, 2),
 }
+BULKY = ("true", *["x" * 4000] * 28)
+# So many bulky jobs make the finished ones leave for the history at once.
+FILL_THE_HISTORY = """
+import sys
+from hocket.client import Client, JobSpec
+with Client.for_site() as client:
+    for _ in range(250):
+        client.cancel(client.submit(JobSpec(tuple(sys.argv[1:]), hold=True)).job)
+"""
 
 
 class Site:
-    def __init__(self, lab: Lab, folder: Path) -> None:
+    def __init__(self, lab: Lab, folder: Path, version: int, crashes: int) -> None:
         self.lab, self.folder, self.jobs = lab, folder, dict[str, str]()
+        self.version, self.crashes = version, crashes
+        self.stream: list[str] = []  # jobs, by the number that each writes down
+        self.finished: dict[str, object] = {}  # what the earlier release said of those jobs
         self.environment = {"PYTHONPATH": str(folder / "src")}
         for node in lab.nodes:
             node.environment |= self.environment
         (folder / "job.sh").write_text(SCRIPT)
 
     def hocket(self, *words: str) -> str:
+        return self.python("-m", "hocket", *words)
+
+    def python(self, *words: str) -> str:
+        """With the release that the site has just now."""
         env = os.environ | self.environment | {"HOCKET_SITE": str(self.lab.folder)}
-        command = sys.executable, "-P", "-m", "hocket", *words
+        command = sys.executable, "-P", *words
         return subprocess.check_output(command, cwd=self.folder, env=env, text=True)
 
     def submit(self, name: str, *options: str) -> None:
@@ -64,7 +96,8 @@ class Site:
         file = self.folder / f"{name}.runs"
         return len(file.read_text().split()) if file.exists() else 0
 
-    def use(self, drains: bool) -> None:
+    def use(self) -> None:
+        drains = self.version == 1
         self.end("succeeded")
         self.end("failed", 3)
         self.submit("failed", "--restarts=1")
@@ -74,13 +107,37 @@ class Site:
         self.submit("gang", "--accelerators=16", "--process-per=server")
         eventually(lambda: all(self.runs(name) == EXPECTED[name][2] for name in self.jobs))
         self.submit("held", "--hold")
+        if self.version >= 6:
+            self._use_later_features()
         while not any("Wrote a snapshot" in node.log.read_text() for node in self.lab.replicas):
-            self.hocket("submit", "--hold", "--", "true", *["x" * 4000] * 28)
+            self.hocket("submit", "--hold", "--", *BULKY)
         if drains:
             self.end("ends-meanwhile", 4)
             self.finish_the_running()
         self.submit("queued", "--accelerators=32", "--process-per=job", *["--hold"] * drains)
         self.submit("queued-batch", f"--dependency=afterok:{self.jobs['queued']}")
+
+    def _use_later_features(self) -> None:
+        self.submit("array", "--array=0-2%2")
+        self.submit("cpu", "--accelerators=0", "--cores=1")
+        self.submit("requeued-batch")
+        eventually(lambda: [*map(self.runs, ("array", "cpu", "requeued-batch"))] == [2, 1, 1])
+        self.python("-c", FILL_THE_HISTORY, *BULKY)
+        eventually(lambda: all(map(_stored_jobs, self.lab.replicas)))
+
+    def keep_submitting(self, enough: threading.Event) -> None:
+        """It tries each job until that is acknowledged, with one key."""
+        while not enough.wait(0.5):
+            words = f"--key={new_key()}", "--", "sh", "-c", f"echo {len(self.stream)} >> stream"
+            self.stream.append(eventually(partial(self._try_to_submit, *words)))
+
+    def finished_jobs(self) -> dict[str, object]:
+        listed = json.loads(self.hocket("jobs", "--all", "--limit=1000", "--json"))["jobs"]
+        return {
+            job["job"]: [job.get(name) for name in ("state", "reason", "exit_code", "finished_s")]
+            for job in listed
+            if job["state"] in FINISHED
+        }
 
     def finish_the_running(self) -> None:
         self.hocket("cancel", self.jobs["cancelled-later"])
@@ -90,6 +147,7 @@ class Site:
 
     def upgrade(self, groups: list[list[Node]]) -> float:
         """Returns the longest time from stopping a group of replicas until a job was accepted."""
+        self.finished = self.finished_jobs()
         self.hocket("store", "backup", "before.db")
         present = {"PYTHONPATH": os.environ.get("PYTHONPATH", "")}
         for node in self.lab.nodes:
@@ -109,23 +167,28 @@ class Site:
         self.end("ends-meanwhile", 4)
         for replica in replicas:
             replica.start()
-        eventually(self._takes_a_job)
+        for _ in range(self.crashes):
+            _crash_in_the_upgrade(replicas)
+        eventually(partial(self._try_to_submit, "--", "true"))
         refused_s = time.monotonic() - stopped_s
         eventually(lambda: self.hocket("store", "status").count("voter") == len(self.lab.replicas))
         return refused_s
 
-    def _takes_a_job(self) -> bool:
+    def _try_to_submit(self, *words: str) -> str | None:
         """The outage is measured, so it may outlast one command's patience."""
         try:
-            self.hocket("submit", "--", "true")
+            return self.hocket("submit", *words).split()[-1]
         except subprocess.CalledProcessError as error:
             if error.returncode != os.EX_UNAVAILABLE:
                 raise
-            return False
-        return True
+            return None
 
-    def wrong_jobs(self, drained: bool) -> list[str]:
-        for name in "held", "queued", "queued-batch":
+    def wrong_jobs(self) -> list[str]:
+        drained = self.version == 1
+        if job := self.jobs.get("requeued-batch"):
+            self.hocket("requeue", job)
+            eventually(lambda: self.runs("requeued-batch") == 2)
+        for name in "held", "queued", "queued-batch", "array", "cpu", "requeued-batch":
             self.end(name)
         self.hocket("release", self.jobs["held"], *[self.jobs["queued"]] * drained)
         if not drained:
@@ -136,9 +199,43 @@ class Site:
                 view = client.wait(job)
                 found = view.state, view.exit_code, self.runs(name)
                 print(name, *found, view.reason)
-                if found != EXPECTED[name] or f"hello from {name}" not in self.hocket("logs", job):
+                log = self.hocket("logs", job + "_0" * (name == "array"))
+                if found != EXPECTED[name] or f"hello from {name}" not in log:
                     wrong.append(name)
-        return wrong
+            wrong += [job for job in self.stream if client.wait(job).state != "succeeded"]
+        if self.stream:
+            runs = sorted(map(int, (self.folder / "stream").read_text().split()))
+            wrong += ["the stream"] * (runs != [*range(len(self.stream))])
+        return wrong + self.changed_jobs()
+
+    def changed_jobs(self) -> list[str]:
+        now = self.finished_jobs()
+        return [job for job, before in self.finished.items() if now.get(job) != before]
+
+
+def _stored_jobs(replica: Node) -> int:
+    with closing(Database.open(replica.data / disk.FOLDER / disk.FILE, "ro")) as database:
+        return database.sql.execute("SELECT count(*) FROM jobs").fetchone()[0]
+
+
+def _crash_in_the_upgrade(replicas: list[Node]) -> None:
+    """Once 0.4 is replaying, it kills that, or soon after the replicas, and some stores."""
+
+    def replays() -> list[psutil.Process]:
+        with suppress(psutil.Error):
+            children = [child for replica in replicas for child in replica.process.children()]
+            return [child for child in children if str(ARCHIVE) in child.cmdline()]
+        return []
+
+    replay = random.choice(eventually(replays))
+    if random.random() < 0.25:
+        replay.kill()
+        return
+    time.sleep(random.uniform(0.0, 0.5))
+    for replica in replicas:
+        replica.kill(children=random.random() < 0.5)
+    for replica in replicas:
+        replica.start()
 
 
 def check_out(commit: str, folder: str, *paths: str) -> None:
@@ -156,24 +253,32 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--format", type=int, choices=RELEASES, default=max(RELEASES))
     parser.add_argument("--rolling", action="store_true", help="one replica at a time")
+    parser.add_argument("--crashes", type=int, default=0, help="while the old log is replayed")
     add_tiny(parser)  # it is small already
     version = (given := parser.parse_args()).format
     with tempfile.TemporaryDirectory() as folder:
         check_out(RELEASES[version], folder, "src")
         lab = Lab(lab_cluster(2, 2), Path(folder, "lab"), policy="best-fit", loopback=True)
-        site = Site(lab, Path(folder))
-        with lab:
-            site.use(drains=version == 1)
-            refused_s = site.upgrade(
-                [[n] for n in lab.replicas] if given.rolling else [lab.replicas]
-            )
-            wrong = site.wrong_jobs(drained=version == 1)
+        site, enough = Site(lab, Path(folder), version, given.crashes), threading.Event()
+        with lab, ThreadPoolExecutor() as threads:
+            site.use()
+            user = threads.submit(site.keep_submitting, enough)
+            try:
+                refused_s = site.upgrade(
+                    [[n] for n in lab.replicas] if given.rolling else [lab.replicas]
+                )
+            finally:
+                enough.set()
+            user.result()
+            wrong = site.wrong_jobs()
             site.hocket("store", "backup", "after.db")
             for backup in "before.db", "after.db":
                 site.hocket("store", "restore", "--yes", backup)
                 site.hocket("status", site.jobs["queued"])
+                wrong += site.changed_jobs()
             wrong += [node.name for node in lab.replicas if "diverged" in node.log.read_text()]
-    print(json.dumps({"refused_s": round(refused_s, 1), "wrong": wrong}))
+    counts = {"finished_before": len(site.finished), "submitted_meanwhile": len(site.stream)}
+    print(json.dumps({"refused_s": round(refused_s, 1), **counts, "wrong": wrong}))
     sys.exit(bool(wrong))
 
 

@@ -71,3 +71,23 @@ def test_a_folder_that_release_0_3_wrote_opens_whole(unstarted, scheduler):
     assert [(one.job, one.exit.is_success) for one in scheduler.finished] == [("1", True)]
     logs = [scheduler.log(job, user="alice", key=f"key{job}") for job in "12"]
     assert logs == ["trained\n", "crashed\n"]
+
+
+def test_a_folder_that_release_0_4_wrote_opens_whole(unstarted, scheduler):
+    """Never make it anew. As its server lost power, the scheduler had heard of the end of jobs 1
+    and 2, but not of that of job 3. Job 4 was running."""
+    unstarted.data.mkdir(0o700)
+    archive = Path(__file__).with_name("format-4.tar.xz")
+    subprocess.run(["tar", "--no-same-owner", "-xf", archive], cwd=unstarted.data, check=True)
+    scheduler.desire(*(launch(job, slots=(int(job) - 1,)) for job in "1234"))  # as a backup has
+    unstarted.start(scheduler)
+    ends = {one.job: one.exit for one in scheduler.finished}
+    ends |= {job: scheduler.exit_of(job) for job in "34"}
+    assert {job: (end.cause, end.code) for job, end in ends.items()} == {
+        "1": ("exited", 0),
+        "2": ("exited", 3),
+        "3": ("exited", 4),
+        "4": ("lost", None),
+    }
+    logs = [scheduler.log(job, user="alice", key=f"key{job}") for job in "1234"]
+    assert logs == ["trained\n", "crashed\n", "unheard\n", "running\n"]

@@ -42,8 +42,8 @@ def later(format_: Format) -> Format:
     return replace(format_, version=99)
 
 
-async def follow(log: Log) -> LogFollower:
-    log_follower = LogFollower(log, lambda _: None)
+async def follow(log: Log, log_follower: LogFollower | None = None) -> LogFollower:
+    log_follower = log_follower or LogFollower(log, lambda _: None)
     async with asyncio.timeout(DEADLINE_S), asyncio.TaskGroup() as tasks:
         serving = tasks.create_task(log_follower.serve_barriers())
         await log_follower.barrier()
@@ -53,7 +53,7 @@ async def follow(log: Log) -> LogFollower:
 
 @pytest.mark.parametrize("version", STATE.earlier)
 def test_a_stored_backup_can_be_restored(tmp_path: Path, version: int) -> None:
-    """If this fails, read the top of `stored_backup.py`."""
+    """If this fails, extend the migration in `scheduler/upgrade/records`."""
     backup = tmp_path / "backup"
     backup.write_bytes(lzma.decompress((FOLDER / f"format-{version}.db.xz").read_bytes()))
 
