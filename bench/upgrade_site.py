@@ -31,6 +31,7 @@ from hocket.scheduler.upgrade.old_release import ARCHIVE
 from tests.waiting import eventually
 
 RELEASES = {1: "4c3e1ae", 5: "9f4f987", 6: "123313d3", 7: "ad0ef6bb"}  # by their state's format
+LAST_OF_0_2 = 5  # its jobs must end before the upgrade
 
 # Notes each run, waits for the file that is named after the job, and exits with the code in it.
 SCRIPT = """#!/bin/sh
@@ -97,7 +98,7 @@ class Site:
         return len(file.read_text().split()) if file.exists() else 0
 
     def use(self) -> None:
-        drains = self.version == 1
+        drains = self.version <= LAST_OF_0_2
         self.end("succeeded")
         self.end("failed", 3)
         self.submit("failed", "--restarts=1")
@@ -127,12 +128,12 @@ class Site:
 
     def keep_submitting(self, enough: threading.Event) -> None:
         """It tries each job until that is acknowledged, with one key."""
-        while not enough.wait(0.5):
+        while self.version > LAST_OF_0_2 and not enough.wait(0.5):
             words = f"--key={new_key()}", "--", "sh", "-c", f"echo {len(self.stream)} >> stream"
             self.stream.append(eventually(partial(self._try_to_submit, *words)))
 
     def finished_jobs(self) -> dict[str, object]:
-        listed = json.loads(self.hocket("jobs", "--all", "--limit=1000", "--json"))["jobs"]
+        listed = json.loads(self.hocket("jobs", "--all", "--limit=1000", "--json"))
         return {
             job["job"]: [job.get(name) for name in ("state", "reason", "exit_code", "finished_s")]
             for job in listed
@@ -184,10 +185,12 @@ class Site:
             return None
 
     def wrong_jobs(self) -> list[str]:
-        drained = self.version == 1
+        drained = self.version <= LAST_OF_0_2
         if job := self.jobs.get("requeued-batch"):
             self.hocket("requeue", job)
-            eventually(lambda: self.runs("requeued-batch") == 2)
+            eventually(
+                lambda: json.loads(self.hocket("status", job, "--json"))["state"] == "queued"
+            )
         for name in "held", "queued", "queued-batch", "array", "cpu", "requeued-batch":
             self.end(name)
         self.hocket("release", self.jobs["held"], *[self.jobs["queued"]] * drained)

@@ -1,14 +1,20 @@
 """What an agent finds after an upgrade: the shims, logs and folders of the release before."""
 
+import os
 import shutil
 import subprocess
 import time
+from contextlib import closing
 from pathlib import Path
 
+from msgspec.structs import replace
+
 import hocket
+from hocket.agent.executor.shims import find_shims
 from hocket.model.formats import AGENT_DISK
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler
+from tests.waiting import eventually
 
 
 def test_a_release_that_is_installed_under_a_running_agent_fails_no_job(
@@ -91,3 +97,26 @@ def test_a_folder_that_release_0_4_wrote_opens_whole(unstarted, scheduler):
     }
     logs = [scheduler.log(job, user="alice", key=f"key{job}") for job in "1234"]
     assert logs == ["trained\n", "crashed\n", "unheard\n", "running\n"]
+
+
+def test_beside_a_running_shim_of_0_2_it_takes_no_orders_and_harms_nothing(
+    agent, scheduler, tmp_path
+):
+    script = "echo began; until [ -e {} ]; do sleep 0.05; done"
+    old = launch("1", script.format(tmp_path / "end"))
+    scheduler.desire(old)
+    eventually(lambda: scheduler.log("1", user="alice", key="key1"))
+    agent.kill()
+    for shim in find_shims(agent.tags.__contains__):
+        with closing(shim), Path(f"/proc/self/fd/{shim.record}").open("r+b") as record:
+            as_under_0_2 = record.read().replace(b'"limit_version"', b'"_____________"')
+            os.pwrite(record.fileno(), as_under_0_2, 0)
+
+    scheduler.desire(replace(old, stop=True), launch("2", f"touch {tmp_path}/ran", slots=(1,)))
+    agent.spawn()
+    eventually(lambda: "job 1 was started by release 0.2" in scheduler.status.problem)
+    assert scheduler.status.incomplete and not scheduler.task("1").exit
+    scheduler.desire(old)
+    (tmp_path / "end").touch()
+    eventually(lambda: not scheduler.status.incomplete and not scheduler.status.problem)
+    assert scheduler.exit_of("1").is_success and not (tmp_path / "ran").exists()

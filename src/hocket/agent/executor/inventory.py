@@ -119,7 +119,7 @@ async def _end_orphans(found: FoundTask) -> None:
 
 
 def unaccounted_for(host: Host, adopted: Collection[int]) -> str:
-    """Describes processes that may hold a slot and belong to no adopted task.
+    """Describes processes that may hold a slot and belong to no task that this agent can steer.
 
     It kills those that are certainly this agent's.
     """
@@ -129,6 +129,11 @@ def unaccounted_for(host: Host, adopted: Collection[int]) -> str:
         return (
             f"job {job} still runs here, and was started by an agent with "
             "another --data folder; start the agent with that folder, or end the job"
+        )
+    if job := _under_release_0_2(adopted):
+        return (
+            f"job {job} was started by release 0.2, whose jobs this agent cannot steer; "
+            "it takes no orders until that job's processes here have ended"
         )
     return ""
 
@@ -155,6 +160,16 @@ def _under_other_runtime(host: Host, adopted: Collection[int]) -> str:
         with closing(shim):
             orders, exit = shim.read_record()
         if exit is None and orders.get("table_owner") == host.table.owner:
+            return orders["job"]
+    return ""
+
+
+def _under_release_0_2(adopted: Collection[int]) -> str:
+    """Such a shim would misread today's orders. An agent that left instead would look dead."""
+    for shim in find_shims(adopted.__contains__):
+        with closing(shim):
+            orders, exit = shim.read_record()
+        if exit is None and "limit_version" not in dict(orders):
             return orders["job"]
     return ""
 

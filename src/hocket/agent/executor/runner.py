@@ -36,7 +36,6 @@ from hocket.agent.core.events import (
     StopTask,
     Survivor,
     TaskGone,
-    TaskHeld,
     TaskId,
     TaskInstruction,
     TaskPutOff,
@@ -59,7 +58,6 @@ from hocket.agent.executor.ports import (
 from hocket.agent.executor.readiness import Readiness
 from hocket.agent.executor.routes import Routes
 from hocket.agent.executor.shims import ShimHandle, Submission, end_processes, make_exit, spawn_shim
-from hocket.agent.executor.shims_of_0_2 import HELD, hold_if_old
 from hocket.agent.executor.steps import OpenSocket, ask_shim, listen_for_steps, tell_of_lost_peers
 from hocket.agent.executor.stop_link import StopLink
 from hocket.agent.shim.cgroups import Cgroup
@@ -108,7 +106,6 @@ class _Task:
     lifetime: Lifetime | None = None
     success: Exit | None = None  # as a shim that died before this agent had recorded it
     success_to_keep: Exit | None = None  # once it is forgotten
-    all_held: asyncio.Event = field(default_factory=asyncio.Event)  # or this one has ended
     forgotten: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -178,7 +175,7 @@ class ProcessRunner:
             case LetBegin(name) | GiveUpOnPeers(name) if shim := self._tasks[name].shim:
                 shim.send(BEGIN if isinstance(instruction, LetBegin) else GIVE_UP)
             case PassOverPeers(launch):
-                self._pass_over_peers(self._task_of(launch), launch)
+                self._group.create_task(tell_of_lost_peers(self._task_of(launch).shim, launch))
             case ApplyPlan(launch):
                 task = self._tasks[TaskId(launch.job, launch.attempt)]
                 if task.channel and not task.ended:
@@ -330,15 +327,8 @@ class ProcessRunner:
         await self._audited()
         channel.give(timing_of(launch))
 
-    def _pass_over_peers(self, task: _Task, launch: Launch) -> None:
-        if launch.all_held:
-            task.all_held.set()
-        self._group.create_task(tell_of_lost_peers(task.shim, launch))
-
     async def _stop(self, task: _Task, order: int) -> None:
         await self._audited()
-        if order == SAVE and task.shim and not task.ended:
-            await hold_if_old(task.shim, task.all_held)
         if not task.shim or task.ended:  # with no shim, it is being killed already
             return
         task.shim.send(order)
@@ -482,16 +472,14 @@ class ProcessRunner:
 
     async def _follow(self, task: _Task, shim: ShimHandle) -> Exit | None:
         link = self._group.create_task(task.stops.run(task.name, shim, self._tell, self._audited))
-        say_held = partial(self._tell, TaskHeld(task.name))
         try:
-            return await _outcome_of(shim, {NEWS: task.stops.exchange, HELD: say_held})
+            return await _outcome_of(shim, task.stops.exchange)
         finally:
             link.cancel()
 
     async def _end(self, task: _Task, exit: Exit) -> None:
         log.info("Every process of %s is gone: %s.", task.name, exit.detail or "it ended well")
         task.ended, task.lifetime = True, lifetimes.at_its_end(task.shim, task.lifetime)
-        task.all_held.set()
         self._routes.drop(task.name)
         await asyncio.to_thread(remove_channel, task.entry.tag)
         if task.limits:
@@ -524,16 +512,15 @@ class ProcessRunner:
             await asyncio.sleep(PRUNE_LOGS_EVERY_S)
 
 
-async def _outcome_of(shim: ShimHandle, on_ring: dict[bytes, Callable[[], None]]) -> Exit | None:
+async def _outcome_of(shim: ShimHandle, on_news: Callable[[], None]) -> Exit | None:
     """Waits for the task's exit. None if the shim dies without recording one."""
     alive = True
     while (exit := shim.read_record()[1]) is None and alive:
         await _readable(shim.bell)
         with suppress(BlockingIOError):
             alive = bool(rings := os.read(shim.bell, 4096))
-            for ring, act in on_ring.items():
-                if ring in rings:
-                    act()
+            if NEWS in rings:
+                on_news()
     return exit
 
 

@@ -31,8 +31,7 @@ async def ask_shim(shim: ShimHandle | None, ask: AskStep) -> bytes:
 
 async def tell_of_lost_peers(shim: ShimHandle | None, launch: Launch) -> None:
     """If that fails, the shim only waits for them as for any that are silent."""
-    peers = {"node_ranks": list(launch.settled_peers), "finished": launch.finished_peers}
-    body = Raw(json.encode(peers))
+    body = Raw(json.encode({"node_ranks": list(launch.settled_peers)}))
     await _send(shim, ShimRequest("lost", "peer", body, launch.job, launch.key, launch.user))
 
 
