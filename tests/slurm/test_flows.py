@@ -1,4 +1,4 @@
-"""The number of flows reaches the tasks of a real srun."""
+"""The number of flows reaches a real srun's step on all servers, and nothing else."""
 
 from msgspec.structs import replace
 
@@ -12,6 +12,8 @@ SCRIPT = """#!/bin/bash
 {own}
 srun printenv NCCL_IB_QPS_PER_CONNECTION
 srun --export=NONE sh -c 'printenv NCCL_SOCKET_NTHREADS || echo none'
+srun --nodes=1 sh -c 'printenv NCCL_IB_QPS_PER_CONNECTION || echo none'
+printenv NCCL_IB_QPS_PER_CONNECTION || echo none
 """
 
 
@@ -19,8 +21,8 @@ def test_steps_get_the_planner_s_number_unless_the_script_has_its_own(tmp_path, 
     monkeypatch.chdir(tmp_path)
     cluster = replace(lab_cluster(2, 1, spines=2), most_flows_per_pair=8)
     cases = {
-        "": ("8 8 8 8", "Hocket gave it 8 flows"),
-        "export NCCL_IB_QPS_PER_CONNECTION=3": ("3 3 none none", "own settings give it 3 flows"),
+        "": ("8 8 8 8 none none", "Hocket gave it 8 flows"),
+        "export NCCL_IB_QPS_PER_CONNECTION=3": ("3 3 none none 3 3", "assumed to give it 3 flows"),
     }
     lab = Lab(cluster, tmp_path / "site", policy="best-fit", loopback=True, replicas=1)
     with lab, lab.client() as client:

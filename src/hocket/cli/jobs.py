@@ -283,7 +283,8 @@ def _stop_fields(job: JobDetail) -> dict[str, object]:
         and (not_now or f"on {job.spec.warning_signal}, with {limit} to save"),
         "Trainer": job.spec.trainer,
         "Checkpoint": job.spec.checkpoint,
-        "Flows": job.flows_per_pair and f"{job.flows_per_pair} between two of its servers",
+        "Flows": job.flows_per_pair
+        and f"{job.flows_per_pair} between two of its servers (assumed)",
         "Advice": job.save_every_s and f"save every {words.duration(job.save_every_s)}",
         "A save takes": job.save_stall_s and words.duration(job.save_stall_s),
         "Spared": job.failed_save

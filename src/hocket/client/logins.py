@@ -9,7 +9,6 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from hocket.client.errors import Refused
-from hocket.client.scripts import called_code
 from hocket.model.batch import TORCHRUN_VARIABLE
 from hocket.model.errors import complain
 from hocket.model.flow_settings import (
@@ -19,7 +18,6 @@ from hocket.model.flow_settings import (
     assigned_in,
     in_file,
     job_factor,
-    runs_a_remote_shell,
 )
 from hocket.model.launchers import SEPARATE_VARIABLE, SORTED_VARIABLE, STARTS_VARIABLE
 from hocket.model.spec import JobSpec
@@ -75,8 +73,6 @@ def from_here(spec: JobSpec) -> JobSpec:
     if filed := sorted(_in_nccl_conf(spec).keys() - {INTERFACES}):
         spec = replace(spec, login_env=login | {FILED_VARIABLE: " ".join(filed)})
     factor = spec.flow_factor or job_factor(spec.whole_env, spec.code, _in_nccl_conf(spec))
-    if not factor and spec.accelerators > 1:
-        factor = int(any(map(runs_a_remote_shell, called_code(spec).values())))
     return replace(spec, flow_factor=factor)
 
 

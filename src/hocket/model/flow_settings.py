@@ -16,6 +16,7 @@ SETTINGS = QUEUE_PAIRS, THREADS, SOCKETS, INTERFACES
 
 FLOWS_VARIABLE = "HOCKET_FLOWS_PER_PAIR"  # for any other library
 GIVEN_VARIABLE = "HOCKET_FLOW_SETTINGS"  # those that the agent set, as NAME=value words
+FOR_STEPS_VARIABLE = "HOCKET_STEP_FLOW_SETTINGS"  # likewise, for a step on all the job's servers
 FILED_VARIABLE = "HOCKET_NCCL_CONF"  # the names of those in the nccl.conf of the job's user
 
 MOST_FLOWS = 64
@@ -25,7 +26,6 @@ _NAME = rf"\b({'|'.join(SETTINGS)})\b"
 _ASSIGNMENT = re.compile(_NAME + r"""(?::?=|:?-)(?!["']?\$\{?\1\b|\})["']?([^\s"';}]*)""")
 _LINE = re.compile(rf"^{_NAME}=[ \t]*([^\s#]*)", re.MULTILINE)  # of an nccl.conf
 _UNSETTING = re.compile(r"\bunset [\w -]*")
-_REMOTE_SHELL = re.compile(r"""(?<![\w.])(?:p?ssh|pdsh|clush)[\s"']""")
 _COMMENT = re.compile(r"(?<!\S)#.*")
 
 
@@ -66,13 +66,12 @@ def factor_of(settings: Mapping[str, str]) -> int:
 def job_factor(variables: Mapping[str, str], code: str, filed: Mapping[str, str]) -> int:
     """A variable from the agent would prevail over the user's nccl.conf, so that counts too.
 
-    Variables for sockets do not, since many jobs that send by RDMA have them. Ranks that ssh starts
-    would get none from the agent, and hang with those that do. So such a job keeps the usual flows.
+    Variables for sockets do not, since many jobs that send by RDMA have them.
     """
     own = {**variables, **assigned_in(code)}
-    factor = factor_of({**filed, **{name: own[name] for name in own.keys() - {THREADS, SOCKETS}}})
-    return factor or int(runs_a_remote_shell(code))
+    return factor_of({**filed, **{name: own[name] for name in own.keys() - {THREADS, SOCKETS}}})
 
 
-def runs_a_remote_shell(code: str) -> bool:
-    return bool(_REMOTE_SHELL.search(_COMMENT.sub("", code)))
+def as_words(settings: Mapping[str, str]) -> str:
+    """For `assigned_in`."""
+    return " ".join(f"{name}={value}" for name, value in settings.items())

@@ -33,6 +33,7 @@ from hocket.model.batch import (
     through_env,
 )
 from hocket.model.errors import HocketError
+from hocket.model.flow_settings import FOR_STEPS_VARIABLE, GIVEN_VARIABLE, assigned_in
 from hocket.model.spec import in_words
 from hocket.model.steps import NO_CONTAINER, StepContainer, StepSignal
 from hocket.slurm import pyxis
@@ -69,7 +70,7 @@ def srun(arguments: Sequence[str]) -> int:
             tasks, streams = lay_out(options, shared, has_input, has_terminal), Streams(options)
             for task in tasks:
                 streams.open(task.rank, task.pattern_values())
-            wanted = replace(wanted, env=wanted.env | streams.variables())
+            wanted = replace(wanted, env=_flows(tasks) | wanted.env | streams.variables())
         if has_terminal:
             return _leave_to_caller(options, wanted, min(tasks, key=lambda task: task.rank))
         try:
@@ -118,6 +119,13 @@ def _read(arguments: Sequence[str]) -> tuple[Options, list[str]]:
     number(options, "wait", 0)
     time_limit_s(options.get("time", "0"))
     return options, command
+
+
+def _flows(tasks: list[Task]) -> dict[str, str]:
+    """See `flow_variables.for_whole_steps`. The script's own settings are laid over these."""
+    given, servers = os.environ.get(FOR_STEPS_VARIABLE), os.environ["HOCKET_PORTS"].split(",")
+    is_whole = len({task.node_rank for task in tasks}) == len(servers)
+    return assigned_in(given) | {GIVEN_VARIABLE: given} if given and is_whole else {}
 
 
 def _step_variables(options: Options) -> dict[str, str]:

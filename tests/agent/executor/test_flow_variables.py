@@ -25,7 +25,6 @@ from hocket.scheduler.api import jobs
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
 from hocket.site.cluster_file import format_cluster, load_cluster, load_one_pool
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import WHOLE, Driver
 
 SITE = replace(Cluster.regular(2, 1, spines=2, flows_per_pair=2), most_flows_per_pair=16)
@@ -138,20 +137,12 @@ def as_submitted(spec):
     """By plain HTTP."""
     with patch.object(jobs.recall, "submit", AsyncMock()) as submit:
         asyncio.run(jobs.submit(Mock(input=SimpleNamespace(key="key", spec=spec))))
-    return submit.call_args.args[-1].spec
+    return submit.call_args.args[2].spec
 
 
-@pytest.mark.parametrize(
-    ("script", "factor"),
-    [
-        ("ssh host1 train & train", 1),
-        ("for it in $hosts; do /usr/bin/ssh -n $it train & done; train", 1),
-        ("pdsh -w $others train & train", 1),
-        ("# never ssh there\ngit clone ssh://host/code; ls ~/.ssh .; srun train", 0),
-    ],
-)
-def test_a_job_whose_ranks_ssh_may_start_keeps_the_usual_flows(script, factor):
-    assert as_submitted(JobSpec(("job.sh",), 16, batch=Batch(script))).flow_factor == factor
+def test_a_command_that_runs_once_has_the_usual_flows_and_offers_its_steps_more():
+    variables = module.for_whole_steps(Spread(4, 4), 16, (), ())
+    assert variables.keys().isdisjoint(SETTINGS) and f"{QUEUE_PAIRS}=4" in str(variables)
 
 
 @pytest.mark.parametrize(
@@ -174,13 +165,6 @@ def test_a_job_whose_ranks_ssh_may_start_keeps_the_usual_flows(script, factor):
 )
 def test_a_user_s_own_setting_is_found(fields, factor):
     assert from_here(JobSpec(("train",), **fields)).flow_factor == factor
-
-
-@known_bug("only the command is read")
-def test_so_is_one_inside_the_program(tmp_path):
-    (tmp_path / "train.py").write_text(f"import os\nos.environ['{QUEUE_PAIRS}'] = '4'\n")
-    with the_bug():
-        assert from_here(JobSpec(("python", "train.py"), workdir=str(tmp_path))).flow_factor == 4
 
 
 def test_and_one_that_comes_by_plain_http():
@@ -229,24 +213,3 @@ def test_a_saved_workload_names_only_the_levers_that_it_has():
 def test_a_file_is_read_as_nccl_reads_it():
     module.SITE_FILE.write_text(f"export {QUEUE_PAIRS}=4\n{QUEUE_PAIRS}=2\n{QUEUE_PAIRS}=3\n")
     assert flow_variables(Spread(4, 4), 16)[QUEUE_PAIRS] == "8"
-
-
-@pytest.mark.parametrize(
-    ("line", "factor"),
-    [("ssh host1 train & train", 1), ("./spread", 1), ("python spread.py", 1), ("sh start.sh", 0)],
-)
-def test_ssh_in_a_script_that_the_job_calls_counts_too(tmp_path, line, factor):
-    (tmp_path / "start.sh").write_text(line)
-    (tmp_path / "spread").write_text("pdsh -w $HOSTS train")
-    (tmp_path / "spread.py").write_text('subprocess.run(["ssh", host, "train"])')
-    spec = from_here(JobSpec(("sh", "start.sh"), 16, process_per="job", workdir=str(tmp_path)))
-    assert spec.flow_factor == factor
-
-
-@known_bug("only files that are named in full are read")
-def test_and_in_a_module_that_it_imports(tmp_path):
-    (tmp_path / "spread.py").write_text('subprocess.run(["ssh", host, "train"])')
-    command = "python", "-c", "import spread"
-    spec = from_here(JobSpec(command, 16, process_per="job", workdir=str(tmp_path)))
-    with the_bug():
-        assert spec.flow_factor == 1

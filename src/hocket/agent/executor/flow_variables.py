@@ -8,12 +8,14 @@ from collections.abc import Container
 from pathlib import Path
 
 from hocket.model.flow_settings import (
+    FOR_STEPS_VARIABLE,
     GIVEN_VARIABLE,
     INTERFACES,
     QUEUE_PAIRS,
     SETTINGS,
     SOCKETS,
     THREADS,
+    as_words,
     count_in,
     in_file,
 )
@@ -48,8 +50,18 @@ def flow_variables(
         if INTERFACES not in own:
             settings |= _for_gloo(spread, ranks)
     settings = {name: value for name, value in settings.items() if name not in filed}
-    given = " ".join(f"{name}={value}" for name, value in settings.items())
-    return settings | {GIVEN_VARIABLE: given} if given else {}
+    return settings | {GIVEN_VARIABLE: as_words(settings)} if settings else {}
+
+
+def for_whole_steps(
+    spread: Spread, ranks: int, own: Container[str], filed: Container[str]
+) -> dict[str, str]:
+    """For a command that runs once. Ranks that disagree hang, and it may start some by ssh.
+
+    So it has the usual flows, and srun gives more only to a step that is on all its servers.
+    """
+    usual, more = (flow_variables(each, ranks, own, filed) for each in (Spread(), spread))
+    return usual if more == usual else usual | {FOR_STEPS_VARIABLE: more[GIVEN_VARIABLE]}
 
 
 def _for_rdma(usual: dict[str, str], factor: int, peers: int) -> dict[str, int]:

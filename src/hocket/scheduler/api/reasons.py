@@ -350,8 +350,9 @@ def _place(why: Why) -> str:
 def _flows(job: JobDetail) -> str:
     flows = f"{words.count(job.flows_per_pair, 'flow')} between two servers"
     if job.spec and job.spec.flow_factor:
-        return f" Its own settings give it {flows}."
-    return f" Hocket gave it {flows}, to load the links evenly." if job.flows_per_pair else ""
+        return f" Its own settings are assumed to give it {flows}."
+    offer = f" Hocket gave it {flows}, to load the links evenly, and assumes that it opens them."
+    return offer if job.flows_per_pair else ""
 
 
 def _network(why: Why, cluster: Circumstances) -> Iterator[str]:
