@@ -1,6 +1,6 @@
 """The calendar: servers that are set aside for a time, for maintenance or for some tenants.
 
-One rule follows from it, which the planner and the validator share. A job that runs in a
+One rule follows from it, which `fit` applies. A job that runs in a
 reservation may start only on its servers, and while it lasts. On the servers of any other, a job
 may start only if it can be gone before that begins: see `Request.stay_s`.
 """
@@ -11,7 +11,7 @@ from functools import lru_cache
 from msgspec import Struct
 from msgspec.structs import replace
 
-from hocket.model import words
+from hocket.model import dates, words
 from hocket.model.job import Request
 
 MOST_RESERVATIONS = 64
@@ -35,6 +35,14 @@ class Reservation(Struct, frozen=True, omit_defaults=True, gc=False):
     pod: int | None = None  # it takes in any server that joins this pod,
     pod_pool: str | None = None  # if that is of this pool; none: of any
     first_job: int = 0  # an earlier job that names it meant another of that name
+
+    @property
+    def title(self) -> str:
+        return f"the {'maintenance' if self.maintenance else 'reservation'} {self.name}"
+
+    @property
+    def period(self) -> str:
+        return f"from {dates.in_utc(self.start_s)} to {dates.in_utc(self.end_s)}"
 
     def is_meant_by(self, request: Request) -> bool:
         return request.reservation == self.name and request.number >= self.first_job

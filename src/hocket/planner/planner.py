@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from hocket.model import fit
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile, Request
 from hocket.model.plan import Placement, Plan
@@ -31,7 +32,6 @@ from hocket.planner.queueing.calendar import Calendar
 from hocket.planner.queueing.contenders import contenders
 from hocket.planner.queueing.promise import Promises
 from hocket.planner.queueing.queue import LONGEST_FRONT, Queue
-from hocket.planner.sizes import Sizes
 from hocket.planner.slots import Slots, whole_segments
 
 TICK_S = 60.0
@@ -69,7 +69,8 @@ class Planner(ABC):
         self.cluster = cluster
         self.slots = Slots(cluster)
         self.queue = Queue()
-        self.calendar = Calendar(cluster.servers, cluster.min_run_s)
+        self._scene = fit.Scene(cluster.pool(None), self.slots.fleet)
+        self.calendar = Calendar(self._scene, cluster.min_run_s)
         self._promises = Promises(self.slots, cluster.max_delay_s, self.calendar)
         self.running: dict[str, Job] = {}
         self.timing_on = True
@@ -84,8 +85,7 @@ class Planner(ABC):
         self._lingering: dict[str, _Lingering] = {}  # by job
         self._ending: dict[int, tuple[str, float]] = {}  # by such a server: the tenant, until when
         self._in_backoff: dict[str, Request] = {}  # jobs that keep servers, and so their quota
-        self._sizes = Sizes(cluster.pool(None), cluster.servers)
-        self._with_needs: dict[str, None] = {}  # jobs that ask for cores, memory or a runtime
+        self._with_needs: dict[str, None] = {}  # jobs to which the servers' equipment matters
         self._is_resized = False  # since those were last compared with the servers
 
     @abstractmethod
@@ -100,7 +100,7 @@ class Planner(ABC):
         """Works out where jobs could go, once for many facts. `decide` begins with this."""
         for name in self._with_needs if self._is_resized else ():
             request = self.queue.get(name) or self.running[name].request
-            if (too_small := self._sizes.too_small_for(request)) != request.too_small:
+            if (too_small := fit.barred(request, self._scene, "equipment")) != request.too_small:
                 self._bar(name, too_small=too_small)
         self._is_resized = False
         self._ending = {
@@ -140,9 +140,9 @@ class Planner(ABC):
         self._follow_last_tasks(name, request, placed)
         self._follow_backoff(view)
         if request and whole:
-            self._follow_running(self._sized(request), whole)
+            self._follow_running(self._marked(request), whole)
         elif waiting := view.waiting:
-            if (waiting := self._sized(waiting)) != self.queue.get(name):
+            if (waiting := self._marked(waiting)) != self.queue.get(name):
                 self._enqueue(waiting)
             self._has_news |= self._promises.follow(name, view.standing)
         else:
@@ -193,8 +193,9 @@ class Planner(ABC):
 
     def _follow_servers(self, view: ServerView) -> None:
         self._has_news, silent = True, self.slots.silent
-        self._is_resized |= self._sizes.note(view)
+        equipment = view.cores, view.memory_gib, view.has_runtime
         for server in view.servers:
+            self._is_resized |= self.slots.fleet.equip(server, *equipment)
             (silent.discard if view.silent_s is None else silent.add)(server)
             self._promises.note_silence(server, view.silent_s)
             if view.usable == (server in self.slots.unusable):
@@ -208,7 +209,7 @@ class Planner(ABC):
             self.slots.set_link(link, gbps)
         if view.calendar is not None:
             self._promises.reopen()
-            self.calendar.note(view.calendar, self.cluster.servers)
+            self.calendar.note(view.calendar)
         if view.timing is not None:
             self.timing_on = view.timing
         self._set_quotas(view.quotas)
@@ -261,8 +262,8 @@ class Planner(ABC):
         self.cluster = cluster
         self.slots.grow(cluster)
         self._promises.grow(cluster.servers)
-        self._sizes.grow(cluster.servers)
-        self.calendar.note(self.calendar.entries, cluster.servers)
+        self.calendar.note(self.calendar.entries)
+        self._is_resized = True
 
     def explain(self, name: str) -> Explanation | None:
         if (request := self.queue.get(name)) is None:
@@ -392,12 +393,12 @@ class Planner(ABC):
     def _found_an_island(self) -> None:
         self._has_news = True
 
-    def _sized(self, request: Request) -> Request:
+    def _marked(self, request: Request) -> Request:
         request = self.calendar.marked(request)
-        if not (request.cores or request.memory_gib or request.needs_runtime):
+        if not fit.depends_on(request, "equipment"):
             return request
         self._with_needs[request.name] = None
-        return replace(request, too_small=self._sizes.too_small_for(request))
+        return replace(request, too_small=fit.barred(request, self._scene, "equipment"))
 
     def _bar(self, name: str, **fields: object) -> None:
         """Amends what bears on the servers that a job may have."""

@@ -16,9 +16,10 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
-from hocket.model import hostlist
+from hocket.model import fit
 from hocket.model.calendar import Reservation
 from hocket.model.cluster import Cluster
+from hocket.model.fleet import Fleet
 from hocket.model.job import Request
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import (
@@ -86,14 +87,13 @@ class CpuPool:
         self.is_due = False  # something has changed that may let a job start
         self._name = pool.name
         self._room = Room(ServerSize.of(pool))
-        self._calendar = Calendar(0, min_run_s)
+        self._scene = fit.Scene(pool, Fleet())
+        self._calendar = Calendar(self._scene, min_run_s)
         self._servers: list[int] = []  # the cluster's numbers, by the pool's own
         self._own: dict[int, int] = {}
-        self._by_name: dict[str, int] = {}
         self._holders: dict[str, _Holder] = {}
         self._on: list[tuple[_Holder, ...]] = []  # by server
         self._resized: dict[int, tuple[int, float]] = {}  # since the last decision
-        self._without_runtime: set[int] = set()
         self._site = UsageCounted(False, math.inf, math.inf, {}, {})
         self._cores: Counter[User] = Counter()  # that running CPU jobs hold
         self._relinked: Cluster | None = None  # as it is now, if its links have changed
@@ -103,26 +103,25 @@ class CpuPool:
 
     def add_servers(self, cluster: Cluster, servers: list[int], usable: bool) -> None:
         for server in servers:
-            self._own[server] = self._by_name[cluster.server_name(server)] = len(self._servers)
+            self._own[server] = len(self._servers)
             self._servers.append(server)
             self._on.append(())
-            self._without_runtime.add(self._own[server])
+        self._scene.fleet.add((self._own[n], cluster.server_name(n)) for n in servers)
         self._room.add_servers(len(servers), usable)
         self.relink(cluster)
-        self._calendar.note(self._calendar.entries, len(self._servers))
+        self._calendar.note(self._calendar.entries)
 
     def relink(self, cluster: Cluster) -> None:
         self._relinked, self.is_due = cluster, True
 
     def note_calendar(self, reservations: Iterable[Reservation]) -> None:
         own = tuple(each.within(self._name, self._own) for each in reservations)
-        self._calendar.note(own, len(self._servers))
+        self._calendar.note(own)
 
     def follow_server(self, server: int, view: ServerView) -> None:
-        own, lacking = self._own[server], self._without_runtime
-        self._room.set_usable(own, view.usable)
-        self._resized[own] = view.cores, view.memory_gib
-        (lacking.discard if view.has_runtime else lacking.add)(own)
+        self._room.set_usable(own := self._own[server], view.usable)
+        if self._scene.fleet.equip(own, view.cores, view.memory_gib, view.has_runtime):
+            self._resized[own] = view.cores, view.memory_gib
         self.is_due = True
 
     def note_usage(self, counted: UsageCounted) -> None:
@@ -258,11 +257,9 @@ class CpuPool:
                     self._room.hold(holder.request, np.array([server]), holder.slots, +1)
 
     def _never(self, request: Request) -> list[Collection[int]]:
-        if not (request.exclude or request.avoid or request.needs_runtime):
-            return [request.closed]
-        names = hostlist.excluded(request.exclude) if request.exclude else ()
-        excluded = {self._by_name[name] for name in names if name in self._by_name}
-        excluded.update(self._without_runtime if request.needs_runtime else ())
+        excluded = fit.barred(request, self._scene, "names", "equipment")
+        if not request.avoid:
+            return [excluded, request.closed]
         avoided = excluded.union(self._own[n] for n in request.avoid if n in self._own)
         has_others = self._room.usable_but(avoided | request.closed) >= request.servers
         return [avoided if has_others else excluded, request.closed]

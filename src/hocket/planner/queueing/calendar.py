@@ -14,11 +14,12 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from hocket.model.calendar import Reservation, binding, numbers_in, own_of
+from hocket.model import fit
+from hocket.model.calendar import Reservation, own_of
 from hocket.model.job import Request
 
 DECIDING_S = 5.0  # for a start to reach the log, where it is judged again
-SETS_KEPT = 256
+OUTDATED_KEPT = 256  # looks
 
 
 class Phase(NamedTuple):
@@ -29,23 +30,22 @@ class Phase(NamedTuple):
 
 
 class Calendar:
-    def __init__(self, servers: int, min_run_s: float) -> None:
-        self._servers, self._min_run_s = servers, min_run_s
+    def __init__(self, scene: fit.Scene, min_run_s: float) -> None:
+        self._scene, self._min_run_s = scene, min_run_s
         self.entries: tuple[Reservation, ...] = ()
-        self._sets: dict[tuple[str | None, ...], frozenset[int]] = {}
         self._looks: list[tuple[float, str]] = []  # a heap of `_look_s`, some outdated
         self._look_s: dict[str, float] = {}  # by job, when its phase ends
         self._is_stale = False  # every job must be looked at again
         self.now_s = -math.inf
 
-    def note(self, entries: tuple[Reservation, ...], servers: int) -> None:
+    def note(self, entries: tuple[Reservation, ...]) -> None:
+        """Also when servers have been added."""
         self._is_stale |= bool(entries or self.entries)
-        self.entries, self._servers = entries, servers
-        self._sets, self._looks, self._look_s = {}, [], {}
+        self.entries, self._looks, self._look_s = entries, [], {}
 
     def forget(self, name: str) -> None:
         self._look_s.pop(name, None)
-        if len(self._looks) > 2 * len(self._look_s) + SETS_KEPT:
+        if len(self._looks) > 2 * len(self._look_s) + OUTDATED_KEPT:
             self._looks = sorted((at_s, job) for job, at_s in self._look_s.items())
 
     def advance(self, now_s: float, everybody: Iterable[str]) -> list[str]:
@@ -107,17 +107,5 @@ class Calendar:
                 yield each.start_s
 
     def closed_to(self, request: Request, at_s: float) -> frozenset[int]:
-        """Jobs that get the same answer share it, since it may be long."""
-        own = own_of(request, self.entries, at_s)
-        others, lead_s = binding(own, self.entries), self.lead_s(request)
-        key = tuple(it.servers for it in others if it.start_s - lead_s <= at_s < it.end_s)
-        inside = own.servers if own else None
-        if None in key or (own and at_s < own.start_s):
-            inside, key = "", ()
-        if (known := self._sets.get((inside, *key))) is None:
-            if len(self._sets) >= SETS_KEPT:
-                self._sets.clear()
-            known = frozenset() if inside is None else frozenset(range(self._servers))
-            known = (known - numbers_in(inside or "")).union(*(numbers_in(it or "") for it in key))
-            self._sets[inside, *key] = known
-        return known
+        scene = self._scene._replace(calendar=self.entries, now_s=at_s, stay_s=self.lead_s(request))
+        return fit.barred(request, scene, "calendar")
