@@ -219,3 +219,18 @@ def test_jobs_that_a_quota_holds_back_keep_nobody_from_their_reservation():
     other = site.submit(replace(inside, tenant="default"), Conduct(10))
     site.run(60)
     assert other in site.started_s and waiting.isdisjoint(site.started_s)
+
+
+@pytest.mark.parametrize("why", ["exclusions", "a reservation"])
+def test_a_job_waits_for_no_better_place_if_all_that_it_may_use_is_idle(why):
+    site, its_own = with_a_true_clock(Site(Cluster.regular(2, 4, spines=1))), "server[2-5]"
+    for _ in range(4):
+        site.submit(JobSpec(("train",), 8, exclude=its_own, time_limit_s=20), Conduct(DAY_S))
+    site.run(1)
+    terms = {"exclude": "server[0-1],server[6-7]"}
+    if why == "a reservation":
+        reserve(site, servers=its_own)
+        terms = {"reservation": "paper"}
+    job = site.submit(JobSpec(("train",), 24, pattern="all_to_all", **terms), Conduct(DAY_S))
+    site.run(1)
+    assert job in site.started_s
