@@ -1,5 +1,7 @@
 """Many seeds of the deterministic fault simulation. `--first SEED --seeds 1 --log` replays one.
 
+With `--stream`, each seed mixes a few features, or those of `--features`; the totals say how often
+each pair has met. `--fresh` begins at a random seed, and `--workers` bounds the processes.
 With `--stops`, half of the jobs can save a checkpoint, and planners try to stop any job.
 With `--declines`, tasks also decline such stops, and users ask again.
 With `--limits`, jobs have time limits, and Hocket's own planner is held to its latest starts.
@@ -15,6 +17,7 @@ import argparse
 import json
 import logging
 import os
+import secrets
 import sys
 import traceback
 from collections import Counter
@@ -24,9 +27,11 @@ from functools import partial
 
 from bench.tiny import add_tiny
 from tests.scheduler.simulation.checks import Checks
+from tests.scheduler.simulation.features import features
 from tests.scheduler.simulation.histories import simulate_history
 from tests.scheduler.simulation.moves import simulate_moves
 from tests.scheduler.simulation.racks import simulate_racks
+from tests.scheduler.simulation.stream import simulate_stream
 from tests.scheduler.simulation.sweeps import simulate_sweeps
 from tests.scheduler.simulation.world import (
     simulate,
@@ -37,6 +42,7 @@ from tests.scheduler.simulation.world import (
 )
 
 KINDS: dict[str, Callable[[int], Checks]] = {
+    "stream": simulate_stream,
     "stops": partial(simulate, stops=True),
     "declines": partial(simulate, stops=True, decline_chance=0.25),
     "limits": simulate_limits,
@@ -50,9 +56,9 @@ KINDS: dict[str, Callable[[int], Checks]] = {
 }
 
 
-def run_seed(kind: str | None, seed: int) -> Counter[str]:
+def run_seed(run: Callable[[int], Checks], seed: int) -> Counter[str]:
     try:
-        return (KINDS[kind](seed) if kind else simulate(seed)).counts
+        return run(seed).counts
     except Exception:
         print(f"Seed {seed} fails:\n{traceback.format_exc(limit=-3)}", file=sys.stderr)
         return Counter(violations=1)
@@ -61,10 +67,16 @@ def run_seed(kind: str | None, seed: int) -> Counter[str]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=int, default=5000)
-    parser.add_argument("--first", type=int, default=0)
+    first = parser.add_mutually_exclusive_group()
+    first.add_argument("--first", type=int, default=0)
+    first.add_argument(
+        "--fresh", dest="first", action="store_const", const=secrets.randbelow(10**9)
+    )
+    parser.add_argument("--workers", type=int, default=len(os.sched_getaffinity(0)))
     kind = parser.add_mutually_exclusive_group()
     for name in KINDS:
         kind.add_argument(f"--{name}", dest="kind", action="store_const", const=name)
+    kind.add_argument("--features", nargs="+", choices=features(), metavar="FEATURE")
     parser.add_argument("--log", action="store_true")
     add_tiny(parser, seeds=2)
     options = parser.parse_args()
@@ -72,12 +84,14 @@ def main() -> None:
         level=logging.INFO if options.log else logging.CRITICAL, format="%(message)s"
     )
     seeds = range(options.first, options.first + options.seeds)
-    totals = Counter(seeds=len(seeds), violations=0)
-    run = partial(run_seed, options.kind)
-    with ProcessPoolExecutor(min(len(seeds), len(os.sched_getaffinity(0)))) as pool:
-        for counts in pool.map(run, seeds):
+    totals = Counter(first=options.first, seeds=len(seeds), violations=0)
+    run = KINDS.get(options.kind, simulate)
+    if options.features:
+        run = partial(simulate_stream, names=options.features)
+    with ProcessPoolExecutor(min(len(seeds), options.workers)) as pool:
+        for counts in pool.map(partial(run_seed, run), seeds):
             totals.update(counts)
-    print(json.dumps(totals))
+    print(json.dumps(totals, sort_keys=True))
     sys.exit(1 if totals["violations"] else 0)
 
 

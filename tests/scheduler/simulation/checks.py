@@ -1,6 +1,9 @@
 """The promises, checked as things happen. P1 to P16 are in docs/promises.md."""
 
+import math
 from collections import Counter, defaultdict
+from copy import deepcopy
+from typing import NamedTuple
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -9,10 +12,9 @@ from hocket.agent.core.events import Audit
 from hocket.model.messages import Launch
 from hocket.model.plan import Plan
 from hocket.model.planning import Start
-from hocket.model.spec import JobSpec
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import elements, snapshot
-from hocket.scheduler.core.state.commands import Decided, Entry, Requeue
+from hocket.scheduler.core.state.commands import Command, Decided, Entry, MoveJobs, Requeue, Result
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.log import decode_entry
@@ -33,8 +35,23 @@ def _run_key(key: str, job: str) -> str:
     return " ".join([key, *job.split("_")[1:]])
 
 
-def _outlives_faults(spec: JobSpec) -> bool:
-    return bool(spec.restarts or (spec.stoppable and spec.checkpoint))
+class Referee:
+    """Further checks. It sees each command, or None for an entry's own effects."""
+
+    def before(self, command: Command | None) -> None:
+        pass
+
+    def after(self, command: Command | None, result: Result) -> None:
+        pass
+
+    def at_rest(self) -> None:
+        pass
+
+
+class Backup(NamedTuple):
+    snapshot: list[bytes]
+    waits: Waits
+    of_the_log: tuple  # what else the checks had learned from it
 
 
 class Checks:
@@ -47,10 +64,13 @@ class Checks:
         self.kept_servers = KeptServers(self.truth, self.counts)
         self._waits = Waits(self.truth, self.counts)
         self.on_applied = lambda command, result: None
+        self.referees: list[Referee] = []
         self.acknowledged: dict[str, str] = {}  # job by key
         self.refused: set[str] = set()
         self.cancelled: set[str] = set()
         self.progress: dict[str, tuple[int, int]] = {}  # the furthest that any answer has shown
+        self.widths: defaultdict[str, set[int]] = defaultdict(set)  # by job, of its begun attempts
+        self.out_of_time: set[tuple[str, int]] = set()  # attempts that ran to their limits
         self.agents: dict[int, str] = {}  # the incarnation of each that is running
         self._harmed: set[tuple[str, int]] = set()  # attempts that have a reason to fail
         self._stopped: set[tuple[str, int]] = set()  # attempts that were told to save
@@ -63,12 +83,55 @@ class Checks:
         )  # attempts that lost a process with its server
         self._suspect: set[tuple[str, int]] = set()  # attempts of which a server may have been lost
         self._completed: set[tuple[str, int, int]] = set()  # tasks that did all their work
+        self._sent_back: set[tuple[str, int]] = set()  # attempts, for a training or the calendar
+        self._attempts: defaultdict[str, list[int]] = defaultdict(list)  # since any release
+        self._earlier: dict[tuple[str, int], tuple[int, ...]] = {}  # of those, for each attempt
+        self._released: set[str] = set()  # jobs, after a restore, for one run
+        self._restarts: dict[tuple[str, int], int] = {}  # that each attempt's job was allowed
+        self._outlives_faults: dict[tuple[str, int], bool] = {}  # likewise
+        self._forgotten: set[tuple[str, int]] = set()  # attempts, placed after a backup
         self._started: dict[tuple[str, int, int], str] = {}
         self._placements: dict[tuple[str, int], object] = {}
         self._alive: defaultdict[int, dict[tuple[str, int], Launch]] = defaultdict(dict)
         self._plans: dict[tuple[str, int], Plan] = {}
         self._versions: Counter[tuple[int, str]] = Counter()
         self._epochs: Counter[int] = Counter()
+
+    def excuse(self, attempt: tuple[str, int]) -> None:
+        """It has a reason to be ended, or to be withdrawn."""
+        self._harmed.add(attempt)
+        self._unheard.add(attempt)
+
+    def suspect(self, attempt: tuple[str, int]) -> None:
+        """If it fails, that may count as a fault of its hardware."""
+        self._suspect.add(attempt)
+
+    def sent_back(self, attempt: tuple[str, int]) -> None:
+        """It was ended for another's sake, and so uses no restart."""
+        self._sent_back.add(attempt)
+
+    def must_leave(self, job: str) -> None:
+        """It may be told to save, though stops are switched off."""
+        self._requeued.add(job)
+
+    def released(self, job: str) -> None:
+        self._attempts[job] = []
+        self._released.add(job)
+
+    def back_up(self) -> Backup:
+        of_the_log = deepcopy((self._requeued, self._attempts, self._released))
+        return Backup(list(snapshot.encode(self.truth)), self._waits.copy(), of_the_log)
+
+    def restore(self, backup: Backup) -> None:
+        """What clients were told is void. What the servers have done is not."""
+        self.truth = truth = loaded(backup.snapshot)
+        self._waits = backup.waits.going_on_with(truth)
+        self.kept_servers = self.kept_servers.going_on_with(truth)
+        self.latest_starts = LatestStarts(self.counts)
+        self.acknowledged = {key: it for key, it in self.acknowledged.items() if it in truth.jobs}
+        self.cancelled, self.progress = set(), {}
+        self._requeued, self._attempts, self._released = backup.of_the_log
+        self._forgotten |= self._earlier.keys() - {(it.id, it.attempt) for it in truth.placed()}
 
     def written(self, put: Put) -> None:
         if not put.key.startswith(b"hocket/log/"):
@@ -88,6 +151,8 @@ class Checks:
         proposals = {job.id: job.latest.proposal for job in self.truth.placed()}
         command = entry.proposals[0].command if entry.proposals else None
         self._waits.before(command)
+        for referee in self.referees:
+            referee.before(command)
         if results := apply(self.truth, entry).results:
             validate(self.truth)
         self._waits.after(command, next(iter(results.values()), None))
@@ -95,10 +160,18 @@ class Checks:
             self.latest_starts.decided(self.truth, command.decision)
         self.kept_servers.check(command)
         self.on_applied(command, next(iter(results.values()), None))
+        for referee in self.referees:
+            referee.after(command, next(iter(results.values()), None))
         self.latest_starts.check(self.truth, self._waits.demoted, self._waits.extended)
         for job in self.truth.placed():
             first = self._plans.setdefault((job.id, job.version), job.plan)
             assert first == job.plan, "P5: the log gives one version two plans"
+            self._note_attempt(job)
+        self._check_endings(command, attempts, proposals)
+        self._check_slots(has_acted=bool(entry.proposals))
+
+    def _check_endings(self, command: Command | None, attempts: dict, proposals: dict) -> None:
+        """Of the attempts that were placed before the command, with their proposed stops."""
         for job_id, attempt in attempts.items():
             job = self.truth.jobs[job_id]
             unwell = job.state in ("stopping", "failed", "queued", "held") or job.attempt > attempt
@@ -106,7 +179,9 @@ class Checks:
             is_told = job.stop_cause == "checkpoint" and job.attempt == attempt
             if proposal or (is_told and (job_id, attempt) not in self._stopped):
                 assert job.spec.stoppable, "P13: a job was stopped without its user's leave"
-                if isinstance(command, Requeue) and command.job == job_id and not proposals[job_id]:
+                is_requeued = isinstance(command, Requeue) and command.job == job_id
+                is_moved = isinstance(command, MoveJobs) and command.server in job.placement.servers
+                if is_moved or (is_requeued and not proposals[job_id]):
                     self._requeued.add(job_id)
                 is_allowed = self.truth.ledger.stops or job_id in self._requeued
                 assert is_allowed, "P13: stops were switched off"
@@ -117,7 +192,8 @@ class Checks:
             if is_told:
                 self._stopped.add((job_id, attempt))
             saving = (job_id, attempt) in self._stopped
-            assert not saving or job.state != "failed", "P13: a stop failed a job"
+            is_spared = saving and (job_id, attempt) not in self.out_of_time
+            assert not is_spared or job.state != "failed", "P13: a stop failed a job"
             if is_withdrawn := job.stop_cause == "withdrawal" and job.state in ("queued", "held"):
                 run = _run_key(job.key, job_id), attempt
                 assert run not in self._placements, "P2: an attempt that had begun was withdrawn"
@@ -125,9 +201,30 @@ class Checks:
                 self._withdrawn.add((job_id, attempt))
             excused = job.cancelled or saving or is_withdrawn or (job_id, attempt) in self._harmed
             assert excused or not unwell, f"P7: a sound job was stopped: {job.reason}"
+
+    def _check_slots(self, has_acted: bool) -> None:
+        """A restored log learns of the restore only from its first command."""
         for server, launches in self._alive.items():
             held = {(task.job, task.attempt) for task in self.truth.servers[server].tasks}
-            assert held >= launches.keys(), "P3: slots were freed under a live process"
+            unheld = launches.keys() - held
+            is_barred = unheld <= self._forgotten and not (
+                has_acted and self.truth.servers[server].usable
+            )
+            assert not unheld or is_barred, "P3: slots were freed under a live process"
+
+    def _restarts_of(self, job: Job) -> int:
+        return 0 if self._is_released(job) else job.spec.restarts
+
+    def _is_released(self, job: Job) -> bool:
+        return not self._released.isdisjoint([job.id, job.id.partition("_")[0]])
+
+    def _note_attempt(self, job: Job) -> None:
+        if (attempt := (job.id, job.attempt)) not in self._earlier:
+            self._earlier[attempt] = tuple(self._attempts[job.id])
+            self._restarts[attempt] = self._restarts_of(job)
+            may_run_again = job.spec.restarts or (job.spec.stoppable and job.spec.checkpoint)
+            self._outlives_faults[attempt] = bool(may_run_again) and not self._is_released(job)
+            self._attempts[job.id].append(job.attempt)
 
     def _check_answers(self, job: Job, attempt: int, stop: int, is_told: bool) -> None:
         """A job that has declined runs on, or else `_apply` finds that a sound job was stopped."""
@@ -159,16 +256,18 @@ class Checks:
         assert (key, attempt, launch.node_rank) not in self._started, "P2: a task started twice"
         self._started[key, attempt, launch.node_rank] = launch.job
         assert (launch.job, attempt) not in self._withdrawn, "P2: a withdrawn attempt began"
-        excused = self._suspect if _outlives_faults(launch.spec) else ()
-        free = sum(
-            self._is_free(launch.job, n) or (launch.job, n) in excused for n in range(attempt)
+        excused = self._suspect if self._outlives_faults[launch.job, attempt] else ()
+        earlier = ((launch.job, n) for n in self._earlier[launch.job, attempt])
+        failures = sum(not (self._is_free(*each) or each in excused) for each in earlier)
+        assert failures <= self._restarts[launch.job, attempt], (
+            "P2: a restart that nobody asked for"
         )
-        assert attempt <= launch.spec.restarts + free + 1, "P2: a restart that nobody asked for"
         placement = launch.slots, [peer.server for peer in launch.peers]
         assert self._placements.setdefault((key, attempt), placement) == placement, "P2: placement"
         assert launch.key not in self.refused, "P8: a refused job ran"
+        self.widths[launch.job].add(len(launch.peers))
         self._check_pool(server, launch)
-        self._check_size(key, launch)
+        self._check_size(launch)
         for where, launches in self._alive.items():
             for other in launches.values():
                 is_same = _run_key(other.key, other.job) == key
@@ -180,10 +279,11 @@ class Checks:
 
     def _is_free(self, job_id: str, attempt: int) -> bool:
         """Whether the attempt uses none of the job's restarts."""
-        return (job_id, attempt) in self._stopped or (job_id, attempt) in self._withdrawn
+        kinds = self._stopped, self._withdrawn, self._sent_back
+        return any((job_id, attempt) in each for each in kinds)
 
-    def _check_size(self, key: str, launch: Launch) -> None:
-        if not launch.spec.min_accelerators:
+    def _check_size(self, launch: Launch) -> None:
+        if not launch.spec.min_accelerators or launch.job not in self.truth.jobs:
             return
         asked, size = self.truth.jobs[launch.job].spec, len(launch.slots) * len(launch.peers)
         assert asked.min_accelerators <= size <= asked.accelerators, "sizes: it is out of range"
@@ -193,7 +293,7 @@ class Checks:
             assert launch.spec.time_limit_s <= most_s + 1e-6, "sizes: it has too much time"
             assert launch.attempt > 1 or launch.spec.time_limit_s > most_s - 1e-6, "sizes: limit"
         self.counts["shrunk tasks"] += size < asked.accelerators
-        widths = {len(placed[1]) for (run, _), placed in self._placements.items() if run == key}
+        widths = self.widths[launch.job]
         assert len(widths) == 1 or asked.resizable, "sizes: it did not keep its size"
         self.counts["resized tasks"] += len(widths) > 1
 
@@ -216,6 +316,13 @@ class Checks:
 
     def is_harmed(self, attempt: tuple[str, int]) -> bool:
         return attempt in self._harmed
+
+    def has_completed(self, launch: Launch) -> bool:
+        return (
+            _run_key(launch.key, launch.job),
+            launch.attempt,
+            launch.node_rank,
+        ) in self._completed
 
     def lost_power(self, server: int, launch: Launch) -> None:
         self._powerless.add((launch.job, launch.attempt))
@@ -248,8 +355,8 @@ class Checks:
         assert job_id in state.jobs, "P1: an acknowledged job is missing"
         job = state.jobs[job_id]
         seen = job.attempt + (job.state in ("queued", "held")), ORDER.get(job.state, 4)
-        seen = (10**6, 0) if job.is_finished else seen
-        assert seen >= before, "P9: a read went back in time"
+        seen = (math.inf, 0) if job.is_finished else seen
+        assert seen >= before, f"P9: a read of job {job_id} went back in time"
         assert not cancelled or job.cancelled or job.is_finished, "P9: a cancellation was lost"
         self.progress[job_id] = max(seen, self.progress.get(job_id, seen))
 
@@ -260,6 +367,8 @@ class Checks:
         assert not any(self._alive.values()), "P3: a process outlived its job"
         assert all(server.usable for server in self.truth.servers), "P11: a server stays unusable"
         self._waits.at_rest()
+        for referee in self.referees:
+            referee.at_rest()
         submitted = map(self.truth.jobs.__getitem__, self.acknowledged.values())
         for job_id in (each for one in submitted for each in jobs_of(one.id, one.spec)):
             job = elements.shown(self.truth, job_id)
@@ -273,12 +382,13 @@ class Checks:
                 (key, job.attempt, node_rank) in self._completed for node_rank in range(tasks)
             )
             assert done or job.state != "succeeded", "P13: a job succeeded with work left to do"
-            excused = self._powerless if _outlives_faults(job.spec) else ()
-            attempts = ((job_id, n + 1) for n in range(job.attempt))
+            excused = self._powerless if self._outlives_faults.get((job_id, job.attempt)) else ()
+            attempts = ((job_id, n) for n in self._attempts[job_id])
             failures = sum(not (self._is_free(*each) or each in excused) for each in attempts)
             is_out_of_time = job.stop_cause == "time_limit" and job.spec.time_limit_s
             failed = job.state == "failed" and not is_out_of_time
-            assert not failed or failures > job.spec.restarts, "P13: a restart was lost"
+            restarts = self._restarts_of(job)
+            assert not failed or failures > restarts, f"P13: job {job_id} lost a restart"
         self.counts["stops"] = len(self._stopped)
         assert self.refused.isdisjoint(job.key for job in self.truth.jobs.values()), "P8"
         for state in (*states, loaded(snapshot.encode(self.truth))):

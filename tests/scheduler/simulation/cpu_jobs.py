@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from hocket.model.planning import Start
 from hocket.model.pool import Pool
 from hocket.scheduler.core.state.commands import Decided
-from tests.scheduler.simulation.checks import Checks
+from tests.scheduler.simulation.checks import Referee
 from tests.scheduler.simulation.sweeps import SweepWorld
 from tests.scheduler.simulation.world import World
 
@@ -50,42 +50,68 @@ def check_amounts(state):
             assert sum(parts) <= 1 + 1e-9, "P3: the margin is given twice"
 
 
-class CpuChecks(Checks):
-    def __init__(self, timeline):
-        super().__init__(timeline)
-        self._sent_back = set()  # attempts, for a training
+def has_cores_for(state, job, number):
+    """Whether a waiting CPU job surely fits there, beside trainings that name no amounts."""
+    pool = state.ledger.cluster.pool_of(number)
 
-    def _apply(self, entry):
-        command = entry.proposals[0].command if entry.proposals else None
-        overtaken = set()
+    def parts(other, slots=()):
+        """Of the server's cores, and of its memory."""
+        if slots:
+            return (7 / 8 * len(slots) / pool.accelerators_per_server,) * 2
+        cores = (other.spec.cores or 1) / pool.cores_per_server
+        return cores, (other.spec.memory_gib or 0) / pool.memory_gib or min(cores, 1 / 8)
+
+    def fit(jobs, whole):
+        return all(sum(own) <= whole for own in zip(*(parts(*it) for it in jobs), strict=True))
+
+    there = [(state.jobs[task.job], task.slots) for task in state.servers[number].tasks]
+    in_margin = [(other,) for other, slots in there if not (slots or other.borrows)]
+    has_margin = job.borrows or not in_margin or fit([(job,), *in_margin], 1 / 8)
+    return has_margin and fit([(job,), *there], 1)
+
+
+class CpuTasks(Referee):
+    """A training may end the CPU jobs on its servers that can run again, and no others."""
+
+    def __init__(self, checks):
+        self._checks = checks
+
+    def before(self, command):
+        checks, self._overtaken = self._checks, set()
         if isinstance(command, Decided) and isinstance(start := command.decision, Start):
             for server in start.placement.servers if start.placement.slots else ():
-                tasks = self.truth.servers[server].tasks
-                overtaken |= {(task.job, task.attempt) for task in tasks if task.seat}
-        self._harmed |= overtaken
-        self._unheard |= overtaken
-        jobs = (self.truth.jobs[name] for name, _ in overtaken)
-        staying = {
-            job.id: job.state for job in jobs if not (job.spec.restarts and job.spec.may_run_again)
-        }
-        super()._apply(entry)
-        for name, state in staying.items() if len(entry.proposals) == 1 else ():
-            assert self.truth.jobs[name].state == state, "P3: a training ended it for good"
-        for name, attempt in overtaken:
-            if (job := self.truth.jobs[name]).stop_cause == "eviction":
-                assert job.spec.restarts, "P2: it may not run twice"
-                self._sent_back.add((name, attempt))
-        check_amounts(self.truth)
-        notes = self.truth.changes.notes
-        self.counts["CPU jobs ended"] += sum("needs its cores" in note for note in notes)
+                tasks = checks.truth.servers[server].tasks
+                self._overtaken |= {(task.job, task.attempt) for task in tasks if not task.slots}
+        for attempt in self._overtaken:
+            checks.excuse(attempt)
+            checks.must_leave(attempt[0])
+        jobs = (checks.truth.jobs[name] for name, _ in self._overtaken)
+        self._staying = {job.id: job.state for job in jobs if not borrows(job.spec)}
 
-    def _is_free(self, job_id, attempt):
-        return (job_id, attempt) in self._sent_back or super()._is_free(job_id, attempt)
+    def after(self, command, result):
+        checks, truth = self._checks, self._checks.truth
+        for name, state in self._staying.items():
+            assert truth.jobs[name].state == state, "P3: a training ended it for good"
+        for name, attempt in self._overtaken:
+            if (job := truth.jobs[name]).stop_cause == "eviction" and name not in self._staying:
+                assert job.spec.restarts, "P2: it may not run twice"
+                checks.sent_back((name, attempt))
+        check_amounts(truth)
+        checks.counts["CPU jobs ended"] += sum(
+            "needs its cores" in it for it in truth.changes.notes
+        )
+
+
+def borrows(spec):
+    return spec.restarts and spec.may_run_again
 
 
 class CpuWorld(World):
     cluster = World.cluster.with_pools([POOL], ())
-    checks_type = CpuChecks
+
+    def run(self):
+        self.checks.referees.append(CpuTasks(self.checks))
+        super().run()
 
     def _spec(self):
         spec, choice = super()._spec(), self.random.choice

@@ -20,7 +20,7 @@ from tests.scheduler.simulation.nodes import Network, Node
 
 KILLED, AT_ITS_LIMIT = 137, -1
 LOOPS = "loops"  # the name of a job whose tasks do
-SAVES = {0: "in_time", 255: "failed", 1: "failed", 143: "failed", KILLED: "too_late"}
+SAVES = {0: "in_time", KILLED: "too_late", AT_ITS_LIMIT: "too_late"}  # or else it has failed
 
 
 class Link:
@@ -303,9 +303,11 @@ class Host:
     def _end(self, name: TaskId, code: int) -> None:
         if process := self.processes.pop(name, None):
             self._checks.exited(self.number, process.launch, failed=code in (1, AT_ITS_LIMIT))
+            if code == AT_ITS_LIMIT:
+                self._checks.out_of_time.add((name.job, name.attempt))
             exit_ = Exit("time_limit") if code == AT_ITS_LIMIT else Exit("exited", code)
             if process.saving:
-                exit_ = replace(exit_, save=SAVES[code], checkpoint_changed=not code)
+                exit_ = replace(exit_, save=SAVES.get(code, "failed"), checkpoint_changed=not code)
             elif code == 0:
                 self._checks.completed(process.launch)
             self.disk[name] = Survivor(name, process.launch.places, process.version, exit_)

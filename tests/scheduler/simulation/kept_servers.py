@@ -18,14 +18,25 @@ class KeptServers:
         self._state, self._counts = state, counts
         self.looped: set[tuple[str, int]] = set()  # attempts, as their hosts know
         self.on_kept = lambda: None
+        self.may_give_way = lambda job, start: False
         self._since: dict[str, tuple[float, int]] = {}  # by job: the uptime and the epoch
         self._troubled: dict[str, set[int]] = {}  # by job: servers that it could not always use
         self._taken: dict[str, set[int]] = {}  # by job: servers that others were placed on
         self._earned: set[str] = set()  # jobs
 
+    def going_on_with(self, state: State) -> "KeptServers":
+        """After a restore, which leaves no job its servers."""
+        other = KeptServers(state, self._counts)
+        other.looped, other._earned = self.looped, self._earned
+        other.may_give_way = self.may_give_way
+        return other
+
     def check(self, command) -> None:
         state, ledger = self._state, self._state.ledger
         start = command.decision if isinstance(command, Decided) else None
+        for name in self._since:
+            if (keeper := state.jobs[name]).state == "queued" and self.may_give_way(keeper, start):
+                self._troubled[name].update(keeper.placement.servers)
         if isinstance(start, Start) and (job := state.jobs.get(start.job)) and job.is_placed:
             self._note_start(start)
         keepers = {job.id: job for job in state.by_state["queued"].values() if job.keeps_until_s}
@@ -47,7 +58,7 @@ class KeptServers:
     def _note_start(self, start: Start) -> None:
         """A room that is given up in the same round is seen to go only after the round's starts."""
         servers, job = start.placement.servers, self._state.jobs[start.job]
-        for name in self._since.keys() - {start.job}:
+        for name in self._since.keys() - {start.job} if start.placement.slots else ():
             self._taken[name].update(servers)
         if start.job not in self._since:
             return

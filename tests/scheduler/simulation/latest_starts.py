@@ -40,6 +40,7 @@ class LatestStarts:
         self._counts = counts
         self._calm, self._troubled_s = False, 0.0
         self._faulty_s = 0.0
+        self.are_waived = False  # for a quota or the calendar; `queueing` has their referees
         self._outranked_s: dict[str, float] = {}  # by job, when it last was
         self._written_s = self._uptime_s = 0.0  # of the last entry
         self._least_lag_s = -math.inf  # of the uptime behind the true time
@@ -90,6 +91,7 @@ class LatestStarts:
             until_s = killed_s(job, job.latest.placed_uptime_s)
             self._ended.append((state.ledger.uptime_s, until_s, job.placement))
         before = {name: it for name, it in self._promised.items() if name not in demoted}
+        before = {} if self.are_waived else before
         queued = state.by_state["queued"]
         self._promised = {
             job.id: job.standing
@@ -141,7 +143,8 @@ class LatestStarts:
         self._avoided_lately |= {name: (now_s, some) for name, some in before.items() if some}
         waited = self._promised.keys() & before.keys()
         avoids_more = any(self._avoided[name] - before[name] for name in waited)
-        if not self._calm or avoids_more or not all(server.usable for server in state.servers):
+        is_whole = all(server.usable for server in state.servers)
+        if not self._calm or self.are_waived or avoids_more or not is_whole:
             self._troubled_s = now_s
         return now_s > self._troubled_s + LAUNCH_S
 

@@ -13,7 +13,7 @@ from hocket.model.detours import Sighting
 from hocket.model.messages import LinksChecked
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
-from tests.scheduler.simulation.checks import Checks
+from tests.scheduler.simulation.checks import Checks, Referee
 from tests.scheduler.simulation.hosts import LOOPS
 from tests.scheduler.simulation.world import FAULTS_S, World
 
@@ -32,15 +32,49 @@ def simulate_moves(seed: int) -> Checks:
     return world.checks
 
 
+class Moves(Referee):
+    def __init__(self, checks: Checks) -> None:
+        self._checks = checks
+        self._moved_s = defaultdict(list)  # by job
+        self._asked = set()  # jobs and their stops' numbers
+        self._accusers = defaultdict(set)  # users, by server
+
+    def after(self, command, _) -> None:
+        truth, counts = self._checks.truth, self._checks.counts
+        job = isinstance(command, commands.LeaveSlowServer) and truth.jobs.get(command.job)
+        if job and job.is_placed and job.attempt == command.attempt:
+            self._accusers[job.placement.servers[command.node_rank]].add(job.user)
+        for number in truth.set_aside:
+            is_for_a_lag = "computes" in truth.servers[number].set_aside
+            assert not is_for_a_lag or len(self._accusers[number]) > 1, "moves: one user's word"
+        racks = [each.cable.lower for each in truth.ledger.findings if each.holds]
+        assert all(racks.count(rack) <= SPINES // 2 for rack in racks), "moves: a rack is cut off"
+        if isinstance(command, commands.Reported) and command.status.problem:
+            for task in command.status.tasks:
+                self._checks.suspect((task.job, task.attempt))
+        for task in (task for server in truth.servers if server.problem for task in server.tasks):
+            if not truth.row_of(task).started:  # such a gang is given up after 15 s
+                self._checks.excuse((task.job, task.attempt))
+        if isinstance(command, commands.LinkFound):  # like a failed check, it excuses a failure
+            for job in truth.placed():
+                if {command.cable.lower} < {peer.rack for peer in job.latest.peers}:
+                    self._checks.suspect((job.id, job.attempt))
+        for job in map(truth.jobs.__getitem__, truth.asked_to_stop):
+            stop = job.id, job.latest.proposal.number
+            if stop not in self._asked and (kind := KINDS.get(type(command))):
+                counts[kind] += 1
+                (times_s := self._moved_s[job.id]).append(truth.ledger.uptime_s)
+                is_due = len(times_s) <= PROMPT_MOVES or times_s[-1] - times_s[-2] >= LATER_MOVES_S
+                assert is_due, "moves: a job is moved again and again"
+            self._asked.add(stop)
+
+
 class SickWorld(World):
     cluster = Cluster.regular(3, 3, spines=SPINES, routing="probed", hash_known=False)
     policy = "hocket"
 
     def run(self) -> None:
-        self._moved_s = defaultdict(list)  # by job
-        self._asked = set()  # jobs and their stops' numbers
-        self._accusers = defaultdict(set)  # users, by server
-        self.checks.on_applied = self._check
+        self.checks.referees.append(Moves(self.checks))
         self.loop.call_soon(setattr, self.network, "stop_chance", 0.0)
         for fault in self._sicken, self._lose_probes, self._operate, self._accuse, self._accuse:
             for _ in range(5):
@@ -56,9 +90,6 @@ class SickWorld(World):
 
     def _is_early(self) -> bool:
         return self.timeline.now_s < FAULTS_S / 3
-
-    def _propose(self, command) -> None:
-        self._call(lambda replica: replica.write(command))
 
     def _sicken(self) -> None:
         host = self.random.choice(self.hosts)
@@ -88,42 +119,13 @@ class SickWorld(World):
 
     def _propose_twice(self, command) -> None:
         for after_s in 0.0, self.random.expovariate(1 / 3):
-            self.loop.call_later(after_s, self._propose, command)
+            self.loop.call_later(after_s, self.propose, command)
 
     def _operate(self) -> None:
         link = self.cluster.uplink(self.random.randrange(3), self.random.randrange(SPINES))
-        self._propose(commands.SetLink(link, self.random.choice([None, 0.0, 10.0])))
-        self._propose(commands.Drain(self.random.randrange(len(self.hosts)), None))
+        self.propose(commands.SetLink(link, self.random.choice([None, 0.0, 10.0])))
+        self.propose(commands.Drain(self.random.randrange(len(self.hosts)), None))
 
     def _undrain_all(self) -> None:
         for host in self.hosts:
-            self._propose(commands.Drain(host.number, None))
-
-    def _check(self, command, _) -> None:
-        truth, counts = self.checks.truth, self.checks.counts
-        job = isinstance(command, commands.LeaveSlowServer) and truth.jobs.get(command.job)
-        if job and job.is_placed and job.attempt == command.attempt:
-            self._accusers[job.placement.servers[command.node_rank]].add(job.user)
-        for number in truth.set_aside:
-            is_for_a_lag = "computes" in truth.servers[number].set_aside
-            assert not is_for_a_lag or len(self._accusers[number]) > 1, "moves: one user's word"
-        racks = [each.cable.lower for each in truth.ledger.findings if each.holds]
-        assert all(racks.count(rack) <= SPINES // 2 for rack in racks), "moves: a rack is cut off"
-        if isinstance(command, commands.Reported) and command.status.problem:
-            self.checks._suspect.update((it.job, it.attempt) for it in command.status.tasks)
-        for task in (task for server in truth.servers if server.problem for task in server.tasks):
-            if not truth.row_of(task).started:  # such a gang is given up after 15 s
-                self.checks._harmed.add((task.job, task.attempt))
-                self.checks._unheard.add((task.job, task.attempt))
-        if isinstance(command, commands.LinkFound):  # like a failed check, it excuses a failure
-            for job in truth.placed():
-                if {command.cable.lower} < {peer.rack for peer in job.latest.peers}:
-                    self.checks._suspect.add((job.id, job.attempt))
-        for job in map(truth.jobs.__getitem__, truth.asked_to_stop):
-            stop = job.id, job.latest.proposal.number
-            if stop not in self._asked and (kind := KINDS.get(type(command))):
-                counts[kind] += 1
-                (times_s := self._moved_s[job.id]).append(truth.ledger.uptime_s)
-                is_due = len(times_s) <= PROMPT_MOVES or times_s[-1] - times_s[-2] >= LATER_MOVES_S
-                assert is_due, "moves: a job is moved again and again"
-            self._asked.add(stop)
+            self.propose(commands.Drain(host.number, None))

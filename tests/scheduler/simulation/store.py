@@ -44,6 +44,14 @@ class Store(KeyValues):
         self.loop = Loop(timeline)
         self.unreliability = 0.0
         self.full = False
+        self.restored_s = 0
+
+    def restored(self, contents: Contents, at_s: int) -> "Store":
+        """Its successor. Nobody hears of what may still be written to this one."""
+        store = Store(self.timeline, self._written)
+        store.pasts[-1], store.unreliability, store.restored_s = contents, self.unreliability, at_s
+        self._written = lambda put: None
+        return store
 
 
 def read(contents: Contents, keys: Range) -> list[Item]:
@@ -54,11 +62,10 @@ def read(contents: Contents, keys: Range) -> list[Item]:
 
 
 class StoreClient:
-    restored_s: int | None = 0
-
     def __init__(self, store: Store, reaches: Callable[[], bool]) -> None:
         self._store = store
         self._reaches = reaches
+        self.restored_s: int | None = store.restored_s
 
     async def transact(self, guards: Sequence[Guard], operations: Sequence[Operation]) -> TxnResult:
         store, timeline = self._store, self._store.timeline

@@ -7,6 +7,7 @@ of holds and dependencies.
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
+from copy import deepcopy
 
 from msgspec.structs import replace
 
@@ -28,6 +29,14 @@ def jobs_of(job: str, spec: JobSpec) -> list[str]:
     return [element_id(job, index) for index in parse_array(spec.array).indices]
 
 
+def held_by_a_restore(state: State, command: Command | None) -> list[str]:
+    """Of the jobs that an operator's release names. It then ends no other hold."""
+    if not isinstance(command, commands.Release) or command.by_user:
+        return []
+    named = (it for it in state.jobs.values() if command.job in (it.id, split_id(it.id)[0]))
+    return [job.id for job in named if "restore" in job.holds]
+
+
 class Waits:
     def __init__(self, state: State, counts: Counter[str]) -> None:
         self._state, self._counts = state, counts
@@ -36,12 +45,22 @@ class Waits:
         self._cancelled: set[str] = set()
         self._no_age_before_s: dict[str, float] = {}
         self._attempts: Counter[str] = Counter()
+        self._ends_a_restore = False  # whether the command is a release that would
         self._before: dict[str, str] = {}  # each job's state
         self.demoted: set[str] = set()  # jobs that the last command may have cost their promise
         self.extended: str | None = None  # the running job that it gave a longer limit
 
+    def copy(self) -> "Waits":
+        shared = self._state, self._counts, *self._specs.values()
+        return deepcopy(self, {id(each): each for each in shared})
+
+    def going_on_with(self, state: State) -> "Waits":
+        self._state = state
+        return self
+
     def before(self, command: Command | None) -> None:
         self.demoted, self.extended = set(), None
+        self._ends_a_restore = bool(held_by_a_restore(self._state, command))
         if isinstance(command, commands.Update | commands.Cancel) and command.job in self._specs:
             self._before = {job: self._shown(job).state for job in self._reached(command.job)}
 
@@ -54,7 +73,7 @@ class Waits:
             case commands.PutOnHold(job, by), Done():
                 self._holders[job].add(by)
                 self._counts["holds"] += 1
-            case commands.Release(job, by, by_user), Done():
+            case commands.Release(job, by, by_user), Done() if not self._ends_a_restore:
                 self._holders[job] = self._holders[job] - {by} if by_user else set()
                 waiting = (it for it in self._reached(job) if not self._shown(it).is_placed)
                 self._no_age_before_s.update(dict.fromkeys(waiting, now_s))
@@ -65,7 +84,7 @@ class Waits:
                 self._updated(update)
         self._check_limits()
         for placed in self._state.placed():
-            if placed.attempt > self._attempts[placed.id]:
+            if isinstance(command, commands.Decided) and placed.attempt > self._attempts[placed.id]:
                 self._attempts[placed.id] = placed.attempt
                 self._check_placed(placed)
 
@@ -106,7 +125,9 @@ class Waits:
             priority = old.priority if change.priority is None else change.priority
             limit_s = change.time_limit_s or old.time_limit_s
             self._specs[job] = replace(old, priority=priority, time_limit_s=limit_s)
-            if asks_more := priority > old.priority or (limit_s or 0) > (old.time_limit_s or 0):
+            if asks_more := priority > old.priority or (limit_s or 0) > (
+                old.time_limit_s or math.inf
+            ):
                 self._no_age_before_s[job] = self._state.ledger.uptime_s
             if asks_more or priority < old.priority:
                 self.demoted.add(job)

@@ -21,11 +21,11 @@ from hocket.scheduler.replication import compaction
 from hocket.scheduler.timeouts import until
 from hocket.site.power import Power
 from tests.scheduler.pooled_jobs import POOLS, in_any_pool, in_segments, with_a_range
-from tests.scheduler.simulation.checks import Checks
+from tests.scheduler.simulation.checks import Backup, Checks
 from tests.scheduler.simulation.hosts import LOOPS, Host
 from tests.scheduler.simulation.loops import Loop, Timeline
 from tests.scheduler.simulation.nodes import REPLICAS, START_S, Network, Node
-from tests.scheduler.simulation.store import Store
+from tests.scheduler.simulation.store import Contents, Store
 
 CLUSTER = Cluster.regular(2, 3)
 FAULTS_S = 45.0
@@ -90,6 +90,8 @@ class World:
     checks_type = Checks
     recent_s = math.inf  # these checks look for every job in the state; see `histories`
     healing_s = 35.0  # after the last fault has begun
+    faults, submissions = (3, 30), 40
+    refusals = ("unknown", "unavailable", "store_full")  # that a submission may meet
 
     def __init__(self, seed: int, stops: bool = False) -> None:
         """With `stops`, jobs are of several users, half are stoppable, and planners stop any."""
@@ -114,18 +116,7 @@ class World:
         self.store.unreliability = random.choice([0.0, 0.01, 0.05])
         for host in self.hosts:
             host.boot()
-        for _ in range(random.randrange(3, 30)):
-            self.loop.call_at(random.uniform(0, FAULTS_S), self._strike)
-        for number in range(40):
-            self.loop.call_at(random.uniform(0, FAULTS_S), self._submit, number)
-        for _ in range(120):
-            self.loop.call_at(random.uniform(0, FAULTS_S), self._ask)
-        if self._stops:
-            self.network.stop_chance = 0.1
-            for _ in range(10):
-                self.loop.call_at(random.uniform(0, FAULTS_S), self._call, self._switch_stops)
-            for _ in range(200 if self.network.decline_chance else 0):
-                self.loop.call_at(random.uniform(0, FAULTS_S), self._call, self._requeue)
+        self._schedule()
         timeline.run_until(FAULTS_S)
         self.network.unreliability = self.store.unreliability = self.network.stop_chance = 0.0
         timeline.run_until(FAULTS_S + self.healing_s)
@@ -139,6 +130,24 @@ class World:
         assert not any(each.comparison.divergences for each in self.network.replicas), "P9"
         self.checks.counts["epochs"] = self.checks.truth.ledger.epoch
         self.checks.counts["acknowledged"] = len(self.checks.acknowledged)
+
+    def _schedule(self) -> None:
+        random = self.random
+        for _ in range(random.randrange(*self.faults)):
+            self.loop.call_at(random.uniform(0, FAULTS_S), self._strike)
+        for number in range(self.submissions):
+            self.loop.call_at(random.uniform(0, FAULTS_S), self._submit, number)
+        for _ in range(120):
+            self.loop.call_at(random.uniform(0, FAULTS_S), self._ask)
+        if self._stops:
+            self.network.stop_chance = 0.1
+            for _ in range(10):
+                self.loop.call_at(random.uniform(0, FAULTS_S), self._call, self._switch_stops)
+            for _ in range(200 if self.network.decline_chance else 0):
+                self.loop.call_at(random.uniform(0, FAULTS_S), self._call, self._requeue)
+
+    def propose(self, command: commands.Command) -> None:
+        self._call(lambda replica: replica.write(command))
 
     def power_of(self, replica: int) -> Power | None:
         return None
@@ -189,18 +198,22 @@ class World:
             checkpoint="/run" if stoppable else None,
         )
 
+    def _user(self, number: int) -> str:
+        return f"user{number % 3}" if self._stops else "alice"
+
+    def _key(self, number: int) -> str:
+        return f"{int(START_S * 1000) + number}.key" if number % 2 else f"plain{number}"
+
     def _submit(self, number: int) -> None:
         random, spec = self.random, self._spec()
-        user = f"user{number % 3}" if self._stops else "alice"
-        key = f"{int(START_S * 1000) + number}.key" if number % 2 else f"plain{number}"
+        user, key = self._user(number), self._key(number)
         tries = random.choice([1, 1, 2, 3])
 
         async def submit(replica: Replica) -> None:
             try:
                 result = await replica.write(commands.Submit(user, key, spec))
             except Refused as refusal:
-                excuses = "unknown", "unavailable", "store_full"
-                assert refusal.problem.code in excuses, f"P11: refused for good: {refusal}"
+                assert refusal.problem.code in self.refusals, f"P11: refused for good: {refusal}"
                 if tries == 1 and refusal.problem.code != "unknown":
                     self.checks.refused.add(key)
             else:
@@ -299,6 +312,16 @@ class World:
             self.loop.call_later(self.random.choice([0.0, 0.5, 4.0]), host.boot)
 
         return crash
+
+    def restore(self, contents: Contents, backup: Backup) -> None:
+        """Every replica ends, and starts again on a store that has only these contents."""
+        for task in self._tasks:
+            task.cancel()
+        self.store = self.store.restored(contents, int(START_S + self.timeline.now_s))
+        self.checks.restore(backup)
+        down_s = self.random.choice([1.0, 1.0, 4.0])
+        for number in range(REPLICAS):
+            self.loop.call_later(down_s, self._crash_replica(number))
 
     def _replay(self) -> None:
         for host in self.hosts:

@@ -1,0 +1,105 @@
+"""No job waits beside room that it may use. This shares no code with the planner.
+
+A job has room if servers that it may use are free for it now. It may still wait for three reasons,
+which docs/planner.md gives:
+
+- It needs servers that a rival may use. That is a job of its own queue and of no lower priority,
+  which lacks room or is waiting for a better place, so that servers are gathered for it.
+- It would be spread over racks, and some job runs whose end may give it a better place.
+- Only a part of its range fits, and some job runs whose end may give it more.
+"""
+
+from collections import Counter
+
+from hocket.scheduler.core.state.job import Job
+from tests.scheduler.simulation.checks import Checks, Referee
+from tests.scheduler.simulation.cpu_jobs import has_cores_for
+from tests.scheduler.simulation.features import Feature
+from tests.scheduler.sure_room import claims_in, may_use, most_together, pool_of
+
+PATIENCE_S = 3.0  # under one planner, and while entries are written
+LONGEST_GAP_S = 0.3  # between two entries; in a longer one the leader could not write
+
+
+class IdleRoom(Referee):
+    def __init__(self, checks: Checks, features: list[Feature]) -> None:
+        self._checks, self._features = checks, features
+        self._waited_s: dict[str, float] = {}  # by job, beside room and without a break
+        self._of_pool: dict[tuple, set[int]] = {}  # by a pool and exclusions
+        self._last_s, self._term = 0.0, None
+
+    def after(self, command, result) -> None:
+        self._state = state = self._checks.truth
+        if command is not None:
+            return
+        ledger = state.ledger
+        if self._term != (term := (ledger.epoch, ledger.generation)):
+            self._term, self._waited_s = term, {}
+        passed_s, self._last_s = min(ledger.uptime_s - self._last_s, LONGEST_GAP_S), ledger.uptime_s
+        self._waited_s = {job: self._waited_s.get(job, 0.0) + passed_s for job in self._startable()}
+        for job, waited_s in self._waited_s.items():
+            assert waited_s < PATIENCE_S, f"idle room: job {job} waits beside room that it may use"
+        self._checks.counts["looks at waiting jobs"] += len(state.by_state["queued"])
+
+    def _startable(self) -> list[str]:
+        state = self._state
+        if not (queued := list(state.by_state["queued"].values())):
+            return []
+        self._busy = [sum(slots for _, slots in tasks) for tasks in claims_in(state)]
+        self._usable = {number for number, server in enumerate(state.servers) if server.usable}
+        free = {job.id: self._free_for(job, queued) for job in queued}
+        rivals = [job for job in queued if not self._would_take(job, free[job.id])]
+        startable = []
+        for job in queued:
+            if job in rivals or job.backoff.until_s:
+                continue
+            wanted = (self._wanted_by(it, job) for it in rivals if self._goes_before(it, job))
+            if self._would_take(job, free[job.id].difference(*wanted)):
+                startable.append(job.id)
+        return startable
+
+    def _allowed(self, job: Job) -> set[int]:
+        spec, numbers = job.spec, range(len(self._state.servers))
+        if (key := (spec.pool, spec.exclude)) not in self._of_pool:
+            self._of_pool[key] = {n for n in numbers if may_use(self._state, spec, n)}
+        return self._of_pool[key]
+
+    def _closed_to(self, job: Job) -> set[int]:
+        return set().union(*(feature.closed_to(job) for feature in self._features))
+
+    def _free_for(self, job: Job, queued: list[Job]) -> set[int]:
+        state, spec = self._state, job.spec
+        width = state.ledger.cluster.pool(spec.pool).accelerators_per_server
+        usable = self._allowed(job) & self._usable
+        if not spec.accelerators:
+            free = {number for number in usable if has_cores_for(state, job, number)}
+        else:
+            others = (it for it in (*queued, *state.placed()) if it.room and it is not job)
+            free = {n for n in usable if self._busy[n] + min(width, spec.accelerators) <= width}
+            free = free.difference(*(it.room for it in others))
+        return free and free - set(job.backoff.avoid) - self._closed_to(job)
+
+    def _would_take(self, job: Job, free: set[int]) -> bool:
+        state, spec, cluster = self._state, job.spec, self._state.ledger.cluster
+        if not free or not spec.accelerators:
+            return len(free) >= spec.servers and most_together(state, list(free)) >= spec.servers
+        sizes = job.sizes(cluster)
+        is_idle = not any(self._busy[n] for n in self._allowed(job))
+        by_rack = Counter(cluster.rack_of[number] for number in free)
+        most = max(count - count % spec.segment for count in by_rack.values())
+        most = most_together(state, list(free), spec.segment) if is_idle else most
+        return any(
+            cluster.pool(spec.pool).servers_for(size) <= most
+            and all(feature.allows(job, size) for feature in self._features)
+            for size in (sizes if is_idle else sizes[:1])
+        )
+
+    def _goes_before(self, rival: Job, job: Job) -> bool:
+        is_alike = bool(rival.spec.accelerators) == bool(job.spec.accelerators)
+        is_alike &= pool_of(self._state, rival) == pool_of(self._state, job)
+        return is_alike and rival.spec.priority >= job.spec.priority and not rival.backoff.until_s
+
+    def _wanted_by(self, rival: Job, job: Job) -> set[int]:
+        """A promised start also counts on servers that are closed to the rival for now."""
+        is_promised = rival.standing and rival.standing.first_s and not job.spec.reservation
+        return self._allowed(rival) - (set() if is_promised else self._closed_to(rival))
