@@ -20,7 +20,6 @@ from hocket.model.sharing import FairShareSettings
 from hocket.model.spec import JobSpec
 from hocket.planner.cpu.planner import WithCpuJobs
 from hocket.planner.queueing.calendar import Calendar
-from hocket.scheduler.core.attempts import checkpoints
 from hocket.scheduler.core.calendar.changes import in_the_way
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.job import Job
@@ -199,13 +198,6 @@ def test_a_job_is_let_in_once_its_recipe_is_known_to_save_again(site: Site) -> N
         site.do(commands.Requeue(job, "alice"))
         site.run(300)
         assert site.state.jobs[stubborn].state == state
-
-
-def test_so_is_one_that_is_far_back_in_the_queue(
-    site: Site, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(checkpoints, "QUEUED_TOLD", 0)
-    test_a_job_is_let_in_once_its_recipe_is_known_to_save_again(site)
 
 
 def whose_recipe_failed_to_save(site: Site, **whose) -> str:

@@ -6,9 +6,9 @@ from msgspec.structs import replace
 from hocket.model.calendar_api import NewReservation
 from hocket.model.cluster import Cluster
 from hocket.model.messages import Exit
-from hocket.model.planning import LimitChanged
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
+from tests.planner.views import view_of
 from tests.scheduler.core.test_cpu_jobs import cpu
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct, Site
 from tests.scheduler.queueing.test_cpu_jobs import CpuSite
@@ -106,7 +106,7 @@ def test_a_longer_limit_on_a_drained_server_puts_a_latest_start_off_once_that_is
     (server,) = site.state.jobs[short].placement.servers
     site.do(commands.Drain(server, "a look"))
     site.run(1)
-    site.planner.tell(LimitChanged(short, 2 * HOUR_S))
+    site.planner.tell(view_of(site.planner, short, time_limit_s=2 * HOUR_S))
     site.run(1)
     site.do(commands.Drain(server, None))
     site.run(1)
