@@ -48,13 +48,14 @@ def validate(state: State) -> None:
         assert tuple(row.server for row in rows) == job.placement.servers
         held[job.spec.tenant] += 0 if job.latest.partly_released else job.accelerators
     assert state.held_by == held
-    cores = Counter[str]()
+    counted = Counter({holder: use.held for holder, use in state.ledger.fair_share.uses.items()})
     for job in state.placed():
-        cores[job.spec.tenant] += job.cores - job.latest.freed_cores
-    for (pool, tenant, _), use in state.ledger.fair_share.uses.items():
-        (cores if pool.endswith("/cores") else held)[tenant] -= use.held
-    assert not any(cores.values()), "usage is charged for other cores than are held"
-    assert not any(held.values()), "usage is charged for other accelerators than are held"
+        assert all(row.times and row.times.has_ended for row in job.latest.rows if row.exit)
+        running = sum(bool(row.times and not row.times.has_ended) for row in job.latest.rows)
+        counted[state.holder_of(job)] -= (
+            running * (job.accelerators or job.cores) // job.latest.width
+        )
+    assert not any(counted.values()), "fair share counts other tasks than run"
 
     jobs = list(state.jobs.values())
     runnable, submitted = [j for j in jobs if not j.array], [j for j in jobs if not j.is_element]

@@ -423,9 +423,8 @@ class TaskStatus(Struct, frozen=True, omit_defaults=True, gc=False):
     warning: Objection | None = None  # what may be a mistake, as "cause; cure"; none: not said
     save_stall_s: Annotated[float, Meta(ge=0, le=1e6)] = 0.0  # for each save; 0: not measured
     limit_version: Natural = 0  # of the time limit that its shim has taken, unless it is the first
-    age_s: Natural = 0  # from its start until now, or its end; 0: not known
     ran_s: Duration | None = None  # from its start until now, or its end; none: not measured
-    ended_ago_s: Duration = 0.0  # if that is measured, and it has an `exit` or a `success`
+    ended_ago_s: Duration = 0.0  # 0 while it runs
     ungated: bool = False  # only its traffic shows that it has looped
     success: Exit | None = None  # it has ended so, but holds its slots until a health check ends
 

@@ -4,6 +4,8 @@ Usage is the accelerator time that a user's jobs have held, in one pool and unde
 includes running jobs, and outlasts finished ones. Times are uptimes, which no wrong clock moves.
 """
 
+import math
+
 from msgspec import Struct
 
 from hocket.model.planning import Holder, UsageCounted
@@ -52,10 +54,12 @@ class FairShare(Struct):
         """Usage for which no uptime passed."""
         self.uses.setdefault(holder, Use()).correction_s += more_s
 
-    def leave_out(self, passed_s: float) -> None:
-        """Nobody is charged for so much of the uptime since the last count."""
-        for use in self.uses.values():
-            use.correction_s -= use.held * passed_s
+    def correct(self, holder: Holder, size: int, more_s: float) -> None:
+        """So many were held for this much longer than was counted, or less, until just now."""
+        if more_s < 0:  # what is taken back has decayed meanwhile
+            mean_life_s = self.half_life_s / math.log(2)
+            more_s = mean_life_s * math.expm1(more_s / mean_life_s)
+        self.add(holder, size * more_s)
 
     def count(self, now_s: float) -> list[UsageCounted]:
         """Brings usage up to date if that is due, and returns the news for the planner."""
@@ -63,8 +67,8 @@ class FairShare(Struct):
             return []
         self.counted_s, kept = now_s, 0.5 ** (passed_s / self.half_life_s)
         for holder, use in list(self.uses.items()):
-            new_s = max(0.0, use.held * passed_s + use.correction_s)
-            use.decayed_s, use.correction_s = use.decayed_s * kept + new_s, 0.0
+            new_s = use.held * passed_s + use.correction_s
+            use.decayed_s, use.correction_s = max(0.0, use.decayed_s * kept + new_s), 0.0
             if not use.held and use.decayed_s < FORGOTTEN_S:
                 del self.uses[holder]
         return [self.fact()] if self.on else []

@@ -15,6 +15,7 @@ from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import commands, elements
 from hocket.scheduler.core.state.commands import Command, Entry, Proposal, Result
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.times import Downtime
 from hocket.scheduler.planning import views
 from hocket.scheduler.planning.feed import Feed
 from hocket.scheduler.replication.log import decode_entry
@@ -56,7 +57,7 @@ class Driver:
         for server in range(cluster.servers):
             self.report(server)
 
-    def do(self, *some: Command, ends_an_outage: bool = False) -> Result:
+    def do(self, *some: Command) -> Result:
         position = self.state.ledger.position + 1
         entry = Entry(
             self.epoch,
@@ -65,7 +66,6 @@ class Driver:
             self.now_s + self.clock_error_s,
             tuple(Proposal(1, c) for c in self._with_witnesses(some)),
             self.now_s,
-            ends_an_outage,
         )
         self.entries.append(STATE.encode(entry))
         changes = apply(self.state, decode_entry(self.entries[-1]))
@@ -85,10 +85,13 @@ class Driver:
         self.now_s += seconds
         self.do()
 
-    def outage(self, seconds: float) -> None:
-        """One that the next leader has lived through."""
-        self.now_s += seconds
-        self.do(ends_an_outage=True)
+    def outage(self, seconds: float, is_missed: bool = False) -> None:
+        """It ends as a leader ends one. The uptime misses it if all replicas have restarted."""
+        self.now_s += seconds * (not is_missed)
+        self.clock_error_s += seconds * is_missed
+        self.epoch += is_missed
+        after = Downtime(seconds, seconds * is_missed)
+        self.do(commands.Detached(0, tuple(sorted(self.state.attached[0])), after))
 
     def refusal(self, command: Command) -> str | None:
         result = self.do(command)

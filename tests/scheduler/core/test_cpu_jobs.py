@@ -207,7 +207,8 @@ def test_a_job_that_trainings_keep_ending_waits_no_longer_each_time(site):
 
 def test_each_hours_reading_has_the_cores_of_running_jobs(site):
     start(site, cpu(4), 0)
-    site.wait(3600)
+    for _ in range(450):
+        site.wait(8)  # since a longer gap is an outage, which puts the reading off
     *_, reading = site.state.ledger.history.readings.values()
     assert reading.spent["alice"]["default"].core_s == 4 * 3600
 

@@ -52,12 +52,12 @@ def test_a_late_launch_can_be_extended(site):
     assert site.refusal(limit(job, HOUR_S)) is None
 
 
-@pytest.mark.parametrize(("age_s", "by_dates_s"), [(600, 600), (600, 9000), (9000, 600)])
-def test_an_outage_counts_towards_the_limit_and_the_usage(site, age_s, by_dates_s):
+@pytest.mark.parametrize("by_dates_s", [600, 9000, -9000])
+def test_an_outage_counts_towards_the_limit_and_the_usage(site, by_dates_s):
     job = site.run(replace(SHORT, accelerators=16), 0, 1)
     site.clock_error_s = by_dates_s
     for server in 0, 1:
-        site.say(server, job, age_s=age_s)
+        site.say(server, job, ran_s=600)
     assert site.refusal(limit(job, HOUR_S)) == "conflict"
     for server in 0, 1:
         site.report(server, job, OK)

@@ -182,7 +182,7 @@ def ended_since_the_backup(site, spec=SCRIPT):
     site.report(0, job)
     site.wait(100)
     site.do(commands.Restored(RESTORED_S))
-    register(site, 0, finished=(TaskStatus(job, 1, OK, age_s=50),))
+    register(site, 0, finished=(TaskStatus(job, 1, OK, ran_s=50),))
     return job
 
 
@@ -205,7 +205,7 @@ def test_a_script_has_succeeded_as_of_its_end_once_every_server_is_heard_or_fenc
     site.fence(3)
     record = site.state.jobs[job]
     assert (record.state, record.reason, site.state_of("1")) == ("succeeded", "", "succeeded")
-    assert record.finished_s == record.latest.placed_s + 50
+    assert record.finished_s == pytest.approx(record.latest.placed_s + 50, rel=0, abs=0.02)
 
 
 def test_a_script_that_was_heard_to_run_since_the_restore_succeeds_at_once(site):
@@ -220,7 +220,7 @@ def test_a_script_that_was_heard_to_run_since_the_restore_succeeds_at_once(site)
 def array_that_succeeded_since_the_backup(site):
     array = site.submit(JobSpec(("train",), 8, array="0"))
     site.do(commands.Restored(RESTORED_S))
-    register(site, 0, finished=(TaskStatus(f"{array}_0", 1, OK, age_s=50),))
+    register(site, 0, finished=(TaskStatus(f"{array}_0", 1, OK, ran_s=50),))
     for server in 1, 2, 3:
         register(site, server)
     site.do(commands.Cancel(array, "alice", "held"))

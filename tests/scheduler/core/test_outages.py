@@ -24,7 +24,7 @@ def restart(site: Driver, job: str, after_s: float, *servers: int) -> None:
 
 
 def cost(site: Driver, job: str) -> tuple[int, float, bool]:
-    outages = site.state.jobs[job].latest.outages
+    outages = site.state.jobs[job].totals.outages
     return outages.count, outages.total_s(site.now_s), outages.is_open
 
 
@@ -44,7 +44,7 @@ def test_one_lasts_from_a_servers_silence_until_the_job_loops_again(site: Driver
     site.say(0, job, looped=True)
     site.wait(1000)
     assert cost(site, job) == (1, 500, False)
-    assert site.state.jobs[job].latest.outages.latest[0].server == 1
+    assert site.state.jobs[job].totals.outages.latest[0].server == 1
 
 
 def test_a_hang_counts_from_the_last_loop_and_a_cancellation_ends_it(site: Driver) -> None:
@@ -67,7 +67,7 @@ def test_a_job_that_never_loops_is_back_once_it_runs_and_all_are_counted(site: D
         end(site, job, 0, 1)
         restart(site, job, 700, 0, 1)
     assert cost(site, job) == (7, 4900, False)
-    assert len(site.state.jobs[job].latest.outages.latest) == 5
+    assert len(site.state.jobs[job].totals.outages.latest) == 5
 
 
 def test_neither_a_stop_nor_a_last_failure_is_one(site: Driver) -> None:
@@ -85,5 +85,5 @@ def test_its_date_stays_though_the_scheduler_is_away_for_a_day(site: Driver) -> 
     end(site, job, 0, 1)
     failed_s, site.clock_error_s = site.now_s, 86_400.0
     restart(site, job, 60, 0, 1)
-    [outage] = site.state.jobs[job].latest.outages.latest
+    [outage] = site.state.jobs[job].totals.outages.latest
     assert jobs._outage(site.state, outage).at_s == failed_s

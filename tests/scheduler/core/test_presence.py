@@ -97,7 +97,7 @@ def test_a_limit_counts_from_the_launch_if_the_agent_was_away(site: Driver, boot
     site.place(late, 1)
     site.do(commands.Detached(0, (1,)))
     site.wait(60)
-    site.report(0, prompt)
+    site.say(0, prompt, ran_s=59)
     site.report(1, late, boot=boot, replaces="boot")
     launched_s = [site.state.jobs[job].latest.launched_uptime_s for job in (prompt, late)]
     assert launched_s == [placed_s, placed_s + 60]

@@ -37,7 +37,7 @@ def test_tasks_that_linger_still_count_against_the_quota(site: Driver) -> None:
     assert site.state_of(pair) == "starting"
 
 
-def test_a_partly_released_gang_is_billed_for_each_server_until_it_is_free(site: Driver) -> None:
+def test_a_partly_released_gang_is_billed_for_each_task_until_it_ends(site: Driver) -> None:
     def an_hour_passes() -> None:
         for _ in range(60):
             site.now_s += 60
@@ -50,7 +50,7 @@ def test_a_partly_released_gang_is_billed_for_each_server_until_it_is_free(site:
     for server in (1, 2):
         an_hour_passes()
         site.report(server, gang, OK)
-    assert site.state.ledger.accounts["alice"].spent["vision"].accelerator_s == (24 + 16 + 8) * 3600
+    assert site.state.ledger.accounts["alice"].spent["vision"].accelerator_s == (16 + 16 + 8) * 3600
 
 
 def test_the_submitter_of_a_job_that_is_larger_than_the_whole_quota_is_told(site: Driver) -> None:

@@ -17,23 +17,27 @@ def restore_an_hour_later(site):
     site.do(commands.Restored(int(START_S + 3600)))
 
 
+def ended(job, ran_s):
+    return TaskStatus(job, 1, OK, ran_s=ran_s, ended_ago_s=3600 - ran_s)
+
+
 def test_it_keeps_the_date_of_its_end(site):
     job = site.run(ONE, 0)
     restore_an_hour_later(site)
-    register(site, 0, finished=(TaskStatus(job, 1, OK, age_s=60),))
+    register(site, 0, finished=(ended(job, 60),))
     assert site.state_of(job) == "succeeded"
     assert site.state.jobs[job].finished_s == START_S + 60
     assert site.state.ledger.accounts["alice"].spent["default"].accelerator_s == 8 * 60
 
 
-@pytest.mark.parametrize(("last_s", "shown_s"), [(30, 60), (90, 90), (0, 3600), (9999, 3600)])
+@pytest.mark.parametrize(("last_s", "shown_s"), [(30, 60), (90, 90), (0, 3600)])
 def test_a_gang_ends_with_its_last_task_as_far_as_that_is_known(site, last_s, shown_s):
     job = site.run(replace(ONE, accelerators=24), 0, 1, 2)
     site.report(2, job, OK)
     site.wait(1)
     restore_an_hour_later(site)
-    register(site, 0, finished=(TaskStatus(job, 1, OK, age_s=60),))
-    register(site, 1, TaskStatus(job, 1, OK, age_s=last_s))
+    register(site, 0, finished=(ended(job, 60),))
+    register(site, 1, ended(job, last_s) if last_s else TaskStatus(job, 1, OK))
     assert site.state.jobs[job].finished_s - START_S == pytest.approx(shown_s, abs=1)
 
 
@@ -41,8 +45,8 @@ def test_one_that_outlives_the_restore_ends_when_that_is_heard(site):
     job = site.run(replace(ONE, accelerators=16), 0, 1)
     restore_an_hour_later(site)
     register(site, 0, TaskStatus(job, 1))
-    site.say(0, job, exit=OK, age_s=5)
-    register(site, 1, finished=(TaskStatus(job, 1, OK, age_s=60),))
+    site.say(0, job, exit=OK, ran_s=3600)
+    register(site, 1, finished=(ended(job, 60),))
     assert site.state.jobs[job].finished_s == START_S + 3600
 
 

@@ -15,18 +15,13 @@ TRAIN = JobSpec(("train",), 8, time_limit_s=10_000)
 SAVED = replace(OK, save="in_time", checkpoint_changed=True, ran_s=6000)
 
 
-def outage(site, seconds):
-    site.clock_error_s += seconds
-    site.wait(0)
-
-
 @pytest.mark.parametrize(("seconds", "is_called_off"), [(1000, False), (20_010, True)])
 def test_a_launch_that_is_now_too_late_is_called_off_in_the_first_entry(
     site, seconds, is_called_off
 ):
     site.do(maintenance(20_000))
     site.place(site.submit(TRAIN), 0)
-    outage(site, seconds)
+    site.outage(seconds, is_missed=True)
     [launch] = desired(site.state, 0).launches
     assert launch.stop == is_called_off and not launch.must_end
 
@@ -34,8 +29,8 @@ def test_a_launch_that_is_now_too_late_is_called_off_in_the_first_entry(
 @pytest.mark.parametrize("end", [SAVED, Exit("lost")])
 def test_it_counts_towards_a_limit_that_runs_on_in_the_next_attempt(site, end):
     job = site.run(replace(TRAIN, stoppable=True, checkpoint="/run", save_limit_s=10), 0)
-    outage(site, 6000)
-    site.say(0, job, age_s=6000)
+    site.outage(6000, is_missed=True)
+    site.say(0, job, ran_s=6000)
     if end.save:
         site.requeue(job)
     site.report(0, job, end)
@@ -46,8 +41,9 @@ def test_it_counts_towards_a_limit_that_runs_on_in_the_next_attempt(site, end):
 def test_but_not_once_the_attempt_has_halted(site, when):
     spec = replace(TRAIN, accelerators=16, stoppable=True, checkpoint="/run", save_limit_s=10)
     job, end = site.run(spec, 0, 1), Exit("exited", 143, cut_short="told")
-    outage(site, 1000)
-    site.say(0, job, age_s=1000)
+    site.outage(1000, is_missed=True)
+    for server in 0, 1:
+        site.say(server, job, ran_s=1000)
     if when == "saving":
         site.requeue(job)
         end = Exit("exited", 0, save="in_time", checkpoint_changed=True, ran_s=1000)
@@ -55,8 +51,8 @@ def test_but_not_once_the_attempt_has_halted(site, when):
     else:
         site.fence(1) if when == "fenced" else site.do(Detached(0, (1,)))
     site.wait(1)
-    outage(site, 5000)
-    site.say(0, job, age_s=6001, exit=end)
+    site.outage(5000, is_missed=True)
+    site.say(0, job, ran_s=6001, exit=end)
     if when == "silent":
         site.fence(1)
     assert (site.state_of(job), site.state.jobs[job].time_left_s) == ("queued", 9010)
@@ -67,20 +63,8 @@ def test_the_calendar_counts_it_unless_the_job_still_awaited_a_server(site, had_
     site.place(job := site.submit(replace(TRAIN, accelerators=16)), 0, 1)
     for server in range(1 + had_begun):
         site.report(server, job)
-    outage(site, 6000)
-    site.say(1, job)
-    site.say(0, job, age_s=6000)
+    site.outage(6000, is_missed=True)
+    site.say(1, job, ran_s=6000 * had_begun)
+    site.say(0, job, ran_s=6000)
     site.do(maintenance(12_000))
     assert in_the_way(site.state, site.state.ledger.calendar[0]) == [job] * (not had_begun)
-
-
-@pytest.mark.parametrize("seconds", [0.0, 0.5, 1.9])
-@pytest.mark.parametrize("end", [OK, None])
-def test_even_a_brief_one_is_charged_by_any_report_that_is_made_anyway(site, seconds, end):
-    job = site.run(TRAIN, 0)
-    site.do(Detached(0, (0,)))
-    site.wait(10)
-    outage(site, seconds)
-    site.say(0, job, exit=end, age_s=12)
-    site.fence(0)
-    assert site.state.jobs[job].latest.charged_s == pytest.approx(8 * (10 + seconds))

@@ -119,7 +119,8 @@ def test_a_stop_keeps_its_date_through_an_outage(site, how):
     if how == "proposed":
         site.agree(job)
     end = replace(saved, cause="time_limit") if how == "time limit" else saved
-    site.say(0, job, exit=end, age_s=1010 if how == "time limit" else 10)
+    ran_s = 1010 if how == "time limit" else 10
+    site.say(0, job, exit=end, ran_s=ran_s, ended_ago_s=5000 - ran_s)
     [stop] = status(site, job).stops
     assert stop.at_s == driver.START_S + 1000 * (how == "time limit")
 

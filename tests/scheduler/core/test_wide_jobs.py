@@ -48,4 +48,4 @@ def test_a_first_lost_server_is_announced_at_once_and_a_later_one_at_the_next_pi
 
 
 def test_what_belongs_to_an_attempt_stays_out_of_the_job():
-    assert len(Job.__struct_fields__) <= 45
+    assert len(Job.__struct_fields__) <= 48

@@ -222,7 +222,7 @@ class Makers:
         meeting = self._one(None, Meeting(0, 9300), Meeting(0, 9300, follows=True))
         holding = Holding(job, self._one(*TENANTS), "alice", 8)
         forgotten = {"tasks": (TaskStatus(job, 7),), "holdings": (holding,), "meeting": meeting}
-        ended = tuple(replace(task, exit=self._one(OK, SAVED), age_s=1) for task in tasks)
+        ended = tuple(replace(task, exit=self._one(OK, SAVED), ran_s=1.0) for task in tasks)
         released = (TaskStatus(job, RELEASED_ATTEMPTS + 1),)
         others = {"tasks": ()}, {"tasks": (), "finished": ended}, {"released": released}
         return self._one({}, {}, forgotten, forgotten, *others)

@@ -207,7 +207,7 @@ def test_what_ran_in_an_outage_is_of_that_time():
     site.wait(HOUR_S)
     site.clock_error_s = 4 * HOUR_S  # the uptime leaves the outage out
     site.wait(2)
-    site.say(0, job, age_s=5 * 3600 + 2)
+    site.say(0, job, ran_s=5 * 3600 + 2)
     for _ in range(12):
         site.wait(600)
     assert [hours_until(site, None, hour) for hour in (3, 5, 6)] == pytest.approx([24, 40, 48])

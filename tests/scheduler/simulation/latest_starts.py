@@ -154,9 +154,8 @@ class LatestStarts:
             self._faulty_s = state.ledger.uptime_s
         for job in state.placed():
             is_excused = job.latest.placed_uptime_s < self._faulty_s + RECONNECTING_S
-            assert is_excused or not job.latest.late_launch_s, (
-                "P14: a launch counts as late for no reason"
-            )
+            is_late = job.latest.launched_uptime_s > job.latest.placed_uptime_s
+            assert is_excused or not is_late, "P14: a launch counts as late for no reason"
 
     def _bound_s(self, state: State, job: Job, *news: list[_Recent]) -> float:
         """The latest that may be promised, by a planner that lacks the last of this news."""

@@ -14,7 +14,9 @@ from tests.scheduler.invariants import loaded
 FOLDER = Path(__file__).parent
 
 # What today's release shows otherwise on purpose: a name or the end of a path in `views`, and why.
-CHANGED_VIEWS = {}
+CHANGED_VIEWS = {
+    "shares/rows/held_accelerators": "a task that is gone is no longer counted",
+}
 
 
 class Recording(NamedTuple):

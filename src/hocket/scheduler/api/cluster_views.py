@@ -161,19 +161,19 @@ def _finished_job_command(replica: Replica) -> api.FinishedJobCommand | None:
 async def usage(
     replica: Replica, only_user: str | None, period: api.Period | None = None
 ) -> api.Usage:
-    ledger, billing_s = replica.state.ledger, replica.state.ledger.billing_s
+    ledger = replica.state.ledger
     totals = {
         (tenant, user): spent
         for user, account in ledger.accounts.items()
         for tenant, spent in account.spent.items()
         if only_user in (None, user)
     }
-    held: Counter[tuple[str, str]] = Counter()
+    booked, held = totals.copy(), Counter[tuple[str, str]]()
     async for jobs in in_slices(replica.state.placed()):
         for job in jobs:
             if (key := (job.spec.tenant, job.user)) in totals:
                 loss = replica.telemetry.loss(job.id) or 0.0
-                accelerator_s, core_s = cost_of(job, billing_s)
+                accelerator_s, core_s = cost_of(replica.state, job)
                 totals[key] = totals[key].charged(accelerator_s, loss, core_s)
                 held[key] += job.held_accelerators
     for number in replica.state.orphans:
@@ -183,6 +183,7 @@ async def usage(
                 totals.setdefault((each.tenant, each.user), Spent())
     if period and period != api.Period():
         totals = await in_period(replica.history, totals, period.since_s, period.until_s)
+        booked = {}
     rows = [
         api.UsageRow(
             *key,
@@ -193,6 +194,8 @@ async def usage(
             declined_stops=spent.declined_stops,
             stop_accelerator_hours=spent.stop_accelerator_s / 3600,
             core_hours=spent.core_s / 3600,
+            booked_accelerator_hours=booked[key].accelerator_s / 3600 if key in booked else None,
+            booked_core_hours=booked[key].core_s / 3600 if key in booked else None,
         )
         for key, spent in sorted(totals.items())
     ]

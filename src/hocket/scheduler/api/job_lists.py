@@ -255,7 +255,7 @@ def _is_in(state: State, wanted: api.StateFilter | None, job: Job) -> bool:
 
 
 def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
-    shown, started_s, counts = job.state, job.latest.placed_s if job.latest.number else None, None
+    shown, started_s, counts = job.state, job.latest.started_s if job.latest.number else None, None
     if job.array:
         job = state.jobs.get(job.id, job)  # a list may be older than the counts
         shown, started_s, counts = job.state, job.progress.started_s, elements.counts(state, job)

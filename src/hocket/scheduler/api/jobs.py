@@ -30,11 +30,11 @@ from hocket.scheduler.api.sharing import estimated_starts
 from hocket.scheduler.core.attempts import checkpoints, holds, resources, rooms, stop_proposals
 from hocket.scheduler.core.attempts.earlier_servers import servers_of
 from hocket.scheduler.core.state import commands, pools, scripts
-from hocket.scheduler.core.state.attempt import Outage
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.recipes import recipe_of
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.totals import Outage
 from hocket.scheduler.history import recall
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.timeouts import RECONNECTING_S, now_s
@@ -362,12 +362,12 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         straggler=_straggler(replica, job),
         stops=checkpoints.stops_of(replica.state, job),
         objection=stop_proposals.objection(replica.state, job),
-        outages=job.latest.outages.count,
-        outage_s=job.latest.outages.total_s(replica.state.ledger.uptime_s),
-        latest_outages=tuple(_outage(replica.state, each) for each in job.latest.outages.latest),
+        outages=job.totals.outages.count,
+        outage_s=job.totals.outages.total_s(replica.state.ledger.uptime_s),
+        latest_outages=tuple(_outage(replica.state, each) for each in job.totals.outages.latest),
         flows_per_pair=own_flows or job.placement.flows,
         save_every_s=job.latest.advice.every_s if job.latest.advice else 0,
-        save_stall_s=job.latest.save_stall_s,
+        save_stall_s=job.habits.save_stall_s,
         failed_save=replica.state.ledger.failed_save(job),
         backoff_s=max(0.0, job.backoff.until_s - replica.state.ledger.uptime_s),
         avoids=tuple(
@@ -387,7 +387,7 @@ def _earlier_runs(job: Job) -> int:
     if job.attempt >= RELEASED_ATTEMPTS:
         return 1
     latest_counts = job.state in api.PENDING and job.stop_cause != "withdrawal"
-    return max(0, job.attempt - 1 - job.latest.withdrawn + latest_counts)
+    return max(0, job.attempt - 1 - job.totals.withdrawn + latest_counts)
 
 
 def _straggler(replica: Replica, job: Job) -> api.Straggler | None:

@@ -137,7 +137,7 @@ class Metrics(Collector):
         meaning = "Accelerators that are held but unused, for the jobs that have the most"
         yield _by("job_id", "job_unused_accelerators", meaning, idlest)
         uptime_s = replica.state.ledger.uptime_s
-        outages = {job.id: job.latest.outages for job in self._costliest}
+        outages = {job.id: job.totals.outages for job in self._costliest}
         meaning = "Outages of the unfinished jobs for which they have cost most"
         yield _by("job_id", "job_outages", meaning, {job: it.count for job, it in outages.items()})
         lasted_s = {job: it.total_s(uptime_s) for job, it in outages.items()}
@@ -155,11 +155,11 @@ class Metrics(Collector):
 
 async def _with_costliest_outages(state: State) -> list[Job]:
     def cost(job: Job) -> float:
-        return job.accelerators * job.latest.outages.total_s(state.ledger.uptime_s)
+        return job.accelerators * job.totals.outages.total_s(state.ledger.uptime_s)
 
     found: list[Job] = []
     async for some in in_slices([*state.placed(), *state.by_state["queued"].values()]):
-        found += (job for job in some if job.latest.outages.count)
+        found += (job for job in some if job.totals.outages.count)
         found = nlargest(MOST_JOBS, found, key=cost)
     return found
 

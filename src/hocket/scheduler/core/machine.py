@@ -19,7 +19,6 @@ from hocket.scheduler.core.attempts import (
     sick_servers,
     standby,
     stop_proposals,
-    tasks,
     validator,
 )
 from hocket.scheduler.core.calendar import changes as calendar_changes
@@ -153,22 +152,17 @@ def apply(state: State, entry: Entry) -> Changes:
     changes = state.changes = Changes()
     resources.note_former_sizes(state)
     had_doubt = state.quotas_in_doubt
-    if is_new_leader := entry.epoch != ledger.epoch:
+    if entry.epoch != ledger.epoch:
         ledger.epoch, ledger.leader, ledger.successor = entry.epoch, entry.leader, None
         ledger.generation += 1
         changes.resized.update(pool.name for pool in ledger.cluster.pools if state.servers)
     save_advice.count_time(state, entry.uptime_s)
     forgotten_jobs.charge(state, passed_s := entry.uptime_s - ledger.uptime_s)
     ledger.position, ledger.at_s, ledger.uptime_s = entry.position, entry.at_s, entry.uptime_s
-    if entry.ends_an_outage:
-        ledger.outages_s += passed_s
-        ledger.fair_share.leave_out(passed_s)
-        history.put_off_reading(state)
     if has_clock_moved := abs(ledger.date_of(entry.uptime_s) - entry.at_s) > DATE_SLACK_S:
         ledger.origin_s = entry.at_s - entry.uptime_s
+    if has_clock_moved or passed_s >= history.OUTAGE_S:
         history.put_off_reading(state)
-    if entry.ends_an_outage or (is_new_leader and has_clock_moved):
-        tasks.expect_late_ends(state, history.AGES_TOLD_S)
     upkeep.advance(state, has_clock_moved)
     changes.facts += ledger.fair_share.count(ledger.uptime_s)
     history.read_usage(state)

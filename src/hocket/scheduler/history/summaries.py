@@ -25,7 +25,7 @@ _CHECKSUM_BYTES = 4
 
 def bare(job: Job) -> JobSummary:
     """What the job's own record says. Its pool and servers are only as its spec has them."""
-    spec, latest, size = job.spec, job.latest, job.latest.server_size or ServerSize()
+    spec, latest, size = job.spec, job.latest, job.server_size or ServerSize()
     has_no_code = job.state == "cancelled" or (job.array and not job.is_finished)
     return JobSummary(
         job=job.id,
@@ -43,7 +43,7 @@ def bare(job: Job) -> JobSummary:
         exit_code=None if has_no_code else job.exit_code,
         timed=job.plan.turns is not None,
         submitted_s=job.submitted_s,
-        started_s=latest.placed_s if latest.number else None,
+        started_s=latest.started_s if latest.number else None,
         finished_s=job.finished_s,
         hung_since_s=latest.last_loop_s if job.is_hung else None,
         array=None,
@@ -53,8 +53,9 @@ def bare(job: Job) -> JobSummary:
         holds=job.holds,
         awaited=len(job.awaits),
         reservation=spec.reservation,
-        used=JobTotals.of(latest.consumed) if latest.consumed else None,
-        accelerator_s=latest.charged_s,
+        used=JobTotals.of(job.totals.consumed) if job.totals.consumed else None,
+        accelerator_s=job.totals.accelerator_s,
+        core_s=job.totals.core_s,
         lost_server=latest.outcome.lost is not None,
         out_of_time=job.stop_cause == "time_limit",
         out_of_memory=latest.outcome.out_of_memory,

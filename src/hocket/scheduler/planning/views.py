@@ -58,7 +58,7 @@ def end_of(job: Job, now_s: float) -> Ended | None:
         return Ended("finished", now_s)
     if cause == "checkpoint":
         return Ended("saved", now_s, attempt.stopped_uptime_s)
-    outages = attempt.outages
+    outages = job.totals.outages
     is_broken = outages.is_open and outages.latest[-1].server is not None
     return Ended("broken" if is_broken else "failed", now_s, attempt.stopped_uptime_s)
 

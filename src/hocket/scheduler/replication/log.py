@@ -89,10 +89,9 @@ def encode_entry(
     at_s: float,
     uptime_s: float,
     batch: list[Raw],
-    ends_an_outage: bool = False,
 ) -> bytes:
     """An `Entry`, from proposals that are already encoded."""
-    return STATE.encode((epoch, position, leader, at_s, batch, uptime_s, ends_an_outage))
+    return STATE.encode((epoch, position, leader, at_s, batch, uptime_s))
 
 
 def position_of(data: bytes) -> int:

@@ -42,6 +42,7 @@ from hocket.scheduler.core.attempts.verdicts import EndedTask, Verdict, ended_ta
 from hocket.scheduler.core.state import recipes
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.times import Times
 
 STOPS_KEPT = 10
 QUEUED_TOLD = 1_000
@@ -149,11 +150,17 @@ def _judged(state: State, job: Job, tasks: list[EndedTask]) -> Job:
     return _amend(job, outcome=outcome, fault=fault, output=end.output)
 
 
-def _ran_s(job: Job, task: EndedTask) -> float | None:
-    """How long a task is known to have run: by its shim's count, or until its server died."""
-    if task.exit.ran_s is not None or (died_s := task.row.died_s) is None:
-        return task.exit.ran_s
-    return max(0.0, died_s - job.latest.launched_uptime_s)
+def _ran_s(task: EndedTask) -> float | None:
+    """How long a task is known to have run: until it was told to save, or its server died."""
+    is_lost = task.exit.ran_s is None and task.exit.cause == "lost"
+    return task.row.times.ran_s if is_lost and task.row.times else task.exit.ran_s
+
+
+def _took_s(job: Job, times: Times) -> float:
+    """From the order to save until this task's end. The dates show what the uptime has missed."""
+    attempt = job.latest
+    dated_s = min(times.ended_s - attempt.stopped_s, job.leaving_s) if attempt.stopped_s else 0.0
+    return max(0.0, times.ended_uptime_s - attempt.stopped_uptime_s, dated_s)
 
 
 def conclude(state: State, job: Job) -> Job:
@@ -162,23 +169,25 @@ def conclude(state: State, job: Job) -> Job:
     The time needed to load the checkpoint is not counted against the job's time limit.
     """
     if job.stop_cause == "time_limit" and not job.latest.order("checkpoint"):
-        attempt, left_s = job.latest, job.time_left_s or 0.0  # after which the shims began
+        ledger, attempt = state.ledger, job.latest
+        due_s = attempt.begun_uptime_s + (job.time_left_s or 0.0)  # when the shims began
         job = job.with_attempt(
-            stopped_uptime_s=min(attempt.stopped_uptime_s, attempt.placed_uptime_s + left_s),
-            stopped_s=min(attempt.stopped_s, attempt.placed_s + attempt.late_launch_s + left_s),
+            stopped_uptime_s=min(attempt.stopped_uptime_s, due_s),
+            stopped_s=min(attempt.stopped_s, ledger.at_s - (ledger.uptime_s - due_s)),
         )
     tasks = ended_tasks(job, range(job.latest.width))
     job = _judged(state, replace(job, stops=stops_of(state, job)), tasks)
-    counts_s = [ran_s for task in tasks if (ran_s := _ran_s(job, task)) is not None]
+    counts_s = [ran_s for task in tasks if (ran_s := _ran_s(task)) is not None]
     return charge(state, job, counts_s)
 
 
 def charge(state: State, job: Job, counts_s: list[float]) -> Job:
     """Charges for the job's last stop. `counts_s` are how long its tasks are known to have run."""
     attempt = job.latest
-    outcome, took_s = job.stops[-1].outcome, state.ledger.uptime_s - attempt.stopped_uptime_s
-    cost = 0.0 if outcome == "finished" else took_s * attempt.accelerators
-    job = _amend(job, took_s=took_s, accelerator_s=cost)
+    outcome = job.stops[-1].outcome
+    saves_s = [_took_s(job, row.times) for row in attempt.rows if row.times]
+    cost = 0.0 if outcome == "finished" else sum(saves_s) * len(job.placement.slots)
+    job = _amend(job, took_s=max(saves_s), accelerator_s=cost)
     if outcome != "finished":
         spent = state.ledger.accounts[job.user].spent
         spent[job.spec.tenant] = spent[job.spec.tenant].stopped(cost)
@@ -188,13 +197,13 @@ def charge(state: State, job: Job, counts_s: list[float]) -> Job:
         _set_failed_save(state, job, has_failed=True)
     if outcome == "saved":
         _set_failed_save(state, job, has_failed=False)
-    ran_s = min([attempt.lasted_s + attempt.unseen_run_s, *counts_s])
+    ran_s = min([attempt.lasted_s, *counts_s])
     if outcome == "saved" or (outcome == "unconfirmed" and counts_s):
         job = with_work_saved(job, ran_s)
     elif job.stop_cause != "checkpoint" or outcome == "finished":
         return job  # at its time limit, what earlier attempts used decides what follows
     elif not counts_s:
-        ran_s = max(0.0, attempt.stopped_uptime_s - attempt.launched_uptime_s) * attempt.all_started
+        ran_s *= attempt.all_started
     return with_limit_used(job, ran_s)
 
 

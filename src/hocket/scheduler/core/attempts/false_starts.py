@@ -7,9 +7,9 @@ MOST_DOUBLINGS = 6  # of the time that the next is given
 
 
 def is_starting_again(job: Job) -> bool:
-    return bool(job.latest.expected_startup_s) and not job.latest.looped
+    return bool(job.habits.startup_s) and not job.latest.looped
 
 
 def is_excused(state: State, job: Job) -> bool:
     """Its hang uses no restart, as long as the next attempt gets more time."""
-    return is_starting_again(job) and job.latest.false_starts < MOST_DOUBLINGS
+    return is_starting_again(job) and job.habits.false_starts < MOST_DOUBLINGS

@@ -22,18 +22,18 @@ LOADING_S = 600.0  # at least, before an attempt that has not looped is restarte
 
 def false_starts(job: Job) -> int:
     """For the job's next attempt."""
-    return 0 if job.latest.looped else job.latest.false_starts + (job.stop_cause == "hang")
+    return 0 if job.latest.looped else job.habits.false_starts + (job.stop_cause == "hang")
 
 
 def first_loops_within_s(job: Job) -> float:
     """For how long its tasks may show no progress before they loop. 0: nobody knows."""
-    return job.latest.expected_startup_s and _doubled(
-        job, job.spec.hung_after_s + TIMES_STARTUP * job.latest.expected_startup_s
+    return job.habits.startup_s and _doubled(
+        job, job.spec.hung_after_s + TIMES_STARTUP * job.habits.startup_s
     )
 
 
 def _doubled(job: Job, seconds: float) -> float:
-    return seconds * 2.0 ** min(job.latest.false_starts, MOST_DOUBLINGS)
+    return seconds * 2.0 ** min(job.habits.false_starts, MOST_DOUBLINGS)
 
 
 def task_stalled(state: State, task: Task, stalled_s: float) -> None:
@@ -49,7 +49,8 @@ def task_stalled(state: State, task: Task, stalled_s: float) -> None:
 
 def may_be_at_work(state: State, job: Job) -> bool:
     """Whether its stalls may only mean that it waits for a save, or loads its checkpoint."""
-    if job.latest.resumed_s and state.ledger.uptime_s < job.latest.resumed_s + RESUMING_S:
+    resumed_s = job.latest.declines.latest_s
+    if resumed_s and state.ledger.uptime_s < resumed_s + RESUMING_S:
         return True
     ran_s = state.ledger.uptime_s - job.latest.placed_uptime_s
     may_be_loading = is_starting_again(job) and ran_s < _doubled(job, LOADING_S)

@@ -9,8 +9,6 @@ server fails once in some hundred days, so many faults in a row that each came w
 are put down to the job.
 """
 
-import math
-
 from hocket.scheduler.core.attempts import detours
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
@@ -43,20 +41,6 @@ def excuses(state: State, job: Job) -> bool:
 def _lacked_memory(job: Job) -> bool:
     exits = (row.exit for row in job.latest.rows if row.exit)
     return any(end.code and end.out_of_memory_gib is not None for end in exits)
-
-
-def with_dead_time(state: State, job: Job) -> Job:
-    """For an attempt whose tasks are all gone. An outage after it halted is no run time either."""
-    if not job.stop_cause:
-        return job
-    attempt = job.latest
-    deaths_s = (died_s for row in attempt.rows if (died_s := row.died_s) is not None)
-    since_s = max(attempt.placed_uptime_s, min(deaths_s, default=math.inf))
-    # A save's shims count for themselves, and its order may have come before their first report.
-    halted_s = since_s if job.stop_cause == "checkpoint" else min(since_s, attempt.stopped_uptime_s)
-    before_s = (run_s for heard_s, run_s in attempt.unseen_steps if heard_s > halted_s)
-    job = job.with_attempt(unseen_run_s=next(before_s, attempt.unseen_run_s))
-    return job.with_attempt(dead_s=max(0.0, attempt.stopped_uptime_s - since_s))
 
 
 def has_ended_soundly(state: State, job: Job) -> bool:

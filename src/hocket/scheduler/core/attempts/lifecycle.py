@@ -48,7 +48,6 @@ from hocket.scheduler.core.state.plans import put_plan
 from hocket.scheduler.core.state.state import State
 
 LITTLE_TIME_S = 1800.0  # an attempt that is shorter may spend most of it loading
-LEAST_MISSED_S = 2.0  # an end that is heard of sooner is dated by its entry
 
 _OUTCOMES: dict[Event, str] = {"succeed": "succeeded", "fail": "failed", "cancel": "was cancelled"}
 
@@ -82,8 +81,7 @@ def finish_held(state: State, job_ids: Iterable[str]) -> None:
 def release_partly(state: State, command: PartialRelease) -> None:
     if command.job not in state.partly_gone or state.jobs[command.job].attempt != command.attempt:
         return
-    job = state.jobs[command.job].with_attempt(partly_released=True)
-    job = state.put_job(stop_billing(state, job, job.latest.rows.gone))
+    job = state.put_job(state.jobs[command.job].with_attempt(partly_released=True))
     if job.plan.turns:  # the planner forgets the job, so nobody would update or end its turns
         put_plan(state, job, Plan(pins=job.plan.pins))
     state.changes.facts += [_gone(state, job), *lingering(state, job)]
@@ -114,7 +112,7 @@ def requeue(state: State, command: Requeue) -> Done:
         doing = "ending" if job.state == "running" else job.state
         raise Refused("conflict", f"job {job.id} is {doing}, and only a running job can save")
     stop_proposals.propose(state, job, f"{command.by} requeued it")
-    saved_s = job.latest.held_s(state.ledger.uptime_s) + job.leaving_s + LEAVING_SLACK_S
+    saved_s = state.ledger.uptime_s - job.latest.begun_uptime_s + job.leaving_s + LEAVING_SLACK_S
     is_near_its_end = (job.time_left_s or math.inf) < saved_s and not job.is_renewable
     unless = "Unless it declines" + ", or reaches its time limit first" * is_near_its_end
     return Done(f"Job {job.id} is asked to save. {unless}, it will be queued again.")
@@ -143,7 +141,7 @@ def would_be_held(state: State, job: Job) -> bool:
 def end_attempt(state: State, job: Job) -> None:
     keeps_servers = rooms.is_earned(state, job)
     job = crowding.with_backoff(state, job)
-    job = backoff.after_attempt(_settle(state, hardware.with_dead_time(state, job)), keeps_servers)
+    job = backoff.after_attempt(_settle(state, job), keeps_servers)
     if hardware.has_ended_soundly(state, job):
         job = job.with_backoff(soon_faults=0, wait_s=0.0)
     elif not hardware.came_soon(job):
@@ -154,8 +152,8 @@ def end_attempt(state: State, job: Job) -> None:
         job = replace(job, reason=job.reason + _what_was_left_out(state, job))
     else:
         job = outages.begin(state, job)
-    ended_s = _ended_s(state, job)
-    job = replace(job, latest=replace(job.latest.closed(), unbegun=is_unbegun(state, job)))
+    ended_s = min(job.latest.ended_s, state.ledger.at_s)
+    job = replace(job, latest=job.latest.without_rows())
     bad_servers.acquit(state, job)
     state.changes.facts.append(replace(_gone(state, job), recovers=end == "recover"))
     state.changes.ended.append(job.id)
@@ -181,21 +179,6 @@ def end_attempt(state: State, job: Job) -> None:
             _requeue(state, job, "is queued again", keeps_servers)
 
 
-def _ended_s(state: State, job: Job) -> float:
-    """The date of an attempt's end, which may lie in an outage, or before a restore."""
-    ledger, attempt = state.ledger, job.latest
-    ages_s = [row.age_s for row in attempt.rows if row.gone_s >= ledger.restored_uptime_s]
-    if not (ages_s and all(ages_s)):
-        ended_s = max(attempt.ended_by_s, attempt.placed_s + attempt.billed_s(ledger.billing_s))
-        was_missed = attempt.ended_by_s and ended_s <= ledger.at_s - LEAST_MISSED_S
-        return ended_s if was_missed and not job.restored else ledger.at_s
-    return min(ledger.at_s, attempt.placed_s + attempt.late_launch_s + max(ages_s))
-
-
-def is_unbegun(state: State, job: Job) -> bool:
-    return all(row.progress == "never ran" for row in job.latest.rows)
-
-
 def _renewed(state: State, job: Job) -> Job:
     job = _with_a_new_limit(replace(job, queued_uptime_s=state.ledger.uptime_s, ran_s=0.0))
     if job.stop_cause == "requeue":  # or a script could go round as fast as the log
@@ -212,7 +195,7 @@ def _after_a_fault(job: Job) -> Job:
     """
     if not job.spec.lasting_checkpoint:
         return _with_a_new_limit(job)
-    ran_s = max(0.0, job.latest.stopped_uptime_s - job.latest.dead_s - job.latest.launched_uptime_s)
+    ran_s = job.latest.lasted_s
     resumed = checkpoints.with_limit_used(checkpoints.with_work_saved(job, ran_s), ran_s)
     least_left_s = max(LITTLE_TIME_S, 2 * job.spec.save_limit_s) * job.scale
     used_s = min(resumed.limit_used_s, (job.spec.time_limit_s or math.inf) - least_left_s)
@@ -235,19 +218,13 @@ def _what_was_left_out(state: State, job: Job) -> str:
 
 def _settle(state: State, job: Job) -> Job:
     """Charges for an attempt that is over, and notes what it showed of servers and saves."""
-    _charge(state, job)
-    job = with_its_charge(state, job)
+    job = _book(state, job)
     save_advice.count_fault(state, job)
     if (suspect := job.latest.outcome.suspect) is not None:
         bad_servers.blame(state, job, suspect)
     if job.stop_cause != "withdrawal":
         job = replace(job, standing=None)
     return conclude_stop(state, job)
-
-
-def with_its_charge(state: State, job: Job) -> Job:
-    charged_s = job.latest.charged_s + cost_of(job, state.ledger.billing_s).accelerator_s
-    return job.with_attempt(charged_s=charged_s)
 
 
 def conclude_stop(state: State, job: Job) -> Job:
@@ -276,20 +253,9 @@ def finish(state: State, job: Job, event: Event, at_s: float | None = None) -> N
     move(state, replace(job, holds=(), awaits=()), event, _OUTCOMES[event])
 
 
-def stop_billing(state: State, job: Job, tasks: int) -> Job:
-    attempt = job.latest
-    taken = tasks * len(job.placement.slots) * attempt.billed_s(state.ledger.billing_s)
-    return job.with_attempt(freed_accelerator_s=attempt.freed_accelerator_s + taken)
-
-
-def stop_billing_cores(state: State, job: Job) -> Job:
-    """For one task of a CPU job, whose cores others may have at once."""
-    attempt, cores = job.latest, job.cores // job.latest.width
-    taken = attempt.freed_core_s + cores * attempt.billed_s(state.ledger.billing_s)
-    return job.with_attempt(freed_cores=attempt.freed_cores + cores, freed_core_s=taken)
-
-
-def _charge(state: State, job: Job) -> None:
-    spent = state.ledger.accounts[job.user].spent
-    accelerator_s, core_s = cost_of(job, state.ledger.billing_s)
+def _book(state: State, job: Job) -> Job:
+    spent, totals = state.ledger.accounts[job.user].spent, job.totals
+    accelerator_s, core_s = cost_of(state, job)
     spent[job.spec.tenant] = spent[job.spec.tenant].charged(accelerator_s, job.latest.loss, core_s)
+    accelerator_s, core_s = totals.accelerator_s + accelerator_s, totals.core_s + core_s
+    return job.with_totals(accelerator_s=accelerator_s, core_s=core_s)

@@ -89,12 +89,12 @@ class Evidence:
         return len(self.claiming["finished"]) == self.attempt.width
 
     def ended_s(self, task: EndedTask) -> float:
-        """The uptime of a task's end, as far as the scheduler knows it."""
-        return task.row.gone_s if (died_s := task.row.died_s) is None else died_s
+        """The uptime of a task's end."""
+        return task.row.times.ended_uptime_s if task.row.times else task.row.gone_s
 
     def is_past_limit(self, task: EndedTask) -> bool:
         left_s = self.job.time_left_s
-        return left_s is not None and self.ended_s(task) >= self.attempt.placed_uptime_s + left_s
+        return left_s is not None and self.ended_s(task) >= self.attempt.begun_uptime_s + left_s
 
     def missed_an_extension(self, task: EndedTask) -> bool:
         """Whether it was ended at a time limit that was no longer the job's."""
@@ -209,14 +209,14 @@ def _out_of_time(evidence: Evidence) -> Outcome | None:
     """Other tasks crash when one ends at its limit, so only an earlier failure comes first."""
     if not (task := evidence.first("limit")):
         return None
-    heard_s = min(each.row.gone_s for each in evidence.claiming["limit"])
+    limit_s = min(map(evidence.ended_s, evidence.claiming["limit"]))
 
     def came_first(failed: EndedTask) -> bool:
         if failed.exit.failed_s and task.exit.failed_s:  # by the job's own clock
             return failed.exit.failed_s < task.exit.failed_s
         if task.exit.failed_s and (seen_s := evidence.last_seen_s.get(failed.node_rank)):
             return seen_s < task.exit.failed_s - LIMIT_SLACK_S
-        was_earlier = evidence.ended_s(failed) < heard_s - LIMIT_SLACK_S
+        was_earlier = evidence.ended_s(failed) < limit_s - LIMIT_SLACK_S
         return was_earlier and not evidence.is_past_limit(failed)
 
     had_failed = any(map(came_first, (*evidence.claiming["lost"], *evidence.claiming["crash"])))

@@ -171,15 +171,15 @@ def counted_sizes(state: State, pool: Pool) -> Counter[tuple[int, float]]:
 def with_server_size(state: State, job: Job) -> Job:
     """A job follows its pool's size only while it waits."""
     size = None if job.state in PENDING else server_size(state, job)
-    return job if size == job.latest.server_size else job.with_attempt(server_size=size)
+    return job if size == job.server_size else replace(job, server_size=size)
 
 
 def server_size(state: State, job: Job) -> ServerSize:
-    return job.latest.server_size or smallest(state, state.ledger.cluster.pool(job.spec.pool))
+    return job.server_size or smallest(state, state.ledger.cluster.pool(job.spec.pool))
 
 
 def shown_size(state: State, job: Job) -> ServerSize:
-    former, is_unrecorded = state.ledger.former_sizes, not job.latest.server_size
+    former, is_unrecorded = state.ledger.former_sizes, not job.server_size
     if (
         former
         and is_unrecorded

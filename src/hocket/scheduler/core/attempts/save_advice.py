@@ -26,16 +26,16 @@ def advise(state: State, job: Job, servers: int) -> SaveAdvice | None:
 def _stall_s(job: Job) -> float:
     """As its trainer measured it, or else as long as its last stop took."""
     stops_s = (stop.took_s for stop in reversed(job.stops) if stop.outcome == "saved")
-    return job.latest.save_stall_s or next(stops_s, None) or UNKNOWN_STALL_S
+    return job.habits.save_stall_s or next(stops_s, None) or UNKNOWN_STALL_S
 
 
 def has_news(job: Job, node_rank: int, seen: TaskStatus) -> bool:
-    return node_rank == 0 and seen.save_stall_s not in (0, job.latest.save_stall_s)
+    return node_rank == 0 and seen.save_stall_s not in (0, job.habits.save_stall_s)
 
 
 def note_report(state: State, task: Task, seen: TaskStatus) -> None:
     if has_news(job := state.jobs[task.job], task.node_rank, seen):
-        state.put_job(job.with_attempt(save_stall_s=seen.save_stall_s))
+        state.put_job(job.with_habits(save_stall_s=seen.save_stall_s))
 
 
 def count_time(state: State, until_s: float) -> None:

@@ -18,7 +18,7 @@ from hocket.model import words
 from hocket.model.messages import PROPOSAL_SLACK_S, TaskStatus
 from hocket.model.planning import JobStopping, StoppableChanged
 from hocket.scheduler.core.attempts import checkpoints, orders, transitions
-from hocket.scheduler.core.state.attempt import ProposedStop
+from hocket.scheduler.core.state.attempt import Declines, ProposedStop
 from hocket.scheduler.core.state.commands import CallOffStop
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Task
@@ -129,16 +129,16 @@ def _call_off(state: State, job: Job, fault: str) -> None:
     job = replace(job, stops=(*earlier, stop), declined_stops=job.declined_stops + 1)
     spent = ledger.accounts[job.user].spent
     spent[job.spec.tenant] = spent[job.spec.tenant].declined()
-    doublings = min(attempt.declines, MOST_DOUBLINGS)
+    doublings = min(attempt.declines.count, MOST_DOUBLINGS)
     pause_s = max(FIRST_PAUSE_S, ledger.cluster.min_run_s) * 2**doublings
-    job = job.with_attempt(declines=attempt.declines + 1, ask_again_s=ledger.uptime_s + pause_s)
-    job = orders.without_proposal(state, job.with_attempt(resumed_s=ledger.uptime_s))
+    declines = Declines(attempt.declines.count + 1, ledger.uptime_s, ledger.uptime_s + pause_s)
+    job = orders.without_proposal(state, job.with_attempt(declines=declines))
     _put(state, job, f"declined the stop ({stop.reason}), and runs on: {fault}")
 
 
 def end_pause(state: State, job: Job) -> Job:
     """Lets the planner ask a job again that has declined."""
-    return _put(state, job.with_attempt(ask_again_s=0.0))
+    return _put(state, job.with_attempt(declines=replace(job.latest.declines, ask_again_s=0.0)))
 
 
 def _put(state: State, job: Job, event: str | None = None) -> Job:

@@ -11,53 +11,36 @@ from msgspec.structs import replace
 from hocket.model.messages import Exit
 from hocket.model.planning import CpuTaskGone, StopCalledOff, TaskLeft
 from hocket.model.use import Consumed
-from hocket.scheduler.core.attempts import lifecycle, orders, outages
+from hocket.scheduler.core.attempts import lifecycle, measuring, orders, outages
 from hocket.scheduler.core.attempts.transitions import judge, move, stop
-from hocket.scheduler.core.state.attempt import NO_OUTCOME, Silence
+from hocket.scheduler.core.state.attempt import NO_OUTCOME
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import reintroduce
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
 
 SHORT_LOGS_KEPT = 64
-UNSEEN_STEPS_KEPT = 4
-LEAST_UNSEEN_S = 2.0  # less is not worth an entry of its own
-DRIFT_S = 0.01  # dates and uptimes may differ by so much with no outage
 
-_NOT_FOUND = Exit("lost", detail="its agent came back without it")
+NOT_FOUND = Exit("lost", detail="its agent came back without it")
 
 
 def started(state: State, task: Task) -> None:
+    measuring.note_unmeasured_start(state, task)
     job = unwithdrawn(state, state.jobs[task.job])
     job = job.with_row(task.node_rank, phase="running", started=True)
-    job = job.with_attempt(begun_by_s=date_of_news_s(state))
     attempt = job.latest
     if attempt.standby:  # it began against its orders, so there is no proof left
         job = job.with_attempt(standby=False)
-    if state.servers[attempt.rows[task.node_rank].server].connected_s > attempt.placed_uptime_s:
-        job = job.with_attempt(late_launch_s=state.ledger.uptime_s - attempt.placed_uptime_s)
     if job.spec.runs_once:  # see `standby.awaits_its_peers`
         state.changes.servers.add(attempt.rows[0].server)
     if attempt.all_started:
         job = replace(job, standing=None)  # until then it may be withdrawn
-        job = job.with_attempt(early_outage_s=outage_s(state, job))
     if job.state == "starting" and attempt.all_started:
         job = move(state, outages.note_running(state, job), "run", "is running")
-        if job.latest.late_launch_s and not attempt.partly_released:
+        if job.latest.launched_uptime_s != attempt.placed_uptime_s and not attempt.partly_released:
             state.changes.facts += reintroduce(job, state.ledger)
     else:
         orders.put_job(state, job)
-
-
-def date_of_news_s(state: State) -> float:
-    return state.ledger.at_s
-
-
-def outage_s(state: State, job: Job) -> float:
-    """For how long the uptime has stood still since it was placed, going by the dates."""
-    ledger, attempt = state.ledger, job.latest
-    lag_s = ledger.at_s - attempt.placed_s - (ledger.uptime_s - attempt.placed_uptime_s)
-    return lag_s if lag_s >= LEAST_UNSEEN_S else 0.0
 
 
 def unwithdrawn(state: State, job: Job) -> Job:
@@ -72,47 +55,8 @@ def unwithdrawn(state: State, job: Job) -> Job:
 def looped(state: State, task: Task, ungated: bool) -> None:
     job = state.jobs[task.job]
     startup_s = max(1.0, state.ledger.uptime_s - job.latest.placed_uptime_s)
-    job = job.with_attempt(looped=True, ungated=ungated, startup_s=startup_s)
+    job = job.with_attempt(looped=True, startup_s=startup_s).with_habits(ungated=ungated)
     state.put_job(outages.end(state, job))
-
-
-def newly_unseen_s(state: State, task: Task, age_s: float) -> float:
-    """How much longer it has run than the log knows, since the uptime leaves out some outages.
-
-    An agent is believed only as far as the dates agree, so neither alone can invent usage.
-    """
-    ledger, attempt = state.ledger, state.jobs[task.job].latest
-    more_s = min(age_s, ledger.at_s - attempt.placed_s) - attempt.held_s(ledger.uptime_s)
-    return more_s if more_s >= DRIFT_S else 0.0
-
-
-def newly_vouched_s(state: State, task: Task, age_s: float) -> float:
-    """How much more it has run of the outages that the uptime counts. With no age, all of them."""
-    ledger, attempt = state.ledger, state.jobs[task.job].latest
-    more_s = ledger.outages_s - attempt.vouched_s
-    if age_s or not state.row_of(task).started:
-        more_s = min(more_s, age_s - attempt.billed_s(ledger.billing_s))
-    return more_s if more_s >= DRIFT_S else 0.0
-
-
-def _add_to_its_share(state: State, job: Job, more_s: float) -> None:
-    held = job.held_accelerators or job.held_cores
-    state.ledger.fair_share.add(state.holder_of(job), held * more_s)
-
-
-def aged(state: State, task: Task, age_s: float) -> None:
-    if more_s := newly_vouched_s(state, task, age_s):
-        _add_to_its_share(state, job := state.jobs[task.job], more_s)
-        state.put_job(job.with_attempt(vouched_s=job.latest.vouched_s + more_s))
-    if more_s := newly_unseen_s(state, task, age_s):
-        _add_to_its_share(state, job := state.jobs[task.job], more_s)
-        attempt, unseen_s = job.latest, job.latest.unseen_s + more_s
-        waited_s = attempt.early_outage_s * (attempt.width > 1)  # a shim's age includes that
-        run_s = max(0.0, unseen_s - waited_s) * attempt.all_started
-        if run_s - attempt.unseen_run_s >= LEAST_UNSEEN_S:
-            steps = (*attempt.unseen_steps, (state.ledger.uptime_s, attempt.unseen_run_s))
-            job = job.with_attempt(unseen_steps=steps[-UNSEEN_STEPS_KEPT:])
-        state.put_job(job.with_attempt(unseen_s=unseen_s, unseen_run_s=run_s))
 
 
 def held(state: State, task: Task) -> None:
@@ -126,28 +70,25 @@ def gone(
     end: Exit,
     loss: float = 0.0,
     consumed: Consumed | None = None,
-    age_s: float = 0.0,
 ) -> None:
-    job, number = state.jobs[task.job], state.row_of(task).server
-    server = state.servers[number]
+    server = state.servers[number := state.row_of(task).server]
+    measuring.note_unmeasured_end(state, task, end, server)
+    job = state.jobs[task.job]
     others = tuple(other for other in server.tasks if other.job != task.job)
     state.put_server(number, replace(server, tasks=others))
     if job.latest.partly_released:
         state.changes.facts.append(TaskLeft(number))
-        job = lifecycle.stop_billing(state, job, tasks=1)
-    now_s, silence = state.ledger.uptime_s, _silence(state, job, number)
-    job = job.with_row(task.node_rank, phase="gone", exit=end, gone_s=now_s, silence=silence)
+    job = job.with_row(task.node_rank, phase="gone", exit=end, gone_s=state.ledger.uptime_s)
     if end.unhealthy or server.check == "failed":
         job = job.with_row(task.node_rank, unhealthy=True)
-    job = _with_its_end_dated(state, job.with_attempt(loss=loss) if loss else job, age_s)
+    job = job.with_attempt(loss=loss) if loss else job
     if consumed:
-        job = job.with_attempt(consumed=(job.latest.consumed or Consumed()) + consumed)
+        job = job.with_totals(consumed=(job.totals.consumed or Consumed()) + consumed)
     job = _note_unsafe_end(state, job, task, end)
     job = judge(state, _note_lost_output(state, job, task, end), task.node_rank)
     if job.latest.rows.gone < job.latest.width:
         if not task.slots:
             state.changes.facts.append(CpuTaskGone(job.id, number))
-            job = lifecycle.stop_billing_cores(state, job)
         orders.put_job(state, job)
     else:
         lifecycle.end_attempt(state, job)
@@ -167,7 +108,7 @@ def not_found(state: State, task: Task, was_unheard: bool) -> None:
         event = f"cannot succeed, since a restore forgot how task {task.node_rank} on {name} ended"
         is_first = not job.latest.lost_peers
         state.put_job(job.with_row(task.node_rank, forgotten=True), event if is_first else None)
-    lost(state, task, _NOT_FOUND)
+    lost(state, task, NOT_FOUND)
 
 
 def lost(state: State, task: Task, end: Exit) -> None:
@@ -190,28 +131,6 @@ def withdraw(state: State, job: Job, reason: str) -> None:
     for number in attempt.placement.servers if attempt.standby else ():
         if task := state.servers[number].task_of(job.id):
             gone(state, task, Exit("unstarted"))
-
-
-def expect_late_ends(state: State, for_s: float) -> None:
-    """After an outage. At other times, an age that disagrees with the dates is a clock's step."""
-    state.ledger.late_ends_s = state.ledger.uptime_s, state.ledger.uptime_s + for_s
-
-
-def _with_its_end_dated(state: State, job: Job, age_s: float) -> Job:
-    attempt, by_s = job.latest, date_of_news_s(state)
-    resumed_s, until_s = state.ledger.late_ends_s
-    may_be_late = attempt.placed_uptime_s < resumed_s and state.ledger.uptime_s < until_s
-    if age_s and attempt.begun_by_s and may_be_late:
-        by_s = min(by_s, attempt.begun_by_s + age_s)
-    return job.with_attempt(ended_by_s=max(attempt.ended_by_s, by_s))
-
-
-def _silence(state: State, job: Job, number: int) -> Silence | None:
-    server = state.servers[number]
-    if server.replica is None:
-        return Silence(server.silent_since_s)
-    is_recent = server.heard_again_s > job.latest.placed_uptime_s
-    return Silence(server.silent_since_s, server.heard_again_s) if is_recent else None
 
 
 def _note_unsafe_end(state: State, job: Job, task: Task, end: Exit) -> Job:

@@ -169,7 +169,7 @@ def _start(state: State, job: Job, start: Start, command: Decided) -> None:
     job = _with_latest_kept(state, checkpoints.resume(state, job))
     attempt = new_attempt(state, job, placement, untimed=command.while_loading)
     placed = replace(
-        job,
+        _with_its_latest_counted(job),
         reason="",
         attempt=attempt.number,
         latest=attempt,
@@ -208,6 +208,12 @@ def _with_latest_kept(state: State, job: Job) -> Job:
     return replace(job, earlier=earlier[-PLACEMENTS_KEPT:])
 
 
+def _with_its_latest_counted(job: Job) -> Job:
+    startup_s = job.latest.startup_s or job.habits.startup_s
+    job = job.with_habits(startup_s=startup_s, false_starts=hangs.false_starts(job))
+    return job.with_totals(withdrawn=job.never_ran) if job.latest.never_ran else job
+
+
 def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> Attempt:
     """Reserves the slots and the port of the job's next attempt."""
     ledger, attempt, is_gang = state.ledger, job.attempt + 1, len(placement.servers) > 1
@@ -228,21 +234,12 @@ def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> 
         scale=_size(placement) / job.most_accelerators if size_range.has_range(job.spec) else 1.0,
         peers=tuple(peers),
         gang_port=gang_ports.take(state, job.id, placement.servers[0]) if is_gang else 0,
-        withdrawn=job.latest.never_ran,
         untimed=untimed,
         has_interfaces=bool(placement.flows) and len(interfaces) == 1 and all(interfaces),
-        expected_startup_s=job.latest.startup_s or job.latest.expected_startup_s,
-        ungated=job.latest.ungated,
-        false_starts=hangs.false_starts(job),
         detours=detours.of(state, peers) if is_gang and placement.slots else (),
         advice=save_advice.advise(state, job, len(placement.servers)),
-        save_stall_s=job.latest.save_stall_s,
-        outages=job.latest.outages,
-        consumed=job.latest.consumed,
-        charged_s=job.latest.charged_s,
         placed_s=ledger.at_s,
         placed_uptime_s=ledger.uptime_s,
-        vouched_s=ledger.outages_s,
         standby=is_gang,
         limit_version=1,
         in_kept_room=bool(job.keeps_until_s),

@@ -117,9 +117,11 @@ def to_leave_for(state: State, job: Job, date_s: float) -> Reservation | None:
 def _is_time_to_ask(state: State, job: Job, entry: Reservation) -> bool:
     """The planner's long pause after a decline holds only once the entry has begun."""
     ledger, attempt = state.ledger, job.latest
-    pause_s = LOOK_S * (1 << min(attempt.declines, stop_proposals.MOST_DOUBLINGS))
-    is_urgent = ledger.date_of(attempt.resumed_s) < entry.start_s
-    return not attempt.ask_again_s or (is_urgent and ledger.uptime_s >= attempt.resumed_s + pause_s)
+    pause_s = LOOK_S * (1 << min(attempt.declines.count, stop_proposals.MOST_DOUBLINGS))
+    is_urgent = ledger.date_of(attempt.declines.latest_s) < entry.start_s
+    return not attempt.declines.ask_again_s or (
+        is_urgent and ledger.uptime_s >= attempt.declines.latest_s + pause_s
+    )
 
 
 def _swaps(state: State, entry: Reservation) -> dict[int, int]:

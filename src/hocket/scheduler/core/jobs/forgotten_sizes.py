@@ -36,4 +36,4 @@ def _is_forgotten(job: Job) -> bool:
     attempt = job.latest
     progress = set(map(attempt.progress, range(attempt.width)))
     has_run = progress == {"ran"} and not attempt.order("withdrawal")
-    return not has_run and attempt.number <= attempt.withdrawn + 1
+    return not has_run and attempt.number <= job.totals.withdrawn + 1

@@ -24,7 +24,8 @@ from hocket.scheduler.core.state.state import State
 KEPT_S = 366 * 86_400.0
 MARKS = 366  # in that time
 READING_S = 3600.0
-AGES_TOLD_S = 60.0  # after an outage, agents have told within this how long their tasks ran
+OUTAGE_S = 10.0  # between two entries
+TIMES_TOLD_S = 60.0  # after an outage, agents have told within this how long their tasks ran
 
 
 def unstored(state: State) -> Iterator[tuple[int, Job | Reading]]:
@@ -179,18 +180,14 @@ def put_off_reading(state: State) -> None:
     """After an outage or a jump of the date, the log does not yet know what ran meanwhile."""
     ledger = state.ledger
     if any(state.placed()):
-        ledger.history = replace(ledger.history, unread_until_s=ledger.uptime_s + AGES_TOLD_S)
-
-
-def cost_so_far(state: State, job: Job) -> Cost:
-    return cost_of(job, state.ledger.billing_s)
+        ledger.history = replace(ledger.history, unread_until_s=ledger.uptime_s + TIMES_TOLD_S)
 
 
 def _reading(state: State) -> Reading:
     """A running attempt's loss to the network is not in the log, and counts once it has ended."""
     ledger, running = state.ledger, defaultdict[tuple[str, str], list[Cost]](list)
     for job in state.placed():
-        running[job.user, job.spec.tenant].append(cost_so_far(state, job))
+        running[job.user, job.spec.tenant].append(cost_of(state, job))
     spent = {user: dict(account.spent) for user, account in ledger.accounts.items()}
     for (user, tenant), costs in running.items():  # in an order that differs between replicas
         accelerator_s, core_s = map(math.fsum, zip(*costs, strict=True))

@@ -108,7 +108,7 @@ def _at_its_size(job: Job, change: JobUpdate) -> str:
 def limit_spent_s(state: State, job: Job) -> float:
     """As far as the log knows. Only its shims can say whether a new limit has come in time."""
     attempt = job.latest
-    return (state.ledger.uptime_s - attempt.launched_uptime_s) * attempt.all_started
+    return (state.ledger.uptime_s - attempt.begun_uptime_s) * attempt.all_started
 
 
 def may_have_another_limit(state: State, job: Job) -> bool:
@@ -210,7 +210,9 @@ def _change_running(
             state.changes.facts += lifecycle.lingering(state, job)
     job = state.put_job(job, event)
     if job.spec.trainer != old.trainer:  # which may be the cure for a declined stop
-        stop_proposals.end_pause(state, job.with_attempt(declines=0))
+        stop_proposals.end_pause(
+            state, job.with_attempt(declines=replace(job.latest.declines, count=0))
+        )
     state.changes.servers.update(job.placement.servers)
 
 

@@ -25,6 +25,7 @@ from hocket.scheduler.core.attempts import (
     hangs,
     holds,
     lifecycle,
+    measuring,
     save_advice,
     standby,
     stop_proposals,
@@ -47,6 +48,7 @@ from hocket.scheduler.core.state.plans import own_part
 from hocket.scheduler.core.state.sealing import PUBLIC_KEYS, Keys
 from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.times import NO_DOWNTIME
 
 _FENCED = Exit("lost", detail="its server was fenced")
 
@@ -117,7 +119,7 @@ def _launch(state: State, task: Task, keys: Keys) -> Launch:
     return Launch(
         job=job.id,
         attempt=job.attempt,
-        withdrawn=attempt.withdrawn,
+        withdrawn=job.totals.withdrawn,
         node_rank=task.node_rank,
         key=job.key,
         user=job.user,
@@ -135,9 +137,9 @@ def _launch(state: State, task: Task, keys: Keys) -> Launch:
         spines=cluster.spines if has_paths else 0,
         core_switches=cluster.cores if has_paths else 0,
         detours=attempt.detours if steered or cluster.routing == "pinned" else (),
-        false_starts=attempt.false_starts,
+        false_starts=job.habits.false_starts,
         first_loops_within_s=hangs.first_loops_within_s(job),
-        ungated=attempt.ungated,
+        ungated=job.habits.ungated,
         steered=steered,
         flows_seen=cluster.flows_seen,
         proposed_stop=orders.proposed_stop,
@@ -187,9 +189,7 @@ def _differs(state: State, task: Task, seen: TaskStatus) -> bool:
     if stop_proposals.has_news(*report) or save_advice.has_news(*report):
         return True
     row = state.row_of(task)
-    unseen_s = tasks.newly_unseen_s(state, task, seen.age_s)
-    unseen_s += tasks.newly_vouched_s(state, task, seen.age_s)
-    if seen.limit_version > row.limit_version or unseen_s >= tasks.LEAST_UNSEEN_S:
+    if seen.limit_version > row.limit_version or measuring.has_news(state, task, seen):
         return True
     if seen.success and not row.success:
         return True
@@ -201,7 +201,7 @@ def _differs(state: State, task: Task, seen: TaskStatus) -> bool:
 def report(state: State, command: Reported) -> None:
     """Applies an agent's status: registers a new agent, and notes which tasks began or ended."""
     number, status = command.server, command.status
-    server = state.servers[number]
+    server = before = state.servers[number]
     if not has_news(state, server, command.replica, status):
         return
     if is_from_a_rival(state, command):
@@ -229,18 +229,19 @@ def report(state: State, command: Reported) -> None:
     if booted or server.replica != command.replica:
         server = replace(server, connected_s=state.ledger.uptime_s)
     if server.replica is None:
-        server = replace(server, heard_again_s=state.ledger.uptime_s)
+        server = replace(server, found_silent_after=NO_DOWNTIME)
     orphans = tuple(filter(_orphans(server, status).__contains__, server.orphans))
     restored = server.restored and bool(orphans)
     account_for(
         state, number, replace(server, replica=command.replica, orphans=orphans, restored=restored)
     )
     for task, seen in _pair(server, status):
+        if seen:
+            measuring.note_report(state, task, seen, status.age_s, before)
         if seen and task not in in_doubt:
-            if seen.exit and was_unheard:
-                state.put_job(state.jobs[task.job].with_row(task.node_rank, age_s=seen.age_s))
             _note_progress(state, task, seen, command)
         elif booted and (state.row_of(task).started or not lists_all_begun):
+            measuring.note_unmeasured_end(state, task, tasks.NOT_FOUND, before)
             tasks.not_found(state, task, was_unheard)
     standby.note_readiness(state, number, status)
 
@@ -293,7 +294,6 @@ def _note_progress(state: State, task: Task, seen: TaskStatus, command: Reported
     row, end = state.row_of(task), seen.exit
     if not row.started and (end is None or shows_a_start(state, end)):
         tasks.started(state, task)
-    tasks.aged(state, task, seen.age_s)
     if seen.limit_version > row.limit_version:
         job = state.jobs[task.job]
         state.put_job(job.with_row(task.node_rank, limit_version=seen.limit_version))
@@ -301,8 +301,7 @@ def _note_progress(state: State, task: Task, seen: TaskStatus, command: Reported
         totals = (
             each[2] for each in command.status.consumed if each[:2] == (task.job, task.attempt)
         )
-        loss, age_s = command.losses.get(task.job, 0.0), seen.age_s * state.row_of(task).started
-        tasks.gone(state, task, end, loss, next(totals, None), age_s)
+        tasks.gone(state, task, end, command.losses.get(task.job, 0.0), next(totals, None))
         return
     if seen.success and not row.success:
         state.put_job(state.jobs[task.job].with_row(task.node_rank, success=seen.success))
@@ -384,7 +383,9 @@ def detach(state: State, command: Detached) -> None:
     silent = [number for number in command.servers if number in state.attached[command.replica]]
     for number in silent:
         server = replace(state.servers[number], replica=None, silent_since_s=state.ledger.uptime_s)
-        state.put_server(number, replace(server, power_failure=""))
+        state.put_server(
+            number, replace(server, power_failure="", found_silent_after=command.after)
+        )
         standby.note_readiness(state, number, None)
     if silent:
         more = f" and {len(silent) - 1} more" if silent[1:] else ""

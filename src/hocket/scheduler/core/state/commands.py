@@ -32,6 +32,7 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.announcements import Announcements
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.core.state.server import PowerOrder
+from hocket.scheduler.core.state.times import NO_DOWNTIME, Downtime
 
 SERVERS_A_COMMAND = 4096
 
@@ -307,6 +308,7 @@ class Detached(_Command, frozen=True):
 
     replica: int
     servers: tuple[int, ...]
+    after: Downtime = NO_DOWNTIME  # the outage of the scheduler that has just ended, if that is why
 
 
 class Unintelligible(_Command, frozen=True):
@@ -557,7 +559,6 @@ class Entry(Struct, frozen=True, array_like=True):
     at_s: float  # the date, by the leader's wall clock
     proposals: tuple[Proposal, ...] = ()
     counted_s: float | None = None  # see `Leadership.uptime_s`; older entries have only a date
-    ends_an_outage: bool = False  # jobs are charged for the time since the last as agents vouch
 
     @property
     def uptime_s(self) -> float:

@@ -1,8 +1,16 @@
-"""What a placed job's attempt has cost. The accounts, the readings and the views all ask here."""
+"""What an attempt costs: the sum over its tasks of what each holds, for as long as it ran.
 
+That is booked once, when the attempt is over. Until then it is an estimate, which news may correct.
+The accounts, the readings and the views all ask here.
+"""
+
+import math
 from typing import NamedTuple
 
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.server import Server
+from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.times import Times
 
 
 class Cost(NamedTuple):
@@ -10,7 +18,28 @@ class Cost(NamedTuple):
     core_s: float  # of a CPU job
 
 
-def cost_of(job: Job, billing_s: float) -> Cost:
-    attempt = job.latest
-    core_s = attempt.freed_core_s + job.held_cores * attempt.billed_s(billing_s)
-    return Cost(attempt.accelerator_s(billing_s), core_s)
+def cost_of(state: State, job: Job) -> Cost:
+    """Of a placed job. It is what would be booked if no silent server were ever heard again."""
+    rows = job.latest.rows
+    runs_s = (_run_s(state, job, it.times, state.servers[it.server]) for it in rows if it.times)
+    total_s = share_of(job) * math.fsum(runs_s)
+    return Cost(total_s, 0.0) if job.placement.slots else Cost(0.0, total_s)
+
+
+def share_of(job: Job) -> int:
+    """The accelerators, or else the cores, for which each task of a placed job is charged."""
+    return len(job.placement.slots) or job.cores // job.latest.width
+
+
+def unheard_run_s(job: Job, times: Times, server: Server) -> float:
+    """Until its server was found silent, unless its shim would have ended it sooner."""
+    ran_s = times.ran_by_s(server.silent_since_s) + server.found_silent_after.missed_s
+    return min(ran_s, (job.time_left_s or math.inf) + job.leaving_s)
+
+
+def _run_s(state: State, job: Job, times: Times, server: Server) -> float:
+    if times.ran_s is not None:
+        return times.ran_s
+    if server.replica is None:
+        return unheard_run_s(job, times, server)
+    return times.ran_by_s(state.ledger.uptime_s)

@@ -19,10 +19,12 @@ from hocket.model.mesh import Mesh
 from hocket.model.messages import RELEASED_ATTEMPTS, Spread
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Standing
+from hocket.model.resources import ServerSize
 from hocket.model.spec import LONGEST_LIMIT_S, JobSpec
 from hocket.scheduler.core.state.array_progress import Progress
 from hocket.scheduler.core.state.attempt import NO_ATTEMPT, Attempt, StopCause
 from hocket.scheduler.core.state.packed_specs import unpack
+from hocket.scheduler.core.state.totals import NO_HABITS, NO_TOTALS, Habits, Totals
 
 PLACED: tuple[JobState, ...] = ("starting", "running", "stopping")
 
@@ -88,6 +90,9 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     attempt: int = 0  # rises with every placement, and jumps at a release after a restore
     latest: Attempt = NO_ATTEMPT
+    totals: Totals = NO_TOTALS
+    habits: Habits = NO_HABITS
+    server_size: ServerSize | None = None  # its pool's as it left the queue, placed or not
     earlier: tuple[tuple[int, Placement], ...] = ()  # the few attempts before that, numbered
     earlier_servers: bytes = b""  # of those before them; see `earlier_servers`
     restarts_used: int = 0  # attempts that followed a failure, of the `spec.restarts` allowed
@@ -126,11 +131,14 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         return 1.0 if is_waiting and not self.keeps_its_size else self.latest.scale
 
     @property
+    def never_ran(self) -> int:
+        """How many of its attempts did not, with the latest."""
+        return self.totals.withdrawn + self.latest.never_ran
+
+    @property
     def keeps_its_size(self) -> bool:
         """Whether an attempt may have saved something that holds only at its size."""
-        may_have_run = (
-            self.latest.number > self.latest.never_ran or self.attempt >= RELEASED_ATTEMPTS
-        )
+        may_have_run = self.latest.number > self.never_ran or self.attempt >= RELEASED_ATTEMPTS
         return may_have_run and not self.spec.resizable
 
     def sizes(self, cluster: Cluster) -> range:
@@ -172,6 +180,13 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     def with_row(self, node_rank: int, **fields: object) -> "Job":
         rows = self.latest.rows
         return self.with_attempt(rows=rows.put(node_rank, replace(rows[node_rank], **fields)))
+
+    def with_totals(self, **fields: object) -> "Job":
+        return replace(self, totals=replace(self.totals, **fields))
+
+    def with_habits(self, **fields: object) -> "Job":
+        habits = replace(self.habits, **fields)
+        return replace(self, habits=NO_HABITS if habits == NO_HABITS else habits)
 
     def with_backoff(self, **fields: object) -> "Job":
         backoff = replace(self.backoff, **fields)
@@ -295,7 +310,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         if self.state == "queued":
             later_s = filter(None, (self.backoff.avoid_until_s, self.keeps_until_s))
             return self.backoff.until_s or min(later_s, default=0.0)
-        return self.latest.ask_again_s if self.is_placed else 0.0
+        return self.latest.declines.ask_again_s if self.is_placed else 0.0
 
     @property
     def held_accelerators(self) -> int:
@@ -306,11 +321,6 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         """Those that it is charged for, on all its servers. 0 if it has accelerators."""
         spec = self.spec
         return 0 if spec.accelerators else spec.servers * (spec.cores or 1)
-
-    @property
-    def held_cores(self) -> int:
-        holds_some = self.is_placed and not self.placement.slots
-        return self.cores - self.latest.freed_cores if holds_some else 0
 
     @property
     def may_run_again(self) -> bool:

@@ -59,8 +59,6 @@ class Ledger(Struct):
     at_s: float = 0.0  # the date, to be shown to people; the leader's clock may be wrong
     uptime_s: float = 0.0  # for the planner, and all else that measures time, since it never jumps
     origin_s: float = 0.0  # the date less the uptime
-    outages_s: float = 0.0  # the part of the uptime in which no job's end could be recorded
-    late_ends_s: tuple[float, float] = 0.0, 0.0  # the uptimes when ends in an outage are reported
     generation: int = 0  # rises whenever the planner must be built anew
     next_job: int = 1
     first_version: int = 1
@@ -130,11 +128,6 @@ class Ledger(Struct):
         """The present, as the calendar and the planner count it."""
         return self.date_of(self.uptime_s)
 
-    @property
-    def billing_s(self) -> float:
-        """The time that usage goes by. Agents' ages add what ran in an outage."""
-        return self.uptime_s - self.outages_s
-
     def calendar_fact(self) -> CalendarSet:
         shift_s = self.origin_s
         moved = (
@@ -164,4 +157,4 @@ class Ledger(Struct):
 
     def planner_may_stop(self, job: Job) -> bool:
         """Whether it can also be expected to agree."""
-        return self.may_ask_to_save(job) and not (job.is_placed and job.latest.ask_again_s)
+        return self.may_ask_to_save(job) and not (job.is_placed and job.latest.declines.ask_again_s)

@@ -5,6 +5,7 @@ from msgspec import Struct
 from hocket.model.api import ServerState
 from hocket.model.messages import CheckState, Holding, Meeting
 from hocket.model.resources import UNMEASURED, Machine
+from hocket.scheduler.core.state.times import NO_DOWNTIME, Downtime
 
 
 class Task(Struct, frozen=True, array_like=True, gc=False):
@@ -82,7 +83,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     replica: int | None = None  # or relay, that holds its agent's connection; see `model.relays`
     # The uptime when it last fell silent, which identifies that silence.
     silent_since_s: float = 0.0
-    heard_again_s: float = 0.0  # the uptime when a silence last ended
+    found_silent_after: Downtime = NO_DOWNTIME  # if that silence was logged as an outage ended
     connected_s: float = 0.0  # the uptime when its agent last started, or came to that replica
     tasks: tuple[Task, ...] = ()
     orphans: tuple[str, ...] = ()  # jobs that run here, though the log has no such task

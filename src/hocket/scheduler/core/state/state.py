@@ -204,8 +204,6 @@ class State:
             heapq.heappush(self.alarms, (job.alarm_s, job.id))
         if more := job.held_accelerators - (old.held_accelerators if old else 0):
             self.held_by[job.spec.tenant] += more
-        if old:  # or else it comes from a snapshot, whose ledger has counted it
-            self._count_share(job, more or job.held_cores - old.held_cores)
         return job
 
     def forget(self, job: Job) -> None:
@@ -305,10 +303,6 @@ class State:
         """Of accelerators, or else of cores."""
         pool = self.ledger.cluster.pool((spec := job.spec).pool).name
         return pool if spec.accelerators else cores_of(pool), spec.tenant, job.user
-
-    def _count_share(self, job: Job, more: int) -> None:
-        if more:
-            self.ledger.fair_share.hold(self.holder_of(job), more, self.ledger.uptime_s)
 
     def _admit(self, job: Job) -> Job:
         self._count_active(job, +1)

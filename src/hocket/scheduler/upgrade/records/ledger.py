@@ -1,9 +1,10 @@
 """How `Ledger` has changed since format 7."""
 
-from hocket.scheduler.upgrade.records import Record, Snapshot
+from hocket.scheduler.upgrade.records import Record, Snapshot, times
 
 
 def migrate(whole: Snapshot) -> None:
+    times.migrate(whole)
     for reading in whole.ledger["history"]["readings"].values():
         migrate_reading(reading)
 

@@ -1,0 +1,117 @@
+"""A task's `Times`: what its server has measured, and what stands in if it has left no record.
+
+An agent says how long a task has run, and how long ago it ended. Both are durations by its own boot
+clock, so no date of a server's matters, and the first is right however late the news comes. A delay
+that nobody has counted can only make a start or an end look later than it was. So an end lies no
+further from the start that was reported than the task ran, however long its own report waited.
+
+A task that is lost with no record is charged until its server was found silent. It may have run on
+behind a cut, so its end has the date of the proof that it is gone.
+
+Fair share counts a task from when it is heard to run, and is put right with each change here.
+"""
+
+import math
+
+from hocket.model.messages import Exit, TaskStatus
+from hocket.scheduler.core.state.costs import share_of, unheard_run_s
+from hocket.scheduler.core.state.server import Server, Task
+from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.times import Times
+
+NEWS_S = 2.0  # a smaller correction of a start is not worth an entry of its own
+NOISE_S = 0.1  # nor this one a change of the record
+DRIFT = 2e-4  # of one machine's clock against another's
+LAST_READING_S = 1.0  # a task that lost its power may have outlived its record by so much
+MOST_UNDATED_S = 86_400.0  # that a server is believed beyond what both dates and uptime allow
+
+
+def has_news(state: State, task: Task, seen: TaskStatus) -> bool:
+    """Whether a task has run for longer than the log knows."""
+    times = state.row_of(task).times
+    if times is None or times.has_ended or seen.ran_s is None:
+        return False
+    return _believed_s(state, task, seen.ran_s) >= times.ran_by_s(state.ledger.uptime_s) + NEWS_S
+
+
+def note_report(state: State, task: Task, seen: TaskStatus, held_s: float, server: Server) -> None:
+    """`held_s` is the age of the report, and `server` is as it was before that."""
+    end, known = seen.exit or seen.success, state.row_of(task).times
+    if known and known.has_ended:
+        return
+    if seen.ran_s is None:
+        if seen.exit:
+            note_unmeasured_end(state, task, seen.exit, server)
+    elif end:
+        ran_s = _believed_s(state, task, seen.ran_s)
+        ago_s = _since_its_end_s(state, task, ran_s, seen.ended_ago_s + held_s)
+        gone_ago_s = _surely_gone_s(state, server, ago_s) if end.cause == "lost" else ago_s
+        _put_end(state, task, ran_s, ago_s, gone_ago_s)
+    else:
+        since_s = seen.ran_s + seen.ended_ago_s + held_s  # its exit may await a health check
+        ran_s = _believed_s(state, task, since_s)
+        if known is None or abs(ran_s - known.ran_by_s(state.ledger.uptime_s)) > NOISE_S:
+            began_s = known.began_s if known else state.ledger.at_s - ran_s
+            _put(state, task, Times(began_s, state.ledger.uptime_s - ran_s))
+
+
+def note_unmeasured_start(state: State, task: Task) -> None:
+    if state.row_of(task).times is None:
+        _put(state, task, Times(state.ledger.at_s, state.ledger.uptime_s))
+
+
+def note_unmeasured_end(state: State, task: Task, end: Exit, server: Server) -> None:
+    """It does nothing if the end has been measured."""
+    job, known, now_s = state.jobs[task.job], state.row_of(task).times, state.ledger.uptime_s
+    if known and known.has_ended:
+        return
+    is_unbegun = end.cause == "lost" and job.latest.standby
+    if end.cause in ("unstarted", "spawn_failed") or is_unbegun:
+        _put_end(state, task, 0.0)
+        return
+    times = known or Times(job.latest.placed_s, job.latest.placed_uptime_s)
+    if end.cause == "lost" and server.replica is None:
+        ran_s = unheard_run_s(job, times, server)
+        _put_end(state, task, ran_s, now_s - server.silent_since_s)
+    else:
+        _put_end(state, task, times.ran_by_s(now_s))
+
+
+def _since_placement_s(state: State, task: Task) -> float:
+    """At most, unless a date has stepped back during an outage."""
+    ledger, attempt = state.ledger, state.jobs[task.job].latest
+    return max(ledger.uptime_s - attempt.placed_uptime_s, ledger.at_s - attempt.placed_s)
+
+
+def _believed_s(state: State, task: Task, ran_s: float) -> float:
+    return min(ran_s, _since_placement_s(state, task) + MOST_UNDATED_S)
+
+
+def _since_its_end_s(state: State, task: Task, ran_s: float, told_s: float) -> float:
+    """After a reboot `told_s` goes by the server's date, which may be far ahead."""
+    known = state.row_of(task).times
+    by_its_start_s = known.ran_by_s(state.ledger.uptime_s) - ran_s * (1 + DRIFT) if known else 0.0
+    return max(0.0, by_its_start_s, min(told_s, _since_placement_s(state, task) - ran_s))
+
+
+def _surely_gone_s(state: State, server: Server, ago_s: float) -> float:
+    """Of a lost task. Its record may be from an old disk, if its server was heard later."""
+    silent_s = state.ledger.uptime_s - server.silent_since_s + server.found_silent_after.lasted_s
+    return max(0.0, min(ago_s - LAST_READING_S, silent_s if server.replica is None else math.inf))
+
+
+def _put_end(
+    state: State, task: Task, ran_s: float, ago_s: float = 0.0, gone_ago_s: float = 0.0
+) -> None:
+    ledger, known = state.ledger, state.row_of(task).times
+    ended_s = ledger.at_s - gone_ago_s
+    began_s = min(known.began_s if known else ledger.at_s - ago_s - ran_s, ended_s - ran_s)
+    _put(state, task, Times(began_s, ledger.uptime_s - ago_s - ran_s, ran_s, ended_s))
+
+
+def _put(state: State, task: Task, times: Times) -> None:
+    job, now_s, fair_share = state.jobs[task.job], state.ledger.uptime_s, state.ledger.fair_share
+    old, holder, size = state.row_of(task).times, state.holder_of(job), share_of(job)
+    fair_share.correct(holder, size, times.ran_by_s(now_s) - (old.ran_by_s(now_s) if old else 0.0))
+    fair_share.hold(holder, size * ((not times.has_ended) - bool(old)), now_s)
+    state.put_job(job.with_row(task.node_rank, times=times))

@@ -1,0 +1,52 @@
+"""What outlives a job's attempts: their sums, and what they have shown of the job."""
+
+from msgspec import Struct
+
+from hocket.model.use import Consumed
+
+
+class Outage(Struct, frozen=True, array_like=True, gc=False):
+    """See `attempts.outages`."""
+
+    attempt: int  # that failed
+    since_s: float  # an uptime
+    server: int | None  # whose hardware caused it
+    lasted_s: float | None = None  # none: it goes on
+    at_s: float = 0.0  # its date, from which an uptime drifts whenever the scheduler is away
+
+
+class Outages(Struct, frozen=True, array_like=True, gc=False):
+    count: int = 0
+    over_s: float = 0.0  # the sum of those that have ended
+    latest: tuple[Outage, ...] = ()
+
+    @property
+    def is_open(self) -> bool:
+        return bool(self.latest) and self.latest[-1].lasted_s is None
+
+    def total_s(self, uptime_s: float) -> float:
+        return self.over_s + (uptime_s - self.latest[-1].since_s if self.is_open else 0.0)
+
+
+NO_OUTAGES = Outages()
+
+
+class Totals(Struct, frozen=True, omit_defaults=True, gc=False):
+    accelerator_s: float = 0.0  # booked for the attempts that are over
+    core_s: float = 0.0  # the same for a CPU job
+    consumed: Consumed | None = None  # by the tasks that are gone
+    outages: Outages = NO_OUTAGES
+    withdrawn: int = 0  # attempts before the latest that never ran
+
+
+class Habits(Struct, frozen=True, omit_defaults=True, gc=False):
+    """What a job is expected to do, because it has done so."""
+
+    save_stall_s: float = 0.0  # for each save, as last measured; 0: no attempt has
+    startup_s: float = 0.0  # until it loops, in the last attempt before the latest that did
+    ungated: bool = False  # only traffic showed its latest loops
+    false_starts: int = 0  # attempts since that one, which hung before they looped
+
+
+NO_TOTALS = Totals()
+NO_HABITS = Habits()
