@@ -218,5 +218,7 @@ def _shown(job: api.JobSummary) -> dict[str, Any]:
         waits = {"holds": job.holds, "time_limit_s": job.spec.time_limit_s}
         seen = msgspec.structs.replace(seen, servers=servers, stops=job.stops, **plan, **waits)
     lasted_s = job.started_s and job.finished_s and job.finished_s - job.started_s
-    seen = msgspec.structs.replace(seen, accelerator_s=job.accelerator_s, lasted_s=lasted_s)
+    seen = msgspec.structs.replace(
+        seen, accelerator_s=job.accelerator_s, core_s=job.core_s, lasted_s=lasted_s
+    )
     return {"job": job.job, "seen": seen}

@@ -26,6 +26,7 @@ from tests.faults.records import (
     Exited,
     Fault,
     FaultKind,
+    Fenced,
     Finished,
     Heard,
     Lingered,
@@ -84,6 +85,7 @@ class History:
         self.settings: list[Setting] = by_type[Setting]
         self.faults: list[Fault] = by_type[Fault]
         self.power_offs: list[SwitchedOff] = by_type[SwitchedOff]
+        self.fences: list[Fenced] = by_type[Fenced]
         self.heard: list[Heard] = by_type[Heard]
         self.episodes: list[Episode] = by_type[Episode]
         self._windows: list[Window] = by_type[Window]
@@ -236,7 +238,7 @@ def _processes(signs: list[_Sign]) -> list[Process]:
 
 def read_history(folder: Path) -> History:
     """Reads a run's records. It is safe to call while the run goes on."""
-    records = _read(folder / "faults.jsonl", Setup | Fault | Window | Episode)
+    records = _read(folder / "faults.jsonl", Setup | Fault | Fenced | Window | Episode)
     records += _read(folder / "clients.jsonl", Call)
     records += _read(folder / "challenges.jsonl", Challenge)
     records += _read(folder / "settings.jsonl", Setting)

@@ -15,7 +15,7 @@ from hocket.agent.executor.steps import ask_shim
 from hocket.model.api import Done
 from hocket.model.messages import AskStep
 from hocket.scheduler.core import machine
-from hocket.scheduler.core.attempts import tasks
+from hocket.scheduler.core.attempts import measuring
 from hocket.scheduler.core.state import commands, elements
 from hocket.scheduler.core.state.state import State
 from tests.faults.planted import Bug
@@ -58,8 +58,15 @@ def forget_usage_with_the_leader(_: Path) -> None:
 
 
 def charge_outages_twice(_: Path) -> None:
-    unseen_s = tasks.newly_unseen_s
-    patch.object(tasks, "newly_unseen_s", lambda *arguments: 2 * unseen_s(*arguments)).start()
+    """To the jobs that end in one."""
+    note_report = measuring.note_report
+
+    def note_too_much(state: State, task: Any, seen: Any, *more: Any) -> None:
+        if seen.exit and seen.ran_s is not None:
+            seen = replace(seen, ran_s=seen.ran_s + 2 * seen.ended_ago_s, ended_ago_s=0.0)
+        note_report(state, task, seen, *more)
+
+    patch.object(measuring, "note_report", note_too_much).start()
 
 
 def start_steps_beside_the_shim_too(_: Path) -> None:

@@ -115,7 +115,8 @@ class Seen(Struct, frozen=True, omit_defaults=True):
     holds: tuple[Hold, ...] = ()
     time_limit_s: float | None = None
     accelerator_s: float = 0.0  # charged for the attempts that have ended
-    lasted_s: float | None = None  # by its dates, from its last placement until its end
+    core_s: float = 0.0  # likewise
+    lasted_s: float | None = None  # by its dates, from its last start until its end
 
 
 Verb = Literal[
@@ -314,6 +315,14 @@ class Charged(Record, frozen=True):
     on: bool = True
     of_cores: bool = False  # for its CPU jobs, in place of accelerators
     usage_s: float = 0.0  # as `hocket usage` showed it just afterwards
+    booked_s: float = 0.0  # the part of that for attempts that have ended
+
+
+class Fenced(Record, frozen=True):
+    """An operator is about to fence a server."""
+
+    server: int
+    at_s: float
 
 
 class SwitchedOff(Record, frozen=True):

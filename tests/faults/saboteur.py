@@ -25,7 +25,7 @@ from tests.faults.history import read_verdicts
 from tests.faults.network import both_ways, mute
 from tests.faults.node import hang_sign
 from tests.faults.power import Defect, RackDefect
-from tests.faults.records import Fault, FaultKind, Started, Window, WindowKind
+from tests.faults.records import Fault, FaultKind, Fenced, Started, Window, WindowKind
 from tests.faults.rig import Missed, Rig, expect
 from tests.faults.tap import Hold
 from tests.faults.tripwires import Point
@@ -213,6 +213,7 @@ class Saboteur:
 
     def fence(self, server: int) -> None:
         call = self._rig.clients.operator.call
+        self._rig.journal.append(Fenced(server, time.monotonic()))
         expect("a fence", lambda: call(routes.FENCE, api.Reason("it is off"), server=server))
 
     def trip(self, point: Point, key: str, action: signal.Signals) -> Callable[[], Node]:

@@ -203,8 +203,11 @@ class SharedLoad(Load):
             used_s = 3600 * sum(row.accelerator_hours for row in rows[tenant, of_cores])
             held = sum(row.held_accelerators for row in rows[tenant, of_cores])
             hours = sum(it.core_hours if of_cores else it.accelerator_hours for it in usage[tenant])
-            charges.append(
-                Charged(tenant, sent_s, answered_s, used_s, held, shown.on, of_cores, 3600 * hours)
+            booked = sum(
+                it.booked_core_hours if of_cores else it.booked_accelerator_hours
+                for it in usage[tenant]
             )
+            figures = used_s, held, shown.on, of_cores, 3600 * hours, 3600 * booked
+            charges.append(Charged(tenant, sent_s, answered_s, *figures))
             self._usage.append(charges[-1])
         return all(map(agrees_with_usage, charges))

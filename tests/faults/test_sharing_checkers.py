@@ -7,6 +7,7 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
+from hocket.agent.core.events import AuditedLaunch
 from hocket.model.api import JobState
 from tests.faults.checkers import CHECKERS
 from tests.faults.history import History
@@ -16,6 +17,7 @@ from tests.faults.records import (
     Exec,
     Exited,
     Fault,
+    Fenced,
     Looped,
     Order,
     Record,
@@ -25,6 +27,7 @@ from tests.faults.records import (
     Started,
     Stepped,
     Verb,
+    Verdict,
     Window,
 )
 from tests.faults.step_probe import EVERY, code_of, input_of
@@ -58,7 +61,7 @@ def sign(at_s: float, what: Any) -> Stepped:
 
 
 def charged(used_s: float, **more: Any) -> Charged:
-    return Charged("default", 102.0, 102.1, used_s, usage_s=used_s, **more)
+    return Charged("default", 102.0, 102.1, used_s, usage_s=used_s, booked_s=used_s, **more)
 
 
 def costing(used_s: float, at_s: float = 6.0, **more: Any) -> list[Record]:
@@ -87,8 +90,12 @@ SENT = input_of("step")
 STEP = Exec("step", "1", 2.5, 4.0, "ended", code_of("step"), taken(SENT), taken(SENT[::EVERY]))
 SIGNS = [sign(2.6, "started"), sign(3.9, "exited")]
 CHARGED, OF_CORES = charged(4.0), charged(6.0, of_cores=True)
-CPU_DONE = shown("2", 5.5, "succeeded", attempt=1)
+CPU_DONE = shown("2", 5.5, "succeeded", attempt=1, core_s=6.0)
 OUTAGE = Fault("kill", 2.5, 4.5, replicas=(0, 1, 2))
+CUT, FENCE = Fault("partition", 3.5, 6.0, servers=(0,)), Fenced(0, 5.5)
+OLD_DISK = Fault("old disk", 4.0, 6.0, servers=(0,))
+ORDERED = Verdict(0, 1.9, "accept", "boot", 1, 1, (AuditedLaunch("1", 1, 1, None, False),))
+BOOKS = [Charged("default", at_s, at_s, at_s, booked_s=9.0) for at_s in (9.0, 10.0)]
 REBOOT = Fault("power cut", 4.0, 6.0, servers=(0,))
 
 # The checker, what it must say, and the history. With no words it must say nothing.
@@ -156,14 +163,32 @@ CASES: list[tuple[str, str, Sequence[Record]]] = [
     ("shares", "was charged 6", [*cpu_job("2", 4, 2, 5), CPU_DONE, ENDING, OF_CORES]),
     ("shares", "was charged 6", [*PARENT, ENDING, CHARGED, OF_CORES]),
     ("shares", "was charged 1", [*costing(1.0), OUTAGE]),
-    ("shares", "", [*costing(1.0), OUTAGE, REBOOT]),
+    ("shares", "was charged 1.8", [*costing(1.8), OUTAGE, REBOOT]),
+    ("shares", "", [*costing(2.0), OUTAGE, REBOOT]),
+    ("shares", "", [*costing(0.0), REBOOT, OLD_DISK]),
+    ("shares", "was charged 2.8", [*costing(2.8), OLD_DISK]),
+    ("shares", "was charged 2.8", [*costing(2.8), CUT]),
+    ("shares", "", [*costing(0.5), CUT, FENCE]),
+    ("shares", "was charged 0.3", [*costing(0.3), CUT, FENCE]),
+    ("shares", "was charged 0.5", [*costing(0.5), OUTAGE, REBOOT, FENCE]),
+    ("shares", "", [*costing(9.0, at_s=60.0), ORDERED, OUTAGE]),
+    ("shares", "1 was charged 9.3", [*costing(9.3, at_s=60.0), ORDERED, OUTAGE]),
+    ("shares", "2 was charged 6", [*cpu_job("2", 1, 2, 5), CPU_DONE, ENDING, OF_CORES]),
+    (
+        "shares",
+        "was charged 6.2",
+        [*cpu_job("2", 2, 2, 5), CPU_DONE, ENDING, charged(6.2, of_cores=True)],
+    ),
     ("shares", "as off", [replace(CHARGED, on=False)]),
-    ("shares", "usage fell", [Charged("default", 9.0, 9.1, 5.0), CHARGED]),
+    ("shares", "", [Charged("default", 9.0, 9.1, 5.0), CHARGED]),
+    ("shares", "booked usage fell", [*BOOKS, CHARGED]),
+    ("shares", "below its books", [*BOOKS, replace(CHARGED, booked_s=9.0)]),
+    ("shares", "never booked", [*PARENT, ENDING, replace(CHARGED, booked_s=3.0)]),
     ("shares", "still charged", [*PARENT, ENDING, replace(CHARGED, held=1)]),
     ("shares", "was charged 6", costing(6.0)),
     ("shares", "was charged 2", costing(2.0)),
     ("shares", "", costing(3.2, at_s=60.0, lasted_s=3.2)),
-    ("shares", "1 was charged 3.6", costing(3.6, at_s=60.0, lasted_s=3.2)),
+    ("shares", "1 was charged 3.4", costing(3.4, at_s=60.0, lasted_s=3.2)),
     ("shares", "default was charged 4.2", [*PARENT, ENDING, charged(4.2)]),
     ("shares", "default was charged 3.8", [*PARENT, ENDING, charged(3.8)]),
     ("shares", "4.2 s in `usage`", [*PARENT, ENDING, replace(CHARGED, usage_s=4.2)]),

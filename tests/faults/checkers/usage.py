@@ -1,58 +1,74 @@
-"""Usage is true: each job's charge fits the outside records, and the books are the sum of those."""
+"""Usage is true: each job's charge fits the outside records, and the books are the sum of those.
+
+What is booked never falls. The rest is an estimate for running jobs, which may.
+"""
 
 import math
 from collections.abc import Iterator
-from itertools import pairwise
 
+from hocket.agent.timeouts import CULPRIT_S, FAREWELL_S
 from hocket.model.api import FINISHED
 from hocket.scheduler.timeouts import CLOCKS_KEPT_S
 from tests.faults.history import History, Process, grouped
-from tests.faults.records import SLOTS, Charged, FaultKind
+from tests.faults.records import SLOTS, Charged, FaultKind, Seen
 
 DECAY = 1e-4  # what a half-life of a year takes in an hour
 ROUNDING_S = 0.1
-AGE_ROUNDING_S = 1.0  # an agent rounds its tasks' ages up, and only true dates undo that
-LOG_LAG_S = 1.0  # with no fault: between two entries, or from an entry's time until its commit
-DATING_S = 0.25  # a busy leader reads an entry's date and its uptime so far apart
-# The last two do so by a fence.
-_MAY_LOSE_A_TASK: list[FaultKind] = ["kill", "power cut", "shutdown", "pause", "partition"]
+PROMISED_S = 1.0  # by so much the charge for a task that was lost may be off
+LOG_LAG_S = 1.0  # with no fault, from an entry's time until its commit
+TIDYING_S = CULPRIT_S + FAREWELL_S  # a shim's own waits, once its job's processes have exited
+MAJORITY = 3  # of three replicas or of five
+
+_ENDS_A_SHIM: list[FaultKind] = ["power cut", "shutdown", "kill job"]
+_AGES_A_RECORD: list[FaultKind] = ["old disk", "full disk", "read-only disk", "hung disk"]
+_STOPS_A_RECORD: list[FaultKind] = ["empty disk", "damaged disk", "kill job", "pause job"]
 
 
 def usage_is_charged_once(history: History) -> Iterator[str]:
     """No failover or outage switches fair share off, forgets usage or charges it twice."""
     books = grouped(history.charges, lambda charge: (charge.tenant, charge.of_cores))
-    for (tenant, _), charges in books.items():
+    for charges in books.values():
         if not all(charge.on for charge in charges):
             yield "fair share was shown as off"
-        for old, new in pairwise(charges):
-            if new.accelerator_s < old.accelerator_s * (1 - DECAY) - ROUNDING_S:
-                yield f"{tenant}'s usage fell by {old.accelerator_s - new.accelerator_s:.1f} s"
+        yield from _falls(charges)
         if any(ending.ended_s < charges[-1].sent_s for ending in history.windows("ending")):
             yield from _wrong_sums(history, charges[-1])
     for key, order in history.orders.items() if books else ():
-        if (end := history.end_of(key)) and not (order.elements or order.cores):
+        if (end := history.end_of(key)) and not order.elements:
             least_s, most_s = _least_s(history, key), _most_s(history, key)
-            yield from _wrong_charge(f"{key} was charged", end.accelerator_s, least_s, most_s)
+            charged_s = _charge_s(end, bool(order.cores))
+            yield from _wrong_charge(f"{key} was charged", charged_s, least_s, most_s)
+
+
+def _charge_s(end: Seen, of_cores: bool) -> float:
+    return end.core_s if of_cores else end.accelerator_s
+
+
+def _falls(charges: list[Charged]) -> Iterator[str]:
+    """Fair share has all that was booked before it last counted, as its figure then shows."""
+    counted_s = 0.0
+    for earlier, old, new in zip([None, *charges], charges, charges[1:], strict=False):
+        if new.booked_s < old.booked_s:
+            yield f"{new.tenant}'s booked usage fell by {old.booked_s - new.booked_s:.1f} s"
+        if earlier and new.accelerator_s != old.accelerator_s:
+            counted_s = earlier.booked_s
+        if not _is_within(new.accelerator_s, counted_s, math.inf):
+            yield f"{new.tenant}'s usage fell {counted_s - new.accelerator_s:.1f} s below its books"
 
 
 def _wrong_sums(history: History, last: Charged) -> Iterator[str]:
-    """No answer shows a CPU job's own charge, so their sum has only bounds."""
-    keys = [
-        key
-        for key, order in history.orders.items()
-        if order.tenant == last.tenant and not order.elements and bool(order.cores) == last.of_cores
-    ]
-    if last.of_cores:
-        least_s = sum(_least_s(history, key) for key in keys)
-        most_s = sum(_most_s(history, key) for key in keys)
-    else:
-        least_s = most_s = sum(end.accelerator_s for end in map(history.end_of, keys) if end)
+    own = (
+        key for key, it in history.orders.items() if it.tenant == last.tenant and not it.elements
+    )
+    sum_s = sum(_charge_s(end, last.of_cores) for end in map(history.end_of, own) if end)
     if last.held:
         yield f"{last.tenant} is still charged for {last.held} accelerators at the end"
-    yield from _wrong_charge(f"{last.tenant} was charged", last.accelerator_s, least_s, most_s)
+    yield from _wrong_charge(f"{last.tenant} was charged", last.accelerator_s, sum_s, sum_s)
     if not agrees_with_usage(last):
         figures = f"{last.usage_s:.1f} s in `usage`, and {last.accelerator_s:.1f} s in `shares`"
         yield f"{last.tenant} has {figures}"
+    if last.booked_s != last.usage_s:
+        yield f"{last.tenant} has {last.usage_s - last.booked_s:.1f} s that were never booked"
 
 
 def agrees_with_usage(charge: Charged) -> bool:
@@ -81,41 +97,102 @@ def _has_true_dates(history: History, key: str) -> bool:
     return not any(each.began_s < to_s and each.ended_s + CLOCKS_KEPT_S > from_s for each in steps)
 
 
-def _is_calm(history: History, from_s: float, to_s: float) -> bool:
-    outages = (f for f in history.faults if f.replicas or (f.kind == "partition" and not f.servers))
-    return not any(each.began_s < to_s and each.ended_s > from_s for each in outages)
+def _was_fenced(history: History, server: int, from_s: float, to_s: float) -> bool:
+    fences = *history.fences, *history.power_offs
+    return any(each.server == server and from_s <= each.at_s <= to_s for each in fences)
 
 
 def _least_s(history: History, key: str) -> float:
-    """Its processes' lives.
-
-    An outage of the scheduler is charged on an agent's word, as far as the dates agree. So it may
-    be left out if that word or a clock failed.
-    """
-    (_, heard_s), has_true_dates = _life_s(history, key), _has_true_dates(history, key)
-
-    def is_counted(process: Process) -> bool:
-        from_s, to_s = process.started.at_s, process.last_sign_s + LOG_LAG_S
-        is_untold = history.struck([process.started.server], from_s, heard_s, _MAY_LOSE_A_TASK)
-        return _is_calm(history, from_s, to_s) or (has_true_dates and not is_untold)
-
+    """Its processes' lives, as far as a record of them reached the scheduler."""
     return sum(
-        (history.orders[key].cores or len(it.started.slots)) * (it.last_sign_s - it.started.at_s)
-        for it in filter(is_counted, history.processes_of[key])
+        (history.orders[key].cores or len(it.started.slots))
+        * max(0.0, _recorded_until_s(history, it) - it.started.at_s)
+        for it in history.processes_of[key]
     )
 
 
+def _recorded_until_s(history: History, process: Process) -> float:
+    started, last_s = process.started, process.last_sign_s
+    over_s = history.over_s(started.key, started.attempt)
+
+    def met(kinds: list[FaultKind]) -> bool:
+        return bool(history.struck([started.server], started.at_s, over_s, kinds))
+
+    was_fenced = _was_fenced(history, started.server, started.at_s, over_s)
+    if not (was_fenced or met(_ENDS_A_SHIM)):
+        return last_s
+    if met(_AGES_A_RECORD):
+        return started.at_s
+    if was_fenced or met(_STOPS_A_RECORD):
+        last_s = min(last_s, _unheard_from_s(history, process))
+    return last_s - PROMISED_S
+
+
+def _unheard_from_s(history: History, process: Process) -> float:
+    """When its server may first have been found silent. Nothing is, until an outage has ended."""
+    started = process.started
+    has_true_dates = _has_true_dates(history, started.key)
+    faults = (
+        fault
+        for fault in history.faults
+        if fault.ended_s >= started.at_s and (started.server in fault.servers or not fault.servers)
+    )
+
+    def is_an_outage(kind: FaultKind, replicas: tuple[int, ...]) -> bool:
+        return kind in ("kill", "pause") and len(replicas) >= MAJORITY and has_true_dates
+
+    times_s = (it.ended_s if is_an_outage(it.kind, it.replicas) else it.began_s for it in faults)
+    return min(times_s, default=math.inf)
+
+
 def _most_s(history: History, key: str) -> float:
-    """From when it was last seen to wait until it was seen to have ended, or less by its dates."""
+    """By its client's answers, by its attempts' own records, and by its dates."""
     order, calls, end = history.orders[key], history.calls_of[key], history.end_of(key)
     if not (attempts := max((call.seen.attempt for call in calls if call.seen), default=0)):
         return 0.0
-    sent_s, to_s = _life_s(history, key)
-    waits = ((c.sent_s - LOG_LAG_S, c.sent_s) for c in calls if c.seen and not c.seen.attempt)
-    held_s = to_s - max([sent_s, *(wait[0] for wait in waits if _is_calm(history, *wait))])
-    if not _has_true_dates(history, key):
-        held_s += attempts * AGE_ROUNDING_S
-    elif end and end.lasted_s and attempts == 1:
-        held_s = min(held_s, end.lasted_s + DATING_S)
+    (sent_s, to_s), job = _life_s(history, key), next(call.job for call in calls if call.job)
+    tried = {number: it for (name, number), it in history.ordered_to.items() if name == job}
+    servers = set().union(*tried.values(), *(call.seen.servers for call in calls if call.seen))
+    may_be_lost = bool(history.struck(servers, sent_s, to_s, _ENDS_A_SHIM)) or any(
+        _was_fenced(history, server, sent_s, to_s) for server in servers
+    )
+    if may_be_lost and not _has_true_dates(history, key):
+        held_s = math.inf  # with no record, only the dates can measure an outage
+    elif may_be_lost:
+        held_s = to_s - _last_wait_s(history, key, LOG_LAG_S)  # it may count from its placement
+    else:
+        held_s = to_s - _last_wait_s(history, key, 0.0)
+        if len(tried) == attempts:  # or else an audit file has been lost
+            held_s = min(held_s, sum(_held_s(history, key, job, number) for number in tried))
+    if end and end.lasted_s is not None and attempts == 1 and _has_true_dates(history, key):
+        held_s = min(held_s, end.lasted_s)
     width = order.servers * SLOTS if order.servers > 1 else order.processes
     return (order.servers * order.cores or width) * held_s
+
+
+def _last_wait_s(history: History, key: str, lag_s: float) -> float:
+    """When it was last known to wait. In an outage, a placement's time may be far older."""
+    outages = [f for f in history.faults if f.replicas or (f.kind == "partition" and not f.servers)]
+    calls = history.calls_of[key]
+    waits_s = (
+        call.sent_s - lag_s
+        for call in calls
+        if call.seen and not call.seen.attempt
+        if not (lag_s and any(f.began_s < call.sent_s < f.ended_s + lag_s for f in outages))
+    )
+    return max([min(call.sent_s for call in calls), *waits_s])
+
+
+def _held_s(history: History, key: str, job: str, attempt: int) -> float:
+    """From an agent's first order until its processes had exited, or else until it was over."""
+    gang, until_s = history.gang(key, attempt), history.over_s(key, attempt)
+    from_s = history.first_ordered_s[job, attempt] - history.setup.slack_s
+    servers = {process.started.server for process in gang}
+    is_struck = any(
+        it.began_s <= until_s and it.ended_s >= from_s and servers.intersection(it.servers)
+        for it in history.faults
+    )
+    has_left_nothing = all(it.exited for it in gang) and not history.orders[key].orphan
+    if servers == history.ordered_to[job, attempt] and has_left_nothing and not is_struck:
+        until_s = min(until_s, max(process.last_sign_s for process in gang) + TIDYING_S)
+    return until_s - from_s
