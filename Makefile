@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 PIP_INSTALL := flock .venv $(BIN)/pip install --quiet
 
-.PHONY: setup demo browser network-tools fence-agents podman openmpi test-tools test test-slow durations lint format lock stored-backup
+.PHONY: setup demo browser network-tools fence-agents podman openmpi test-tools test test-slow durations lint format lock packed-release
 
 setup: .venv/ready .venv/compiled
 
@@ -111,11 +111,11 @@ format: setup
 	$(BIN)/ruff format
 	$(BIN)/ruff check --fix
 
-# Every Python gets the same versions, so that mypy sees the same types on each.
-# The backup that the tests must be able to restore. Never for a format that has been released.
-stored-backup: .venv/ready
-	$(BIN)/python -m tests.scheduler.stored_backup
+# The state machine of release 0.4, by which its logs are read. It needs the repository's history.
+packed-release: .venv/ready
+	$(BIN)/python tools/pack_release.py
 
+# Every Python gets the same versions, so that mypy sees the same types on each.
 lock:
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet uv

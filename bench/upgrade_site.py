@@ -8,6 +8,7 @@ import argparse
 import json
 import os
 import random
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -180,7 +181,7 @@ class Site:
         try:
             return self.hocket("submit", *words).split()[-1]
         except subprocess.CalledProcessError as error:
-            if error.returncode != os.EX_UNAVAILABLE:
+            if error.returncode not in (os.EX_UNAVAILABLE, os.EX_TEMPFAIL):
                 raise
             return None
 
@@ -188,9 +189,7 @@ class Site:
         drained = self.version <= LAST_OF_0_2
         if job := self.jobs.get("requeued-batch"):
             self.hocket("requeue", job)
-            eventually(
-                lambda: json.loads(self.hocket("status", job, "--json"))["state"] == "queued"
-            )
+            eventually(lambda: self.runs("requeued-batch") == 2 or self._is_queued(job))
         for name in "held", "queued", "queued-batch", "array", "cpu", "requeued-batch":
             self.end(name)
         self.hocket("release", self.jobs["held"], *[self.jobs["queued"]] * drained)
@@ -210,6 +209,15 @@ class Site:
             runs = sorted(map(int, (self.folder / "stream").read_text().split()))
             wrong += ["the stream"] * (runs != [*range(len(self.stream))])
         return wrong + self.changed_jobs()
+
+    def _is_queued(self, job: str) -> bool:
+        return json.loads(self.hocket("status", job, "--json"))["state"] == "queued"
+
+    def lose_the_history(self) -> None:
+        stop(self.lab.replicas)
+        for replica in self.lab.replicas:
+            shutil.rmtree(replica.data / disk.FOLDER)
+        self.lab.start()
 
     def changed_jobs(self) -> list[str]:
         now = self.finished_jobs()
@@ -276,6 +284,7 @@ def main() -> None:
             wrong = site.wrong_jobs()
             site.hocket("store", "backup", "after.db")
             for backup in "before.db", "after.db":
+                site.lose_the_history()
                 site.hocket("store", "restore", "--yes", backup)
                 site.hocket("status", site.jobs["queued"])
                 wrong += site.changed_jobs()

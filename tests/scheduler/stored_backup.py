@@ -1,7 +1,6 @@
-"""Writes the backup that `test_formats.py` must always be able to read: `make stored-backup`.
+"""Writes the backup that `test_formats.py` must always be able to read.
 
-Run it only while the present format is unreleased. After that, a backup that can no longer be read
-means that the change must be undone, or must raise the format's version and read the old one too.
+Run it as a module once for each format, when that is released, and never again.
 """
 
 import asyncio
