@@ -48,7 +48,8 @@ def test_the_file_is_sound_and_finds_every_job(tmp_path, version):
         rows = database.sql.execute("SELECT sealed FROM records ORDER BY serial")
         envelopes = [envelope_of(sealed) for (sealed,) in rows]
         assert {it.body[0] for it in envelopes} == {version}
-        assert not database.lacking(span := Span(envelopes[-1].link, 0, {}))
+        span = Span(envelopes[-1].link, 0, {})
+        assert not database.lacking(span)
         jobs, queries = [it.content() for it in envelopes if it.is_job], Queries(database, span)
         assert [queries.job(job.id).key for job in jobs] == [job.key for job in jobs]
 

@@ -7,6 +7,7 @@ the store, so a crash at any moment costs only time.
 
 import asyncio
 import hashlib
+import logging
 import sys
 from asyncio.subprocess import PIPE
 from collections.abc import Sequence
@@ -19,6 +20,8 @@ from hocket.model.frames import HEADER_BYTES
 from hocket.scheduler.core.state.snapshot import Loader
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.upgrade import migration
+
+logger = logging.getLogger(__name__)
 
 ARCHIVE = Path(__file__).with_name("release_0_4.pyz")
 ARCHIVE_SHA256 = "be27a2ebade57785629cdf78b4b26a0e49dadba3b238bae51e84cd2b10a67650"
@@ -38,6 +41,7 @@ def is_earlier_snapshot(chunks: Sequence[bytes]) -> bool:
 
 async def upgraded(chunks: Sequence[bytes], entries: Sequence[bytes]) -> State:
     """Today's state, after an earlier release's snapshot, if any, and its entries since."""
+    logger.info("Opening an earlier release's state, with %d entries of its log.", len(entries))
     loader = Loader()
     for piece in migration.snapshot(await replayed(chunks, entries)):
         loader.feed(piece)
