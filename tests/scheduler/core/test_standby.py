@@ -202,3 +202,15 @@ def test_a_gang_on_standby_needs_no_dead_server_in_order_to_stop(
         site.do(*watchdog.overdue(site.state, (), site.now_s + second))
     assert site.state_of(job) == ("cancelled" if is_cancelled else "queued")
     assert not site.state.servers[1].tasks and site.state.jobs[job].time_left_s == 60
+
+
+def test_each_server_has_its_own_time_to_come_back(site: Driver) -> None:
+    site.place(job := site.submit(PAIR), 0, 1)
+    watchdog, given_up_s = Watchdog(), None
+    for second in range(60):
+        if second in (0, 10, 20):
+            site.do(commands.Detached(0, (away := second // 10 % 2,)))
+            site.report(1 - away)
+        site.do(*watchdog.overdue(site.state, (), second))
+        given_up_s = given_up_s or (site.state_of(job) == "queued" and second)
+    assert given_up_s == 35

@@ -11,6 +11,8 @@ last, when every other server can take its steps. Those wait for it as long as i
 other job, each shim starts its processes only once all the shims are there: see `agent.shim.peers`.
 """
 
+from collections.abc import Iterator
+
 from hocket.model.messages import Status
 from hocket.scheduler.core.attempts import holds, orders, tasks
 from hocket.scheduler.core.state.commands import AbortGang
@@ -57,12 +59,14 @@ def note_readiness(state: State, number: int, status: Status | None) -> None:
 
 def abort_gang(state: State, command: AbortGang) -> None:
     job = state.jobs.get(command.job)
-    if job and job.attempt == command.attempt and (reason := launch_obstacle(state, job)):
-        tasks.withdraw(state, job, reason)
+    obstacles = dict(launch_obstacles(state, job)) if job and job.attempt == command.attempt else {}
+    server = next(iter(obstacles), None) if command.server is None else command.server
+    if job and server is not None and server in obstacles:
+        tasks.withdraw(state, job, obstacles[server])
 
 
-def launch_obstacle(state: State, job: Job) -> str | None:
-    """Why a starting job should be given up, if it should.
+def launch_obstacles(state: State, job: Job) -> Iterator[tuple[int, str]]:
+    """The servers for which a starting job should be given up if they stay so, and why.
 
     Once any task may have begun, that could fail the job. So it then waits for an agent that is
     away or has only just come back, as a running job does. Until then it need not, even to stop.
@@ -75,10 +79,9 @@ def launch_obstacle(state: State, job: Job) -> str | None:
         name = state.server_name(row.server)
         if server.replica is None:
             if attempt.standby:
-                return f"{name} went silent before any task had started"
+                yield row.server, f"{name} went silent before any task had started"
         elif attempt.standby or attempt.width == 1 or not _is_coming_back(server):
-            return f"{name} could not start its task ({server.problem})"
-    return None
+            yield row.server, f"{name} could not start its task ({server.problem})"
 
 
 def _is_coming_back(server: Server) -> bool:

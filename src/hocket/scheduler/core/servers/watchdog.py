@@ -10,7 +10,7 @@ from itertools import chain
 from hocket.scheduler.core.attempts.hangs import is_due_for_restart
 from hocket.scheduler.core.attempts.rooms import awaits_tasks_until_s
 from hocket.scheduler.core.attempts.sick_servers import sick_to_leave
-from hocket.scheduler.core.attempts.standby import launch_obstacle
+from hocket.scheduler.core.attempts.standby import launch_obstacles
 from hocket.scheduler.core.attempts.stop_proposals import why_overdue
 from hocket.scheduler.core.calendar import upkeep
 from hocket.scheduler.core.state.commands import (
@@ -57,6 +57,7 @@ class Watchdog:
             if now_s - since_s >= PATIENCE_S[type(remedy)]
         ]
         self._since_s.update(dict.fromkeys(due, now_s))
+        due = list({it.job if isinstance(it, AbortGang) else it: it for it in due}.values())
         if now_s - self._kept_up_s >= upkeep.LOOK_S:
             self._kept_up_s = now_s
             due += upkeep.due(state, agreed_s)
@@ -90,5 +91,5 @@ def _remedies(state: State, lost_replicas: Collection[int]) -> Iterator[Command]
             yield RestartHung(job.id, job.attempt)
     yield from sick_to_leave(state)
     for job in chain(state.by_state["starting"].values(), state.by_state["stopping"].values()):
-        if launch_obstacle(state, job):
-            yield AbortGang(job.id, job.attempt)
+        for server, _ in launch_obstacles(state, job):  # each has its own time
+            yield AbortGang(job.id, job.attempt, server)

@@ -233,6 +233,7 @@ class AbortGang(_Command, frozen=True):
 
     job: str
     attempt: int
+    server: int | None = None  # that has been so for too long; none: any
 
 
 class RestartHung(_Command, frozen=True):
