@@ -359,11 +359,13 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     detail: Line = ""
     rank: Natural | None = None  # of the first process to fail, unless it had been told to end
     failed_s: JobTime = 0.0  # when that or its time limit came; for a script, its step's failure
+    also_failed: Annotated[tuple[Natural, ...], Meta(max_length=8)] = ()  # ranks, just after that
     # If a step's failure made its script fail: for how long that step had printed nothing.
     quiet_s: Annotated[float, Meta(ge=0, le=1e10)] | None = None
     # What its server saw of the hardware, for `scheduler.core.attempts.cuts`.
     gaps: Annotated[tuple[Gap, ...], Meta(max_length=16)] = ()
     pause: Gap | None = None  # the latest time in which both its shim and its agent stood still
+    losses: Gap | None = None  # a link above it dropped packets, and its own traffic had slowed
     # By node rank, when the shims of its neighbours were last there.
     last_seen: Annotated[tuple[tuple[Natural, JobTime], ...], Meta(max_length=8)] = ()
     # If any process of it was killed for lack of memory: its limit, or 0 if the server ran out.

@@ -1,12 +1,12 @@
 """A rank that fails because another has closed its sockets is not named as the first to fail."""
 
+import re
 import sys
 
 import pytest
 
 from hocket.agent.shim.unread_output import has_only_lost_a_peer
 from tests.agent.launches import launch
-from tests.known_bugs import known_bug, the_bug
 
 RANKS = """
 import os, socket, sys, time
@@ -41,6 +41,13 @@ def test_a_victim_is_never_named(servers, cgroups, tmp_path, lingers_s):
     assert is_unknown or (lingers_s < 1 and (end.rank, end.code) == (1, 7))
 
 
+def test_one_that_does_not_say_so_is_not_named_alone(scheduler, agent, tmp_path):
+    command = sys.executable, "-c", re.sub(r"os\.write.*", "", RANKS), "0.3"
+    scheduler.desire(launch("1", command=command, slots=(0, 1), workdir=str(tmp_path)))
+    end = scheduler.exit_of("1")
+    assert {end.rank, *end.also_failed} == {0, 1}
+
+
 @pytest.mark.parametrize(
     ("output", "is_a_victim"),
     [
@@ -52,9 +59,7 @@ def test_a_victim_is_never_named(servers, cgroups, tmp_path, lingers_s):
         ("BrokenPipeError: [Errno 32] Broken pipe\n", False),
         ("[rank0]: ValueError: the loss is NaN\n" + GLOO + TORCHRUN, False),
         (GLOO + TORCHRUN + "  traceback : Signal 11 (SIGSEGV) received by PID 7\n", False),
-        pytest.param("", True, marks=known_bug("it does not say so")),
     ],
 )
 def test_it_is_known_by_having_no_error_of_its_own(output, is_a_victim):
-    with the_bug():
-        assert has_only_lost_a_peer(b"step 1\n" + output.encode()) == is_a_victim
+    assert has_only_lost_a_peer(b"step 1\n" + output.encode()) == is_a_victim

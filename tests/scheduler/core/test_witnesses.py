@@ -67,6 +67,7 @@ ENDS = st.just(FENCED) | st.builds(
     ),
     gaps=st.lists(GAPS, max_size=2).map(tuple),
     last_seen=st.lists(SIGHTINGS, max_size=2).map(tuple),
+    losses=st.sampled_from([None, None, None, gap(None)]),
     pause=st.sampled_from([None, None, None, gap(None)]),
 )
 
@@ -99,6 +100,8 @@ def test_the_same_exits_give_the_same_outcome_whatever_was_heard_and_when(spec, 
         ([saw(CRASH), saw(TOLD, gap(2)), saw(TOLD), saw(TOLD)], FREE, None),
         ([saw(CRASH, gap(1, 0.1)), saw(TOLD, gap(0, 0.1))], OWN, None),
         ([saw(CRASH, gap(1, -9, -5)), saw(TOLD)], OWN, None),
+        ([saw(CRASH), saw(TOLD, losses=gap(None))], FREE, None),
+        ([saw(CRASH), saw(TOLD, losses=gap(None, 1))], OWN, None),
         ([saw(CRASH), saw(TOLD, pause=gap(None))], FREE, 1),
         ([saw(CRASH), saw(TOLD, gap(None, -60))], OWN, None),  # only the way to the scheduler
         ([saw(CRASH, gap(None, -60)), saw(TOLD, gap(None, -60))], FREE, 0),
@@ -156,3 +159,9 @@ def test_a_save_that_a_cut_held_up_is_not_the_job_s_fault(site, gaps, outcome):
 def test_the_history_keeps_no_blame_that_a_later_exit_refutes():
     job = after([saw(CRASH, seen=[(1, 0.3)]), FENCED], order=(1, 0))
     assert fate(job) == OWN and not any("was lost" in event.what for event in job.history)
+
+
+def test_the_reason_names_every_rank_that_failed_at_about_the_same_time():
+    later = [replace(CRASH, rank=8 * n, failed_s=FAILED_S + 2 * n) for n in (1, 2)]
+    job = after([replace(CRASH, also_failed=(3,)), *later], JobSpec(("train",)))
+    assert job.reason.endswith("on server0; RANK 3 and RANK 8 failed within 3 s, so any may be why")

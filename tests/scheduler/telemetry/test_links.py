@@ -221,7 +221,6 @@ def test_no_job_is_asked_to_save_across_a_dead_link_and_its_hang_uses_no_restart
     assert (site.state_of(job), site.state.jobs[job].restarts_used) == ("queued", 0)
 
 
-@known_bug("any link above its racks counts")
 def test_a_job_s_own_crash_uses_a_restart_beside_a_lossy_link_that_it_does_not_cross():
     site = Site()
     job = site.pair(0, spine=1, spec=replace(PAIR, restarts=1))
@@ -229,8 +228,7 @@ def test_a_job_s_own_crash_uses_a_restart_beside_a_lossy_link_that_it_does_not_c
     site.report(0, job, Exit("exited", 1, rank=0))
     site.report(4, job, Exit("exited", 143, cut_short="told"))
     assert site.state_of(job) == "queued"
-    with the_bug():
-        assert site.state.jobs[job].restarts_used == 1
+    assert site.state.jobs[job].restarts_used == 1
 
 
 @pytest.mark.parametrize(

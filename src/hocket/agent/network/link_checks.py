@@ -8,7 +8,7 @@ A switch may limit its answers, or give none. So a probe that goes unanswered is
 that dies a hop further on, and a check counts only if some cable's switch answers reliably.
 
 Only a job's first and last server in each rack check: when it starts, when it sends less than it
-did, and otherwise rarely.
+did, and otherwise rarely. Losses count as a fault of the job's own hardware only while it is slow.
 """
 
 import asyncio
@@ -26,7 +26,7 @@ from hocket.agent.network.packets import Ends
 from hocket.agent.network.probes import PROBES_A_SECOND, SPINE_HOP, any_ends
 from hocket.agent.network.switches import CORE_HOP, Switches
 from hocket.model.detours import CHECK_S, LEAST_LOST, MOST_SIGHTINGS, Sighting
-from hocket.model.messages import Launch, LinksChecked, Peer
+from hocket.model.messages import Gap, Launch, LinksChecked, Peer
 
 ROUNDS, SURVEY_ROUNDS = 50, 12  # a survey of many cables picks the few that are then checked
 FEW = round(PROBES_A_SECOND * CHECK_S / ROUNDS)
@@ -98,6 +98,11 @@ class LinkChecks:
         self._far = [address for address, peer in peers.items() if peer.rack != here.rack]
         self._beyond = {peer.server: to for to, peer in peers.items() if peer.pod != here.pod}
         self._across: dict[_Cable, Ends] = {}  # a flow that crosses each
+        self._most_bytes_a_second = 0.0
+        self._lossy_s: list[float] = []  # the dates of the first checks in a row that had losses
+
+    def losses(self) -> Gap | None:
+        return Gap(None, self._lossy_s[0], time.time()) if self._lossy_s[1:] else None
 
     async def run(self) -> NoReturn:
         await asyncio.sleep(FIRST_PAUSE_S)
@@ -105,7 +110,10 @@ class LinkChecks:
         while True:
             was_idle = not self._meter.bytes_a_second
             for _ in range(IN_A_ROW):
+                began_s, was_slow = time.time(), self._note_rate()
                 checked = LinksChecked(next(self._numbers), await self._check())
+                is_lossy = was_slow and any(each.lost for each in checked.sightings)
+                self._lossy_s = [*self._lossy_s[:1], began_s] if is_lossy else []
                 if not checked.sightings:
                     break
                 self.unsent = checked
@@ -113,10 +121,19 @@ class LinkChecks:
             is_restless = waited_s < 2 * pause_s  # as a job with long loops always is
             pause_s = min(2 * pause_s, LONGEST_PAUSE_S / 2) if is_restless else FIRST_PAUSE_S
 
+    def _note_rate(self) -> bool:
+        """Whether the job sends less than it has, or has never sent."""
+        now = self._meter.bytes_a_second
+        self._most_bytes_a_second = max(self._most_bytes_a_second, now)
+        if not (is_slow := now <= SLOWED * self._most_bytes_a_second):
+            self._lossy_s = []
+        return is_slow
+
     async def _wait(self, least_s: float, was_idle: bool) -> float:
         """Until the next check is due. Returns how long that was."""
         began_s, best = time.monotonic(), self._meter.bytes_a_second
         while (waited_s := time.monotonic() - began_s) < LONGEST_PAUSE_S:
+            self._note_rate()
             best = max(best, now := self._meter.bytes_a_second)
             if waited_s >= least_s and (now < SLOWED * best or (was_idle and best)):
                 break

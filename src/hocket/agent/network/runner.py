@@ -95,6 +95,8 @@ class NetworkRunner:
 
     async def adopt(self, tell: Callable[[Event], None]) -> Sequence[Survivor]:
         def hear(event: Event) -> None:
+            if isinstance(event, TaskGone):
+                event = self._with_losses(event)
             if isinstance(event, TaskGone | TaskPutOff):
                 self._drop(event.task)
             tell(event)
@@ -265,6 +267,11 @@ class NetworkRunner:
             if self._switches is None:
                 self._switches = Switches(await Prober.open(self._namespace), self._spine_addresses)
             return self._switches
+
+    def _with_losses(self, gone: TaskGone) -> TaskGone:
+        if (watched := self._watched.get(gone.task)) and watched.checks:
+            return replace(gone, exit=replace(gone.exit, losses=watched.checks.losses()))
+        return gone
 
     def _drop(self, name: TaskId) -> None:
         if watched := self._watched.pop(name, None):

@@ -49,6 +49,7 @@ class ExitRecord(Saved, Circumstances, LostOutput, Witnessed):
     rank: NotRequired[int]
     warning: NotRequired[str]
     failed_s: NotRequired[float]
+    also_failed: NotRequired[list[int]]
     quiet_s: NotRequired[float]
     out_of_memory_gib: NotRequired[float]
 

@@ -51,7 +51,9 @@ async def submit(call: Call[api.Submission]) -> api.Acknowledgement:
     if scripts.is_named(spec):  # the history would take it for the name of a script that it lost
         raise Refused("malformed", "the script is only a comment; give it a command")
     if spec.accelerators and not spec.flow_factor:
-        spec = replace(spec, flow_factor=job_factor(spec.whole_env, spec.code, {}))
+        keeps_the_usual = spec.runs_once and not spec.batch  # see `for_whole_steps`
+        factor = job_factor(spec.whole_env, spec.code, {}) or int(keeps_the_usual)
+        spec = replace(spec, flow_factor=factor)
     limited, issued_ms = not call.is_operator, call.credential.issued_ms
     command = commands.Submit(call.caller.name, key, spec, limited, recipe_of(spec), issued_ms)
     return await recall.submit(call.replica.history, call.replica.write, command, call.replica.keys)

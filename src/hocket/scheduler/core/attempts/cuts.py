@@ -59,6 +59,12 @@ def between(tasks: Sequence[EndedTask], since_s: float, until_s: float) -> Cut |
     return None
 
 
+def behind_losses(tasks: Sequence[EndedTask], failed_s: float) -> EndedTask | None:
+    """A task that a lossy link had slowed by the time of this failure."""
+    slowed = (it for it in tasks if it.exit.losses and it.exit.losses.since_s < failed_s)
+    return min(slowed, key=lambda task: task.node_rank, default=None)
+
+
 def before_a_standstill(tasks: Sequence[EndedTask], crash: EndedTask) -> Cut | None:
     """A cut that is over, but after which a step printed nothing until it failed."""
     if (quiet_s := crash.exit.quiet_s) is None:

@@ -33,7 +33,8 @@ def outlives_faults(state: State, job: Job) -> bool:
 def excuses(state: State, job: Job) -> bool:
     """Whether the job runs again after its failed attempt without using a restart."""
     is_likely = job.backoff.soon_faults < MOST_SOON or not came_soon(job)
-    is_network = job.latest.outcome.by_the_network or detours.meets_losses(state, job)
+    has_hung_on_losses = job.stop_cause == "hang" and detours.meets_losses(state, job)
+    is_network = job.latest.outcome.by_the_network or has_hung_on_losses
     is_hardware = is_network or fault(state, job) is not None
     return is_likely and outlives_faults(state, job) and is_hardware and not _lacked_memory(job)
 

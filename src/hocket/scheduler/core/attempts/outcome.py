@@ -23,6 +23,7 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 LIMIT_SLACK_S = 5.0  # an undated failure that is heard this shortly before a limit is its effect
+ALIKE_S = 3.0  # as a shim's `CULPRIT_S`
 AT_TIME_LIMIT = "it reached its time limit"
 
 Claim = Literal[
@@ -276,6 +277,15 @@ def _cut(evidence: Evidence) -> Outcome | None:
     return Outcome("failure", reason, crash.code, avoid=server, lost=server, by_the_network=True)
 
 
+def _lossy_link(evidence: Evidence) -> Outcome | None:
+    crash = evidence.first("crash")
+    if not (crash and (task := cuts.behind_losses(evidence.tasks, crash.exit.failed_s))):
+        return None
+    link = f"a link above {evidence.name_of(task.row.server)}"
+    reason = f"{link} dropped packets, and then {evidence.in_words(crash)}"
+    return Outcome("failure", reason, crash.code, by_the_network=True)
+
+
 def _earlier_cut(evidence: Evidence) -> Outcome | None:
     """Nobody knows whether that was the cause, so neither a rank nor the hardware is blamed."""
     crash = evidence.first("crash")
@@ -297,7 +307,21 @@ def _cut_in_words(evidence: Evidence, cut: cuts.Cut) -> str:
 def _crashed(evidence: Evidence) -> Outcome | None:
     if not (task := evidence.first("crash")):
         return None
-    return replace(_failure_of(evidence, task), failed_rank=task.exit.rank, suspect=task.row.server)
+    outcome = _failure_of(evidence, task)
+    if others := [f"RANK {rank}" for rank in _failed_with(evidence, task)]:
+        alike = f"{words.listing(others)} failed within {ALIKE_S:g} s, so any may be why"
+        outcome = replace(outcome, reason=f"{outcome.reason}; {alike}")
+    return replace(outcome, failed_rank=task.exit.rank, suspect=task.row.server)
+
+
+def _failed_with(evidence: Evidence, first: EndedTask) -> list[int]:
+    """A rank can fail for want of a peer without saying so, and exit before that peer."""
+    if first.exit.rank is None or not first.exit.failed_s:
+        return []
+    ends = (task.exit for task in evidence.claiming["crash"])
+    alike = (end for end in ends if end.failed_s <= first.exit.failed_s + ALIKE_S)
+    ranks = {rank for end in alike for rank in (end.rank, *end.also_failed) if rank is not None}
+    return sorted(ranks - {first.exit.rank})
 
 
 def _saved_unasked(evidence: Evidence) -> Outcome | None:
@@ -345,6 +369,7 @@ RULES: list[tuple[str, Rule]] = [
     ("out of memory", _out_of_memory),
     ("server lost", _lost),
     ("network cut", _cut),
+    ("lossy link", _lossy_link),
     ("earlier cut", _earlier_cut),
     ("crashed", _crashed),
     ("declared failed", _ordered("failure")),
