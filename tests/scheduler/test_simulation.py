@@ -20,7 +20,6 @@ from hocket.scheduler.core.attempts import (
     backoff,
     checkpoints,
     hardware,
-    moves,
     rooms,
     stop_proposals,
     tasks,
@@ -28,7 +27,7 @@ from hocket.scheduler.core.attempts import (
     validator,
 )
 from hocket.scheduler.core.servers import presence
-from hocket.scheduler.core.state import commands, pools
+from hocket.scheduler.core.state import commands, leaving, pools
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
@@ -106,11 +105,7 @@ def test_jobs_leave_sick_servers_and_bad_links_under_faults() -> None:
 
 
 def test_a_move_of_a_job_that_is_not_stoppable_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:
-    def too_lax(state, job):
-        return honest(state, job) if job.is_stoppable else "it is ending" * job.is_ending
-
-    honest = moves.obstacle
-    monkeypatch.setattr(moves, "obstacle", too_lax)
+    monkeypatch.setitem(leaving.RULES, "hardware", leaving.Rule((leaving._is_ending,)))
     with pytest.raises(AssertionError, match="P13"):
         for seed in range(10):
             simulate_moves(seed)

@@ -56,12 +56,13 @@ def _excluded(job: Request, scene: Scene) -> Iterator[Bar]:
 def _too_small(job: Request, scene: Scene) -> Iterator[Bar]:
     """A job is admitted only if every server could hold it, but one may come back with less."""
     servers = scene.fleet.smaller_than(ServerSize.of(scene.pool), job.cores, job.memory_gib)
-    yield Bar(servers, partial(_lack, "more cores or memory than", servers, "can now give"))
+    if servers:
+        yield Bar(servers, partial(_lack, "more cores or memory than", servers, "can now give"))
 
 
 def _without_runtime(job: Request, scene: Scene) -> Iterator[Bar]:
-    servers = scene.fleet.without_runtime
-    yield Bar(servers, partial(_lack, "a container runtime, which", servers, "cannot now give"))
+    if servers := scene.fleet.without_runtime:
+        yield Bar(servers, partial(_lack, "a container runtime, which", servers, "cannot now give"))
 
 
 def _lack(asked: str, servers: Servers, given: str) -> str:

@@ -30,6 +30,9 @@ class Fleet:
     def __len__(self) -> int:
         return len(self._found)
 
+    def __contains__(self, number: int) -> bool:
+        return number in self._found
+
     def add(self, servers: Iterable[tuple[int, str]]) -> None:
         """By number and name. Nothing is known of their equipment yet."""
         for number, name in servers:
@@ -45,11 +48,11 @@ class Fleet:
     def equip(self, number: int, cores: int, memory_gib: float, has_runtime: bool) -> bool:
         """Notes what a server's agent has found, and returns whether that is news."""
         before, lacking = self._found[number], self._without_runtime
-        self._found[number] = found = cores, memory_gib
+        if (found := (cores, memory_gib)) == before and has_runtime != (number in lacking):
+            return False
+        self._found[number] = found
         for index, old, new in zip(self._by_amount, before, found, strict=True):
             index.move(number, old, new)
-        if has_runtime != (number in lacking):
-            return found != before
         (lacking.discard if has_runtime else lacking.add)(number)
         vars(self).pop("without_runtime", None)
         return True

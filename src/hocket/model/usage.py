@@ -61,17 +61,16 @@ class FairShare(Struct):
             more_s = mean_life_s * math.expm1(more_s / mean_life_s)
         self.add(holder, size * more_s)
 
-    def count(self, now_s: float) -> list[UsageCounted]:
-        """Brings usage up to date if that is due, and returns the news for the planner."""
+    def count(self, now_s: float) -> None:
+        """Brings usage up to date, if that is due."""
         if (passed_s := now_s - self.counted_s) < COUNT_S:
-            return []
+            return
         self.counted_s, kept = now_s, 0.5 ** (passed_s / self.half_life_s)
         for holder, use in list(self.uses.items()):
             new_s = use.held * passed_s + use.correction_s
             use.decayed_s, use.correction_s = max(0.0, use.decayed_s * kept + new_s), 0.0
             if not use.held and use.decayed_s < FORGOTTEN_S:
                 del self.uses[holder]
-        return [self.fact()] if self.on else []
 
     def fact(self) -> UsageCounted:
         usage_s = {holder: use.decayed_s for holder, use in self.uses.items()}

@@ -5,7 +5,7 @@ import re
 import time
 from datetime import datetime
 
-from hocket.model.api import PENDING, JobState, JobSummary
+from hocket.model.api import PENDING, JobState, JobSummary, WaitsFor
 from hocket.slurm.options import cannot_honour
 
 SHORT_STATES = {
@@ -35,6 +35,13 @@ _STATES: dict[JobState, str] = {
     "stopping": "COMPLETING",
     "succeeded": "COMPLETED",
     "cancelled": "CANCELLED",
+}
+_WAITS: dict[WaitsFor, str] = {
+    "backoff": "BeginTime",
+    "quota": "AssocGrpGRES",
+    "servers": "ReqNodeNotAvail",
+    "first": "Priority",
+    "room": "Resources",
 }
 _REASONS = {
     "FAILED": "NonZeroExitCode",
@@ -75,8 +82,10 @@ def reason(job: JobSummary) -> str:
         return "Reservation" if job.awaits_reservation == job.reservation else "ReqNodeNotAvail"
     if job.at_array_limit:
         return "JobArrayTaskLimit"
-    if job.state == "queued":
-        return "Priority" if job.first_s is None else "Resources"
+    if job.waits_for:
+        return _WAITS[job.waits_for]
+    if state(job) == "FAILED" and not job.exit_code:  # as when it hung
+        return "None"
     if job.state != "held":
         return _REASONS.get(state(job), "None")
     if job.holds:

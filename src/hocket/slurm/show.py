@@ -74,7 +74,7 @@ def _job(job: JobDetail, row: str) -> Record:
         {"UserId": job.user, "Account": job.tenant, "Priority": job.priority},
         {"JobState": words.state(job), "Reason": words.reason(job)}
         | {"Dependency": spec.dependency if job.awaits else "(null)"},
-        {"Requeue": int(bool(spec.batch and spec.batch.requeue))}
+        {"Requeue": int(spec.batch.requeue if spec.batch else spec.may_run_again)}
         | {"Restarts": job.earlier_runs, "BatchFlag": int(bool(spec.batch))}
         | {"ExitCode": words.exit_code(job)},
         {"RunTime": words.clock(words.ran_s(job)), "TimeLimit": words.clock(job.time_limit_s)},

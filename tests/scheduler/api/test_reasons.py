@@ -69,7 +69,6 @@ def told(
     [
         (Waiting("slots"), "has 20 free, but in pieces that it cannot use"),
         (Waiting("slots", too_small=1), "has 20 free, but on servers that it cannot use"),
-        (Waiting("slots", too_small=2), "more cores or memory than 2 servers can now give"),
         (Waiting("behind", behind="3"), "1m30s ago, and waits behind job 3"),
         (
             Waiting("fit", loss=0.25, until_s=160),

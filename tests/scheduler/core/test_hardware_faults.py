@@ -11,6 +11,7 @@ from hocket.scheduler.core.attempts import hardware, rooms
 from hocket.scheduler.core.attempts.lifecycle import LITTLE_TIME_S
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state.leaving import is_sure_to_save
 
 ONCE = JobSpec(("train",), 16)
 RESTARTS = replace(ONCE, restarts=2)
@@ -153,7 +154,7 @@ def test_a_fault_during_a_save_is_not_held_against_the_recipe(site, problem, out
     site.requeue(job)
     record = end(site, job, Exit("exited", 1, save="failed"), problem)
     assert record.stops[-1].outcome == outcome
-    assert site.state.ledger.planner_may_stop(record) == bool(problem)
+    assert is_sure_to_save(site.state.ledger, record) == bool(problem)
 
 
 def test_a_crash_is_tried_again_in_place_once(site):
@@ -190,7 +191,7 @@ def test_kept_servers_expire_whatever_the_planner_does(site):
     site.decide(RoomKept(job, (2, 0), is_mended=True))
     assert site.state.jobs[job].room == (2, 0)
     site.wait(1)
-    assert RoomKept(job, ()) in site.state.changes.facts
+    assert [(view.room, view.keeping) for view in site.news()] == [((), None)]
     site.decide(RoomKept(job, (3, 0), is_mended=True))
     assert not site.state.jobs[job].room
 

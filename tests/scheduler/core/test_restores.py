@@ -11,7 +11,6 @@ from hocket.agent.core.state import AgentState
 from hocket.model.api import NewServer
 from hocket.model.batch import Batch
 from hocket.model.messages import Exit, Holding, Launch, Meeting, Status, TaskStatus
-from hocket.model.planning import QuotaSet
 from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler.api import steps
 from hocket.scheduler.core.servers.presence import desired
@@ -192,7 +191,7 @@ def test_a_server_that_is_added_later_holds_up_no_quota(
     site.wait(calls_after_s or 0)
     site.do(commands.Unlisted((4,) if calls_after_s else ()))
     site.do(commands.AddServer(NewServer("new", 0)))
-    assert site.state.quota_fact("default") == QuotaSet("default", 0 if calls_after_s == 60 else 8)
+    assert views.quotas(site.state) == {"default": 0 if calls_after_s == 60 else 8}
 
 
 def test_a_quota_is_of_use_again_once_the_last_server_is_heard_or_fenced(site: Driver) -> None:

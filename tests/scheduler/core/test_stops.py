@@ -14,6 +14,7 @@ from hocket.scheduler.core.attempts.checkpoints import stops_of
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands, snapshot
+from hocket.scheduler.core.state.leaving import is_sure_to_save
 from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import OK, START_S, Driver, briefing
 
@@ -90,7 +91,7 @@ def test_a_job_has_succeeded_only_if_the_signal_reached_none_of_it(
     job = stopped(site)
     site.report(0, job, OK)
     site.report(1, job, second)
-    may_stop = site.state.ledger.planner_may_stop(site.state.jobs[job])
+    may_stop = is_sure_to_save(site.state.ledger, site.state.jobs[job])
     assert (site.state_of(job), may_stop) == (state, stoppable)
     assert (site.news()[0].ended.how == "finished") == (second == OK)
 

@@ -4,6 +4,7 @@ from hocket.model.calendar_api import NewReservation
 from hocket.model.cluster import Cluster
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state.leaving import is_sure_to_save
 from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.test_stops import FAILED, stopped
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct, Site
@@ -17,7 +18,7 @@ def test_a_stop_with_no_evidence_bars_its_recipe_even_if_a_server_died(site):
     record = site.state.jobs[job]
     assert record.stops[-1].outcome == "lost"
     with the_bug():
-        assert not site.state.ledger.planner_may_stop(record)
+        assert not is_sure_to_save(site.state.ledger, record)
 
 
 @known_bug("the job may be running there, with only its agent away")

@@ -14,7 +14,7 @@ from hocket.scheduler.core.calendar import upkeep
 from hocket.scheduler.core.calendar.changes import in_the_way
 from hocket.scheduler.core.calendar.choosing import rivals, servers_of
 from hocket.scheduler.core.servers.presence import desired
-from hocket.scheduler.core.state import calendar
+from hocket.scheduler.core.state import calendar, leaving
 from hocket.scheduler.core.state.commands import MakeWay
 from hocket.slurm.nodes import Node
 from tests.scheduler.core.driver import START_S
@@ -74,7 +74,7 @@ def check_entry(state, entry):
         for job in (state.jobs[task.job] for task in server.tasks):
             if job.spec.reservation or job.id in named or calendar.killed_s(state, job) <= start_s:
                 continue
-            assert calendar.way_out(state, job) != "none"
+            assert leaving.way_out(state.ledger, job, "reservation").how != "stay"
             if start_s <= state.ledger.date_s + job.leaving_s:
                 is_asked = job.latest.proposal or job.state == "stopping"
                 assert is_asked or MakeWay(job.id, job.attempt) in upkeep.due(state)

@@ -8,7 +8,7 @@ from hocket.model.calendar import Reservation, numbers_in
 from hocket.model.calendar_api import Calendar, NewReservation, ReservationChange, ReservationView
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.core.calendar.changes import in_the_way
-from hocket.scheduler.core.state import calendar, commands
+from hocket.scheduler.core.state import calendar, commands, leaving, places
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
@@ -61,18 +61,19 @@ def _view(state: State, entry: Reservation) -> ReservationView:
 
 
 def explain(state: State, job: Job) -> Iterator[str]:
-    if job.is_finished or not (state.ledger.calendar or job.spec.reservation):
+    """What keeps a job off some servers, and what the calendar means for it."""
+    if job.is_finished:
         return
-    if own := calendar.own(state, job.request):
-        yield f"It runs only in {calendar.title(own)}, {calendar.period(own)}."
-        if not job.is_placed and (reason := calendar.why_too_small(state, own, job.spec)):
-            yield f"It waits until that grows or ends, since {reason}."
-    elif name := job.spec.reservation:
+    own = calendar.own(state, job.request)
+    if not own and (name := job.spec.reservation):
         yield f"The reservation {name} is over or no longer for it, so it is a job like any other."
     if job.is_placed:
+        yield from [f"It runs only in {own.title}, {own.period}."] if own else ()
         yield from _of_placed(state, job)
-    else:
-        yield from (calendar.why_closed(state, job, it) for it in calendar.closed_to(state, job))
+        return
+    yield from places.reasons(state, job)
+    if own and (reason := calendar.why_too_small(state, own, job.spec)):
+        yield f"It waits until its reservation grows or ends, since {reason}."
 
 
 def _of_placed(state: State, job: Job) -> Iterator[str]:
@@ -80,8 +81,9 @@ def _of_placed(state: State, job: Job) -> Iterator[str]:
         by = dates.in_utc(job.latest.leaves_by_s)
         fate = {
             "stopping": "It is stopping already",
-            "save": "It will be asked to save before that",
-            "eviction": f"It will be ended by {by}, and queued again",
-            "none": "It may run into that, and Hocket will not stop it",
-        }[calendar.way_out(state, job, hit)]
-        yield f"Its servers are in {calendar.title(hit)}, {calendar.period(hit)}. {fate}."
+            "asked": "It has been asked to save",
+            "ask": "It will be asked to save before that",
+            "evict": f"It will be ended by {by}, and queued again",
+            "stay": "It may run into that, and Hocket will not stop it",
+        }[leaving.way_out(state.ledger, job, calendar.cause_of(hit)).how]
+        yield f"Its servers are in {hit.title}, {hit.period}. {fate}."

@@ -282,8 +282,29 @@ def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
         awaited=len(whole.awaits),
         at_array_limit=elements.awaits_the_limit(state, job),
         awaits_reservation=entry.name if (entry := calendar.awaited(state, job)) else None,
+        waits_for=_waits_for(state, job) if job.state == "queued" or job.is_ready else None,
         nodes=hostlist.compress(names) if names else "",
     )
+
+
+def _waits_for(state: State, job: Job) -> api.WaitsFor:
+    """As far as the records show, since a list cannot ask the planner about each job."""
+    cluster, spec = state.ledger.cluster, job.spec
+    pool, least = cluster.pool(spec.pool), job.sizes(cluster)[-1]
+    if job.backoff.until_s:
+        return "backoff"
+    if least and (quota := state.ledger.quotas.get(spec.tenant)) is not None:
+        held = state.held_by[spec.tenant] + state.held_by_orphans[spec.tenant]
+        if held + least > quota or state.quotas_in_doubt:
+            return "quota"
+    servers = pool.servers_for(least) if least else spec.servers
+    if state.counters.of_pool[pool.name].by_state["up"] < servers:
+        return "servers"
+    is_reserved = spec.reservation and calendar.own(state, job.request)
+    if job.id in state.firsts or job.room or is_reserved or not least:
+        return "room"
+    is_behind = any(cluster.pool(state.jobs[first].spec.pool) == pool for first in state.firsts)
+    return "first" if is_behind else "room"
 
 
 def _with_its_restore(state: State, array: Job) -> Job:

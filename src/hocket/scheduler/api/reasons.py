@@ -53,7 +53,6 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
         yield from _estimate("It", why.estimated_start_s, cluster.now_s)
         yield from _out_of_service(why.explanation, cluster.servers)
         yield from _dead_links(job, why.explanation, cluster.dead_links)
-        yield from _too_small(why.explanation, job.spec.needs_runtime)
         yield from _servers_in_view(job)
     elif job.state in FINISHED:
         yield f"Job {job.job} {job.outcome}."
@@ -198,23 +197,12 @@ def _dead_links(
         yield f"Its servers must all reach each other, and some links are down: {down}."
 
 
-def _too_small(explanation: Waiting | Running | None, needs_runtime: bool) -> Iterator[str]:
-    if isinstance(explanation, Waiting) and explanation.too_small:
-        wanted = "a container runtime, or " * needs_runtime + "more cores or memory"
-        yield (
-            f"It asks for {wanted} than {words.count(explanation.too_small, 'server')} "
-            "can now give. If the others are too few, it waits until an operator mends that."
-        )
-
-
 def _servers_in_view(job: JobDetail) -> Iterator[str]:
     if (segment := job.spec.segment) > 1:
         yield (
             f"It has segments of {segment} servers, each in one rack, so a rack's idle servers are "
             f"of use to it only {segment} at a time."
         )
-    if job.spec.exclude:
-        yield f"It excludes {job.spec.exclude}, and will not run there even if nothing else does."
     if job.room:
         yield f"Room is kept for it on {words.listing(job.room)}, once the jobs there have left."
     if job.avoids:

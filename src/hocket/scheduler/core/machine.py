@@ -10,7 +10,6 @@ from hocket.scheduler.core.attempts import (
     backoff,
     bad_links,
     bad_servers,
-    checkpoints,
     forgotten_jobs,
     hangs,
     lifecycle,
@@ -151,7 +150,6 @@ def apply(state: State, entry: Entry) -> Changes:
     ledger = state.ledger
     changes = state.changes = Changes()
     resources.note_former_sizes(state)
-    had_doubt = state.quotas_in_doubt
     if entry.epoch != ledger.epoch:
         ledger.epoch, ledger.leader, ledger.successor = entry.epoch, entry.leader, None
         ledger.generation += 1
@@ -164,7 +162,7 @@ def apply(state: State, entry: Entry) -> Changes:
     if has_clock_moved or passed_s >= history.OUTAGE_S:
         history.put_off_reading(state)
     upkeep.advance(state, has_clock_moved)
-    changes.facts += ledger.fair_share.count(ledger.uptime_s)
+    ledger.fair_share.count(ledger.uptime_s)
     history.read_usage(state)
     _ring_alarms(state)
     bad_servers.try_again(state)
@@ -183,9 +181,6 @@ def apply(state: State, entry: Entry) -> Changes:
     if resources.note_growth(state):
         agenda.work(state)
     ledger.counts_quotas_anew = state.quotas_in_doubt  # a server that is added later runs nothing
-    if had_doubt != state.quotas_in_doubt:
-        changes.facts += map(state.quota_fact, sorted(ledger.quotas))
-    checkpoints.tell_planner(state)
     resources.judge_sizes(state)
     history.expire(state)
     return changes

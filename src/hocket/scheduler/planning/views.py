@@ -6,6 +6,7 @@ from hocket.model.calendar import Reservation
 from hocket.model.job import Request
 from hocket.model.planning import Ended, JobView, Keeping, Placed, ServerView
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.leaving import is_sure_to_save
 from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.server import Server
 from hocket.scheduler.core.state.state import State
@@ -26,7 +27,7 @@ def job_view(name: str, job: Job | None, ledger: Ledger) -> JobView:
 
 
 def _request(job: Job, ledger: Ledger) -> Request:
-    stoppable = ledger.planner_may_stop(job)
+    stoppable = is_sure_to_save(ledger, job)
     request = replace(job.request, stoppable=stoppable, mesh=job.mesh(ledger.cluster))
     if not job.spec.min_accelerators:
         return request

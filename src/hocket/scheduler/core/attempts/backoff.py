@@ -7,7 +7,6 @@ could wait for ever beside an idle one.
 from hocket.model.plan import Placement
 from hocket.scheduler.core.attempts import bad_servers, hardware, rooms
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.job_facts import introduce
 from hocket.scheduler.core.state.state import State
 
 FIRST_BACKOFF_S = 1.0
@@ -91,9 +90,8 @@ def steer_away(state: State, job: Job, placement: Placement) -> bool:
 def expire(state: State, job: Job) -> None:
     """Ends a queued job's backoff, or else its room or its avoidance of servers."""
     if job.backoff.until_s:
-        state.changes.facts += introduce(state.put_job(job.with_backoff(until_s=0.0)), state.ledger)
+        state.put_job(job.with_backoff(until_s=0.0))
     elif job.alarm_s != job.backoff.avoid_until_s:
         rooms.expire(state, job)
     else:
         state.put_job(job.with_backoff(avoid=(), avoid_until_s=0.0))
-        state.changes.new_requests.append(job.id)

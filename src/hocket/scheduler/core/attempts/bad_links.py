@@ -10,9 +10,8 @@ from msgspec.structs import replace
 
 from hocket.model import words
 from hocket.model.detours import cable_name, cable_of, links_of
-from hocket.model.planning import LinkChanged
 from hocket.model.topology import Link
-from hocket.scheduler.core.attempts import bad_servers, detours, moves, overdue_plans
+from hocket.scheduler.core.attempts import bad_servers, detours, moves, stale_plans
 from hocket.scheduler.core.state.commands import HashAgain, LeaveLinks, LinkFound
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.links import Finding
@@ -52,7 +51,7 @@ def note_found(state: State, command: LinkFound) -> None:
     others = sorted((each for each in ledger.findings if each is not known), key=lambda f: f.holds)
     ledger.findings = (*others, finding)[-2 * MOST_FOUND :]
     state.changes.notes.append(f"The link {cable_name(cable)} {finding.fault}.")
-    _tell_planner(state, cable)
+    _outdate_plans(state, cable)
 
 
 def forget(state: State, link: int) -> None:
@@ -60,7 +59,7 @@ def forget(state: State, link: int) -> None:
     cable, before = cable_of(state.ledger.cluster.topology.link(link)), state.ledger.findings
     state.ledger.findings = tuple(each for each in before if each.cable != cable)
     if len(state.ledger.findings) < len(before):
-        _tell_planner(state, cable)
+        _outdate_plans(state, cable)
 
 
 def try_again(state: State) -> None:
@@ -70,13 +69,12 @@ def try_again(state: State) -> None:
         if due.holds:
             ledger.findings += (replace(due, holds=False, until_s=due.until_s + REMEMBERED_S),)
             state.changes.notes.append(f"The link {cable_name(due.cable)} is tried again.")
-            _tell_planner(state, due.cable)
+            _outdate_plans(state, due.cable)
 
 
-def _tell_planner(state: State, cable: Link) -> None:
-    cluster, changed = state.ledger.cluster, state.ledger.changed_gbps()
-    for link in links_of(cluster.topology, cable):
-        overdue_plans.tell(state, LinkChanged(link, changed.get(link, cluster.link_gbps[link])))
+def _outdate_plans(state: State, cable: Link) -> None:
+    for link in links_of(state.ledger.cluster.topology, cable):
+        stale_plans.note(state, link)
 
 
 def leave(state: State, command: LeaveLinks) -> None:
@@ -96,7 +94,6 @@ def leave(state: State, command: LeaveLinks) -> None:
 
 def obstacle(state: State, job: Job, cables: tuple[Link, ...]) -> str:
     """Why a job is not moved off these cables. Empty if it may be."""
-    cluster = state.ledger.cluster
     if set(cables) <= set(job.latest.detours):
         return "it was placed when that was known, so a move would not help"
     if why := moves.obstacle(state, job):
@@ -104,9 +101,9 @@ def obstacle(state: State, job: Job, cables: tuple[Link, ...]) -> str:
     if can_steer_anew(state):
         return ""
     lowers = {(cable.lower, cable.is_core) for cable in cables}
-    below = sum(bool(lowers & {(p.rack, False), (p.pod, True)}) for p in job.latest.peers)
-    idle = state.counters.of_pool[cluster.pool(job.spec.pool).name].idle
-    return "" if idle >= below else "flows cannot be steered here, and too few servers are idle"
+    below = [p.server for p in job.latest.peers if lowers & {(p.rack, False), (p.pod, True)}]
+    has_a_place = moves.has_a_place(state, job, below, at_once=True)
+    return "" if has_a_place else "flows cannot be steered here, and too few servers are idle"
 
 
 def can_steer_anew(state: State) -> bool:

@@ -26,16 +26,13 @@ After `failed`, `killed` or `unconfirmed` the job runs again from whatever it sa
 planner stops no job of that recipe until one of them has saved.
 """
 
-from collections.abc import Callable, Iterable, Iterator
-from itertools import islice
+from collections.abc import Callable
 from typing import get_args
 
 from msgspec.structs import replace
 
 from hocket.model.api import UNSAVED, JobStop, StopOutcome
-from hocket.model.arrays import id_order
 from hocket.model.messages import Exit
-from hocket.model.planning import StoppableChanged
 from hocket.scheduler.core.attempts import cuts, hardware
 from hocket.scheduler.core.attempts.outcome import AT_TIME_LIMIT
 from hocket.scheduler.core.attempts.verdicts import EndedTask, Verdict, ended_tasks
@@ -45,7 +42,6 @@ from hocket.scheduler.core.state.state import State
 from hocket.scheduler.core.state.times import Times
 
 STOPS_KEPT = 10
-QUEUED_TOLD = 1_000
 
 _WORSE: tuple[StopOutcome, ...] = get_args(StopOutcome)
 _OUTCOMES: dict[str, StopOutcome] = {
@@ -226,27 +222,7 @@ def _set_failed_save(state: State, job: Job, has_failed: bool) -> None:
     elif had_failed:
         recipes.drop(ledger.failed_saves, job.user, job.recipe)
     if has_failed != had_failed:
-        saves, recipe = state.changes.saves, (job.user, job.recipe)
-        saves[recipe] = "" if recipe in saves else job.id
-
-
-def tell_planner(state: State) -> None:
-    """Which jobs it may now stop, after all that an entry has shown of their recipes.
-
-    Of the queued jobs that it may no longer stop it hears only about the front, and `validator`
-    tells it of the rest as they start. The others might never start, with a calendar in their way.
-    """
-    if not (saves := state.changes.saves):
-        return
-
-    def alike(jobs: Iterable[Job]) -> Iterator[Job]:
-        return (job for job in jobs if saves.get((job.user, job.recipe), job.id) != job.id)
-
-    queued, failed = alike(state.by_state["queued"].values()), state.ledger.failed_saves
-    has_saved = any(recipe not in failed.get(user, ()) for user, recipe in saves)
-    queued = islice(queued, None if has_saved else QUEUED_TOLD)
-    for job in sorted((*alike(state.placed()), *queued), key=lambda job: id_order(job.id)):
-        state.changes.facts.append(StoppableChanged(job.id, state.ledger.planner_may_stop(job)))
+        state.changes.saves.append((job.user, job.recipe))
 
 
 def resume(state: State, job: Job) -> Job:

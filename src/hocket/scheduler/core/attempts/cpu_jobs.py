@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from hocket.model.plan import Placement
 from hocket.model.resources import SEATS, Amount, ServerSize
-from hocket.scheduler.core.attempts import tasks, transitions
+from hocket.scheduler.core.attempts import tasks, vacating
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Server
 from hocket.scheduler.core.state.state import State
@@ -86,9 +86,9 @@ def _end(state: State, job: Job, reason: str) -> None:
     if job.latest.standby:
         tasks.withdraw(state, job, reason)
     elif job.may_run_again:
-        transitions.evict(state, job, reason)
+        vacating.vacate(state, job, "training", reason)
     else:  # a release allows one run, so it is held for another
-        transitions.evict(state, replace(job, restored=True), reason)
+        vacating.vacate(state, replace(job, restored=True), "training", reason)
 
 
 def _held(size: ServerSize, job: Job, slots: int) -> Amount:

@@ -20,13 +20,11 @@ from hocket.model import words
 from hocket.model.api import Hold
 from hocket.model.dependencies import SINGLETON
 from hocket.model.messages import Status
-from hocket.model.planning import JobGone
 from hocket.scheduler.core.attempts import resources
 from hocket.scheduler.core.attempts.transitions import Event, move
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.job_facts import introduce
 from hocket.scheduler.core.state.plans import without_plan
 from hocket.scheduler.core.state.state import State
 
@@ -37,8 +35,6 @@ REVOKED = "the credentials that submitted it were revoked"
 
 def hold(state: State, job: Job, why: Hold | None) -> Job:
     """Holds a job that has no tasks. With no cause given, it is held for its array."""
-    if job.state == "queued" and not job.array:
-        state.changes.facts.append(JobGone(job.id, state.ledger.uptime_s, finished=False))
     job = replace(without_plan(_with(job, why)), room=(), standing=None)
     job = job.with_backoff(until_s=0.0, avoid=(), avoid_until_s=0.0)
     job = replace(job, reason=why_held(state, job))
@@ -88,7 +84,7 @@ def enqueue(state: State, job: Job, event: Event, sentence: str | None) -> None:
         return
     job = resources.with_fewest_slots(state, job)
     job = replace(without_plan(job), reason="", revised=state.ledger.position)
-    state.changes.facts += introduce(move(state, job, event, sentence), state.ledger)
+    move(state, job, event, sentence)
 
 
 def note_released(state: State, number: int, status: Status) -> None:

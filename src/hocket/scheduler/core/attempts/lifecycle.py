@@ -14,7 +14,6 @@ from hocket.model.api import Done
 from hocket.model.batch import Batch
 from hocket.model.job import LEAVING_SLACK_S
 from hocket.model.plan import Plan
-from hocket.model.planning import JobGone, TaskLingers
 from hocket.scheduler.core.attempts import (
     backoff,
     bad_servers,
@@ -26,7 +25,7 @@ from hocket.scheduler.core.attempts import (
     outages,
     rooms,
     save_advice,
-    stop_proposals,
+    vacating,
 )
 from hocket.scheduler.core.attempts.transitions import (
     Event,
@@ -35,7 +34,7 @@ from hocket.scheduler.core.attempts.transitions import (
     move,
     stop,
 )
-from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state import elements, leaving
 from hocket.scheduler.core.state.attempt import NO_OUTCOME
 from hocket.scheduler.core.state.commands import (
     PartialRelease,
@@ -60,7 +59,6 @@ def cancel(state: State, job: Job, reason: str) -> None:
     elif job.may_have_run and state.why_it_may_run(job.id):
         holds.hold_cancelled(state, job)
     else:
-        state.changes.facts.append(JobGone(job.id, state.ledger.uptime_s, finished=False))
         finish(state, job, "cancel")
 
 
@@ -84,34 +82,15 @@ def release_partly(state: State, command: PartialRelease) -> None:
     job = state.put_job(state.jobs[command.job].with_attempt(partly_released=True))
     if job.plan.turns:  # the planner forgets the job, so nobody would update or end its turns
         put_plan(state, job, Plan(pins=job.plan.pins))
-    state.changes.facts += [_gone(state, job), *lingering(state, job)]
-
-
-def _gone(state: State, job: Job) -> JobGone:
-    return JobGone(job.id, state.ledger.uptime_s, finished=job.stop_cause is None)
-
-
-def lingering(state: State, job: Job) -> list[TaskLingers]:
-    held = (row.server for row in job.latest.rows if not row.exit)
-    killed_s = job.killed_s(job.latest.launched_uptime_s)
-    return [TaskLingers(number, job.spec.tenant, killed_s) for number in held]
 
 
 def requeue(state: State, command: Requeue) -> Done:
     job = elements.shown(state, command.job)
     if job.spec.batch and not job.spec.stoppable:
         return _run_again(state, job, job.spec.batch, command.by)
-    if not job.is_stoppable:
-        why = (
-            "it comes from a backup" if job.spec.stoppable else "it was not submitted as stoppable"
-        )
+    if why := leaving.way_out(state.ledger, job, "requeue").why_not:
         raise Refused("conflict", f"job {job.id} cannot be requeued, because {why}")
-    if job.latest.proposal:
-        raise Refused("conflict", f"job {job.id} has already been asked to stop")
-    if job.state != "running" or stop_proposals.is_too_late(state, job):
-        doing = "ending" if job.state == "running" else job.state
-        raise Refused("conflict", f"job {job.id} is {doing}, and only a running job can save")
-    stop_proposals.propose(state, job, f"{command.by} requeued it")
+    vacating.vacate(state, job, "requeue", f"{command.by} requeued it")
     saved_s = state.ledger.uptime_s - job.latest.begun_uptime_s + job.leaving_s + LEAVING_SLACK_S
     is_near_its_end = (job.time_left_s or math.inf) < saved_s and not job.is_renewable
     unless = "Unless it declines" + ", or reaches its time limit first" * is_near_its_end
@@ -155,7 +134,6 @@ def end_attempt(state: State, job: Job) -> None:
     ended_s = min(job.latest.ended_s, state.ledger.at_s)
     job = replace(job, latest=job.latest.without_rows())
     bad_servers.acquit(state, job)
-    state.changes.facts.append(replace(_gone(state, job), recovers=end == "recover"))
     state.changes.ended.append(job.id)
     match end:
         case "succeed" | "fail" | "cancel":
@@ -180,7 +158,10 @@ def end_attempt(state: State, job: Job) -> None:
 
 
 def _renewed(state: State, job: Job) -> Job:
-    job = _with_a_new_limit(replace(job, queued_uptime_s=state.ledger.uptime_s, ran_s=0.0))
+    """It has had its turn only if its own limit, or its own wish, ended the attempt."""
+    job = _with_a_new_limit(replace(job, ran_s=0.0))
+    if job.stop_cause in ("time_limit", "requeue"):
+        job = replace(job, queued_uptime_s=state.ledger.uptime_s)
     if job.stop_cause == "requeue":  # or a script could go round as fast as the log
         return backoff.before_restart(state, job)
     was_owed = job.stop_cause == "time_limit" and not job.spec.requeue_at_limit

@@ -4,31 +4,52 @@ The evidence may be the job's own doing, and would then follow it wherever it go
 moves that came sooner than real faults would, the time until the next grows fourfold with each.
 """
 
-from hocket.model import words
-from hocket.scheduler.core.attempts import stop_proposals
+import math
+from collections.abc import Collection
+
+from hocket.scheduler.core.attempts import bad_servers, detours, vacating
+from hocket.scheduler.core.state import elements, leaving, places, pools
+from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
-PROMPT_MOVES = 2
-FIRST_WAIT_S = 600.0
 # A move has helped if no other is needed for so long. A server falls sick about once in 32,000 h.
 HELPED_SERVER_S, LEAST_HELPED_S = 2000 * 3600.0, 900.0
 
 
-def obstacle(state: State, job: Job) -> str:
-    """Why the job is not moved just now. Empty if it may be."""
-    ledger = state.ledger
-    if not job.is_stoppable:
-        return "it is not stoppable"
-    if not ledger.stops:
-        return "stops are switched off"
-    if stop_proposals.is_too_late(state, job):
-        return "it is ending already"
-    if not ledger.planner_may_stop(job):
-        return "it is not sure to save a checkpoint"
-    if ledger.uptime_s < job.backoff.moved_s + (wait_s := _wait_s(job)):
-        return f"moves have not helped it, so they must be {words.duration(wait_s)} apart"
-    return ""
+def obstacle(state: State, job: Job, off: Collection[int] = ()) -> str:
+    """Why the job is not moved just now, off these servers. Empty if it may be."""
+    if why := leaving.way_out(state.ledger, job, "hardware").why_not:
+        return why
+    if is_revoked(state, job) or (job.is_element and elements.array_of(state, job).state == "held"):
+        return "it would be held, and not run again"
+    if state.held_by[tenant := job.spec.tenant] > state.ledger.quotas.get(tenant, math.inf):
+        return "its tenant is over its quota, so it could not start again"
+    return "" if has_a_place(state, job, off) else "too few sound servers would be left for it"
+
+
+def closed_to(state: State, job: Job) -> set[int]:
+    """The servers that a placed job could not have once it has saved, or that its user avoids."""
+    bars = places.bars(state, job, accelerators=job.accelerators, after_s=job.leaving_s)
+    until_s = ((n, bad_servers.slow_until_s(state.servers[n], job.user)) for n in state.found_slow)
+    slow = {number for number, end_s in until_s if end_s > state.ledger.uptime_s}
+    return slow.union(*(bar.servers for bar in bars))
+
+
+def has_a_place(state: State, job: Job, off: Collection[int], at_once: bool = False) -> bool:
+    """Whether its pool could hold it without these servers. `at_once`: with no other job's."""
+    cluster, closed = state.ledger.cluster, closed_to(state, job).union(off)
+    counters = state.counters.of_pool[cluster.pool(job.spec.pool).name]
+    by_rack = (counters.idle_of_rack if at_once else counters.usable_of_rack).copy()
+    for number in closed:
+        server = state.servers[number]
+        is_counted = server.usable and not (at_once and server.busy_slots)
+        if is_counted and pools.has(cluster, job.spec, number):
+            by_rack[cluster.rack_of[number]] -= 1
+    for number in job.placement.servers if at_once and job.placement.slots else ():
+        by_rack[cluster.rack_of[number]] += state.servers[number].usable and number not in closed
+    whole = {rack: count - count % job.spec.segment for rack, count in by_rack.items()}
+    return detours.most_connected(state, whole) >= job.latest.width
 
 
 def move(
@@ -38,13 +59,9 @@ def move(
 
     `returns`: the job is to start again on the same servers.
     """
-    now_s = state.ledger.uptime_s
-    long_s = max(HELPED_SERVER_S / job.latest.width, LEAST_HELPED_S, 4 * _wait_s(job))
+    now_s, wait_s = state.ledger.uptime_s, leaving.wait_between_moves_s(job)
+    long_s = max(HELPED_SERVER_S / job.latest.width, LEAST_HELPED_S, 4 * wait_s)
     has_helped = not is_repeat and now_s >= job.backoff.moved_s + long_s
-    job = job.with_backoff(moves=1 if has_helped else job.backoff.moves + 1, moved_s=now_s)
-    stop_proposals.propose(state, job, reason, by_planner=True, returns=returns)
-
-
-def _wait_s(job: Job) -> float:
-    late = job.backoff.moves - PROMPT_MOVES
-    return 0.0 if late < 0 else FIRST_WAIT_S * 4.0**late
+    moves = 1 if has_helped else job.backoff.moves + 1
+    vacating.vacate(state, job, "hardware", reason, returns)
+    state.put_job(state.jobs[job.id].with_backoff(moves=moves, moved_s=now_s))

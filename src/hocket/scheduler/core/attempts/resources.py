@@ -78,22 +78,6 @@ def exceeds_margin(state: State, spec: JobSpec) -> bool:
     return not size.fits_margin(size.held(spec.cores or 0, spec.memory_gib or 0.0, 0))
 
 
-def is_too_small(state: State, job: Job, placement: Placement) -> bool:
-    """Whether one of these servers cannot hold the job at all. The planner is about to hear so."""
-    spec = job.spec
-    if spec.needs_runtime and lacks_a_runtime(state, placement):
-        return True
-    if not (spec.cores or spec.memory_gib):
-        return False
-    size = ServerSize.of(state.ledger.cluster.pool(spec.pool))
-    sizes = (size.capped(*state.servers[number].planned_size) for number in placement.servers)
-    return not all(each.holds(spec.cores or 0, spec.memory_gib or 0.0) for each in sizes)
-
-
-def lacks_a_runtime(state: State, placement: Placement) -> bool:
-    return not all(state.servers[n].machine.container_runtime for n in placement.servers)
-
-
 def count_again(state: State, job: Job, placement: Placement) -> bool:
     """Changes what a job asks of the planner, if these servers have shrunk too far for it.
 
@@ -143,7 +127,7 @@ def note_growth(state: State) -> bool:
 
 def give_back_slots(state: State, job: Job) -> None:
     if job.state == "queued" and (fewest := with_fewest_slots(state, job)) != job:
-        state.changes.new_requests.append(state.put_job(fewest).id)
+        state.put_job(fewest)
 
 
 def check_image(state: State, spec: JobSpec) -> None:

@@ -14,9 +14,10 @@ import math
 from msgspec.structs import replace
 
 from hocket.model.api import KeptServers
+from hocket.model.plan import Placement
 from hocket.model.planning import RoomKept
 from hocket.scheduler.core.attempts import hardware
-from hocket.scheduler.core.state import pools
+from hocket.scheduler.core.state import places
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
@@ -70,15 +71,13 @@ def keep(state: State, job: Job) -> Job:
 
 def expire(state: State, job: Job) -> None:
     state.put_job(_without_room(job), "gave up its servers, since it could not start in time")
-    state.changes.facts.append(RoomKept(job.id, ()))
 
 
 def note_decision(state: State, job: Job, room: RoomKept) -> None:
     if room.is_mended and not job.keeps_until_s:  # the planner is about to hear that it expired
         return
-    if not all(pools.may_use(state.ledger.cluster, job.spec, number) for number in room.servers):
+    if places.objection(state, job, Placement(room.servers, ()), "names"):
         state.put_job(_without_room(job), giving_way(state, job))
-        state.changes.facts.append(RoomKept(job.id, ()))
     elif room.is_mended:
         state.put_job(replace(job, room=room.servers))
     else:
@@ -93,7 +92,6 @@ def note_refused_stop(state: State, for_job: str | None) -> None:
     """Gives up the room that it was for. Kept servers wait for another way to make them whole."""
     if for_job and (job := state.jobs.get(for_job)) and job.room and not job.keeps_until_s:
         state.put_job(_without_room(job))
-        state.changes.facts.append(RoomKept(for_job, ()))
 
 
 def view(state: State, job: Job) -> KeptServers | None:

@@ -15,10 +15,10 @@ from msgspec.structs import replace
 
 from hocket.model import words
 from hocket.scheduler.core.attempts import bad_servers, moves
-from hocket.scheduler.core.state import pools, recipes
+from hocket.scheduler.core.state import leaving, pools, recipes
 from hocket.scheduler.core.state.commands import LeaveSickServer, LeaveSlowServer
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.server import Lag, Server, Slowness
+from hocket.scheduler.core.state.server import Lag, Slowness
 from hocket.scheduler.core.state.state import State
 
 MOST_UNREADY = 0.1  # of a pool's servers
@@ -45,7 +45,7 @@ def why_it_stays(state: State, job: Job) -> str:
     """Why the job is not moved off a server that fails its check. Empty if it may be."""
     if _is_widespread(state, state.ledger.cluster.pool(job.spec.pool).name):
         return "so many servers are unready that the check itself may be at fault"
-    return moves.obstacle(state, job) or _lack_of_servers(state, job, 0)
+    return moves.obstacle(state, job)
 
 
 def _jobs_to_move(state: State, number: int) -> Iterator[Job]:
@@ -57,12 +57,6 @@ def _jobs_to_move(state: State, number: int) -> Iterator[Job]:
 def _is_widespread(state: State, pool: str) -> bool:
     by_state = state.counters.of_pool[pool].by_state
     return by_state["unready"] > max(FEW, MOST_UNREADY * by_state.total())
-
-
-def _lack_of_servers(state: State, job: Job, more_to_lose: int) -> str:
-    pool = state.counters.of_pool[state.ledger.cluster.pool(job.spec.pool).name]
-    is_enough = pool.by_state["up"] - len(_avoided(state, job)) - more_to_lose >= job.latest.width
-    return "" if is_enough else "too few sound servers would be left for it"
 
 
 def leave_slow(state: State, command: LeaveSlowServer) -> None:
@@ -113,14 +107,6 @@ def _forget_old_slowness(state: State) -> None:
             state.put_server(number, replace(server, slow_for=kept))
 
 
-def _avoided(state: State, job: Job) -> list[Server]:
-    """The usable servers of its pool that its user avoids."""
-    cluster = state.ledger.cluster
-    own = (n for n in state.found_slow if pools.may_use(cluster, job.spec, n))
-    servers = (state.servers[n] for n in own if not _is_open_to(state, job, n))
-    return [server for server in servers if server.usable]
-
-
 def _is_open_to(state: State, job: Job, number: int) -> bool:
     server = state.servers[number]
     return server.usable and bad_servers.slow_until_s(server, job.user) <= state.ledger.uptime_s
@@ -139,32 +125,37 @@ def is_news(state: State, command: LeaveSlowServer) -> bool:
     if not why_it_stays_on_a_straggler(state, job, number):
         return True
     # With no move to test the suspicion, only a server that was seen to turn slow is avoided.
-    may_go = _is_open_to(state, job, number) and not _lack_of_servers(state, job, 1)
+    may_go = _is_open_to(state, job, number) and moves.has_a_place(state, job, [number])
     return may_go and not command.from_the_start
 
 
 def why_it_stays_on_a_straggler(state: State, job: Job, number: int) -> str:
     """A slow job is better than one that waits, so a server must be at hand for it."""
-    why = moves.obstacle(state, job) or _lack_of_servers(
-        state, job, _is_open_to(state, job, number)
-    )
-    return why or ("" if _has_a_spare(state, job) else "no server is free, or can be freed for it")
+    if why := moves.obstacle(state, job, [number]):
+        return why
+    return "" if _has_a_spare(state, job, number) else "no server is free, or can be freed for it"
 
 
 def _are_many_set_aside(state: State) -> bool:
     return len(state.set_aside) >= max(1, int(bad_servers.MOST_SET_ASIDE * len(state.servers)))
 
 
-def _has_a_spare(state: State, job: Job) -> bool:
-    cluster = state.ledger.cluster
-    pool = cluster.pool(job.spec.pool)
-    avoided = sum(not server.busy_slots for server in _avoided(state, job))
-    return state.counters.of_pool[pool.name].idle > avoided or any(
+def _has_a_spare(state: State, job: Job, number: int) -> bool:
+    if moves.has_a_place(state, job, [number], at_once=True):
+        return True
+    cluster, closed = state.ledger.cluster, moves.closed_to(state, job)
+
+    def could_take_its_place(spare: int) -> bool:
+        is_near = job.spec.segment == 1 or cluster.rack_of[spare] == cluster.rack_of[number]
+        is_open = state.servers[spare].usable and spare not in closed
+        return is_near and is_open and pools.has(cluster, job.spec, spare)
+
+    return any(
         other.latest.width < job.latest.width
         and other.placement.slots
         and other.spec.priority <= job.spec.priority
-        and cluster.pool(other.spec.pool) == pool
-        and state.ledger.planner_may_stop(other)
+        and leaving.is_sure_to_save(state.ledger, other)
+        and any(map(could_take_its_place, other.placement.servers))
         for other in state.by_state["running"].values()
     )
 

@@ -16,7 +16,6 @@ from msgspec.structs import replace
 
 from hocket.model import words
 from hocket.model.messages import PROPOSAL_SLACK_S, TaskStatus
-from hocket.model.planning import JobStopping, StoppableChanged
 from hocket.scheduler.core.attempts import checkpoints, orders, transitions
 from hocket.scheduler.core.state.attempt import Declines, ProposedStop
 from hocket.scheduler.core.state.commands import CallOffStop
@@ -31,10 +30,6 @@ MOST_DOUBLINGS = 7
 _ANSWERED = "prepared", "gone"
 
 
-def is_too_late(state: State, job: Job) -> bool:
-    return job.is_ending
-
-
 def propose(
     state: State, job: Job, reason: str, by_planner: bool = False, returns: bool = False
 ) -> None:
@@ -46,7 +41,6 @@ def propose(
     proposal = ProposedStop(job.next_stop, reason, state.ledger.uptime_s, by_planner)
     job = job.with_attempt(proposal=proposal, stopped_s=transitions.stop_date_s(state))
     orders.put_job(state, job, "is asked whether it can stop")
-    state.changes.facts.append(JobStopping(job.id, proposal.uptime_s))
 
 
 def has_news(job: Job, node_rank: int, seen: TaskStatus) -> bool:
@@ -67,7 +61,7 @@ def _has_new_answer(job: Job, node_rank: int, seen: TaskStatus) -> bool:
 def note_report(state: State, task: Task, seen: TaskStatus) -> None:
     job, name = state.jobs[task.job], state.server_name(state.row_of(task).server)
     if _has_new_objection(job, task.node_rank, seen):
-        job = _put(state, job.with_row(task.node_rank, objection=seen.objection))
+        job = orders.put_job(state, job.with_row(task.node_rank, objection=seen.objection))
     if not _has_new_answer(job, task.node_rank, seen):
         return
     if fault := (seen.declined and f"on {name}, {seen.declined}") or _lateness(state, job):
@@ -133,16 +127,11 @@ def _call_off(state: State, job: Job, fault: str) -> None:
     pause_s = max(FIRST_PAUSE_S, ledger.cluster.min_run_s) * 2**doublings
     declines = Declines(attempt.declines.count + 1, ledger.uptime_s, ledger.uptime_s + pause_s)
     job = orders.without_proposal(state, job.with_attempt(declines=declines))
-    _put(state, job, f"declined the stop ({stop.reason}), and runs on: {fault}")
+    orders.put_job(state, job, f"declined the stop ({stop.reason}), and runs on: {fault}")
 
 
 def end_pause(state: State, job: Job) -> Job:
     """Lets the planner ask a job again that has declined."""
-    return _put(state, job.with_attempt(declines=replace(job.latest.declines, ask_again_s=0.0)))
-
-
-def _put(state: State, job: Job, event: str | None = None) -> Job:
-    may_stop = state.ledger.planner_may_stop
-    if may_stop(job) != may_stop(state.jobs[job.id]):
-        state.changes.facts.append(StoppableChanged(job.id, may_stop(job)))
-    return orders.put_job(state, job, event)
+    return orders.put_job(
+        state, job.with_attempt(declines=replace(job.latest.declines, ask_again_s=0.0))
+    )

@@ -9,13 +9,11 @@ from bisect import insort
 from msgspec.structs import replace
 
 from hocket.model.messages import Exit
-from hocket.model.planning import CpuTaskGone, StopCalledOff, TaskLeft
 from hocket.model.use import Consumed
 from hocket.scheduler.core.attempts import lifecycle, measuring, orders, outages
 from hocket.scheduler.core.attempts.transitions import judge, move, stop
 from hocket.scheduler.core.state.attempt import NO_OUTCOME
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.job_facts import reintroduce
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
 
@@ -36,9 +34,7 @@ def started(state: State, task: Task) -> None:
     if attempt.all_started:
         job = replace(job, standing=None)  # until then it may be withdrawn
     if job.state == "starting" and attempt.all_started:
-        job = move(state, outages.note_running(state, job), "run", "is running")
-        if job.latest.launched_uptime_s != attempt.placed_uptime_s and not attempt.partly_released:
-            state.changes.facts += reintroduce(job, state.ledger)
+        move(state, outages.note_running(state, job), "run", "is running")
     else:
         orders.put_job(state, job)
 
@@ -47,7 +43,6 @@ def unwithdrawn(state: State, job: Job) -> Job:
     """Its only server has recovered, and started it before it heard of the withdrawal."""
     if not orders.orders_of(job).unless_begun:
         return job
-    state.changes.facts.append(StopCalledOff(job.id))
     job = job.with_attempt(orders=(), outcome=NO_OUTCOME, stopped_uptime_s=0.0)
     return move(state, replace(job, reason=""), "resume", "had been started after all")
 
@@ -76,8 +71,6 @@ def gone(
     job = state.jobs[task.job]
     others = tuple(other for other in server.tasks if other.job != task.job)
     state.put_server(number, replace(server, tasks=others))
-    if job.latest.partly_released:
-        state.changes.facts.append(TaskLeft(number))
     job = job.with_row(task.node_rank, phase="gone", exit=end, gone_s=state.ledger.uptime_s)
     if end.unhealthy or server.check == "failed":
         job = job.with_row(task.node_rank, unhealthy=True)
@@ -87,8 +80,6 @@ def gone(
     job = _note_unsafe_end(state, job, task, end)
     job = judge(state, _note_lost_output(state, job, task, end), task.node_rank)
     if job.latest.rows.gone < job.latest.width:
-        if not task.slots:
-            state.changes.facts.append(CpuTaskGone(job.id, number))
         orders.put_job(state, job)
     else:
         lifecycle.end_attempt(state, job)

@@ -28,7 +28,6 @@ from typing import Literal, get_args
 from msgspec.structs import replace
 
 from hocket.model.api import UNSAVED, JobState
-from hocket.model.planning import JobStopping
 from hocket.scheduler.core.attempts import (
     crowding,
     false_starts,
@@ -96,7 +95,7 @@ Ending = Literal[
     "hold_succeeded",  # likewise `succeeded`
     "recover",  # from a fault of the hardware, after a backoff
     "restart",  # uses one of its restarts, after a backoff
-    "renew",  # with a new time limit, at the back of the queue
+    "renew",  # with a new time limit
     "requeue",  # in its old place
 ]
 Condition = Callable[[State, Job], bool]
@@ -255,12 +254,10 @@ def judge(state: State, job: Job, *ended: int) -> Job:
     if not (outcome.cause and (is_news or (is_hearsay and is_over))):
         return job
     is_saving = outcome.cause == "checkpoint"
-    if attempt.proposal:  # it has been saving since then, as the planner knows
+    if attempt.proposal:  # it has been saving since then
         job = job.with_attempt(stopped_uptime_s=attempt.proposal.uptime_s, proposal=None)
     elif job.state != "stopping":
         job = job.with_attempt(stopped_uptime_s=now_s, stopped_s=stop_date_s(state))
-        if not attempt.partly_released:
-            state.changes.facts.append(JobStopping(job.id, now_s, is_saving))
     doing = "is told to save a checkpoint" if is_saving else "is stopping"
     job = replace(job, reason=outcome.reason)
     sentence = None if is_hearsay and not is_over else f"{doing}, because {outcome.reason}"

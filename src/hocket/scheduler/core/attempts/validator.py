@@ -1,6 +1,6 @@
 """The validator: checks each of the planner's decisions against the state, and applies it.
 
-A decision that fails the check goes back to the planner.
+A decision that fails the check is not applied, and the job's next view tells the planner so.
 """
 
 from msgspec.structs import replace
@@ -15,7 +15,6 @@ from hocket.model.planning import (
     Standing,
     Start,
     Stop,
-    StoppableChanged,
     StopReason,
 )
 from hocket.scheduler.core.attempts import (
@@ -27,26 +26,24 @@ from hocket.scheduler.core.attempts import (
     gang_ports,
     hangs,
     holds,
-    overdue_plans,
     resources,
     rooms,
     save_advice,
-    stop_proposals,
+    stale_plans,
     transitions,
+    vacating,
 )
-from hocket.scheduler.core.state import calendar, elements, pools, recipes
+from hocket.scheduler.core.state import calendar, elements, leaving, places, recipes
 from hocket.scheduler.core.state.attempt import Attempt, Row, Rows
 from hocket.scheduler.core.state.commands import Decided
 from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.job_facts import reintroduce
 from hocket.scheduler.core.state.plans import describe, put_plan
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
 
 PLACEMENTS_KEPT = 4  # before the latest; of still earlier attempts, only the servers are
 SERVERS_NAMED = 4
-CLOCK_SLACK_S = 10.0  # a planner dates a start from its decision, which is before the log's entry
 
 _WANTS_ROOM = "queued", "stopping"
 _STOP_REASONS: dict[StopReason, str] = {
@@ -61,13 +58,13 @@ _STOP_REASONS: dict[StopReason, str] = {
 def carry_out(state: State, command: Decided) -> None:
     if command.generation != state.ledger.generation:
         return
-    overdue_plans.note_decision(state, command)
+    stale_plans.note_decision(state, command)
     if isinstance(command.decision, RecipeLearned):
         recipes.remember(state, command.decision)
         return
     job = state.jobs.get(command.decision.job)
     if job and command.seen is not None and command.seen < job.revised and job.state == "queued":
-        return  # the facts that take this job back from the planner are on their way
+        return  # it has changed since the planner heard of it
     match command.decision, job:
         case Start(), Job(state="queued", array=None) as job if is_revoked(state, job):
             holds.hold_revoked(state, job)
@@ -114,10 +111,10 @@ def objection(state: State, job: Job, placement: Placement) -> str | None:
     for number in placement.servers:
         if not (0 <= number < cluster.servers and state.servers[number].usable):
             return f"server {number} is not usable"
-        if not pools.may_use(cluster, spec, number):
-            return f"server {number} is of another pool, or the job excludes it"
         if reason := _lack_of_room(state, job, number, slots):
             return reason
+    if reason := places.objection(state, job, placement):
+        return reason
     if not cluster.keeps_segments(placement.servers, spec.segment):
         return "it splits a segment"
     if placement.flows and placement.flows not in cluster.flow_counts:
@@ -154,11 +151,7 @@ def _start(state: State, job: Job, start: Start, command: Decided) -> None:
     if reason := objection(state, job, placement) or _over_quota(state, job, placement):
         _hand_back(state, job, reason)
         return
-    if ledger.calendar and (reason := calendar.objection(state, job, placement)):
-        _hand_back(state, job, reason)
-        return
-    is_too_small = resources.is_too_small(state, job, placement)
-    if is_too_small or resources.count_again(state, job, placement):
+    if resources.count_again(state, job, placement):
         _hand_back(state, state.jobs[job.id], "a server has less than when it was submitted")
         return
     if backoff.steer_away(state, job, placement):
@@ -183,19 +176,12 @@ def _start(state: State, job: Job, start: Start, command: Decided) -> None:
     if spec_range := size_range.has_range(job.spec) and size_range.as_text(job.spec):
         sentence += f"; it has {attempt.accelerators} accelerators, of {spec_range}"
     if ledger.calendar and (hit := calendar.ahead_of(state, placed)):
-        if needs_a_loan(state, job):
+        if not leaving.is_sure_to_save(ledger, job):  # or else it keeps its right to decline
             placed = placed.with_attempt(leaves_by_s=hit.start_s)
-        sentence += f", until {calendar.title(hit)} begins at {dates.in_utc(hit.start_s)}"
+        sentence += f", until {hit.title} begins at {dates.in_utc(hit.start_s)}"
     transitions.move(state, placed, "place", sentence)
     if placement.slots:
         cpu_jobs.make_way(state, job, placement)
-    if job.spec.stoppable:  # see `checkpoints.tell_planner`
-        state.changes.facts.append(StoppableChanged(job.id, ledger.planner_may_stop(job)))
-
-
-def needs_a_loan(state: State, job: Job) -> bool:
-    """One that is let in ahead of an entry because it can save keeps its right to decline."""
-    return not state.ledger.planner_may_stop(job)
 
 
 def _with_latest_kept(state: State, job: Job) -> Job:
@@ -247,36 +233,15 @@ def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> 
 
 
 def _stop(state: State, job: Job, stop: Stop) -> None:
-    if reason := _objection_to_stop(state, job):
-        _hand_back(state, job, f"it may not be stopped: {reason}")
+    other = f"job {stop.for_job}" if stop.for_job else "another job"
+    way = vacating.vacate(state, job, "planner", _STOP_REASONS[stop.reason].format(other=other))
+    if way.why_not:
+        _hand_back(state, job, f"it may not be stopped: {way.why_not}")
         rooms.note_refused_stop(state, stop.for_job)
-    else:
-        other = f"job {stop.for_job}" if stop.for_job else "another job"
-        reason = _STOP_REASONS[stop.reason].format(other=other)
-        stop_proposals.propose(state, job, reason, by_planner=True)
-
-
-def _objection_to_stop(state: State, job: Job) -> str | None:
-    ledger = state.ledger
-    if failed := ledger.failed_save(job):
-        return f"job {failed}, of the same recipe, failed to save"
-    if not is_stop_allowed(state, job):
-        return "its user or the site does not allow that"
-    if stop_proposals.is_too_late(state, job):
-        return "it is ending already"
-    spared_s = ledger.cluster.spared_s(is_first_attempt=job.attempt == 1)
-    if ledger.uptime_s - job.latest.placed_uptime_s < spared_s - CLOCK_SLACK_S:
-        return "it has only just started"
-    return None
-
-
-def is_stop_allowed(state: State, job: Job) -> bool:
-    return state.ledger.planner_may_stop(job)
 
 
 def _hand_back(state: State, job: Job, reason: str) -> None:
     state.changes.notes.append(f"Job {job.id} goes back to the planner, because {reason}.")
-    state.changes.facts += reintroduce(job, state.ledger)
 
 
 def _replan(state: State, job: Job, replan: Replan) -> None:

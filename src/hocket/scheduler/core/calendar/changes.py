@@ -49,7 +49,7 @@ def unreserve(state: State, command: Unreserve) -> Done:
     old = calendar.named(state, command.name)
     amend(state, (each for each in state.ledger.calendar if each is not old))
     rest = " Any jobs that wait for it join the common queue." * bool(old.tenants or old.users)
-    return Done(f"The calendar no longer has {calendar.title(old)}.{rest}")
+    return Done(f"The calendar no longer has {old.title}.{rest}")
 
 
 def amend(state: State, entries: Iterable[Reservation]) -> None:
@@ -65,7 +65,6 @@ def put(state: State, entries: Iterable[Reservation]) -> None:
     state.ledger.calendar = tuple(sorted(by_name.values(), key=lambda it: (it.start_s, it.name)))
     past = state.ledger.past_calendar
     state.ledger.past_calendar = tuple(each for each in past if each.name not in by_name)
-    state.changes.facts.append(state.ledger.calendar_fact())
 
 
 def on_servers(state: State, entry: Reservation, numbers: Collection[int]) -> Reservation:
@@ -241,15 +240,15 @@ def _enter(state: State, entry: Reservation) -> Done:
     servers = choosing.servers_of(state, entry) if rivals else frozenset[int]()
     for rival in rivals:
         if shared := servers & choosing.servers_of(state, rival):
-            has = f"has {state.server_name(min(shared))} {calendar.period(rival)}"
-            raise Refused("conflict", f"{calendar.title(rival)} {has}")
+            has = f"has {state.server_name(min(shared))} {rival.period}"
+            raise Refused("conflict", f"{rival.title} {has}")
         if share_a_pool(state, entry, rival):
-            has = f"has any new server of that pool {calendar.period(rival)}"
-            raise Refused("conflict", f"{calendar.title(rival)} {has}")
+            has = f"has any new server of that pool {rival.period}"
+            raise Refused("conflict", f"{rival.title} {has}")
     amend(state, (*state.ledger.calendar, entry))
     size = sum(calendar.size_in(state, entry, pool.name) for pool in state.ledger.cluster.pools)
-    told = f"The calendar has {calendar.title(entry)}: {words.count(size, 'server')}"
-    told += f", {calendar.period(entry)}."
+    told = f"The calendar has {entry.title}: {words.count(size, 'server')}"
+    told += f", {entry.period}."
     if jobs := in_the_way(state, entry):
         told += f" {words.count(len(jobs), 'job')} may run into it, and will not be stopped: "
         told += f"{words.listing(jobs)}."

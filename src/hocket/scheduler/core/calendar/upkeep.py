@@ -6,9 +6,9 @@ from collections.abc import Iterator
 from hocket.model import words
 from hocket.model.calendar import MOST_RESERVATIONS, Reservation, numbers_in
 from hocket.model.job import LAUNCH_SLACK_S, LEAVING_SLACK_S
-from hocket.scheduler.core.attempts import orders, stop_proposals, transitions
+from hocket.scheduler.core.attempts import orders, stop_proposals, vacating
 from hocket.scheduler.core.calendar import changes, choosing
-from hocket.scheduler.core.state import calendar
+from hocket.scheduler.core.state import calendar, leaving, places
 from hocket.scheduler.core.state.commands import Command, MakeWay, MendReservation
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
@@ -58,14 +58,7 @@ def make_way(state: State, command: MakeWay) -> None:
         event = "is called off for the calendar, unless it has begun"
         orders.put_job(state, job.with_attempt(too_late=True), event)
     elif entry := to_leave_for(state, job, state.ledger.date_s):
-        send_away(state, job, f"{calendar.title(entry)} needs its servers")
-
-
-def send_away(state: State, job: Job, reason: str) -> None:
-    if calendar.way_out(state, job) == "eviction":
-        transitions.evict(state, job, reason)
-    else:
-        stop_proposals.propose(state, job, reason, by_planner=True)
+        vacating.vacate(state, job, calendar.cause_of(entry), f"{entry.title} needs its servers")
 
 
 def mend(state: State, command: MendReservation) -> None:
@@ -89,7 +82,7 @@ def _is_too_late(state: State, job: Job) -> bool:
     if job.state != "starting" or job.restored or attempt.too_late:
         return False
     is_delayed = delay_s(state, job) + LOOK_S > LAUNCH_SLACK_S
-    return is_delayed and calendar.objection(state, job, job.placement) is not None
+    return is_delayed and places.objection(state, job, job.placement, "calendar") is not None
 
 
 def delay_s(state: State, job: Job) -> float:
@@ -106,11 +99,11 @@ def to_leave_for(state: State, job: Job, date_s: float) -> Reservation | None:
     for hit in calendar.hits(
         state, job.request, servers, min(gone_s, calendar.killed_s(state, job))
     ):
-        match calendar.way_out(state, job, hit):
-            case "eviction":
+        match leaving.way_out(state.ledger, job, calendar.cause_of(hit)).how:
+            case "evict":
                 return hit if job.latest.leaves_by_s < gone_s else None
-            case "save":
-                return hit if not job.latest.proposal and _is_time_to_ask(state, job, hit) else None
+            case "ask":
+                return hit if _is_time_to_ask(state, job, hit) else None
     return None
 
 

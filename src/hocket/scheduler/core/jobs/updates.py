@@ -20,14 +20,12 @@ from hocket.model.api import PENDING, STATES_NAMED, Done
 from hocket.model.calendar import Reservation
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import AGENT_SILENT_S
-from hocket.model.planning import LimitChanged
 from hocket.model.spec import LONGEST_LIMIT_S, JobSpec
-from hocket.scheduler.core.attempts import forgotten_jobs, lifecycle, stop_proposals
+from hocket.scheduler.core.attempts import forgotten_jobs, stop_proposals
 from hocket.scheduler.core.jobs import admission, dependencies, job_control, pacing
 from hocket.scheduler.core.state import calendar, elements
 from hocket.scheduler.core.state.commands import Refused, Update
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.job_facts import reintroduce
 from hocket.scheduler.core.state.sizes import text_bytes
 from hocket.scheduler.core.state.state import State
 
@@ -135,7 +133,7 @@ def _check_running(state: State, job: Job, limit_s: float, by_user: bool) -> Non
             "conflict", f"job {job.id} is too near its limit for its agents to hear in time"
         )
     if hit := entry_in_the_way(state, job, changed):
-        into = f"{calendar.title(hit)}, {calendar.period(hit)}"
+        into = f"{hit.title}, {hit.period}"
         raise Refused("conflict", f"job {job.id} would run into {into}")
 
 
@@ -185,17 +183,12 @@ def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> boo
     is_longer = (new.time_limit_s or math.inf) > (old.time_limit_s or math.inf)
     if asks_more := is_longer or new.priority > old.priority:
         job = replace(job, queued_uptime_s=ledger.uptime_s)
-    if is_revised := asks_more or new.priority < old.priority:
+    if asks_more or new.priority < old.priority:
         room = job.room if job.keeps_until_s and not is_longer else ()
         job = replace(job, standing=None, room=room, revised=ledger.position)
     job = state.put_job(job, event)
     if job.is_element:  # its priority bears on which element is queued next
         state.follow_up(elements.array_of(state, job))
-    if job.state == "queued" and not job.array:
-        if is_revised:
-            state.changes.facts += reintroduce(job, ledger)
-        elif is_limit_new:
-            state.changes.new_requests.append(job.id)
     return asks_more
 
 
@@ -204,10 +197,6 @@ def _change_running(
 ) -> None:
     if is_limit_new:
         job = _with_a_new_version(state, job)
-        limit_s = job.request.at_size(job.accelerators).time_limit_s
-        state.changes.facts.append(LimitChanged(job.id, limit_s))
-        if job.latest.partly_released:
-            state.changes.facts += lifecycle.lingering(state, job)
     job = state.put_job(job, event)
     if job.spec.trainer != old.trainer:  # which may be the cure for a declined stop
         stop_proposals.end_pause(

@@ -8,13 +8,13 @@ from msgspec.structs import replace
 
 from hocket.model import words
 from hocket.model.api import Done
-from hocket.model.planning import ClusterGrew, LinkChanged, TimingSwitched
 from hocket.scheduler.core.attempts import (
     bad_links,
     bad_servers,
     gang_ports,
-    overdue_plans,
+    stale_plans,
     stop_proposals,
+    vacating,
 )
 from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.scheduler.core.calendar.changes import follow_servers
@@ -60,11 +60,7 @@ def move_jobs(state: State, command: commands.MoveJobs) -> Done:
         raise Refused("conflict", f"drain {name} first, or its jobs would come straight back")
     jobs = [state.jobs[task.job] for task in server.tasks]
     for job in jobs:
-        would_lose_work = state.ledger.would_lose_work(job)
-        if job.is_stoppable and not (stop_proposals.is_too_late(state, job) or would_lose_work):
-            stop_proposals.propose(state, job, f"{name} is being drained")
-        elif proposal := job.latest.proposal:
-            state.put_job(job.with_attempt(proposal=replace(proposal, by_planner=False)))
+        vacating.vacate(state, job, "drain", f"{name} is being drained")
     staying = [job.id for job in jobs if not is_leaving(state, state.jobs[job.id])]
     leaving = words.count(len(jobs) - len(staying), "job")
     staying += server.forgotten
@@ -97,24 +93,13 @@ def add_server(state: State, command: commands.AddServer) -> Done:
     forgotten = tuple(islice((one for one in orders if one.replica == FORGOTTEN_REPLICA), 1))
     inherited = forgotten + power_orders.of_rack(state, new.rack)
     added = Server(restored=bool(state.ledger.restored_s), power_orders=inherited)
-    tell_of_growth(state)
+    if pool_numbers.count(pool_numbers[-1]) == 1:  # its pool has had no planner
+        state.ledger.generation += 1
     state.put_server(cluster.servers, added)
     follow_servers(state)
     state.ledger.unlisted = tuple(n for n in state.ledger.unlisted if n != cluster.servers)
     in_pool = f" and the pool {pool.name}" if len(cluster.pools) > 1 else ""
     return Done(f"{new.name} is server {cluster.servers}, in rack {new.rack}{in_pool}.")
-
-
-def tell_of_growth(state: State) -> None:
-    """A pool's first server needs a new planner. Any other is a fact."""
-    ledger, cluster = state.ledger, state.ledger.cluster
-    if cluster.pool_numbers and cluster.pool_numbers.count(cluster.pool_numbers[-1]) == 1:
-        ledger.generation += 1
-        return
-    link_gbps = list(cluster.link_gbps)
-    for link, gbps in ledger.changed_gbps().items():
-        link_gbps[link] = gbps
-    state.changes.facts.append(ClusterGrew(replace(cluster, link_gbps=tuple(link_gbps))))
 
 
 def remove_server(state: State, command: commands.RemoveServer) -> Done:
@@ -149,7 +134,7 @@ def set_link(state: State, command: commands.SetLink) -> Done:
     else:
         ledger.link_gbps[link] = command.gbps
     gbps = ledger.link_gbps.get(link, ledger.cluster.link_gbps[link])
-    overdue_plans.tell(state, LinkChanged(link, gbps))
+    stale_plans.note(state, link)
     what = f"carries {gbps:g} Gbit/s" if gbps else "is down"
     return Done(f"The link {ledger.cluster.link_name(link)} {what}.")
 
@@ -157,7 +142,6 @@ def set_link(state: State, command: commands.SetLink) -> Done:
 def set_quota(state: State, command: commands.SetQuota) -> Done:
     quotas, tenant = state.ledger.quotas, command.tenant
     _set_for_tenant(state, quotas, tenant, command.accelerators)
-    state.changes.facts.append(state.quota_fact(tenant))
     return Done(f"The tenant {tenant} may hold {quotas.get(tenant, 'any number of')} accelerators.")
 
 
@@ -178,7 +162,6 @@ def set_members(state: State, command: commands.SetMembers) -> Done:
 def set_shares(state: State, command: commands.SetShares) -> Done:
     kept, tenant = state.ledger.fair_share, command.tenant
     _set_for_tenant(state, kept.shares, tenant, command.shares)
-    state.changes.facts.append(kept.fact())
     but = "" if kept.on else ", but fair share is off"
     return Done(f"The tenant {tenant} has {words.count(command.shares or 1, 'share')}{but}.")
 
@@ -186,7 +169,6 @@ def set_shares(state: State, command: commands.SetShares) -> Done:
 def set_fair_share(state: State, command: commands.SetFairShare) -> Done:
     kept = replace(state.ledger.fair_share, **to_builtins(command.settings))
     state.ledger.fair_share = kept
-    state.changes.facts.append(kept.fact())
     half_life, max_wait = words.duration(kept.half_life_s), words.duration(kept.max_wait_s)
     return Done(
         f"Fair share is {'on' if kept.on else 'off'}. Usage halves every {half_life}, and a "
@@ -221,7 +203,7 @@ def switch_timing(state: State, command: commands.SwitchTiming) -> Done:
         raise Refused("conflict", f"job {job.id} is an array; name one of its elements")
     else:
         state.put_job(replace(job, timing=command.on), f"had its timing switched {word}")
-    overdue_plans.tell(state, TimingSwitched(command.job, command.on))
+    stale_plans.note(state, job=command.job)
     return Done(f"Timing is {word} for {f'job {command.job}' if command.job else 'the cluster'}.")
 
 

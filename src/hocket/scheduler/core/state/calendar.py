@@ -2,30 +2,16 @@
 
 import math
 from collections.abc import Iterator, Sequence
-from typing import Literal
 
-from msgspec.structs import replace
-
-from hocket.model import dates, words
+from hocket.model import words
 from hocket.model.calendar import Reservation, binding, numbers_in, own_of
 from hocket.model.job import Request
-from hocket.model.plan import Placement
 from hocket.model.pool import Pool
 from hocket.model.spec import JobSpec
+from hocket.scheduler.core.state import leaving, places
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
-
-# How the calendar gets a placed job off servers that an entry needs.
-WayOut = Literal["stopping", "eviction", "save", "none"]
-
-
-def title(reservation: Reservation) -> str:
-    return f"the {'maintenance' if reservation.maintenance else 'reservation'} {reservation.name}"
-
-
-def period(reservation: Reservation) -> str:
-    return f"from {dates.in_utc(reservation.start_s)} to {dates.in_utc(reservation.end_s)}"
 
 
 def has_any(state: State, reservation: Reservation, servers: Sequence[int]) -> bool:
@@ -43,20 +29,6 @@ def size_in(state: State, reservation: Reservation, pool: str) -> int:
 
 def own(state: State, request: Request) -> Reservation | None:
     return own_of(request, state.ledger.calendar, state.ledger.date_s)
-
-
-def objection(state: State, job: Job, placement: Placement) -> str | None:
-    """Why a job may not start there now."""
-    servers = placement.servers
-    request = request_of(state, job).at_size(len(servers) * len(placement.slots))
-    ledger, mine = state.ledger, own(state, request)
-    if mine and ledger.date_s < mine.start_s:
-        return f"{title(mine)} has not begun"
-    if mine and not all(has_any(state, mine, [server]) for server in servers):
-        return f"it is to run in {title(mine)}"
-    gone_s = ledger.date_s + request.stay_s(ledger.cluster.min_run_s)
-    hit = first_hit(state, request, servers, gone_s)
-    return f"it would run into {title(hit)}" if hit else None
 
 
 def first_hit(
@@ -99,31 +71,19 @@ def review_loans(state: State) -> None:
             state.put_job(job.with_attempt(leaves_by_s=leaves_by_s))
 
 
-def way_out(state: State, job: Job, entry: Reservation | None = None) -> WayOut:
-    """A job is evicted only if it is *on loan*: it was let in because it can begin again.
-
-    One whose saves are trusted always keeps its right to decline. Maintenance may switch its
-    servers off, so for that even a doubtful save is better than none.
-    """
-    if job.state == "stopping":
-        return "stopping"
-    is_on_loan = job.latest.leaves_by_s and job.request.can_begin_again and not job.restored
-    if is_on_loan and not state.ledger.trusts_saves(job):
-        return "eviction"
-    can_save = job.latest.proposal or not job.is_ending
-    is_last_chance = entry is not None and entry.maintenance
-    return "save" if can_save and state.ledger.may_ask_to_save(job, is_last_chance) else "none"
+def cause_of(entry: Reservation) -> leaving.Cause:
+    return "maintenance" if entry.maintenance else "reservation"
 
 
 def free_s(state: State, job: Job) -> float:
     """The earliest date for which a placed job's servers can be counted on."""
     attempt = job.latest
-    match way_out(state, job):
+    match leaving.way_out(state.ledger, job, "reservation").how:
         case "stopping" if state.silent.isdisjoint(attempt.live_servers):
             return state.ledger.date_of(attempt.stopped_uptime_s) + job.leaving_s
-        case "eviction":
+        case "evict":
             return attempt.leaves_by_s
-        case "save" if state.ledger.planner_may_stop(job):
+        case "ask" | "asked" if leaving.is_sure_to_save(state.ledger, job):
             return -math.inf
     return killed_s(state, job)
 
@@ -134,7 +94,7 @@ def check_fit(state: State, spec: JobSpec, user: str) -> None:
         return
     entry = named(state, spec.reservation)
     if not entry.admits(spec.tenant, user):
-        raise Refused("forbidden", f"{title(entry)} is not for {user}, or the tenant {spec.tenant}")
+        raise Refused("forbidden", f"{entry.title} is not for {user}, or the tenant {spec.tenant}")
     if reason := why_too_small(state, entry, spec):
         raise Refused("impossible", reason)
 
@@ -143,7 +103,7 @@ def why_too_small(state: State, entry: Reservation, spec: JobSpec) -> str | None
     pool = state.ledger.cluster.pool(spec.pool)
     if (has := size_in(state, entry, pool.name)) < (wanted := _fewest_servers(pool, spec)):
         needs = f"{words.count(wanted, 'server')} of the pool {pool.name}"
-        return f"the job needs {needs}, and {title(entry)} has {has}"
+        return f"the job needs {needs}, and {entry.title} has {has}"
     return None
 
 
@@ -160,22 +120,12 @@ def named(state: State, name: str) -> Reservation:
     raise Refused("not_found", f"there is no reservation {name}; `hocket calendar` lists them")
 
 
-def why_closed(state: State, job: Job, entry: Reservation) -> str:
-    size = size_in(state, entry, state.ledger.cluster.pool(job.spec.pool).name)
-    where = f"the {words.count(size, 'server')} of {title(entry)}, {period(entry)}"
-    if (left_s := entry.start_s - state.ledger.date_s) <= 0:
-        return f"Job {job.id} may not start on {where}."
-    cure = "a shorter time limit" if job.spec.time_limit_s else "a time limit"
-    return (
-        f"Job {job.id} may not start on {where}, since it could still be running in "
-        f"{words.duration(left_s)}. With {cure} it may: `hocket update {job.id} --time-limit`."
-    )
-
-
 def notice(state: State, job: Job) -> str:
     """For a user who has just submitted a job that must wait for another's reservation to end."""
     entry = awaited(state, job)
-    return why_closed(state, job, entry) if entry and not entry.is_meant_by(job.request) else ""
+    if not entry or entry.is_meant_by(job.request):
+        return ""
+    return next(bar.reason() for bar in places.bars(state, job, "calendar") if bar.entry is entry)
 
 
 def awaited(state: State, job: Job) -> Reservation | None:
@@ -188,21 +138,8 @@ def awaited(state: State, job: Job) -> Reservation | None:
         return mine
     left = state.counters.of_pool[pool.name].by_state.total()
     left -= _fewest_servers(pool, job.spec)
-    for each in closed_to(state, job):
-        if (left := left - size_in(state, each, pool.name)) < 0:
+    closed = [bar.entry for bar in places.bars(state, job, "calendar") if bar.entry]
+    for each in sorted(closed, key=lambda entry: entry.start_s):
+        if (size := size_in(state, each, pool.name)) and (left := left - size) < 0:
             return each
     return None
-
-
-def closed_to(state: State, job: Job) -> Iterator[Reservation]:
-    """Those of its pool on whose servers a job may not start now."""
-    ledger, request = state.ledger, request_of(state, job)
-    gone_s = ledger.date_s + request.stay_s(ledger.cluster.min_run_s)
-    pool = ledger.cluster.pool(job.spec.pool).name
-    for each in binding(own(state, request), ledger.calendar):
-        if each.overlaps(ledger.date_s, gone_s) and size_in(state, each, pool):
-            yield each
-
-
-def request_of(state: State, job: Job) -> Request:
-    return replace(job.request, stoppable=state.ledger.planner_may_stop(job))

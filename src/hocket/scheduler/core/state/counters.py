@@ -15,6 +15,8 @@ class PoolCounters:
     busy_slots: int = 0
     free_slots: int = 0  # on usable servers
     idle: int = 0  # usable servers with no job
+    usable_of_rack: Counter[int] = field(default_factory=Counter)
+    idle_of_rack: Counter[int] = field(default_factory=Counter)
     # Servers by the cores and memory that their agents found, but for those drained or fenced.
     by_size: Counter[tuple[int, float]] = field(default_factory=Counter)
     by_found_size: Counter[tuple[int, float]] = field(default_factory=Counter)  # with those
@@ -54,8 +56,11 @@ class ServerCounters:
         own.by_state[state] += sign
         own.servers_of_rack[rack] += sign
         own.busy_slots += sign * busy_slots
-        own.free_slots += sign * server.usable * (width - busy_slots)
-        own.idle += sign * (server.usable and not busy_slots)
+        if server.usable:
+            own.free_slots += sign * (width - busy_slots)
+            own.usable_of_rack[rack] += sign
+            own.idle += sign * (not busy_slots)
+            own.idle_of_rack[rack] += sign * (not busy_slots)
         own.with_runtime += sign * bool(server.machine.container_runtime)
         for size, counts in (server.size, own.by_size), (server.found_size, own.by_found_size):
             if size:

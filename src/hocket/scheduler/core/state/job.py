@@ -360,7 +360,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def request(self) -> Request:
-        """At its full size. `job_facts` adds what depends on the cluster."""
+        """At its full size. `planning.views` adds what depends on the cluster."""
         spec, time_left_s = self.spec, self._left_at_full_size_s
         return Request(
             name=self.id,

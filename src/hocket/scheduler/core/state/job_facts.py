@@ -59,7 +59,7 @@ def with_new_requests(state: State, names: Iterable[str]) -> list[object]:
 
 
 def _request(job: Job, ledger: Ledger) -> Request:
-    stoppable = ledger.planner_may_stop(job)
+    stoppable = False
     request = replace(job.request, stoppable=stoppable, mesh=job.mesh(ledger.cluster))
     if not job.spec.min_accelerators:
         return request

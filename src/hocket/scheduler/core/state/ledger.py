@@ -1,13 +1,11 @@
 """What is known of the site: the log's position, its settings, and its users' accounts."""
 
 from msgspec import Struct, field
-from msgspec.structs import replace
 
 from hocket.model.calendar import Reservation
 from hocket.model.cluster import Cluster
 from hocket.model.detours import links_of
 from hocket.model.job import RecipeStats
-from hocket.model.planning import CalendarSet
 from hocket.model.resources import ServerSize
 from hocket.model.topology import Link
 from hocket.model.usage import FairShare
@@ -42,7 +40,7 @@ class FormerSizes(Struct, frozen=True, array_like=True):
 
 
 class Unanswered(Struct, frozen=True, array_like=True):
-    """A change of this link, of this job's timing, or else of the site's. See `overdue_plans`."""
+    """A change of this link, of this job's timing, or else of the site's. See `stale_plans`."""
 
     position: int
     link: Link | None = None
@@ -128,33 +126,6 @@ class Ledger(Struct):
         """The present, as the calendar and the planner count it."""
         return self.date_of(self.uptime_s)
 
-    def calendar_fact(self) -> CalendarSet:
-        shift_s = self.origin_s
-        moved = (
-            replace(each, start_s=each.start_s - shift_s, end_s=each.end_s - shift_s)
-            for each in self.calendar
-        )
-        return CalendarSet(tuple(moved))
-
     def failed_save(self, job: Job) -> str | None:
         """The job of this one's recipe that failed to save, unless any has saved since."""
         return self.failed_saves.get(job.user, {}).get(job.recipe) if job.spec.stoppable else None
-
-    def trusts_saves(self, job: Job, is_last_chance: bool = False) -> bool:
-        can_show_a_save = job.is_stoppable and job.spec.lasting_checkpoint is not None
-        is_in_doubt = self.would_lose_work(job) if is_last_chance else self.failed_save(job)
-        return self.stops and can_show_a_save and not is_in_doubt
-
-    def would_lose_work(self, job: Job) -> bool:
-        """Its own last save failed. Nothing less keeps it on servers that an operator empties."""
-        has_failed = any(it.outcome in ("killed", "failed") for it in job.completed_stops[-1:])
-        return has_failed and bool(self.failed_save(job))
-
-    def may_ask_to_save(self, job: Job, is_last_chance: bool = False) -> bool:
-        """Whether the scheduler may do so with no person's word."""
-        objects = job.is_placed and job.latest.rows.objecting
-        return self.trusts_saves(job, is_last_chance) and not objects
-
-    def planner_may_stop(self, job: Job) -> bool:
-        """Whether it can also be expected to agree."""
-        return self.may_ask_to_save(job) and not (job.is_placed and job.latest.declines.ask_again_s)

@@ -23,10 +23,9 @@ def named(cluster: Cluster, name: str | None) -> Pool:
         raise Refused("impossible", f"there is no pool {name}, only {known}") from None
 
 
-def may_use(cluster: Cluster, spec: JobSpec, server: int) -> bool:
-    if not 0 <= server < cluster.servers or cluster.pool_of(server) != cluster.pool(spec.pool):
-        return False
-    return not spec.exclude or cluster.server_name(server) not in hostlist.excluded(spec.exclude)
+def has(cluster: Cluster, spec: JobSpec, server: int) -> bool:
+    """Whether this is a server of the job's pool."""
+    return 0 <= server < cluster.servers and cluster.pool_of(server) == cluster.pool(spec.pool)
 
 
 def check_fit(state: State, spec: JobSpec) -> None:

@@ -11,7 +11,8 @@ from msgspec.structs import replace
 
 from hocket.model.api import JobEvent, JobState
 from hocket.model.arrays import split_id
-from hocket.model.planning import Holder, QuotaSet, RecipeLearned, ServerChanged, ServersSized
+from hocket.model.fleet import Fleet
+from hocket.model.planning import Holder, RecipeLearned
 from hocket.model.usage import cores_of
 from hocket.scheduler.core.state.array_index import ArrayIndex
 from hocket.scheduler.core.state.attempt import Row
@@ -38,7 +39,6 @@ class Changes:
     results: dict[int, Result] = field(default_factory=dict)  # by ticket
     servers: set[int] = field(default_factory=set)  # whose desired state may differ
     facts: list[object] = field(default_factory=list)
-    new_requests: list[str] = field(default_factory=list)  # queued jobs whose request changed
     replaced: dict[str, Job | None] = field(default_factory=dict)  # jobs, as they were before
     replaced_servers: dict[int, Server] = field(default_factory=dict)  # as they were before
     recipes: list[RecipeLearned] = field(default_factory=list)  # that the planner has learned
@@ -47,8 +47,8 @@ class Changes:
     # Outages that have ended: the tenant, how long each lasted, and of how many accelerators.
     outages_s: list[tuple[str, float, int]] = field(default_factory=list)
     notes: list[str] = field(default_factory=list)  # what happened and why, as sentences
-    # By user and recipe, whose failed save came or went: the job that knows, if there is just one.
-    saves: dict[tuple[str, str], str] = field(default_factory=dict)
+    # The users and recipes whose failed save came or went.
+    saves: list[tuple[str, str]] = field(default_factory=list)
     resized: set[str] = field(default_factory=set)  # pools whose servers' sizes may have changed
     has_grown: bool = False  # the smallest server of some pool may have
     side_effects: int = 0  # about how many jobs it changed that no command named
@@ -78,6 +78,7 @@ class State:
         self.partly_gone: set[str] = set()  # jobs that could be partly released
         self.with_lost_peers: set[str] = set()  # jobs
         self.hung: set[str] = set()  # jobs
+        self.firsts: set[str] = set()  # queued jobs that have been first in their pools
         self.asked_to_stop: set[str] = set()  # jobs with a proposed stop
         self.alarms: list[tuple[float, str]] = []  # a heap of jobs' `alarm_s`, some outdated
         self.set_aside: set[int] = set()  # servers
@@ -93,6 +94,7 @@ class State:
         self.orphans_ports: dict[int, dict[int, set[int]]] = {}  # by their server, then who tells
         self.orphaned_elements: dict[str, Counter[str]] = {}  # by array: on how many servers
         self.counters = ServerCounters()
+        self.fleets: defaultdict[str, Fleet] = defaultdict(Fleet)  # by pool
         self.held_by: Counter[str] = Counter()  # accelerators, by tenant
         self.held_by_orphans: Counter[str] = Counter()  # and those that a restore forgot
         self.orphans_holders: dict[Holder, int] = {}  # the same, by pool and user too
@@ -198,6 +200,8 @@ class State:
             self.partly_gone.discard(job.id)
         bereaved = self.with_lost_peers
         (bereaved.add if job.latest.lost_peers else bereaved.discard)(job.id)
+        is_first = job.state == "queued" and job.standing and job.standing.first_s is not None
+        (self.firsts.add if is_first else self.firsts.discard)(job.id)
         (self.hung.add if job.is_hung else self.hung.discard)(job.id)
         (self.asked_to_stop.add if job.latest.proposal else self.asked_to_stop.discard)(job.id)
         if job.alarm_s and (old is None or old.alarm_s != job.alarm_s):
@@ -263,28 +267,20 @@ class State:
             self.changes.resized.add(pool.name)
         if old.found_size and old.found_size not in self.counters.of_pool[pool.name].by_found_size:
             self.changes.has_grown = True
-        if server.equipment != old.equipment:
-            self.changes.facts.append(ServersSized((number,), *server.equipment))
-        if server.usable != old.usable:
-            self.changes.facts.append(self.server_fact(number))
+        self._index_equipment(number, old, server, self.fleets[pool.name])
 
-    def quota_fact(self, tenant: str) -> QuotaSet:
-        """The planner knows nothing of orphans, so it gets only what they leave."""
-        quota = self.ledger.quotas.get(tenant)
-        if quota and self.quotas_in_doubt:
-            return QuotaSet(tenant, 0)
-        return QuotaSet(tenant, quota and max(0, quota - self.held_by_orphans[tenant]))
+    def _index_equipment(self, number: int, old: Server, server: Server, fleet: Fleet) -> None:
+        if old.removed and not server.removed:
+            fleet.add([(number, self.server_name(number))])
+        if not server.removed:
+            fleet.equip(number, *server.equipment)
+        elif not old.removed:
+            fleet.remove(number)
 
     @property
     def quotas_in_doubt(self) -> bool:
         """A server that has not reported since a restore may be running any tenant's jobs."""
         return self.ledger.counts_quotas_anew and self.awaits_a_server()
-
-    def server_fact(self, number: int) -> ServerChanged:
-        server = self.servers[number]
-        if server.state != "silent" or not replace(server, replica=0).usable:
-            return ServerChanged(number, server.usable)
-        return ServerChanged(number, False, server.silent_since_s)
 
     def server_name(self, number: int) -> str:
         return self.ledger.cluster.server_name(number)
@@ -360,8 +356,6 @@ class State:
                 holder = pool, each.tenant, each.user
                 if held := self.orphans_holders.pop(holder, 0) + sign * each.accelerators:
                     self.orphans_holders[holder] = held
-        tenants = {each.tenant for each in (*old.holdings, *server.holdings)}
-        self.changes.facts += map(self.quota_fact, sorted(tenants & self.ledger.quotas.keys()))
 
     def _index_orphans_port(self, number: int, old: Server, server: Server) -> None:
         for first in {meeting.server for meeting in old.meetings} if old.orphans else ():
