@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from hocket.model.planning import RoomKept, StopCalledOff
 from hocket.scheduler.core.attempts import checkpoints, verdicts
 from hocket.scheduler.core.state.attempt import Rows
 from hocket.scheduler.core.state.job import Job
@@ -66,9 +65,6 @@ def without_proposal(state: State, job: Job) -> Job:
     """Takes back any proposed stop, and with it the servers that were kept for the job's move."""
     if not job.latest.proposal:
         return job
-    state.changes.facts.append(StopCalledOff(job.id))
-    if job.room:
-        state.changes.facts.append(RoomKept(job.id, ()))
     rows = [replace(r, phase="running") if r.phase == "prepared" else r for r in job.latest.rows]
     return replace(job.with_attempt(proposal=None, rows=Rows.of(rows)), room=())
 
