@@ -154,7 +154,8 @@ class CpuPool:
             return
         if holder.request.time_limit_s != request.time_limit_s and not holder.slots:
             self._keepers, self.is_due = {}, True
-        holder.request = replace(holder.request, time_limit_s=request.time_limit_s)
+        limit_s, ran_s = request.time_limit_s, request.ran_s
+        holder.request = replace(holder.request, time_limit_s=limit_s, ran_s=ran_s)
         holder.started_s = placed.started_s
 
     def _add(self, request: Request) -> None:
