@@ -2,8 +2,8 @@
 
 from collections import Counter
 
-from msgspec import msgpack
-from msgspec.structs import replace
+from msgspec import Struct, msgpack
+from msgspec.structs import asdict, replace
 
 from hocket.planner.policies.baselines import StandIn
 from hocket.scheduler.planning.feed import Feed
@@ -30,12 +30,24 @@ def assert_knows(host, state, but_for_plans=False):
     running = _by_pool(host)
     plainly = any(isinstance(planner, StandIn) for planner in running.values())
     fresh, _ = briefed(state, host._policy, plainly)
-    assert _of_cpu_jobs(host) == _of_cpu_jobs(fresh), "CPU jobs"
+    _assert_same(_of_cpu_jobs(host), _of_cpu_jobs(fresh), "CPU jobs")
     for pool, new in _by_pool(fresh).items():
         unsettled = _unsettled(running[pool]) | _unsettled(new)
         found, due = (_knowledge(each, unsettled, but_for_plans) for each in (running[pool], new))
-        for what in due:
-            assert found[what] == due[what], f"{what}: {found[what]} and not {due[what]}"
+        _assert_same(found, due, "trainings")
+
+
+def _assert_same(found, due, where):
+    """It names the first part that differs."""
+    if found == due:
+        return
+    if isinstance(due, Struct) and type(found) is type(due):
+        found, due = asdict(found), asdict(due)
+    elif isinstance(due, tuple) and isinstance(found, tuple) and len(found) == len(due):
+        found, due = dict(enumerate(found)), dict(enumerate(due))
+    for key in found | due if isinstance(found, dict) and isinstance(due, dict) else ():
+        _assert_same(found.get(key), due.get(key), f"{where}, {key}")
+    raise AssertionError(f"drift in {where}: {found} and not {due}")
 
 
 def _by_pool(host):

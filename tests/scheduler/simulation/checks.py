@@ -89,6 +89,7 @@ class Checks:
         self._released: set[str] = set()  # jobs, after a restore, for one run
         self._restarts: dict[tuple[str, int], int] = {}  # that each attempt's job was allowed
         self._outlives_faults: dict[tuple[str, int], bool] = {}  # likewise
+        self._specs = defaultdict(list)  # by attempt of a range, as updates have changed them
         self._forgotten: set[tuple[str, int]] = set()  # attempts, placed after a backup
         self._started: dict[tuple[str, int, int], str] = {}
         self._placements: dict[tuple[str, int], object] = {}
@@ -219,6 +220,8 @@ class Checks:
         return not self._released.isdisjoint([job.id, job.id.partition("_")[0]])
 
     def _note_attempt(self, job: Job) -> None:
+        if job.spec.min_accelerators and job.spec not in self._specs[job.id, job.attempt]:
+            self._specs[job.id, job.attempt].append(job.spec)
         if (attempt := (job.id, job.attempt)) not in self._earlier:
             self._earlier[attempt] = tuple(self._attempts[job.id])
             self._restarts[attempt] = self._restarts_of(job)
@@ -283,15 +286,16 @@ class Checks:
         return any((job_id, attempt) in each for each in kinds)
 
     def _check_size(self, launch: Launch) -> None:
-        if not launch.spec.min_accelerators or launch.job not in self.truth.jobs:
+        if not launch.spec.min_accelerators:
             return
-        asked, size = self.truth.jobs[launch.job].spec, len(launch.slots) * len(launch.peers)
+        specs = self._specs[launch.job, launch.attempt]
+        asked, size = specs[0], len(launch.slots) * len(launch.peers)
         assert asked.min_accelerators <= size <= asked.accelerators, "sizes: it is out of range"
         assert not (asked.accelerators - size) % (asked.size_step or 1), "sizes: between steps"
-        if asked.time_limit_s:
-            most_s = asked.time_limit_s * asked.accelerators / size
-            assert launch.spec.time_limit_s <= most_s + 1e-6, "sizes: it has too much time"
-            assert launch.attempt > 1 or launch.spec.time_limit_s > most_s - 1e-6, "sizes: limit"
+        limit_s = launch.spec.time_limit_s or math.inf
+        due_s = [(it.time_limit_s or math.inf) * asked.accelerators / size for it in specs]
+        assert limit_s <= max(due_s) + 1e-6, "sizes: it has too much time"
+        assert launch.attempt > 1 or limit_s >= min(due_s) - 1e-6, "sizes: limit"
         self.counts["shrunk tasks"] += size < asked.accelerators
         widths = self.widths[launch.job]
         assert len(widths) == 1 or asked.resizable, "sizes: it did not keep its size"

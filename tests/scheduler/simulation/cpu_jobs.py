@@ -50,24 +50,20 @@ def check_amounts(state):
             assert sum(parts) <= 1 + 1e-9, "P3: the margin is given twice"
 
 
-def has_cores_for(state, job, number):
-    """Whether a waiting CPU job surely fits there, beside trainings that name no amounts."""
+def has_cores_for(state, job, number, slots):
+    """Whether a waiting CPU job surely fits there, beside trainings that hold so many slots."""
     pool = state.ledger.cluster.pool_of(number)
 
-    def parts(other, slots=()):
-        """Of the server's cores, and of its memory."""
-        if slots:
-            return (7 / 8 * len(slots) / pool.accelerators_per_server,) * 2
-        cores = (other.spec.cores or 1) / pool.cores_per_server
-        return cores, (other.spec.memory_gib or 0) / pool.memory_gib or min(cores, 1 / 8)
+    def fit(jobs, room):
+        cores = [(it.spec.cores or 1) / pool.cores_per_server for it in jobs]
+        asked = [(it.spec.memory_gib or 0) / pool.memory_gib for it in jobs]
+        memory = [own or min(usual, 1 / 8) for own, usual in zip(asked, cores, strict=True)]
+        return max(sum(cores), sum(memory)) <= room
 
-    def fit(jobs, whole):
-        return all(sum(own) <= whole for own in zip(*(parts(*it) for it in jobs), strict=True))
-
-    there = [(state.jobs[task.job], task.slots) for task in state.servers[number].tasks]
-    in_margin = [(other,) for other, slots in there if not (slots or other.borrows)]
-    has_margin = job.borrows or not in_margin or fit([(job,), *in_margin], 1 / 8)
-    return has_margin and fit([(job,), *there], 1)
+    there = [state.jobs[task.job] for task in state.servers[number].tasks if not task.slots]
+    in_margin = [other for other in there if not other.borrows]
+    has_margin = job.borrows or not in_margin or fit([job, *in_margin], 1 / 8)
+    return has_margin and fit([job, *there], 1 - 7 / 8 * slots / pool.accelerators_per_server)
 
 
 class CpuTasks(Referee):

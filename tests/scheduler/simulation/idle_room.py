@@ -72,7 +72,7 @@ class IdleRoom(Referee):
         width = state.ledger.cluster.pool(spec.pool).accelerators_per_server
         usable = self._allowed(job) & self._usable
         if not spec.accelerators:
-            free = {number for number in usable if has_cores_for(state, job, number)}
+            free = {n for n in usable if has_cores_for(state, job, n, self._busy[n])}
         else:
             others = (it for it in (*queued, *state.placed()) if it.room and it is not job)
             free = {n for n in usable if self._busy[n] + min(width, spec.accelerators) <= width}

@@ -187,5 +187,5 @@ class LatestStarts:
             del self._too_late[job.id]
         waited_s = state.ledger.uptime_s - self._too_late.get(job.id, math.inf)
         assert waited_s <= UNHEARD_S, "P14: a promise still counts a start that was refused"
-        late_s = sure_s - self._due_s[job.id]
-        assert late_s <= LAUNCH_S, "P14: a job waits past its latest start, or may have to"
+        is_in_time = sure_s <= self._due_s[job.id] + LAUNCH_S
+        assert is_in_time, "P14: a job waits past its latest start, or may have to"

@@ -62,6 +62,7 @@ class Node:
         self.clock_error_s = 0.0
         self.replica: Replica | None = None
         self._network = network
+        self._has_decided = False
         self._planner = PlannerHost(network.policy)
         client = StoreClient(store, lambda: self.alive and network.carries(self.name, "store"))
         self._task = self.loop.watch(self.loop.create_task(self._run(number, cluster, client)))
@@ -102,7 +103,7 @@ class Node:
     async def _play(self, round_: Round) -> PlannerReply:
         """With new plans at random, and now and then a crash."""
         timeline, unreliability = self._network.timeline, self._network.unreliability
-        if self._network.compares_planners and self._is_all_the_news(round_):
+        if self._is_compared(round_):
             self._planner.play(replace(round_, decide_at_s=None))
             assert_knows(self._planner, self.replica.state, but_for_plans=not round_.follows)
             round_ = replace(round_, facts=[])
@@ -111,7 +112,7 @@ class Node:
             self._planner = PlannerHost(self._network.policy)
             raise PlannerFailed("it died")
         outcome = self._planner.play(round_)
-        decisions = outcome.decisions
+        decisions, self._has_decided = outcome.decisions, bool(outcome.decisions)
         if self.replica and round_.decide_at_s is not None:
             for decision in decisions:
                 if isinstance(decision, Start):
@@ -123,6 +124,13 @@ class Node:
                 if self._network.stop_chance and timeline.chance(self._network.stop_chance):
                     decisions += [Stop(job.id, "placement"), RoomKept(job.id, (0,))]
         return PlannerReply(decisions, outcome.busy, outcome.explanation)
+
+    def _is_compared(self, round_: Round) -> bool:
+        """A leader's whenever it has heard or decided anything, and a follower's at times."""
+        if not (self._network.compares_planners and (round_.facts or self._has_decided)):
+            return False
+        is_due = not round_.follows or self.replica.state.ledger.position % 16 == 0
+        return is_due and self._is_all_the_news(round_)
 
     def _is_all_the_news(self, round_: Round) -> bool:
         planning = self.replica.planning

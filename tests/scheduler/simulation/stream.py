@@ -49,6 +49,7 @@ class Stream(World, Referee):
             self.cluster = kind.equip(self.cluster)
         self.policy = "best-fit" if seed % 7 == 6 else "hocket"
         super().__init__(seed)
+        self.network.compares_planners = True
         self.meetings = Meetings(self.checks)
         self.features = self.meetings.features = [kind(self) for kind in kinds]
         self.refusals += tuple(code for each in self.features for code in each.refusals)
