@@ -4,17 +4,14 @@ import os
 import subprocess
 import sys
 
-import pytest
 from msgspec.structs import replace
 
-from hocket.model.cluster import Cluster
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import snapshot
 from hocket.scheduler.core.state.digest import Digester
 from hocket.scheduler.core.state.state import State
 from tests.scheduler.core.driver import Driver
-from tests.scheduler.invariants import loaded
-from tests.scheduler.stored_logs import SERVERS, Meddler, shrink_bounds
+from tests.scheduler.generated.site import GeneratedSite
 
 
 def digest(state: State, digester: Digester | None = None) -> int:
@@ -25,31 +22,18 @@ def digest(state: State, digester: Digester | None = None) -> int:
 
 
 def digests(seed: int) -> list[int]:
-    site = Driver(replace(Cluster.regular(2, SERVERS // 2), min_run_s=0.0))
-    meddler, digester, found = Meddler(site, seed), Digester(), []
-    for _ in range(30):
-        for _ in range(20):
-            site.now_s += 2
-            site.do(meddler.command())
-        found.append(digest(site.state, digester))
-        assert found[-1] == digest(loaded(snapshot.encode(site.state)))
-    return found
-
-
-@pytest.mark.parametrize("seed", range(4))
-def test_step_by_step_it_is_the_same_as_from_a_snapshot(seed, monkeypatch):
-    shrink_bounds(monkeypatch)
-    assert len(set(found := digests(seed))) == len(found)
+    site = GeneratedSite(seed)
+    return [digest(site.play(entries).state) for entries in range(20, 600, 20)]
 
 
 def test_it_is_the_same_in_another_process():
     command = (
         sys.executable,
         "-c",
-        "import tests.scheduler.core.test_digest as t; print(t.digests(9))",
+        "import tests.scheduler.core.test_digest as t; print(t.digests(8))",
     )
     printed = subprocess.check_output(command, env=os.environ | {"PYTHONHASHSEED": "7"}, text=True)
-    assert printed.strip() == str(digests(9))
+    assert printed.strip() == str(digests(8))
 
 
 def test_it_does_not_depend_on_how_a_value_is_held(site: Driver):

@@ -9,8 +9,7 @@ from msgspec import Struct, ValidationError
 from msgspec.structs import force_setattr, replace
 
 from hocket.scheduler.core.state.digest import hash_record
-from tests.scheduler.core.driver import Driver
-from tests.scheduler.planning.test_following import SITES, SiteMeddler
+from tests.scheduler.generated.site import GeneratedSite
 
 RARE = {"Finding", "HistoryMarks", "FaultRate", "Row", "Peer", "room", "sick", "pod_of"}
 
@@ -47,14 +46,10 @@ def altered_within(value):
 
 def test_a_change_in_any_field_of_any_record_shows():
     """A record that can no longer be read back counts, since no snapshot is then made."""
-    site, tried = Driver(SITES["pinned pods"]), set()
-    meddler = SiteMeddler(site, 1)
-    for step in range(5000):
-        site.now_s += 2
-        site.do(meddler.command())
-        if step % 20:
-            continue
-        state = site.state
+    tried = set()
+    sites = (GeneratedSite(seed) for seed in range(8, 200, 15))  # with pods, and random decisions
+    states = (site.play(entries).state for site in sites for entries in range(20, 1500, 20))
+    for step, state in enumerate(states):
         jobs = (replace(job, stored_spec=job.spec) for job in state.jobs.values())
         for record in state.ledger, *state.servers, *jobs:
             before = hash_record("name", record)
@@ -63,6 +58,6 @@ def test_a_change_in_any_field_of_any_record_shows():
                     tried.add(way)
                     with suppress(ValidationError):
                         assert hash_record("name", other) != before, way
-        if step >= 400 and not (unseen := RARE.difference(*tried)):
+        if step >= 20 and not (unseen := RARE.difference(*tried)):
             return
     pytest.fail(f"no record had {unseen}")

@@ -1,17 +1,15 @@
 """A replica that has loaded a snapshot does with each entry just what one that has not does."""
 
 import pytest
-from msgspec.structs import replace
 
 from hocket.model.api import PoolSettings
-from hocket.model.cluster import Cluster
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import commands, snapshot
 from hocket.scheduler.replication.log import decode_entry
 from tests.scheduler.core.driver import Driver
+from tests.scheduler.generated.site import shrink_bounds
 from tests.scheduler.invariants import loaded
-from tests.scheduler.stored_logs import SERVERS, Meddler, shrink_bounds
 
 
 def do_on_both(site: Driver, command: commands.Command) -> None:
@@ -33,13 +31,3 @@ def test_when_a_pool_grows_under_a_queue_that_has_been_reordered(
     site.do(commands.PutOnHold(first, "admin"), commands.Release(first, "admin"))
     do_on_both(site, commands.SetPool(pool, PoolSettings(memory_gib=800.0)))
     assert site.state.ledger.agenda
-
-
-@pytest.mark.parametrize("seed", range(3))
-def test_whatever_the_commands(monkeypatch: pytest.MonkeyPatch, seed: int) -> None:
-    shrink_bounds(monkeypatch)
-    site = Driver(replace(Cluster.regular(2, SERVERS // 2), min_run_s=0.0))
-    meddler = Meddler(site, seed)
-    for _ in range(600):
-        site.now_s += 2
-        do_on_both(site, meddler.command())

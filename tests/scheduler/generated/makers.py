@@ -1,9 +1,11 @@
 """For each command, how often it is sent and how to make its arguments for a site as it is."""
 
+from contextlib import suppress
+
 from msgspec.structs import replace
 
-from hocket.model import topology
-from hocket.model.api import NewServer, PodSettings, PoolSettings, StopSettings
+from hocket.model.api import STATES_NAMED, NewServer, PodSettings, PoolSettings, StopSettings
+from hocket.model.arrays import element_id
 from hocket.model.calendar_api import NewReservation, ReservationChange
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import (
@@ -24,30 +26,57 @@ from hocket.scheduler.core.jobs import history
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands as c
 from hocket.scheduler.core.state.history_marks import Link
+from hocket.scheduler.core.state.sealing import PUBLIC_KEYS
 from hocket.scheduler.history import records
 from tests.scheduler.core.driver import OK, check_in, dated_key
-from tests.scheduler.generated.specs import random_spec
-from tests.scheduler.stored_logs import ENDS
+from tests.scheduler.core.test_outcome import EXITS
+from tests.scheduler.generated.decisions import random_decision
+from tests.scheduler.generated.specs import login_of, random_spec
 
 USERS, TENANTS, ENTRIES = ("alice", "bob"), ("default", "vision"), ("first", "second", "third")
 TOLD = Exit("exited", 143, cut_short="told")
 SAVED = Exit("exited", 0, save="in_time", checkpoint_changed=True)
 
+ENDS = [
+    *(None, None, None, None, OK, OK, OK),
+    *(Exit("exited", 3, rank=1, failed_s=at_s) for at_s in (1.0, 2.0)),
+    Exit("exited", 137, out_of_memory_gib=4.0),
+    Exit("exited", 0, requeue=True),
+    Exit("exited", 0, requeue=True, save="in_time"),
+    *(Exit(cause) for cause in ("time_limit", "lost", "unstarted", "spawn_failed")),
+    *(Exit("exited", 0, save="in_time", checkpoint_changed=did) for did in (False, True)),
+    Exit("exited", 1, save="failed"),
+    Exit("time_limit", 0, save="in_time", checkpoint_changed=True),
+    Exit("time_limit", 137, save="too_late"),
+]
+BOOST = 5  # for the commands of a chosen feature
+
 
 class Makers:
     """A maker raises `IndexError` if the site has nothing to apply its command to."""
 
-    def __init__(self, site, random):
+    def __init__(self, site, random, features, only=()):
         self._site, self._random, self._one = site, random, lambda *some: random.choice(some)
         self.table = self._of_jobs() | self._of_servers() | self._of_the_site()
+        self._often = {field for feature in features for field in feature.fields}
+        self._weights = {kind: self.table[kind][0] for kind in only or self.table}
+        for kind in self._weights.keys() & {it for each in features for it in each.commands}:
+            self._weights[kind] *= BOOST
 
     def command(self):
-        while True:
-            (kind,) = self._random.choices([*self.table], [n for n, _ in self.table.values()])
-            try:
-                return kind(*self.table[kind][1]())
-            except IndexError:
-                continue
+        while not (
+            made := self.some(*self._random.choices([*self._weights], self._weights.values()))
+        ):
+            pass
+        return made[0]
+
+    def some(self, *kinds):
+        """One of each kind that has something to apply to."""
+        made = []
+        for kind in kinds:
+            with suppress(IndexError):
+                made.append(kind(*self.table[kind][1]()))
+        return made
 
     @property
     def _state(self):
@@ -56,21 +85,24 @@ class Makers:
     def _of_jobs(self):
         one, job, attempt = self._one, self._job, self._attempt
         return {
-            c.Submit: (
-                120,
-                lambda: (one(*USERS), self._key(), random_spec(self._random), *self._issued()),
+            c.Submit: (120, self._submission),
+            c.Cancel: (
+                30,
+                lambda: (job(), "admin", one(None, None, *sorted(STATES_NAMED, key=str))),
             ),
-            c.Cancel: (30, lambda: (job(), "admin", one(None, None, None, "pending", "running"))),
-            c.PutOnHold: (5, lambda: (job(), "admin")),
-            c.Release: (40, lambda: (job("held"), "alice", one(False, True), None, one(None, 8))),
+            c.PutOnHold: (10, lambda: (job(), one("admin", *USERS))),
+            c.Release: (
+                40,
+                lambda: (job("held"), one(*USERS), one(False, True), None, one(None, 8)),
+            ),
             c.Update: (
                 30,
                 lambda: (job(), "admin", self._update(), False, one(*[None] * 5, -60.0)),
             ),
-            c.Requeue: (10, lambda: (job(), "admin")),
+            c.Requeue: (20, lambda: (job(), "admin")),
             c.Once: (5, lambda: ("user", one(b"a", b"b", b"c"), c.Requeue(job(), "bob"), "bob")),
             c.SwitchTiming: (2, lambda: (one(None, job()), one(False, True))),
-            c.Decided: (10, lambda: (self._state.ledger.generation, Stop(job(), "priority", None))),
+            c.Decided: (10 if self._site.leads else 200, self._decision),
             c.AbortGang: (10, attempt),
             c.RestartHung: (5, attempt),
             c.PartialRelease: (5, attempt),
@@ -97,7 +129,7 @@ class Makers:
             c.LeaveSickServer: (5, lambda: (server(),)),
             c.Drain: (10, lambda: (one(0, 3), one(None, None, "fan"))),
             c.MoveJobs: (5, lambda: (one(0, 3),)),
-            c.AddServer: (2, lambda: (NewServer(one("x", "y"), 1, pool=one(None, "small")),)),
+            c.AddServer: (2, lambda: (self._new_server(),)),
             c.RemoveServer: (2, lambda: (len(self._state.servers) - 1,)),
         }
 
@@ -108,6 +140,7 @@ class Makers:
             c.ClusterPiece: (1, lambda: (0, 2, b"late")),
             c.Restored: (2, lambda: (int(self._site.date_s), one(False, True))),
             c.TrustKeys: (3, tuple),
+            c.KeysAtHand: (1, lambda: (one(*[PUBLIC_KEYS.names] * 3, ("another",)),)),
             c.TrustMachines: (3, tuple),
             c.KeptRevocations: (1, lambda: (0, 1, 0)),
             c.Unlisted: (0.3, lambda: ((len(self._state.servers),),)),
@@ -116,12 +149,15 @@ class Makers:
             c.GiveUpHistory: (0.3, lambda: (ledger().history.days[0].link.serial, Link())),
             c.RegainHistory: (0.3, lambda: (max(ledger().history.holes, default=0),)),
             c.Recounted: (0.3, lambda: (1, ledger().history.last_uncounted, {})),
-            c.Revoke: (0.5, lambda: ({"user-bob": int(self._site.date_s * 1000)},)),
+            c.Revoke: (
+                0.5,
+                lambda: ({one("user-bob", "operator-bob"): int(self._site.date_s * 1000)},),
+            ),
             c.HandOver: (1, lambda: (1,)),
             c.LinkFound: (1, lambda: (self._cable(), one(1.0, 100.0), one(0.0, 0.5))),
-            c.SetLink: (2, lambda: (0, one(None, None, 0.0, 50.0))),
-            c.SetPods: (1, lambda: (PodSettings(one((0, 0), (0, 1)), 1, 400.0),)),
-            c.SetPool: (2, lambda: ("small", PoolSettings(one(0, 4), memory_gib=one(None, 64.0)))),
+            c.SetLink: (2, lambda: (self._link(), one(None, None, 0.0, 50.0))),
+            c.SetPods: (1, lambda: (PodSettings(self._pods(), one(1, 4), one(50.0, 400.0)),)),
+            c.SetPool: (2, self._pool),
             c.SetQuota: (3, lambda: (one(*TENANTS), one(None, None, 16, 32))),
             c.SetPriorityLimit: (1, lambda: (one(*TENANTS), one(0, 1000))),
             c.SetMembers: (1, lambda: ("vision", one((), USERS))),
@@ -136,15 +172,35 @@ class Makers:
             c.MendReservation: (2, lambda: (one(*ENTRIES),)),
         }
 
-    def _issued(self):
-        """As an operator, or as a user whose credentials no revocation has reached yet."""
-        return self._one(False, False, True), "", int(self._site.date_s * 1000)
+    def _submission(self):
+        """As an operator or a user, whose credentials may be older than a revocation."""
+        one, key, spec = self._one, self._key(), random_spec(self._random, self._often)
+        if spec.dependency and spec.dependency != "singleton" and one(False, True, True):
+            after = one("afterok", "afternotok", "afterany")
+            spec = replace(spec, dependency=f"{after}:{self._job()}:{self._recent()}")
+        issued_ms = one(None, 0, *[int(self._site.date_s * 1000)] * 4)
+        spec = replace(spec, login_env=login_of(key))
+        return one(*USERS), key, spec, one(False, False, True), "", issued_ms
+
+    def _decision(self):
+        """Beside a planner that leads, only stops, as it learns of those from the log."""
+        is_stop = self._site.leads or self._random.random() < 0.1
+        stop = Stop(self._job(), self._one("priority", "placement"))
+        decision = stop if is_stop else random_decision(self._state, self._random)
+        return self._state.ledger.generation, decision
+
+    def _recent(self):
+        """A job or an array, or an element that may have no record, or not exist."""
+        job = self._one(*[name for name in self._state.jobs if "_" not in name][-6:])
+        return self._one(job, job, element_id(job, self._random.randrange(6)))
 
     def _key(self):
         now_s, number = self._site.date_s, self._random.randrange(999)
         return self._one(f"key{number}", dated_key(now_s + self._one(-99, 0, 0, 600, 10**6)))
 
     def _job(self, state=None):
+        if self._random.random() < 0.1:
+            return self._recent()
         jobs = self._state.by_state[state] if state else self._state.jobs
         return self._one(*sorted(name for name, job in jobs.items() if not job.is_finished))
 
@@ -153,13 +209,37 @@ class Makers:
 
     def _update(self):
         limits = [JobUpdate(time_limit_s=each) for each in (10.0, 3600.0, 1e7, LONGEST_LIMIT_S)]
-        return self._one(JobUpdate(name="x"), JobUpdate(5), JobUpdate(trainer="a.py"), *limits)
+        return self._one(
+            JobUpdate(name="x"),
+            JobUpdate(self._one(-1, 0, 5)),
+            JobUpdate(trainer=self._one("a.py", "b.py")),
+            *limits,
+        )
 
     def _server(self):
         return self._random.randrange(len(self._state.servers))
 
     def _cable(self):
-        return topology.Link(self._one(0, 1), 0, 0)
+        return self._state.ledger.cluster.topology.link(self._link())._replace(direction=0)
+
+    def _link(self):
+        return self._one(0, self._random.randrange(len(self._state.ledger.cluster.link_gbps)))
+
+    def _pods(self):
+        pods = self._one(1, 2)
+        return tuple(rack % pods for rack in range(self._state.ledger.cluster.racks))
+
+    def _pool(self):
+        one, first = self._one, self._state.ledger.cluster.pools[0].name
+        small = PoolSettings(one(0, 4), memory_gib=one(None, 64.0))
+        return one(("small", small), (first, PoolSettings(memory_gib=one(80.0, 512.0))))
+
+    def _new_server(self):
+        """Perhaps in a new rack, or a new pod, or under the name of one that was removed."""
+        one, cluster = self._one, self._state.ledger.cluster
+        name, rack = one("x", "y", f"new{cluster.servers}"), one(1, 1, cluster.racks)
+        pod = one(0, cluster.topology.pods) if rack == cluster.racks and cluster.pod_of else None
+        return NewServer(name, rack, None, one(None, "small"), pod)
 
     def _silence(self, number=None):
         number = self._one(*sorted(self._state.silent)) if number is None else number
@@ -185,9 +265,7 @@ class Makers:
     def _stored(self):
         link = self._state.ledger.history.head.link
         for _, content in history.unstored(self._state):
-            record = records.after(link, content)
-            link = record.envelope.link
-            self._site.records.append(record.sealed)
+            link = records.after(link, content).envelope.link
         return (link,)
 
     def _announced(self):
@@ -197,8 +275,9 @@ class Makers:
     def _report(self):
         one, number = self._one, self._server()
         server, launches = self._state.servers[number], desired(self._state, number).launches
-        ready = tuple(TaskStatus(it.job, it.attempt) for it in launches if it.standby)
-        tasks = tuple(self._task(it) for it in launches if it.stop or not it.standby)
+        waiting = [it for it in launches if it.standby and self._random.random() < 0.97]
+        ready = tuple(TaskStatus(it.job, it.attempt) for it in waiting)
+        tasks = tuple(self._task(it) for it in launches if it.stop or it not in waiting)
         more = self._after_a_restore(server, tasks) if server.restored else {}
         problem = one(*[""] * 40, "disk full", NOT_CHECKED_YET, f"{FAILED_CHECK}Xid 79")
         boot = one(*[server.incarnation or "boot"] * 40, f"boot{self._random.randrange(99)}")
@@ -212,7 +291,7 @@ class Makers:
             check=check_in(problem),
             sick=bool(problem) and one(False, True),
             incomplete=bool(problem) and one(False, False, False, True),
-            machine=Machine(64, one(*[512.0] * 30, 256.0)),
+            machine=Machine(64, one(*[512.0] * 30, 256.0, 256.0, 16.0)),
             ready=ready,
         )
         return number, 0, replace(status, **more), {}, 1
@@ -232,14 +311,14 @@ class Makers:
         return TaskStatus(
             launch.job,
             launch.attempt,
-            one(obedient, obedient, obedient, one(*ENDS)),
+            one(*[obedient] * 5, one(*ENDS), one(*ENDS), one(*EXITS)),
             stalled_s=one(*[0.0] * 9, 99.0),
             looped=one(False, True),
-            held=launch.must_end,
+            held=launch.must_end or self._random.random() < 0.02,
             objection=one(None, None, "", "", "", "no trainer; name one"),
             warning=one(*[None] * 6, "", "no launcher ran; check it"),
             limit_version=one(0, launch.limit_version),
             success=one(*[None] * 30, OK),
-            answered_stop=launch.proposed_stop,
+            answered_stop=one(*[launch.proposed_stop] * 4, max(0, launch.proposed_stop - 1)),
             declined=one("", "", "", "no trainer; name one") if launch.proposed_stop else "",
         )

@@ -33,7 +33,7 @@ RARE = {
     "warning_signal": ["SIGTERM", "SIGUSR1"],
     "grace_s": [10.0, 0.0, 300.0],
     "recipe": [None, "llama"],
-    "save_limit_s": [300.0, 0.0, 600.0],
+    "save_limit_s": [300.0, 0.0, 5.0, 600.0],
     "checkpoint": [None, "last", "/saved"],
     "trainer": [None, "train.py"],
     "requeue_at_limit": [False, True],
@@ -42,8 +42,8 @@ RARE = {
     "exclude": [None, "server0", "server[0-1]"],
     "output": [None, "/logs/%j.out"],
     "error": [None, "/logs/%j.err"],
-    "array": [None, "0-3", "0-3%1"],
-    "dependency": [None, "singleton", "afterok:1", "afterany:2"],
+    "array": [None, "0-3", "0-3%1", "0-5%2", "0,3-5%1"],
+    "dependency": [None, "singleton", "afterok:1", "afterany:2"],  # or on recent jobs
     "hold": [False, True],
     "interactive": [None, Interactive()],
     "cores": [None, 1, 64],
@@ -72,15 +72,26 @@ TOGETHER = [  # what would seldom meet by chance
     {"accelerators": 32, "segment": 2},
     {"accelerators": 0, "servers": 2},
     {"stoppable": True, "checkpoint": "/saved", "requeue_at_limit": True},
+    *[{"stoppable": True, "checkpoint": "/saved", "save_limit_s": 5.0}] * 2,
 ]
 
 
-def random_spec(random):
+def login_of(key):
+    """Logins share most of their pieces, and some jobs have none."""
+    if sum(key.encode()) % 3 == 0:
+        return None
+    return {f"NAME{place}": str(ord(letter) % 2) for place, letter in enumerate(key[-7:])}
+
+
+def random_spec(random, often=()):
+    """The fields of `often` mostly have an unusual value."""
     while True:
         fields = {name: random.choice(values) for name, values in COMMON.items()}
         for name, (usual, *others) in RARE.items():
-            fields[name] = random.choice(others) if random.random() < 0.1 else usual
+            is_unusual = random.random() < (0.4 if name in often else 0.07)
+            fields[name] = random.choice(others) if is_unusual else usual
+        liked = [each for each in TOGETHER if not each.keys().isdisjoint(often)]
         with suppress(ValueError, msgspec.ValidationError):
-            spec = JobSpec(**fields | random.choice(TOGETHER))
+            spec = JobSpec(**fields | random.choice(TOGETHER + liked))
             spec.check_texts()
             return spec

@@ -1,16 +1,21 @@
-"""No stream of commands makes an entry raise, a digest differ or a planner hang."""
+"""No stream of commands makes an entry raise, replicas differ, or a planner hang or drift."""
+
+import re
 
 import pytest
 
+from hocket.model.api import Problem
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.machine import HANDLERS, apply
-from hocket.scheduler.core.state.state import State
-from hocket.scheduler.replication.log import decode_entry
-from tests.scheduler.core.test_digest import digest
+from hocket.scheduler.core.jobs import agenda, arrays
+from hocket.scheduler.core.machine import HANDLERS
+from hocket.scheduler.core.state import commands as c
 from tests.scheduler.generated import specs
-from tests.scheduler.generated.site import GeneratedSite
-from tests.scheduler.invariants import loaded, validate
+from tests.scheduler.generated.checks import Checks
+from tests.scheduler.generated.site import GeneratedSite, shrink_bounds
 from tests.waiting import without_spinning
+
+OF_JOBS = c.Submit, c.Cancel, c.PutOnHold, c.Release, c.Update, c.Requeue, c.SwitchTiming
+OF_THEIR_FATES = c.Decided, c.Reported, c.Restored, c.Stored, c.Revoke
 
 
 def test_every_command_and_every_field_of_a_job_has_a_maker():
@@ -18,17 +23,30 @@ def test_every_command_and_every_field_of_a_job_has_a_maker():
     assert {*specs.COMMON, *specs.RARE} == set(JobSpec.__struct_fields__)
 
 
-@pytest.mark.parametrize("seed", range(24))
-def test_a_replica_that_loads_snapshots_keeps_up_with_one_that_never_does(seed):
-    twin = State()
-
-    def follow(site):
-        nonlocal twin
-        validate(site.state)
-        apply(twin, decode_entry(site.entries[-1]))
-        if stored := site.snapshots.get(len(site.entries)):
-            assert digest(twin) == digest(site.state)
-            twin = loaded([stored])
-
+@pytest.mark.parametrize("seed", range(36))
+def test_any_commands_apply_alike_everywhere(seed, monkeypatch):
+    if seed % 2:
+        shrink_bounds(monkeypatch)
     with without_spinning(200):
-        GeneratedSite(seed, follow).play()
+        GeneratedSite(seed, Checks([1, 20, 40, 40, 40, 40, 40][seed % 7])).play()
+
+
+@pytest.mark.parametrize("seed", range(2, 48, 3))
+def test_no_job_is_stranded_outside_the_queue(seed, monkeypatch):
+    """The bounds are tiny, so that small arrays and short chains run into them."""
+    monkeypatch.setattr(arrays, "MOST_QUEUED", 2)
+    monkeypatch.setattr(agenda, "STEPS_AN_ENTRY", 2 + seed % 10)
+    site = GeneratedSite(seed, Checks(20), OF_JOBS + OF_THEIR_FATES).play(250)
+    state = site.state
+    for _ in range(500):
+        site.now_s += 10
+        site.sweeps = 0
+        for job in [job for job in state.jobs.values() if job.holds and not job.is_finished]:
+            answer = site.do(c.Release(job.id, "admin"))
+            if isinstance(answer, Problem) and re.search("cancel it|--accel", answer.message):
+                site.do(c.Cancel(job.id, "admin"))
+        site.do(*site.makers.some(c.Decided, c.Reported, c.Reported, c.Reported))
+        site.do(*(c.Cancel(name, "admin") for name in sorted(state.by_state["queued"])[:1]))
+        if not state.active_bytes:
+            break
+    assert not (state.active_bytes or state.logins.pieces or any(state.active_bytes_of.values()))

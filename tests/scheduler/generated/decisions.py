@@ -1,0 +1,38 @@
+"""What a planner might decide, wisely or not. A maker raises `IndexError` if it has no job."""
+
+from hocket.model.job import Profile, RecipeStats
+from hocket.model.plan import Placement, Plan, Turns
+from hocket.model.planning import RecipeLearned, Replan, RoomKept, Standing, Start
+
+
+def random_start(state, random):
+    """On servers that are free, though perhaps too few, or closed to the job."""
+    job = state.jobs[random.choice(sorted(state.by_state["queued"]))]
+    cluster, size = state.ledger.cluster, random.choice(job.sizes(state.ledger.cluster)[-3:])
+    pool = cluster.pool(job.spec.pool)
+    width = pool.accelerators_per_server
+    whole = (it for it in state.placed() if it.placement.slots and not it.latest.partly_released)
+    held = {number for it in whole for number in it.placement.servers}
+    own = (n for n in range(cluster.servers) if cluster.pool_of(n) == pool and n not in held)
+    free = [n for n in own if state.servers[n].usable and not state.servers[n].busy_slots]
+    if job.spec.segment == 1:
+        random.shuffle(free)
+    servers = free[: -(-size // max(1, width)) or job.spec.servers]
+    return Start(job.id, Placement(tuple(servers), tuple(range(min(size, width)))), Plan(), None)
+
+
+def random_decision(state, random):
+    if random.random() < 0.7:
+        return random_start(state, random)
+    one, now_s = random.choice, state.ledger.uptime_s
+    name = one(sorted(name for name, job in state.jobs.items() if not job.is_finished))
+    room = tuple(random.sample(range(len(state.servers)), one([0, 1, 2])))
+    turns = Turns(400.0, one([0.0, 99.0]), 40.0)
+    return one(
+        [
+            Standing(name, None, now_s, now_s + 9000),
+            Replan(name, Plan(turns), Profile(400, 0.1, 100)),
+            RoomKept(name, room, is_mended=one([False, True])),
+            RecipeLearned("alice", one("xy"), RecipeStats(save_s=one([1.0, 9.0]))),
+        ]
+    )
