@@ -130,12 +130,7 @@ def unaccounted_for(host: Host, adopted: Collection[int]) -> str:
             f"job {job} still runs here, and was started by an agent with "
             "another --data folder; start the agent with that folder, or end the job"
         )
-    if job := _under_release_0_2(adopted):
-        return (
-            f"job {job} was started by release 0.2, whose jobs this agent cannot steer; "
-            "it takes no orders until that job's processes here have ended"
-        )
-    return ""
+    return _under_release_0_2(adopted)
 
 
 def _kill_nameless(host: Host, adopted: Collection[int]) -> bool:
@@ -170,7 +165,10 @@ def _under_release_0_2(adopted: Collection[int]) -> str:
         with closing(shim):
             orders, exit = shim.read_record()
         if exit is None and "limit_version" not in dict(orders):
-            return orders["job"]
+            return (
+                f"job {orders['job']} was started by release 0.2, so this agent takes no orders "
+                f"until it has ended here; to end it now, kill -9 {shim.pid}"
+            )
     return ""
 
 
