@@ -1,15 +1,18 @@
 """The records of format 7 open whole. If this fails, extend `scheduler/upgrade/records`."""
 
 import json
+from itertools import product
 from pathlib import Path
 
 import pytest
 from msgspec import msgpack
 
 from hocket.model.frames import HEADER_BYTES
-from hocket.scheduler.core.state import snapshot
+from hocket.model.messages import Status, TaskStatus
+from hocket.scheduler.core.state import commands, snapshot
 from hocket.scheduler.history.records import envelope_of
 from hocket.scheduler.upgrade import migration, records
+from tests.scheduler.core.driver import OK, Driver
 from tests.scheduler.core.test_digest import digest
 from tests.scheduler.invariants import loaded, validate
 from tests.scheduler.upgrade import fields, recordings
@@ -77,3 +80,25 @@ def test_users_see_what_0_4_showed_them(share):
         assert digest(loaded(snapshot.encode(state))) == digest(state)
         wrong = [*recordings.differences(views(state, recording.history), recording.views)]
         assert not wrong, f"{recording.name}: {len(wrong)} differ\n" + "\n".join(wrong[:12])
+
+
+@pytest.mark.parametrize("share", range(SHARES))
+def test_today_s_rules_see_every_attempt_to_its_end(share):
+    """Also after a restore. The driver checks the invariants after each entry."""
+    for recording, is_restored in product(recordings.states()[share::SHARES], (False, True)):
+        site = Driver()
+        state = site.state = recordings.migrated(recording)
+        ledger, placed = state.ledger, {job.id: job.attempt for job in state.placed()}
+        site.epoch, site.now_s = ledger.epoch + 1, ledger.uptime_s
+        site.clock_error_s, site._turns = ledger.at_s - ledger.uptime_s, {}
+        site.do(*[commands.Restored(int(ledger.at_s) + 1)] * is_restored)
+        for end in None, OK:
+            site.wait(60)
+            for number, server in enumerate(state.servers):
+                tasks = tuple(TaskStatus(task.job, task.attempt, end) for task in server.tasks)
+                status = Status("upgraded", server.incarnation, "host", 9000, tasks)
+                site.do(commands.Reported(number, 0, status, issued_ms=server.issued_ms))
+        site.wait(10 * 86_400)
+        left = [job for job in state.placed() if placed.get(job.id) == job.attempt]
+        assert not left, recording.name
+        assert digest(loaded(snapshot.encode(state))) == digest(state)

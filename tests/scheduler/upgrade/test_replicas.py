@@ -23,7 +23,7 @@ from tests.scheduler.core.test_digest import digest
 from tests.scheduler.invariants import validate
 from tests.scheduler.simulation.loops import Timeline
 from tests.scheduler.simulation.nodes import START_S, Network, Node
-from tests.scheduler.simulation.store import Store, StoreClient
+from tests.scheduler.simulation.store import Store
 from tests.scheduler.test_formats import follow
 from tests.scheduler.upgrade import recordings
 from tests.scheduler.upgrade.views import views
@@ -115,12 +115,13 @@ def test_a_replay_that_is_killed_or_called_off_leaves_nothing_behind(tmp_path):
 class Site:
     """Three replicas on simulated time. Release 0.4 really replays each log, but only once."""
 
-    def __init__(self, seed, keys, monkeypatch):
+    def __init__(self, seed, keys, monkeypatch, restored_s=0):
         self.timeline = Timeline(seed)
         self.network, self.store = Network(self.timeline), Store(self.timeline, lambda put: None)
         self.replays, self._results, self._replayed = 0, {}, old_release.replayed
         monkeypatch.setattr(old_release, "replayed", self._replay)
         self.store.pasts[-1] |= keys
+        self.store.restored_s = restored_s
         self.network.nodes += map(self._node, range(3))
 
     async def _replay(self, chunks, entries):
@@ -160,8 +161,8 @@ def test_they_agree_in_spite_of_crashes_and_soon_need_the_old_release_no_more(
 ):
     old = recordings.logs()[number]
     expected = asyncio.run(old_release.upgraded([old.snapshot] * bool(old.snapshot), old.entries))
-    monkeypatch.setattr(StoreClient, "restored_s", restored_s or expected.ledger.restored_s)
-    with closing(Site(number + restored_s, stored(old), monkeypatch)) as site:
+    seed, restored_s = number + restored_s, restored_s or expected.ledger.restored_s
+    with closing(Site(seed, stored(old), monkeypatch, restored_s)) as site:
         site.store.unreliability = site.network.unreliability = 0.02
         for replica in site.timeline.random.choices(range(3), k=12):
             site.wait(site.timeline.random.uniform(0.0, 4.0))
@@ -178,6 +179,7 @@ def test_they_agree_in_spite_of_crashes_and_soon_need_the_old_release_no_more(
         for node in site.network.nodes:
             assert node.replica.peers.digests and not node.replica.failure
             validate(state := node.replica.state)
+            assert state.ledger.restored_s == restored_s
             assert state.jobs.keys() >= expected.jobs.keys() - expected.finished.keys()
 
 
