@@ -58,12 +58,11 @@ def _by_pool(host):
 
 
 def _unsettled(planner):
-    """Jobs on which it has a decision to give, as for a room that overlaps another."""
-    rooms = getattr(planner, "_rooms", None)
-    return {
-        *planner._promises._unsaved,
-        *((*rooms._overlapping, *rooms._given_up) if rooms else ()),
-    }
+    """Jobs on which it has a decision to give. Of rooms that overlap, it may keep any."""
+    unsettled = set(planner._promises._unsaved)
+    if (rooms := getattr(planner, "_rooms", None)) is not None:
+        unsettled.update(rooms._given_up, rooms._overlapping, rooms if rooms._overlapping else ())
+    return unsettled
 
 
 def _unmarked(request):
@@ -76,7 +75,7 @@ def _job(planner, name, unsettled, but_for_plans):
     view = replace(view, request=view.request and _unmarked(view.request))
     if view.placed and but_for_plans:
         view = replace(view, placed=replace(view.placed, plan=None, profile=None))
-    return replace(view, room=(), keeping=None, standing=None) if unsettled else view
+    return replace(view, room=(), keeping=None, standing=None) if name in unsettled else view
 
 
 def _knowledge(planner, unsettled, but_for_plans):
@@ -84,7 +83,7 @@ def _knowledge(planner, unsettled, but_for_plans):
     names = {*planner.running, *planner.queue.names, *planner._in_backoff}
     known = {
         "jobs": {name: _job(planner, name, unsettled, but_for_plans) for name in sorted(names)},
-        "rooms": unsettled or set(rooms),
+        "rooms": set(rooms) - unsettled,
         "lingering": planner._lingering,
         "servers": (slots.unusable, slots.silent, slots.fleet._found),
         "runtimes": slots.fleet.without_runtime,

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.lab.lab import lab_cluster
+from hocket.model.calendar_api import NewReservation
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile
 from hocket.model.job_control import JobUpdate
@@ -60,6 +61,19 @@ class Breaking(Site):
 
 def changed(before, after):
     return [rank for rank, (old, new) in enumerate(zip(before, after, strict=True)) if old != new]
+
+
+def test_a_new_leader_leaves_a_reservations_job_its_servers():
+    site = Breaking(Cluster.regular(3, 2))
+    site.has_true_clock = True
+    site.do(commands.Reserve(NewReservation("paper", duration_s=DAY_S, users=("alice", "bob"))))
+    before = site.train(replace(TRAINING, reservation="paper"))
+    site.fill(5, replace(SMALL, reservation="paper"))
+    site.kill(before[0])
+    site.run(5)
+    site.elect()
+    site.run(2)
+    assert site.record.room == before
 
 
 @pytest.mark.parametrize("leader", ["the same", "a new one", "a stand-in"])
