@@ -348,3 +348,16 @@ def test_the_room_of_a_job_that_is_being_moved_is_in_the_log_while_it_saves() ->
     assert driver.stops == [Stop("grid", "placement")]
     driver.tell(stopping(driver.view("grid"), HOUR_S), after_s=1)
     assert [room.job for room in driver.rooms] == ["grid"]
+
+
+@pytest.mark.parametrize("ran_s", [20.0, 72 * HOUR_S])
+def test_a_stopped_job_resumes_before_those_that_came_while_it_ran(ran_s) -> None:
+    driver = Driver(replace(one_spine(1, 2), min_run_s=0.0, max_delay_s=100 * HOUR_S))
+    first = Request("first", 16, time_limit_s=ran_s + HOUR_S, stoppable=True)
+    driver.tell(queued(first))
+    driver.tell(queued(replace(first, name="later", submit_s=1.0, number=1)), after_s=1)
+    driver.tell(queued(replace(URGENT, submit_s=ran_s, time_limit_s=60.0)), after_s=ran_s - 1)
+    assert [start.job for start in driver.requeue(replace(first, ran_s=ran_s, stops=1))] == [
+        "urgent"
+    ]
+    assert [start.job for start in driver.end("urgent", after_s=10)] == ["first"]

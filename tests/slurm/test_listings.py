@@ -138,11 +138,11 @@ def test_sinfo_cuts_no_name_unasked(lines, site):
 
 
 def test_squeue_joins_only_the_waiting_elements_that_look_alike(lines, site):
-    waiting = replace(RUNNING, state="queued", started_s=None, time_limit_s=60)
+    waiting = replace(RUNNING, state="queued", started_s=None, time_limit_s=60, waits_for="first")
     site.status.return_value.spec.array = "1-4"
     site.all_jobs.return_value = [
         replace(waiting, job="3_1"),
-        replace(waiting, job="3_2", state="held", holds=("user",)),
+        replace(waiting, job="3_2", state="held", holds=("user",), waits_for=None),
         replace(waiting, job="3_3"),
         replace(waiting, job="3_4", time_limit_s=120),
     ]

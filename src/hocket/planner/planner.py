@@ -55,7 +55,8 @@ class _Lingering(NamedTuple):
 
     tenant: str = ""
     servers: frozenset[int] = frozenset()
-    killed_s: float = math.inf  # by then, because of its time limit
+    time_limit_s: float | None = None
+    killed_s: float = math.inf  # by then, because of that
 
 
 class Planner(ABC):
@@ -174,7 +175,9 @@ class Planner(ABC):
         slots, old, new = self.slots, self._lingering.pop(name, _Lingering()), _Lingering()
         if request and placed and placed.still_on:
             killed_s = request.killed_s(placed.started_s)
-            new = _Lingering(request.tenant, frozenset(placed.still_on), killed_s)
+            new = _Lingering(
+                request.tenant, frozenset(placed.still_on), request.time_limit_s, killed_s
+            )
             self._lingering[name] = new
         for server in old.servers - new.servers:
             self._ending.pop(server, None)
@@ -182,7 +185,8 @@ class Planner(ABC):
             self._promises.release(slots.whole(server))
             self.held[old.tenant] -= slots.width
         for server in old.servers & new.servers if old.killed_s != new.killed_s else ():
-            self._promises.reopen(slots.whole(server))
+            if old.time_limit_s != new.time_limit_s:  # a late launch puts off no promise
+                self._promises.reopen(slots.whole(server))
             self._promises.take(slots.whole(server), new.killed_s)
         for server in new.servers - old.servers:
             self._ending[server] = new.tenant, math.inf
