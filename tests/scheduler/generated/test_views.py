@@ -1,6 +1,7 @@
 """After every entry of any stream, the views of servers, usage and the calendar agree."""
 
 import asyncio
+import math
 from collections import Counter
 from itertools import pairwise
 from random import Random
@@ -41,11 +42,15 @@ class Views:
     def servers(self):
         return self._run(cluster_views.servers(self)).servers
 
-    def usage_s(self, *period):
+    def usage_s(self, *period, booked=False):
         totals = Counter()
         for row in self._run(cluster_views.usage(self, None, Period(*period))).rows:
-            totals[row.user, "accelerators"] += 3600 * row.accelerator_hours
-            totals[row.user, "cores"] += 3600 * row.core_hours
+            totals[row.user, "accelerators"] += 3600 * (
+                row.booked_accelerator_hours if booked else row.accelerator_hours
+            )
+            totals[row.user, "cores"] += 3600 * (
+                row.booked_core_hours if booked else row.core_hours
+            )
         return totals
 
 
@@ -80,6 +85,23 @@ def check_entry(state, entry):
                 assert is_asked or MakeWay(job.id, job.attempt) in upkeep.due(state)
 
 
+def ran_so_far_s(state, job, row):
+    server, times = state.servers[row.server], row.times
+    if times.has_ended or server.replica is not None:
+        return times.ran_s if times.has_ended else state.ledger.uptime_s - times.began_uptime_s
+    heard_s = max(0.0, server.silent_since_s - times.began_uptime_s)
+    limit_s = (job.time_left_s or math.inf) + job.leaving_s
+    return min(heard_s + server.found_silent_after.missed_s, limit_s)
+
+
+def totals_of(reading):
+    totals = Counter()
+    for user, by_tenant in reading.spent.items():
+        totals[user, "accelerators"] = sum(it.accelerator_s for it in by_tenant.values())
+        totals[user, "cores"] = sum(it.core_s for it in by_tenant.values())
+    return totals
+
+
 def assert_same(found, expected):
     for key in found.keys() | expected.keys():
         assert found[key] == pytest.approx(expected[key], abs=0.01), key
@@ -87,29 +109,30 @@ def assert_same(found, expected):
 
 @pytest.mark.parametrize("seed", range(12))
 def test_the_views_agree(seed):
-    expected, held, last_s, random = Counter(), Counter(), 0.0, Random(seed)
-    at_readings = {}
+    random, at_readings, booked = Random(seed), {}, Counter()
 
     def check_usage(state):
-        """It is the sum of what was held between each two entries, however it is split."""
-        nonlocal last_s
-        passed_s, last_s = state.ledger.uptime_s - last_s, state.ledger.uptime_s
-        expected.update({key: count * passed_s for key, count in held.items()})
+        """It is what has been booked, which never falls, and the time of each task since."""
+        expected = views.usage_s(booked=True)
+        assert all(expected[key] >= was for key, was in booked.items())
+        booked.update(expected - booked)
+        for job in state.placed():
+            key = job.user, "accelerators" if job.accelerators else "cores"
+            ran_s = sum(ran_so_far_s(state, job, row) for row in job.latest.rows if row.times)
+            expected[key] += ran_s * (job.accelerators or job.cores) / job.latest.width
         assert_same(views.usage_s(), expected)
         cuts_s, parts = sorted(random.uniform(START_S, state.ledger.at_s) for _ in "ab"), Counter()
         for period in pairwise([None, *cuts_s, None]):
             parts.update(views.usage_s(*period))
-        assert_same(parts, expected)
         for reading in views.readings.values():
-            at_readings.setdefault(reading.at_s, expected.copy())
+            at_readings.setdefault(reading.at_s, totals_of(reading))
+        steps = pairwise([*at_readings.values(), expected])
+        taken_back = sum((earlier - later for earlier, later in steps), Counter())  # of estimates
+        for key in parts.keys() | expected.keys():
+            assert -0.01 <= parts[key] - expected[key] <= taken_back[key] + 0.01, key
         until_s = random.choice([*at_readings])
-        assert_same(views.usage_s(None, until_s), at_readings[until_s])
-        held.clear()
-        for forgotten in (each for server in state.servers for each in server.holdings):
-            held[forgotten.user, "accelerators"] += forgotten.accelerators
-        for job in state.placed():
-            held[job.user, "accelerators"] += job.held_accelerators
-            held[job.user, "cores"] += job.cores * len(job.latest.live_servers) / job.latest.width
+        if until_s < state.ledger.at_s:
+            assert_same(views.usage_s(None, until_s), at_readings[until_s])
 
     def follow(site):
         views.follow(state := site.state)

@@ -21,6 +21,7 @@ from hocket.scheduler.replication.log import decode_entry
 from hocket.store.client import Put
 from hocket.store.layout import open_entry
 from tests.scheduler.invariants import contents, loaded, validate
+from tests.scheduler.simulation.charges import Charges
 from tests.scheduler.simulation.kept_servers import KeptServers
 from tests.scheduler.simulation.latest_starts import LatestStarts
 from tests.scheduler.simulation.loops import Timeline
@@ -62,6 +63,7 @@ class Checks:
         self.counts: Counter[str] = Counter()
         self.latest_starts = LatestStarts(self.counts)
         self.kept_servers = KeptServers(self.truth, self.counts)
+        self._charges = Charges(timeline, self.counts)
         self._waits = Waits(self.truth, self.counts)
         self.on_applied = lambda command, result: None
         self.referees: list[Referee] = []
@@ -142,6 +144,7 @@ class Checks:
         assert entry.epoch >= ledger.epoch, "P4: a deposed leader wrote"
         self.written_s = self._timeline.now_s
         self.latest_starts.written(entry.uptime_s, self.written_s)
+        self._charges.written(entry)
         self._apply(replace(entry, proposals=()))
         for proposal in entry.proposals:
             self._apply(replace(entry, proposals=(proposal,)))
@@ -152,6 +155,7 @@ class Checks:
         proposals = {job.id: job.latest.proposal for job in self.truth.placed()}
         command = entry.proposals[0].command if entry.proposals else None
         self._waits.before(command)
+        self._charges.before(self.truth)
         for referee in self.referees:
             referee.before(command)
         if results := apply(self.truth, entry).results:
@@ -160,6 +164,7 @@ class Checks:
         if isinstance(command, Decided) and isinstance(command.decision, Start):
             self.latest_starts.decided(self.truth, command.decision)
         self.kept_servers.check(command)
+        self._charges.after(self.truth, command)
         self.on_applied(command, next(iter(results.values()), None))
         for referee in self.referees:
             referee.after(command, next(iter(results.values()), None))
@@ -255,6 +260,7 @@ class Checks:
 
     def started(self, server: int, launch: Launch) -> None:
         self.counts["tasks"] += 1
+        self._charges.began(server, launch)
         key, attempt = _run_key(launch.key, launch.job), launch.attempt
         assert (key, attempt, launch.node_rank) not in self._started, "P2: a task started twice"
         self._started[key, attempt, launch.node_rank] = launch.job
@@ -315,6 +321,7 @@ class Checks:
 
     def exited(self, server: int, launch: Launch, failed: bool) -> None:
         del self._alive[server][launch.job, launch.attempt]
+        self._charges.ended(server, launch)
         if failed:
             self._harmed.add((launch.job, launch.attempt))
 
@@ -331,6 +338,7 @@ class Checks:
     def lost_power(self, server: int, launch: Launch) -> None:
         self._powerless.add((launch.job, launch.attempt))
         self.exited(server, launch, failed=True)
+        self._charges.ended(server, launch, was_cut_off=True)
 
     def completed(self, launch: Launch) -> None:
         self._completed.add((_run_key(launch.key, launch.job), launch.attempt, launch.node_rank))

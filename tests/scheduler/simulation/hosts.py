@@ -6,8 +6,9 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from hocket.agent.core import events
-from hocket.agent.core.events import Survivor, TaskId
+from hocket.agent.core.events import Lifetime, Survivor, TaskId
 from hocket.agent.core.state import AgentState
+from hocket.agent.timeouts import STOPWATCH_KEPT_S
 from hocket.model import messages
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.messages import Desired, Exit, FromAgent, Launch, Pong, Status, ToAgent
@@ -91,6 +92,9 @@ class Process:
     answer: events.TaskAnswered | None = None  # to that stop
     began_s: float = 0.0
 
+    def record(self, name: TaskId, lifetime: Lifetime, exit_: Exit | None = None) -> Survivor:
+        return Survivor(name, self.launch.places, self.version, exit_, lifetime=lifetime)
+
 
 class Host:
     def __init__(self, number: int, network: Network, checks: Checks) -> None:
@@ -120,11 +124,11 @@ class Host:
         self.agent = AgentState(boot, self.name, 29_500, f"table {self._power_cuts}")
         self._checks.agents[self.number] = self.agent.incarnation
         found = {
-            name: Survivor(name, record.slots, record.version, record.exit or Exit("lost"))
+            name: replace(record, exit=record.exit or Exit("lost"))
             for name, record in (self._table | self.disk).items()
         }
         for name, process in self.processes.items():
-            found[name] = Survivor(name, process.launch.places, process.version)
+            found[name] = process.record(name, Lifetime(process.began_s))
         self.agent.adopt(found.values())
 
     def crash_agent(self) -> None:
@@ -140,7 +144,12 @@ class Host:
         self._power_cuts += 1
         self.is_on = False
         for name in list(self.processes):
-            self._checks.lost_power(self.number, self.processes.pop(name).launch)
+            process = self.processes.pop(name)
+            self._checks.lost_power(self.number, process.launch)
+            kept_s = (self.loop.time() - process.began_s) // STOPWATCH_KEPT_S * STOPWATCH_KEPT_S
+            if kept_s and name in self.disk:
+                lifetime = Lifetime(process.began_s, process.began_s + kept_s)
+                self.disk[name] = process.record(name, lifetime)
 
     def hear(self, event: events.Event) -> None:
         self._handle(event)
@@ -186,8 +195,8 @@ class Host:
                 case events.Audit():
                     self._checks.audited(self.number, instruction)
                 case Status() if self._link:
-                    self._said.append(instruction)
-                    self._link.tell_replica(instruction)
+                    self._said.append(agent.timed(instruction, self.loop.time()))
+                    self._link.tell_replica(self._said[-1])
                 case events.Leave() if self._link:
                     self.leave(self._link)
                 case events.StartTask(launch):
@@ -243,7 +252,7 @@ class Host:
         self.loop.call_later(float(launch.spec.command[1]), self._end, name, code)
         if limit_s := launch.spec.time_limit_s:
             self._set_limit(name, *self._limits.get(name, (launch.limit_version, limit_s)))
-        self._handle(events.TaskStarted(name))
+        self._handle(events.TaskStarted(name, Lifetime(self.loop.time())))
         if launch.spec.name == LOOPS:
             self.loop.call_later(1.0, self._loop, name)
 
@@ -310,5 +319,6 @@ class Host:
                 exit_ = replace(exit_, save=SAVES.get(code, "failed"), checkpoint_changed=not code)
             elif code == 0:
                 self._checks.completed(process.launch)
-            self.disk[name] = Survivor(name, process.launch.places, process.version, exit_)
-            self._handle(events.TaskGone(name, exit_))
+            lifetime = Lifetime(process.began_s, self.loop.time())
+            self.disk[name] = process.record(name, lifetime, exit_)
+            self._handle(events.TaskGone(name, exit_, lifetime))

@@ -2,8 +2,8 @@
 
 An agent says how long a task has run, and how long ago it ended. Both are durations by its own boot
 clock, so no date of a server's matters, and the first is right however late the news comes. A delay
-that nobody has counted can only make a start or an end look later than it was. So an end lies no
-further from the start that was reported than the task ran, however long its own report waited.
+that nobody has counted can only make a start or an end look later than it was. So the earliest
+start that any report shows is the truest, and the end lies no further from it than the task ran.
 
 A task that is lost with no record is charged until its server was found silent. It may have run on
 behind a cut, so its end has the date of the proof that it is gone.
@@ -50,7 +50,7 @@ def note_report(state: State, task: Task, seen: TaskStatus, held_s: float, serve
     else:
         since_s = seen.ran_s + seen.ended_ago_s + held_s  # its exit may await a health check
         ran_s = _believed_s(state, task, since_s)
-        if known is None or abs(ran_s - known.ran_by_s(state.ledger.uptime_s)) > NOISE_S:
+        if known is None or ran_s > known.ran_by_s(state.ledger.uptime_s) + NOISE_S:
             began_s = known.began_s if known else state.ledger.at_s - ran_s
             _put(state, task, Times(began_s, state.ledger.uptime_s - ran_s))
 
@@ -103,10 +103,13 @@ def _surely_gone_s(state: State, server: Server, ago_s: float) -> float:
 def _put_end(
     state: State, task: Task, ran_s: float, ago_s: float = 0.0, gone_ago_s: float = 0.0
 ) -> None:
-    ledger, known = state.ledger, state.row_of(task).times
-    ended_s = ledger.at_s - gone_ago_s
-    began_s = min(known.began_s if known else ledger.at_s - ago_s - ran_s, ended_s - ran_s)
-    _put(state, task, Times(began_s, ledger.uptime_s - ago_s - ran_s, ran_s, ended_s))
+    """Its start never moves later, since the planner has made promises by it."""
+    ledger, ended_s = state.ledger, state.ledger.at_s - gone_ago_s
+    measured = Times(ledger.at_s - ago_s - ran_s, ledger.uptime_s - ago_s - ran_s)
+    known = state.row_of(task).times or measured
+    began_s = min(known.began_s, ended_s - ran_s)
+    began_uptime_s = min(known.began_uptime_s, measured.began_uptime_s)
+    _put(state, task, Times(began_s, began_uptime_s, ran_s, ended_s))
 
 
 def _put(state: State, task: Task, times: Times) -> None:

@@ -1,0 +1,119 @@
+"""What is booked, against how long each task really ran.
+
+If a task's record reached the log, its charge is right within a second. If none did, it is charged
+until its server was found silent, which only true dates can measure across an outage. What is
+booked never falls, and no job is said to have ended while a task of it still ran.
+"""
+
+import math
+from collections import Counter
+from dataclasses import dataclass
+
+from hocket.scheduler.core.state.commands import Reported
+from tests.scheduler.simulation.nodes import START_S
+
+PROMISED_S, ROUNDING_S = 1.0, 1e-3
+
+
+@dataclass
+class _Life:
+    """By the simulation's true time."""
+
+    began_s: float = math.inf
+    ended_s: float = math.inf
+    heard_s: float = math.inf  # when the log last learned that it ran
+    silent_s: float = math.inf  # at the earliest, when its server was then found silent
+    has_record: bool = False
+    was_cut_off: bool = False  # by a loss of power
+
+
+class Charges:
+    def __init__(self, timeline, counts: Counter[str]) -> None:
+        self._timeline, self._counts = timeline, counts
+        self._lives: dict[tuple[int, str, int], _Life] = {}  # by server, job and attempt
+        self._placed_s: dict[tuple[str, int], float] = {}  # at the earliest
+        self._entries_s = 0.0, 0.0  # when the last two were written
+        self._has_true_dates = True
+
+    def began(self, server, launch) -> None:
+        self._life(server, launch.job, launch.attempt).began_s = self._timeline.now_s
+
+    def ended(self, server, launch, was_cut_off=False) -> None:
+        life = self._life(server, launch.job, launch.attempt)
+        life.ended_s, life.was_cut_off = min(life.ended_s, self._timeline.now_s), was_cut_off
+
+    def written(self, entry) -> None:
+        self._entries_s = earliest_s, latest_s = self._entries_s[1], self._timeline.now_s
+        is_true = earliest_s - ROUNDING_S <= entry.at_s - START_S <= latest_s + ROUNDING_S
+        self._has_true_dates &= is_true
+
+    def before(self, state) -> None:
+        self._jobs = {job.id: job for job in state.placed()}
+        self._servers = list(state.servers)
+        self._booked = _booked(state)
+
+    def after(self, state, command) -> None:
+        booked = _booked(state)
+        assert all(booked[key] >= was for key, was in self._booked.items()), "usage: it fell"
+        for job in state.placed():
+            self._placed_s.setdefault((job.id, job.attempt), self._entries_s[0])
+        for number, (old, new) in enumerate(zip(self._servers, state.servers, strict=False)):
+            for task in old.tasks if old.replica is not None and new.replica is None else ():
+                self._life(number, task.job, task.attempt).silent_s = self._entries_s[0]
+        if isinstance(command, Reported) and command.server in state.changes.servers:
+            self._note_report(command)
+        for name in self._jobs.keys() & set(state.changes.ended):
+            self._check_booking(self._jobs[name], state.jobs[name])
+
+    def _life(self, server, job, attempt) -> _Life:
+        return self._lives.setdefault((server, job, attempt), _Life())
+
+    def _note_report(self, command) -> None:
+        held = {(task.job, task.attempt) for task in self._servers[command.server].tasks}
+        for seen in (*command.status.tasks, *command.status.finished):
+            if (seen.job, seen.attempt) in held:
+                life = self._life(command.server, seen.job, seen.attempt)
+                life.has_record |= bool(seen.exit) and seen.ran_s is not None
+                life.heard_s = life.heard_s if seen.exit else self._timeline.now_s
+
+    def _check_booking(self, old, job) -> None:
+        lives = [self._life(server, old.id, old.attempt) for server in old.placement.servers]
+        size = (old.accelerators or old.cores) / len(lives)
+        booked_s = job.totals.accelerator_s + job.totals.core_s
+        charged_s = (booked_s - old.totals.accelerator_s - old.totals.core_s) / size
+        least_s, most_s = map(sum, zip(*(self._bounds_s(old, it) for it in lives), strict=True))
+        assert least_s - ROUNDING_S <= charged_s <= most_s + ROUNDING_S, (
+            f"usage: job {job.id} is charged {charged_s:.2f} s for {least_s:.2f} to {most_s:.2f}"
+        )
+        self._counts["tasks with no record"] += sum(
+            life.began_s < math.inf and not life.has_record for life in lives
+        )
+        ends_s = [life.ended_s for life in lives if life.began_s < math.inf]
+        if job.finished_s and ends_s and self._has_true_dates:
+            late_s = job.finished_s - START_S - max(ends_s)
+            assert late_s >= -ROUNDING_S, f"usage: job {job.id} ran on after the date of its end"
+            if all(life.has_record and not life.was_cut_off for life in lives):
+                self._counts["dated ends"] += 1
+                self._counts["ends dated over 1 s late"] += late_s > PROMISED_S
+
+    def _bounds_s(self, job, life: _Life) -> tuple[float, float]:
+        if life.has_record:
+            ran_s = life.ended_s - life.began_s
+            return ran_s - PROMISED_S * life.was_cut_off, ran_s
+        if not self._has_true_dates:
+            return 0.0, math.inf
+        most_s = self._timeline.now_s - self._placed_s.get((job.id, job.attempt), 0.0)
+        if job.restored or life.heard_s == math.inf:
+            return 0.0, most_s
+        known_s = min(life.ended_s, life.silent_s if life.silent_s > life.heard_s else life.heard_s)
+        return max(0.0, known_s - life.heard_s - PROMISED_S), most_s
+
+
+def _booked(state) -> Counter:
+    return Counter(
+        {
+            (user, tenant): spent.accelerator_s + spent.core_s
+            for user, account in state.ledger.accounts.items()
+            for tenant, spent in account.spent.items()
+        }
+    )
