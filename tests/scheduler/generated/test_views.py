@@ -45,10 +45,10 @@ class Views:
     def usage_s(self, *period, booked=False):
         totals = Counter()
         for row in self._run(cluster_views.usage(self, None, Period(*period))).rows:
-            totals[row.user, "accelerators"] += 3600 * (
+            totals[row.user, row.tenant, "accelerators"] += 3600 * (
                 row.booked_accelerator_hours if booked else row.accelerator_hours
             )
-            totals[row.user, "cores"] += 3600 * (
+            totals[row.user, row.tenant, "cores"] += 3600 * (
                 row.booked_core_hours if booked else row.core_hours
             )
         return totals
@@ -97,8 +97,9 @@ def ran_so_far_s(state, job, row):
 def totals_of(reading):
     totals = Counter()
     for user, by_tenant in reading.spent.items():
-        totals[user, "accelerators"] = sum(it.accelerator_s for it in by_tenant.values())
-        totals[user, "cores"] = sum(it.core_s for it in by_tenant.values())
+        for tenant, spent in by_tenant.items():
+            totals[user, tenant, "accelerators"] = spent.accelerator_s
+            totals[user, tenant, "cores"] = spent.core_s
     return totals
 
 
@@ -117,7 +118,7 @@ def test_the_views_agree(seed):
         assert all(expected[key] >= was for key, was in booked.items())
         booked.update(expected - booked)
         for job in state.placed():
-            key = job.user, "accelerators" if job.accelerators else "cores"
+            key = job.user, job.spec.tenant, "accelerators" if job.accelerators else "cores"
             ran_s = sum(ran_so_far_s(state, job, row) for row in job.latest.rows if row.times)
             expected[key] += ran_s * (job.accelerators or job.cores) / job.latest.width
         assert_same(views.usage_s(), expected)
