@@ -82,7 +82,7 @@ def reason(job: JobSummary) -> str:
         return "Reservation" if job.awaits_reservation == job.reservation else "ReqNodeNotAvail"
     if job.at_array_limit:
         return "JobArrayTaskLimit"
-    if job.waits_for:
+    if job.waits_for and job.state in PENDING:
         return _WAITS[job.waits_for]
     if state(job) == "FAILED" and not job.exit_code:  # as when it hung
         return "None"
