@@ -11,10 +11,10 @@ The public scripts are the 362 of Megatron-LM, verl, SmolLM, BigScience and AWS'
 | --- | --- | --- |
 | Any launcher counts (0.4) | 4 | 0 |
 | Read no shell text | 0 | 71 |
-| **Ask if some way through the script runs a program and no launcher** | 2 | 16 |
+| **Ask if some way through the script runs a program and no launcher** | 2 | 12 |
 
 The two that are left are missed launchers, which the status reports. All that are asked have a branch with plain Python, or a launcher that only converts.
-A first version asked about 16, since it took `debugpy-run -m torch.distributed.run` for a plain program.
+A first version asked about 16, since it took `debugpy-run -m torch.distributed.run`, and a variable that holds `./logs`, for plain programs.
 A program before the first launcher does not count, or `python prepare.py; [ -e done ] && exit; torchrun` would be asked.
 
 ## While the job runs

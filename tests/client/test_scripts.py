@@ -286,6 +286,7 @@ def test_a_launcher_that_may_not_run_is_asked_about(tmp_path, script):
         "for seed in 1 2; do torchrun a.py; done; python export.py",
         "until torchrun a.py; do python mend.py; done",
         "torchrun train.py || python report.py",
+        "LOGS=./logs; if [ $A ]; then torchrun a.py; fi; rm -r $LOGS",
         "if ! torchrun train.py; then python report.py; fi",
         'CMD="torchrun a.py"; [ $A ] && CMD="$CMD --fast"; $CMD; python export.py',
         "main() { python prepare.py; torchrun a.py; }; main; python export.py",

@@ -98,3 +98,35 @@ def test_each_rank_gets_back_a_layer_s_extra_state(tmp_path, framework):
     ddp = "options = dict(strategy='ddp', devices=2)" * (framework == "Lightning")
     text = script("habits", framework, EXTRA_STATE + ddp)
     assert judge(tmp_path, text, [[3]], ranks=2) == ("exact", "")
+
+
+SOUND = """
+import lightning, os
+class Loader(torch.utils.data.DataLoader):
+    def state_dict(self): return {}
+    def load_state_dict(self, state): self.read_ahead = None
+options, rank = dict(strategy="ddp", devices=2), int(os.environ["RANK"])
+class Usual(lightning.Callback):
+    def __init__(self):
+        self.best, self.recent, self.spent_s = torch.tensor(9.0), [], 0.0
+        self.loader, self.draws = Loader(range(99)), numpy.random.default_rng(rank)
+    def state_dict(self):
+        return dict(
+            best=float(self.best), recent=torch.tensor(self.recent), spent_s=self.spent_s + 1,
+            loader=self.loader.state_dict(), draws=self.draws.bit_generator.state,
+        )
+    def load_state_dict(self, state):
+        self.best, self.recent = state["best"], state["recent"].tolist()
+        self.spent_s, self.draws.bit_generator.state = state["spent_s"], state["draws"]
+        self.loader.load_state_dict(state["loader"])
+callbacks.append(usual := Usual())
+def in_step(model):
+    usual.loader.read_ahead = [1, 2]
+    return usual.recent.append(int(usual.draws.integers(9))) or 0
+def after(model): return usual.recent
+"""
+
+
+def test_hooks_that_change_the_form_of_values_decline_nothing(tmp_path):
+    text = script("habits", "Lightning", SOUND)
+    assert judge(tmp_path, text, [[3, 5]], ranks=2) == ("exact", "")

@@ -197,6 +197,7 @@ def _assigned(command: Command, way: _Way) -> _Way:
         it.groups() for it in map(_ASSIGNMENT.fullmatch, command.words) if it
     ):
         held = _held_by(f"${name} {value}" if extends else value, way)
-        is_plain = _PROGRAM.search(value.replace("'", "").strip())
+        text = value.replace("'", "").strip()
+        is_plain = " " in text and _PROGRAM.search(text)  # one word is a path
         variables[name] = _LAUNCHER if command.launchers else held or _PLAIN * bool(is_plain)
     return way._replace(variables=frozenset(it for it in variables.items() if it[1]))

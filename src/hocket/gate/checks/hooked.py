@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 
 import torch
 from torch import distributed
+from torch.utils.data import DataLoader, Dataset, Sampler
 
 from hocket.gate.checks.data import in_a_fork
 from hocket.gate.checks.packages import is_of_library
@@ -98,7 +99,7 @@ def digest(value: Any) -> Digest:
                 return None
             if id(it) not in tensors:
                 tensors[id(it)] = len(tensors), it
-                marks.append(f"{type(it).__name__} {it.dtype} {it.shape} {checksum(it)}")
+                marks.append(f"{type(it).__name__} {it.dtype} {it.shape} {_checksum(it)}")
             return tensors[id(it)][0]
 
     Pickler(buffer := io.BytesIO()).dump(value)
@@ -122,8 +123,14 @@ def size(value: Any) -> int:
     return count
 
 
+def _checksum(tensor: Any) -> int:
+    return 0 if tensor.is_meta else checksum(tensor.int_repr() if tensor.is_quantized else tensor)
+
+
 def _is_the_script_s(it: Any) -> bool:
-    return hasattr(it, "__dict__") and not (callable(it) or is_of_library(type(it)))
+    """Not data, whose load may drop what it has read ahead."""
+    is_data = isinstance(it, (Dataset, DataLoader, Sampler))
+    return hasattr(it, "__dict__") and not (is_data or callable(it) or is_of_library(type(it)))
 
 
 def _shut_in() -> None:
