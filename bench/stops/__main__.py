@@ -1,7 +1,8 @@
 """Whether scripts around a trainer can be stopped, and whether any publishes half a model.
 
-Each of the fixed `cases` is run with the library and with a plain signal handler.
-The `scripts` are random. It fails if any job published, was harmed, hung or was shown wrongly.
+Each of the fixed `cases` and `shapes` is run with the library and with a plain signal handler, and
+each stop also under the contract. The `scripts` are random. It fails if any job published, was
+harmed, hung, was shown wrongly or lost its copy in silence.
 """
 
 import argparse
@@ -15,12 +16,13 @@ from pathlib import Path
 from bench.stops.cases import CASES, why_it_may_publish
 from bench.stops.cost import costs
 from bench.stops.random_scripts import random_case
+from bench.stops.shapes import SETTINGS, shapes, under_contract
 from bench.stops.trial import Case
 from bench.stops.trials import run_trials
 from bench.tiny import add_tiny
 
-PARTS = "cost", "cases", "scripts"
-WRONG = "published", "harmed", "hung", "shown wrongly"
+PARTS = "cost", "cases", "shapes", "scripts"
+WRONG = "published", "harmed", "hung", "shown wrongly", "lost in silence"
 
 
 def count(cases: dict[str, tuple[Case, bool]], at_once: int, quiet: tuple[str, ...]) -> Counter:
@@ -43,6 +45,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--only", choices=PARTS, help="one part")
     parser.add_argument("--matching", default="", help="a pattern that the cases must match")
+    parser.add_argument(
+        "--settings", nargs="+", choices=SETTINGS, default=SETTINGS, help="of shapes"
+    )
     parser.add_argument("--scripts", type=int, default=10_000, help="how many random ones")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--at-once", type=int, default=8, help="jobs side by side")
@@ -50,13 +55,27 @@ def main() -> None:
     options = parser.parse_args()
     parts, figures = [options.only] if options.only else PARTS, {}
     chosen = [case for case in CASES if re.search(options.matching, str(case))]
-    if not chosen or min(options.scripts, options.at_once) < 1:
+    chosen += [under_contract(case) for case in chosen if case.event == "stop"]
+    if ("cases" in parts and not chosen) or min(options.scripts, options.at_once) < 1:
         parser.error("that leaves nothing to run")
     if "cost" in parts:
         figures["cost"] = costs(100 if options.tiny else 100_000)
     for way in ("library", "handler") if "cases" in parts else ():
         cases = {f"{way} {n}": (case, way == "library") for n, case in enumerate(chosen)}
         figures[way] = count(cases, options.at_once, ("saved",))
+    for setting in options.settings if "shapes" in parts else ():
+        found = [it for it in shapes(setting) if re.search(options.matching, f"{it[0]} {it[1]}")]
+        runs = {setting: found}
+        if setting == "stop":
+            runs["stated stop"] = [(group, under_contract(case)) for group, case in found]
+        for name, some in runs.items() if found else ():
+            cases = {
+                f"{name}, {group} {n}, {way}": (case, way == "library")
+                for n, (group, case) in enumerate(some)
+                for way in ("library", "handler")
+            }
+            quiet = ("saved", "declined") if name == "stop" else ("saved",)
+            figures[name] = count(cases, options.at_once, quiet)
     if "scripts" in parts:
         seeds = range(options.first_seed, options.first_seed + options.scripts)
         cases = {f"seed {seed}": random_case(seed) for seed in seeds}

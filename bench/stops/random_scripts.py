@@ -3,6 +3,7 @@
 import random
 import shlex
 
+from bench.stops.shapes import under_contract
 from bench.stops.trial import Case
 
 # In these, `{}` stands for the inner script as a group of commands.
@@ -77,4 +78,6 @@ def random_case(seed: int) -> tuple[Case, bool]:
             script = f"{draws.choice(_SETTINGS)}; {script}"
     after_s = draws.uniform(0, 0.05) if draws.random() < 0.3 else None
     event = draws.choice(["stop", "cancel"])
-    return Case(script, event, after_s=after_s, save_s=0.02), draws.random() < 0.5
+    case, library = Case(script, event, after_s=after_s, save_s=0.02), draws.random() < 0.5
+    is_stated = draws.random() < (0.7 if event == "stop" else 0.2)
+    return under_contract(case) if is_stated else case, library

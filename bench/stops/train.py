@@ -18,7 +18,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 STEP_S = 0.03
-RANK = int(os.environ.get("RANK") or os.environ.get("NODE_RANK", 0))
+RANK = int(os.environ.get("RANK") or os.environ.get("SLURM_PROCID", 0))
 
 
 def train(habits: Sequence[str], folder_to_save_in: Callable[[], str] = lambda: "run") -> None:
@@ -81,7 +81,7 @@ def _over_gloo() -> Callable[[bool], bool]:
 
 def _over_a_socket() -> Callable[[bool], bool]:
     """It raises an error once the other rank is gone, as a framework's collective does."""
-    if os.environ.get("GROUP_WORLD_SIZE", "1") == "1":
+    if (os.environ.get("GROUP_WORLD_SIZE") or os.environ.get("SLURM_NNODES", "1")) == "1":
         return bool
     if RANK == 0:
         peer = socket.create_server("peer", family=socket.AF_UNIX).accept()[0]

@@ -13,20 +13,27 @@ from pathlib import Path
 from typing import Literal, NamedTuple
 
 import psutil
+from msgspec.structs import replace
 
 from hocket.client import Client, JobSpec
+from hocket.client.errors import Refused
 from hocket.lab.lab import Lab
 from hocket.model.api import JobDetail
+from hocket.slurm.batch import batch_job
 
 DEADLINE_S = 120.0
 LATE_S = 2.0
 FINISH_S = 20.0  # for a script to end by itself, once its trainer may
 PUBLISH = "touch published-in-${HOCKET_ATTEMPT-} published"
+IMAGE = "image"  # beside the trials' folders
 COPY = "cp run/0 kept"  # a script that has this has not saved until it has made the copy
+_TRAIN = re.compile(r"\btrain\b(?!\.)")
+_STRAIGHT_ON = re.compile(f"(wait|true); {COPY}$")  # the copy is a next command, and in no trap
 
 Event = Literal[
     "stop",
     "cancel",
+    "time limit",
     "late cancel",  # the first server's agent hears of it only later
     "silent stop",  # the first server's agent and shim are paused until well past the save limit
     "silent cancel",
@@ -38,7 +45,8 @@ Verdict = Literal[
     "saved",
     "declined",  # and it then trained to its end
     "no save",
-    "no copy",
+    "no copy",  # and its status shows that
+    "lost in silence",  # its copy
     "endless trap",  # it saved, and is shown as killed because a trap of its own never ended
     "shown wrongly",  # the stop's outcome says otherwise than the files
     "harmed",  # by a stop that it declined
@@ -54,9 +62,18 @@ class Case(NamedTuple):
     trainer: str | None = None
     after_s: float | None = None  # from the job's start to the event; none: once all ranks train
     save_s: float = 0.2
+    after_save: str | None = None
+    stoppable: bool = True
+    srun: bool = False  # it is a batch script, which runs each trainer so
+    contained: bool = False
+
+    @property
+    def trains(self) -> bool:
+        return bool(_TRAIN.search(self.script))
 
     def __str__(self) -> str:
         notes = ["on two servers"] * (self.servers > 1) + ["with --trainer"] * bool(self.trainer)
+        notes += ["with --after-save"] * bool(self.after_save)
         return f"{', '.join([self.event, *notes])}: {self.script}"
 
 
@@ -70,16 +87,20 @@ class Trial:
     def __init__(self, lab: Lab, client: Client, folder: Path, case: Case, library: bool) -> None:
         self._lab, self._client, self._folder, self._case = lab, client, folder, case
         self._limit_s = 20.0 if "gloo" in case.script else 6.0
-        script = re.sub(r"\btrain\b(?!\.)", "python train.py", case.script)
+        script = _TRAIN.sub("srun " * case.srun + "python train.py", case.script)
         self._command = "bash", "-c", re.sub(r"\bpublish\b", PUBLISH, script)
         self._variables = {
             "PATH": os.pathsep.join([str(Path(sys.executable).parent), os.defpath]),
             "WITH_LIBRARY": "1" * library,
             "SAVE_S": str(case.save_s),
         }
+        if case.contained:
+            self._variables |= {"PATH": f"/own:{os.defpath}", "PYTHONPATH": "/own"}
 
     def run(self) -> Result:
         (self._folder / "run").mkdir(parents=True)
+        for each in self._folder, self._folder / "run":
+            each.chmod(0o777)
         for name in "train.py", "driver.py":
             shutil.copy(Path(__file__).with_name(name), self._folder)
         self._job = self._client.submit(self._spec()).job
@@ -96,15 +117,23 @@ class Trial:
         return Result(verdict, detail, published_later=marks == ["published-in-2"])
 
     def _spec(self) -> JobSpec:
-        return JobSpec(
-            self._command,
-            accelerators=self._case.servers,
-            process_per="server",
-            env=self._variables,
+        case = self._case
+        spec = JobSpec(self._command, case.servers, process_per="server")
+        if case.srun:
+            lines = "#!/bin/bash", f"#SBATCH -N{case.servers} --gpus={case.servers} -o /dev/null"
+            (script := self._folder / "job.sh").write_text("\n".join([*lines, self._command[-1]]))
+            spec = batch_job(script, self._client.pools())
+        if case.contained:
+            spec = replace(spec, image=str(self._folder.parent / IMAGE))
+        if case.after_save:
+            spec = replace(spec, after_save=case.after_save)
+        return replace(
+            spec,
+            env=spec.env | self._variables,
             workdir=str(self._folder),
-            stoppable=True,
-            checkpoint="run",
-            trainer=self._case.trainer,
+            stoppable=case.stoppable,
+            checkpoint="run" if case.stoppable else None,
+            trainer=case.trainer,
             save_limit_s=self._limit_s,
             grace_s=self._limit_s,
         )
@@ -119,6 +148,8 @@ class Trial:
         event = self._case.event
         if event == "crash":
             (self._folder / "crash").touch()
+        elif event == "time limit":
+            self._bring_limit_near()
         elif event.endswith("shutdown"):
             shim = self._agent_and_shim(-1)[1]
             if event == "bare shutdown":
@@ -128,6 +159,13 @@ class Trial:
         else:
             with self._first_server_deaf():
                 (self._client.requeue if event.endswith("stop") else self._client.cancel)(self._job)
+
+    def _bring_limit_near(self) -> None:
+        """One that has passed is refused."""
+        for tenths in range(5, int(10 * DEADLINE_S), 3):
+            with suppress(Refused):
+                self._client.update(self._job, time_limit_s=tenths / 10)
+                return
 
     @contextmanager
     def _first_server_deaf(self) -> Iterator[None]:
@@ -151,14 +189,26 @@ class Trial:
     def _judge(self, job: JobDetail) -> Verdict:
         outcome = job.stops[0].outcome if job.stops else None
         if outcome == "declined" and not self._has_published_early():
-            return "declined" if self._can_finish() else "harmed"
+            can_train = (
+                "train" in self._case.script.replace("training-", "")
+                or "driver" in self._case.script
+            )
+            return "harmed" if can_train and not self._can_finish() else "declined"
         has_copy = COPY not in self._case.script or (self._folder / "kept").exists()
         has_saved = self._each_rank_has("run/")
         if has_saved and outcome == "killed" and "trap did not end" in job.stops[0].fault:
             return "endless trap"
         if outcome and has_copy and has_saved != (outcome == "saved"):
             return "shown wrongly"
-        return ("saved" if has_copy else "no copy") if has_saved else "no save"
+        if has_saved and not has_copy:
+            told = _told(job)
+            is_shown = "trap" in told and not re.search(r"\bcp \(0\)", told)
+            return (
+                "no copy"
+                if is_shown or _STRAIGHT_ON.search(self._case.script)
+                else "lost in silence"
+            )
+        return "saved" if has_saved else "no save"
 
     def _can_finish(self) -> bool:
         (self._folder / "finish").touch()
@@ -206,11 +256,8 @@ def _has_an_outcome(job: JobDetail) -> bool:
 
 
 def _told(job: JobDetail) -> str:
-    return (
-        f"{job.stops[0].outcome} {job.stops[0].fault}"
-        if job.stops
-        else "; ".join(event.what for event in job.history[-2:])
-    )
+    stops = [f"{stop.outcome} {stop.fault}" for stop in job.stops[:1]]
+    return "; ".join(stops + [event.what for event in job.history if ", " in event.what])
 
 
 def _until(look: Callable, limit_s: float = DEADLINE_S):

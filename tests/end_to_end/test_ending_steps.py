@@ -193,11 +193,8 @@ def test_an_srun_whose_terminal_hangs_up_in_the_grace_spoils_no_save(lab, client
     assert job.end().state == "cancelled" and (tmp_path / "run/1").exists()
 
 
-@pytest.mark.parametrize(("checkpoint", "outcome"), [("run", "unconfirmed"), ("kept", "failed")])
-def test_a_stop_shows_that_a_trap_s_srun_was_refused(lab, client, tmp_path, checkpoint, outcome):
+def test_the_status_shows_that_a_trap_s_srun_was_refused(lab, client, tmp_path):
     script = f"{ONCE} trap 'srun cp -r run kept' EXIT; srun {task('')}"
-    job = Pair(lab, client, tmp_path, script, stoppable=True, checkpoint=checkpoint)
-    job.await_training()
-    client.requeue(job.id)
-    assert [stop.outcome for stop in job.end().stops] == [outcome]
+    (job := Pair(lab, client, tmp_path, script, stoppable=True)).await_training()
+    client.cancel(job.id)
     assert "a trap's srun was refused" in str(job.end())

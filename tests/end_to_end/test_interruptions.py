@@ -115,6 +115,8 @@ class Trial:
             stoppable=True,
             save_limit_s=8.0 if self._interruption in FAILURES else 300.0,
             checkpoint="run",
+            trainer="train.py",
+            after_save=":" if wrapper == "trap" and not has_limit else None,
             time_limit_s=LIMIT_S if has_limit else None,
             requeue_at_limit=has_limit,
         )

@@ -155,7 +155,7 @@ def test_a_cancellation_warns_every_trainer_and_needs_only_one_agent(
 def test_so_does_one_that_comes_while_a_stop_waits_for_the_other_agent(
     lab: Lab, client: Client, tmp_path: Path
 ) -> None:
-    job = Pair(lab, client, tmp_path, WRAPPED, stoppable=True, checkpoint="run")
+    job = Pair(lab, client, tmp_path, WRAPPED, stoppable=True, checkpoint="run", trainer="train.py")
     job.await_training()
     script = job.script(1)
     with paused(job.agents[0]):
@@ -277,11 +277,34 @@ def test_with_the_library_a_wrapped_trainer_saves_though_a_shim_stays_silent(
 def test_a_trap_runs_once_its_srun_has_saved_everywhere(lab, client, tmp_path, task, parks):
     (tmp_path / ("parks" if parks else "handles")).touch()
     script = f"srun true; trap 'ls saved-* >kept' TERM; srun {task} | tee log; touch published"
-    script = script.replace(";", "; [ $HOCKET_ATTEMPT = 1 ] || exit 0;", 1)
     (job := Pair(lab, client, tmp_path, script, stoppable=True, checkpoint="run")).await_training()
-    client.requeue(job.id)
-    assert [stop.outcome for stop in job.end().stops] == ["saved"] and not job.has_published
+    client.cancel(job.id)
+    assert job.end().state == "cancelled" and not job.has_published
     assert (tmp_path / "kept").read_text().split() == ["saved-1-0", "saved-1-1"]
+
+
+@pytest.mark.parametrize("parks", [False, True])
+def test_each_server_keeps_its_save_at_a_stop_and_at_the_end(lab, client, tmp_path, parks):
+    (tmp_path / ("parks" if parks else "handles")).touch()
+    script = f"srun true; trap 'touch published' TERM; export TO=kept; srun bash -c '{TRAIN}; :'"
+    keep = "cp run/$SLURM_NODEID $TO-$HOCKET_ATTEMPT-$SLURM_NODEID"
+    options = {"stoppable": True, "checkpoint": "run", "trainer": "train.py", "after_save": keep}
+    (job := Pair(lab, client, tmp_path, script, **options)).await_training()
+    client.requeue(job.id)
+    eventually(lambda: (it := client.status(job.id)).attempt == 2 and it.state == "running")
+    time.sleep(3)  # for each shim to see its trainer's variables
+    (tmp_path / "go").touch()
+    assert [stop.outcome for stop in job.end().stops] == ["saved"] and not job.has_published
+    kept = {it.name[5:]: it.read_text() for it in tmp_path.glob("kept-*")}
+    assert (job.end().state, kept) == (
+        "succeeded",
+        {"1-0": "3", "1-1": "3", "2-0": "6", "2-1": "6"},
+    )
+
+
+def test_a_script_has_failed_if_another_server_cannot_keep_its_last_save(lab, client, tmp_path):
+    end = Pair(lab, client, tmp_path, "srun true", after_save="exit $SLURM_NODEID").end()
+    assert end.state == "failed" and "--after-save exited with 1" in end.reason
 
 
 @pytest.mark.parametrize("where", ["", "-N1 -n1 --relative=1"])

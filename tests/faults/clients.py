@@ -181,6 +181,8 @@ def _as_training(spec: JobSpec, training: Training, srun: bool, given: tuple[str
         command=("bash", "-c", script),
         workdir=given[0],  # as on a shared disk, since a step cannot start in one that was wiped
         grace_s=TRAINING_GRACE_S,
+        trainer=trainer.__name__ if spec.stoppable and not training.parks else None,
+        after_save=line["keep"] if training.keeps else None,
         time_limit_s=training.limit_s,
         requeue_at_limit=training.requeues,
     )

@@ -62,6 +62,7 @@ class Process:
     exited: Exited | None = None
     signalled_s: float | None = None
     has_saved: bool = False
+    saved_s: float | None = None  # the last time
     finished_s: float | None = None  # of a trainer
     parked: list[tuple[float, float]] = field(default_factory=list)  # from when until when
 
@@ -225,8 +226,8 @@ def _processes(signs: list[_Sign]) -> list[Process]:
                 process.loops.append(sign)
             case Signalled():
                 process.signalled_s = process.signalled_s or sign.at_s
-            case Saved():
-                process.has_saved = True
+            case Saved(at_s=at_s):
+                process.has_saved, process.saved_s = True, at_s
             case Unparked():
                 process.parked.append((sign.since_s, sign.at_s))
             case Finished():

@@ -50,6 +50,7 @@ class Training(Struct, frozen=True, omit_defaults=True):
     wrapper: Wrapper = "&&"
     follows: bool = False  # when one trainer is signalled, the others save and leave too
     traps: bool = False  # on its signal, the script exits with 0
+    keeps: bool = False  # it gives `--after-save`, without which a trap declines its stops
     monitor: bool = False  # the script starts a process with `&`, which ignores its signals
     leftover: Literal["daemon", "hopping", "paused"] = "daemon"  # the kind of a trainer's orphan
     limit_s: float | None = None
@@ -253,7 +254,7 @@ class Finished(Record, frozen=True):
 class Aside(Record, frozen=True):
     """A command of a training's script has run, or its monitor still lives."""
 
-    what: Literal["evaluated", "published", "monitored"]
+    what: Literal["evaluated", "published", "monitored", "kept"]
     at_s: float
     key: str
     attempt: int

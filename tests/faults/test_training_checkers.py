@@ -68,6 +68,7 @@ SAVED_EARLY = [*BEGUN, *left("a", 5.0), *left("b", 5.0)]
 SAVED_AT_LIMIT = [*BEGUN, *left("a", 10.0), *left("b", 10.0)]
 PUBLISHED = [aside("published", 8.0), aside("published", 8.0, server=1)]
 EVALUATED = [aside("evaluated", 7.0), aside("evaluated", 7.0, server=1)]
+KEPT = [aside("kept", 7.0), aside("kept", 7.0, server=1)]
 PLAIN, SCRIPT = submit(), submit(srun=True, wrapper=";")
 LIMITED, RENEWING = submit(limit_s=8.0), submit(limit_s=8.0, requeues=True)
 REQUEUE = Call("requeue", "k", 4.0, 4.1)
@@ -89,6 +90,10 @@ CASES: list[tuple[str, str, list[Line]]] = [
     ("publishing", "server 1, published half", [PLAIN, *HALF_TRAINED, *PUBLISHED]),
     ("publishing", "evaluated half", [SCRIPT, *HALF_TRAINED, EVALUATED[0]]),
     ("publishing", "published half", [PLAIN, *TRAINED, aside("published", 4.0)]),
+    ("kept saves", "", [submit(keeps=True), *SAVED_EARLY, *KEPT, stop("saved")]),
+    ("kept saves", "not kept", [submit(keeps=True), *SAVED_EARLY, KEPT[0], stop("saved")]),
+    ("kept saves", "not kept", [submit(keeps=True), *SAVED_AT_LIMIT, *KEPT, stop("saved")]),
+    ("kept saves", "as succeeded", [submit(keeps=True), *TRAINED, KEPT[1], SUCCEEDED]),
     ("saves", "", [PLAIN, *HALF_TRAINED, stop("saved")]),
     ("saves", "did not save", [PLAIN, *BEGUN, *left("a", 5.0), stop("saved")]),
     ("declines", "", [*DECLINING, *PARKED, stop("declined"), ENDING, SUCCEEDED]),

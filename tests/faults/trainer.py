@@ -160,6 +160,7 @@ PARTS: dict[str, Callable[[str, dict[str, Any]], None]] = {
     "train": train,
     "evaluate": partial(note, "evaluated"),
     "publish": partial(note, "published"),
+    "keep": partial(note, "kept"),
     "monitor": monitor,
     "wrap": wrap,
 }

@@ -23,6 +23,7 @@ trap 'touch leave' TERM
 echo $HOCKET_SHIM_PID > draft$SLURM_PROCID; mv draft$SLURM_PROCID shim$SLURM_PROCID
 until [ -e leave ]; do sleep 0.05; done
 """
+STATED = "--trainer train.py --after-save :"
 PUBLISH = "[ -e trained ] && echo whole >> published || echo half >> published"
 
 
@@ -221,17 +222,19 @@ def test_a_script_whose_limit_comes_in_a_staging_srun_runs_again(client, nodes):
 
 
 @pytest.mark.parametrize(
-    "script",
+    ("script", "options"),
     [
-        "trap 'kill -USR1 $!; wait $!' USR1\npython train.py & wait",
-        "trap 'echo told' USR1\npython train.py",
-        "trap 'touch saves; exit' USR1\nsleep 600 & touch ready; wait",
+        ("trap 'kill -USR1 $!; wait $!' USR1\npython train.py & wait", STATED),
+        ("trap 'echo told' USR1\npython train.py", STATED),
+        ("trap 'touch saves; exit' USR1\nsleep 600 & touch ready; wait", ""),
     ],
 )
-def test_a_signal_for_the_script_goes_to_its_trainer_if_it_has_one(client, script):
+def test_a_signal_for_the_script_goes_to_its_trainer_if_it_has_one(client, script, options):
     shutil.copy(trainer.__file__, "train.py")
     first = "\n#SBATCH --signal=B:USR1\n[ $HOCKET_ATTEMPT = 1 ] || exit 0"
-    job = submit(f"{first}\n{script}\n{PUBLISH}", "--stoppable --checkpoint saves job.sh")
+    job = submit(
+        f"{first}\n{script}\n{PUBLISH}", f"--stoppable --checkpoint saves {options} job.sh"
+    )
     eventually(lambda: any(Path().glob("ready*")) and client.status(job).state == "running")
     client.requeue(job)
     assert [stop.outcome for stop in client.wait(job, DEADLINE_S).stops] == ["saved"]

@@ -182,6 +182,14 @@ def test_a_notice_that_is_due_before_the_start_still_comes(client: Client) -> No
     assert output(client, job) == ["told"]
 
 
+@pytest.mark.parametrize("way", ["sbatch --after-save='%s'", "SBATCH_AFTER_SAVE='%s' sbatch"])
+def test_sbatch_takes_a_command_to_run_after_the_save(client, commands, way):
+    Path("job.sh").write_text("#!/bin/bash\ntouch weights")
+    job = printed(way % "cp weights kept-$SLURM_JOB_ID" + " --parsable job.sh")
+    output(client, job)
+    assert Path(f"kept-{job}").exists() and "cp weights" in printed(f"hocket status {job}")
+
+
 def test_a_stoppable_script_saves_on_its_signal_and_does_not_go_on(client: Client) -> None:
     Path("train.py").write_text(
         dedent("""

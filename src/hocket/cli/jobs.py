@@ -282,6 +282,7 @@ def _stop_fields(job: JobDetail) -> dict[str, object]:
         "Stoppable": job.spec.stoppable
         and (not_now or f"on {job.spec.warning_signal}, with {limit} to save"),
         "Trainer": job.spec.trainer,
+        "After a save": job.spec.after_save and words.printable(job.spec.after_save),
         "Checkpoint": job.spec.checkpoint,
         "Flows": job.flows_per_pair
         and f"{job.flows_per_pair} between two of its servers (assumed)",

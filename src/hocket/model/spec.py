@@ -160,6 +160,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     # is off because a place in the data that was saved as a step is wrong at another size. Turn it
     # on if the job counts samples. See journal/a-range-of-sizes.md.
     resizable: bool = False  # or else it keeps the size at which it first ran
+    # A line for `sh -eu`, which each server runs after the save at every end, in place of traps.
+    after_save: Annotated[str, Meta(pattern=_TEXT, min_length=1, max_length=4096)] | None = None
 
     def __post_init__(self) -> None:
         """Only what is quick, since it runs whenever a spec is decoded or changed."""
@@ -197,6 +199,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
             raise ValueError("the options of a container need an image")
         if self.image and len(self.workdir or "") > _LONGEST_PATH:  # each change searches it again
             raise ValueError(f"the working folder's path may have {_LONGEST_PATH} letters at most")
+        if self.after_save and self.after_save.isspace():
+            raise ValueError("the command to run after the save is empty; for none, give `:`")
         if self.array is not None:
             parse_array(self.array)
         if self.dependency is not None:
@@ -210,9 +214,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
             raise ValueError("a job with no accelerators has no mesh, pattern or segment")
 
     def _check_interactive(self) -> None:
-        for field in (
-            ("restarts", "stoppable", "output", "error", "array") if self.interactive else ()
-        ):
+        fields = "restarts", "stoppable", "after_save", "output", "error", "array"
+        for field in fields if self.interactive else ():
             if getattr(self, field):
                 raise ValueError(f"an interactive job cannot set `{field}`")
 

@@ -31,6 +31,7 @@ RESTARTS = 3  # what --requeue allows, after servers are lost
 
 _AS_THEY_ARE = {
     "account": "tenant",
+    "after-save": "after_save",
     "array": "array",
     "exclude": "exclude",
     "reservation": "reservation",

@@ -98,7 +98,15 @@ class Script:
         return self.status.declined
 
     def stop(self):
-        assert self.propose() == ""
+        """One that Hocket chooses. If it asks for the trainer's name, that is given."""
+        if guess := re.search(r"if so, give --trainer (.*)", why := self.propose()):
+            self.name_trainer(guess[1])
+            why = self.propose()
+        assert why == ""
+        return self.force()
+
+    def force(self):
+        """It is to save and cannot decline, as at its time limit."""
         self.order(stop=True, save=True)
         return self.end()
 
@@ -113,7 +121,7 @@ class Script:
 
     def saves(self, how="stop"):
         end = getattr(self, how)()
-        assert how != "stop" or (end.save, end.checkpoint_changed) == ("in_time", True), end
+        assert how == "cancel" or (end.save, end.checkpoint_changed) == ("in_time", True), end
         return self.has("saves")
 
     def finish(self):

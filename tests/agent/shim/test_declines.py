@@ -31,20 +31,32 @@ except KeyboardInterrupt: open("saves", "w")"""
         (relay("open('published', 'w')"), "may be a trainer or only drive one"),
         (f"touch ready; {WAITS}; publish", "none of its processes handles SIGTERM"),
         (f"trap exit TERM; touch ready; {WAITS}; publish", "give --trainer bash"),
-        (f"(trap exit TERM; {TRAIN}; :); publish", "in a subshell"),
-        (f"trap exit TERM; out=$({TRAIN}); publish", "$(...)"),
-        (f'trap exit TERM; echo "$({TRAIN})" >published', "$(...)"),
-        (f"BASH_ENV= bash -c 'trap exit TERM; {TRAIN}; publish'", "has not read BASH_ENV"),
-        with_program("dash", f"dash -c 'trap exit TERM; {TRAIN}; publish'", "not bash; use bash"),
+        (f"{TRAIN}; publish", "if so, give --trainer train.py"),
+    ],
+    ids=short,
+)
+def test_a_stop_is_declined_unless_the_trainer_is_stated(start, script, cause):
+    job = start(script)
+    assert cause in job.propose()
+    job.finish()
+
+
+@pytest.mark.parametrize(
+    ("script", "cause"),
+    [
+        (f"trap : EXIT; {TRAIN}; publish", "--after-save"),
+        (f"(trap exit TERM; {TRAIN}; :); publish", "--after-save"),
+        (f'trap exit TERM; echo "$({TRAIN})" >published', "--after-save"),
+        (f"BASH_ENV= bash -c 'trap exit TERM; {TRAIN}; publish'", "--after-save"),
+        with_program("dash", f"dash -c 'trap exit TERM; {TRAIN}; publish'", "--after-save"),
         (f"{TRAIN} | cat | while read line; do :; done; publish", "would lose the end"),
         (f"{TRAIN} | {python(READS)}; publish", "would lose the end"),
         with_program("script", f"script -qc '{TRAIN}' log; publish", "would lose the end"),
-        (f"mkfifo end; {TRAIN} 3>end & head end; publish", "head may be a trainer"),
     ],
     ids=short,
 )
 def test_an_unsafe_stop_is_declined_with_its_cause(start, script, cause):
-    job = start(script, trainers=1 + ("stdin" in script))
+    job = start(script, trainers=1 + ("stdin" in script), trainer="train.py")
     assert cause in job.propose()
     job.finish()
 
@@ -53,7 +65,8 @@ def test_an_unsafe_stop_is_declined_with_its_cause(start, script, cause):
 @pytest.mark.parametrize("parks", [False, True])
 def test_a_stop_that_is_called_off_harms_nothing(start):
     busy = "while [ ! -e finish ]; do /bin/true || exit; done"
-    job = start(f"set -em; ({busy}) & timeout 1h bash -c '{TRAIN}; :' | cat; wait $!; publish")
+    script = f"set -em; ({busy}) & timeout 1h bash -c '{TRAIN}; :' | cat; wait $!; publish"
+    job = start(script, trainer="train.py")
     for _ in range(5):
         assert job.propose() == ""
     job.finish()

@@ -9,7 +9,7 @@ from tests.known_bugs import known_bug, the_bug
 def is_doubted_or_whole(start, before, after):
     prepare = "set -e; prepare() { was=$?; mkdir kept; : >kept/config; return $was; }"
     text = f"{before} {prepare}; trap 'prepare; cp saves/* kept' EXIT; {TRAIN} {after}"
-    end = (job := start(text, checkpoint="kept")).stop()
+    end = (job := start(text, checkpoint="kept")).force()
     assert (end.save, end.checkpoint_changed) == ("in_time", True)
     return end.may_be_partial or job.has("kept/weights")
 
@@ -20,7 +20,7 @@ def test_a_trap_that_ends_before_its_copy_is_doubted(start):
 
 def test_so_is_one_that_a_143_ends_only_at_its_rm(start):
     trap = "mkdir kept; : >kept/config; (exit 143); rm -f old; cp saves/* kept"
-    end = start(f"set -e; trap '{trap}' TERM; {TRAIN} & wait", checkpoint="kept").stop()
+    end = start(f"set -e; trap '{trap}' TERM; {TRAIN} & wait", checkpoint="kept").force()
     assert (end.save, end.checkpoint_changed, end.may_be_partial) == ("in_time", True, True)
 
 
@@ -82,7 +82,7 @@ def test_an_early_error_spares_the_save_from_any_removal(start, trap):
 )
 def test_a_trap_may_fail_after_the_trap_on_err_has_begun(start, tmp_path, traps):
     (tmp_path / "job.sh").write_text(f"set -e; trap 'echo failed' ERR\n{traps}\n{TRAIN} & wait $!")
-    end = (job := start(f"exec bash {tmp_path}/job.sh")).stop()
+    end = (job := start(f"exec bash {tmp_path}/job.sh")).force()
     assert end.save == "in_time" and job.has("kept/weights")
 
 
@@ -90,7 +90,7 @@ def test_a_trap_may_fail_after_the_trap_on_err_has_begun(start, tmp_path, traps)
 @pytest.mark.parametrize("last", ["kill $!; wait $!", "[ -d none ] && rm -r none"])
 def test_tidying_up_after_the_copy_casts_no_doubt(start, last):
     text = f"set -e; keep() {{ {COPY}; {last}; }}; trap keep EXIT; sleep 600 & {TRAIN}"
-    end = (job := start(text, checkpoint="kept")).stop()
+    end = (job := start(text, checkpoint="kept")).force()
     assert end.save == "in_time" and job.has("kept/weights")
     with the_bug():
         assert not end.may_be_partial

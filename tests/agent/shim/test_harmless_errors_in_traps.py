@@ -7,7 +7,7 @@ from tests.known_bugs import known_bug, the_bug
 
 
 def is_doubted(start, traps):
-    end = start(f"{traps.replace('COPY', COPY)}; {TRAIN}", checkpoint="kept").stop()
+    end = start(f"{traps.replace('COPY', COPY)}; {TRAIN}", checkpoint="kept").force()
     assert (end.save, end.checkpoint_changed) == ("in_time", True)
     return end.may_be_partial
 

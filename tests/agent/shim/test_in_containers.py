@@ -28,7 +28,7 @@ LENT = {  # to an image that has only BusyBox
 
 
 @pytest.mark.parametrize("runtime", RUNTIMES)
-def test_a_trainer_saves_and_a_trap_runs_in_a_container(site, scheduler, runtime):
+def test_a_trainer_saves_and_a_trap_or_after_save_runs_in_a_container(site, scheduler, runtime):
     if not (has_cgroups() and HAS_PODMAN and (runtime == "podman" or APPTAINER.exists())):
         pytest.skip("this needs root, and what `make test-tools` installs")
     option = "--volume" if runtime == "podman" else "--bind"
@@ -41,4 +41,8 @@ def test_a_trainer_saves_and_a_trap_runs_in_a_container(site, scheduler, runtime
         image = build_image(agent.data.parent)
         job = Script(scheduler, agent.data.with_name("home"), text, image=image, env=env)
         assert not job.status.exit, job.log
-        assert job.saves() and job.has("kept/weights"), job.log
+        assert job.saves("cancel") and job.has("kept/weights"), job.log
+        text, keep = "export TO=copied; python3 train.py; publish", "cp /in-the-image $TO"
+        next(job.folder.glob("ready-*")).unlink()
+        job = Script(scheduler, job.folder, text, image=image, env=env, after_save=keep)
+        assert job.saves() and job.has("copied"), job.log

@@ -84,7 +84,7 @@ def test_at_its_time_limit_a_trainer_that_is_starting_is_awaited(start):
 
 def test_one_that_drops_its_handler_while_it_is_held_is_left_to_finish(start, tmp_path):
     last = "signal.signal(15, signal.SIG_DFL); open('dropped', 'w'); time.sleep(1); train.save()"
-    job = start(python(f"import signal, time, train; train.main(); {last}") + "; publish")
+    job = start(python(f"import signal, time, train; train.main(); {last}"))
     assert job.propose() == ""
     (tmp_path / "finish").touch()
     eventually(lambda: job.has("dropped"))

@@ -54,7 +54,7 @@ LOOP = "touch ready; while :; do sleep 0.01; done"
 )
 def test_a_trap_runs_after_the_save_and_its_script_does_not_go_on(start, script):
     job = start(script.replace("TRAIN", TRAIN).replace("COPY", COPY))
-    assert job.saves() and job.has("kept/weights")
+    assert job.saves("force") and job.has("kept/weights")
 
 
 @in_each_way
@@ -68,7 +68,7 @@ def test_a_trap_runs_after_the_save_and_its_script_does_not_go_on(start, script)
     ],
 )
 def test_no_trap_takes_a_stopped_trainer_for_a_finished_one(start, traps, how):
-    assert start(f"{traps}; {TRAIN}; echo done").saves(how)
+    assert start(f"{traps}; {TRAIN}; echo done").saves(how.replace("stop", "force"))
 
 
 @pytest.mark.parametrize("stoppable", [False, True])
@@ -114,14 +114,14 @@ def test_also_if_nothing_is_left_to_kill_below_the_script(start):
 @pytest.mark.parametrize("first", ["trap 'COPY' INT", "trap 'COPY' TERM", "trap 'COPY' EXIT"])
 def test_traps_run_under_sigint(start, first):
     job = start(f"{first.replace('COPY', COPY)}; {TRAIN}; publish", warning_signal="SIGINT")
-    assert job.saves() and job.has("kept/weights")
+    assert job.saves("force") and job.has("kept/weights")
 
 
 def test_a_login_scripts_trap_runs(start, tmp_path):
     text = f"#!/bin/bash -l\ntrap 'touch kept; exit' TERM\nexec 200>lock; {TRAIN}\ntouch published"
     (tmp_path / SCRIPT_FILE).write_text(text)
     job = start(shlex.join(script_command(Batch(text), (), tmp_path)))
-    assert job.saves() and job.has("kept")
+    assert job.saves("force") and job.has("kept")
 
 
 def test_a_script_notices_nothing_of_the_prelude(start):
@@ -160,7 +160,7 @@ def test_the_jobs_own_bash_env_is_read_too(start, tmp_path):
     (tmp_path / "own").write_text(f"keep() {{ {COPY}; }}")
     script = f'trap keep TERM; source "$BASH_ENV" && {TRAIN}; publish'
     job = start(script, env={"BASH_ENV": "$PWD/own"})
-    assert job.saves() and job.has("kept")
+    assert job.saves("force") and job.has("kept")
 
 
 @pytest.mark.parametrize(
@@ -176,14 +176,14 @@ def test_the_jobs_own_bash_env_is_read_too(start, tmp_path):
 )
 def test_a_script_that_is_named_is_the_trainer(start, script, fault):
     job = start(script, trainer="bash")
-    assert job.stop().fault == fault and job.has("saves")
+    assert job.force().fault == fault and job.has("saves")
 
 
 @pytest.mark.parametrize("first_line", ["#!/bin/bash", "#!/bin/bash -l"])
 def test_a_batch_script_has_the_name_under_which_it_was_submitted(start, first_line):
     """Here that is the first word of the command that it replaces."""
     batch = Batch(f"{first_line}\ntrap 'touch saves; exit' USR1\n{LOOP}")
-    assert start("", batch=batch, trainer="bash", warning_signal="SIGUSR1").saves()
+    assert start("", batch=batch, trainer="bash", warning_signal="SIGUSR1").saves("force")
 
 
 @pytest.mark.parametrize("trainer", [None, "bash"])
@@ -236,4 +236,4 @@ def test_further_signals_neither_cost_a_script_its_trap_nor_let_it_go_on(tmp_pat
 
 def test_a_script_does_not_go_on_if_the_preludes_own_trap_fails(start):
     job = start(f"trap : TERM; FUNCNEST=1; {TRAIN}; : >published")
-    assert job.saves() and not job.has("published")
+    assert job.saves("force") and not job.has("published")

@@ -154,7 +154,6 @@ def test_a_trap_that_polls_for_a_frozen_job_s_end_does_not_wait_for_half_its_gra
 
 def test_a_script_that_traps_every_signal_is_not_thawed(start):
     job = start(f"trap : TERM {{34..64}}; trap '{COPY}' EXIT; {TRAIN}; echo went on")
-    assert "real-time" in job.propose()
     assert "real-time" in job.cancel().fault and "went on" not in job.log
 
 
@@ -185,12 +184,14 @@ def test_a_script_that_traps_every_signal_is_not_thawed(start):
     ids=short,
 )
 def test_a_save_is_doubted_if_the_trap_that_made_it_failed(start, script, checkpoint, is_doubted):
-    end = start(written_out(script), checkpoint=checkpoint).stop()
+    end = start(written_out(script), checkpoint=checkpoint).force()
     assert (end.save, end.checkpoint_changed, end.may_be_partial) == ("in_time", True, is_doubted)
 
 
 def test_a_filter_behind_a_named_pipe_gets_all_output(start, tmp_path):
-    assert start(f"mkfifo pipe; tee log <pipe >/dev/null & {LOUD} >pipe", save_limit_s=20).saves()
+    assert start(f"mkfifo pipe; tee log <pipe >/dev/null & {LOUD} >pipe", save_limit_s=20).saves(
+        "force"
+    )
     assert (tmp_path / "log").stat().st_size > 300_000
 
 
@@ -213,7 +214,7 @@ def test_a_cancelled_save_s_output_reaches_the_output_file_past_any_reader(start
 @known_bug("bash reports any child that a signal has ended, before it runs a trap")
 @pytest.mark.parametrize("parks", [True])
 def test_bash_does_not_call_a_parked_trainer_killed(start):
-    assert (job := start(f"trap : EXIT; {TRAIN}")).saves()
+    assert (job := start(f"trap : EXIT; {TRAIN}")).saves("force")
     with the_bug():
         assert "Killed" not in job.log
 

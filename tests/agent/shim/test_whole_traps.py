@@ -38,7 +38,7 @@ NOTICE = "until ls ready-* >/dev/null 2>&1; do sleep 0.01; done; kill -USR1 $$"
 )
 def test_nothing_that_the_shim_does_cuts_a_trap_short(start, script, stoppable):
     job = start(script.replace("TRAIN", TRAIN).replace("COPY", COPY), stoppable=stoppable)
-    assert job.saves("stop" if stoppable else "cancel") and job.has("kept/weights"), job.log
+    assert job.saves("force" if stoppable else "cancel") and job.has("kept/weights"), job.log
 
 
 def test_a_command_that_ignores_the_warning_does_not_cost_the_trap(start, stoppable):
@@ -144,9 +144,11 @@ def test_a_trainer_outlives_the_reader_of_its_output(start, stoppable):
 
 @pytest.mark.parametrize("shield", ["", 'trap "" TERM;'])
 def test_a_stop_is_declined_while_a_trap_waits_for_the_trainer(start, shield, stoppable):
-    job = start(f"trap '{shield} : >begun; wait; publish' USR1; {TRAIN} & {NOTICE}")
+    job = start(
+        f"trap '{shield} : >begun; wait; publish' USR1; {TRAIN} & {NOTICE}", trainer="train.py"
+    )
     eventually(lambda: job.has("begun"))
-    assert "already waits" in job.propose()
+    assert "is under way" in job.propose()
     job.finish()
 
 

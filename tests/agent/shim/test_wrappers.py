@@ -113,7 +113,7 @@ def test_what_a_frozen_reader_would_have_got_is_in_the_log(start):
     ids=short,
 )
 def test_a_terminal_of_its_own_blocks_no_trainer_and_keeps_its_record(start, tmp_path, command):
-    assert start(f"SHELL=/bin/bash script -qec {shlex.quote(command)} log; publish").saves()
+    assert start(f"SHELL=/bin/bash script -qec {shlex.quote(command)} log; publish").saves("force")
     assert "\nearly" in (tmp_path / "log").read_text()
 
 
@@ -175,7 +175,7 @@ def test_services_and_then_traps_wait_for_the_save(start):
 signal.signal(15, lambda *_: sys.exit("service ends")); open("up", "w"); time.sleep(600)""")
     trainer = train("time.sleep(0.3); print('saved')")
     script = start(f"trap 'echo tidied' EXIT; {service} & {UNTIL_UP}; {trainer}; publish")
-    assert script.saves() and script.log.splitlines() == ["saved", "service ends", "tidied"]
+    assert script.saves("force") and script.log.splitlines() == ["saved", "service ends", "tidied"]
 
 
 def test_a_service_that_stays_does_not_spoil_the_save(start):
@@ -186,5 +186,5 @@ def test_a_service_that_stays_does_not_spoil_the_save(start):
 @pytest.mark.parametrize("handler", ["print", "lambda *_: exit(1)"])
 def test_but_unless_the_trainer_is_named_it_may_have_been_another(start, handler, trainer):
     script = f"{STAYS.replace('print', handler)} & {UNTIL_UP}; {TRAIN}; publish"
-    end = start(script, save_limit_s=6, trainer=trainer).stop()
+    end = start(script, save_limit_s=6, trainer=trainer).force()
     assert (end.save, end.may_be_partial) == ("in_time", not trainer)

@@ -47,6 +47,7 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "saves": stops.saves_are_real,
     "declines": declines.declined_stops_harm_nothing,
     "sound saves": trainings.sound_saves_count,
+    "kept saves": trainings.saves_are_kept,
     "successes": trainings.success_is_whole,
     "publishing": trainings.nothing_is_published_early,
     "limits": limits.limits_are_kept,

@@ -30,7 +30,9 @@ def nothing_is_published_early(history: History) -> Iterator[str]:
     """The command after a trainer runs only if that has finished: after `srun`, all its tasks."""
     for key, order, _ in history.trainings():
         for aside in history.asides_of[key]:
-            if aside.what != "monitored" and not _had_finished(history, order, aside):
+            if aside.what in ("evaluated", "published") and not _had_finished(
+                history, order, aside
+            ):
                 yield f"{_tell(history, aside)} {aside.what} half a model"
 
 
@@ -41,6 +43,22 @@ def _had_finished(history: History, order: Order, aside: Aside) -> bool:
         if process.finished_s is not None and process.finished_s < aside.at_s
     }
     return len(finished) == order.servers if order.srun else aside.server in finished
+
+
+def saves_are_kept(history: History) -> Iterator[str]:
+    """With `--after-save`, no stop is saved and no job succeeds until each server has run that."""
+    for key, order, training in history.trainings():
+        views = [call.seen for call in history.calls_of[key] if call.seen and training.keeps]
+        claims = {(seen.attempt, "succeeded") for seen in views if seen.state == "succeeded"}
+        stops = (stop for seen in views for stop in seen.stops if stop.took_s is not None)
+        claims |= {(stop.attempt, "saved") for stop in stops if stop.outcome == "saved"}
+        for attempt, claim in sorted(claims):
+            kept = [a for a in history.asides_of[key] if (a.what, a.attempt) == ("kept", attempt)]
+            saved_s = {it.started.server: it.saved_s for it in history.gang(key, attempt)}
+            servers = {it.server for it in kept if it.at_s > (saved_s.get(it.server) or 0.0)}
+            if len(servers) < order.servers:
+                job = history.acknowledged[key].job
+                yield f"job {job}, attempt {attempt}, is shown as {claim}, but was not kept"
 
 
 def sound_saves_count(history: History) -> Iterator[str]:

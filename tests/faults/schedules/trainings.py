@@ -40,7 +40,9 @@ class Trainings:
         wrapper, servers, srun = shape
         order = replace(order, servers=servers, srun=srun, priority=URGENT)
         traps = self._scene.draws.random() < 0.5
-        order = replace(order, training=Training(self._until, wrapper, traps=traps, **training))
+        keeps = order.stoppable and (training.get("monitor") if "limit_s" in training else traps)
+        training |= {"traps": traps, "keeps": bool(keeps)}
+        order = replace(order, training=Training(self._until, wrapper, **training))
         self.jobs.append(job := self._scene.submit(order))
         return job
 

@@ -58,6 +58,11 @@ def test_a_script_s_exit_code_counts_only_if_nothing_cut_its_work_short(
     assert site.state_of(job) == state
 
 
+def test_a_server_that_is_lost_before_its_after_save_has_run_costs_the_success(site):
+    leave(site, job := site.run(replace(SCRIPT, after_save="cp a b"), 0, 1), OK, LOST)
+    assert site.state_of(job) == "failed"
+
+
 def test_a_lost_step_is_blamed_on_its_own_server(site: Driver) -> None:
     job = site.run(SCRIPT, 0, 1)
     leave(site, job, STEP_LOST, LOST)

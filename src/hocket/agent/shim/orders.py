@@ -85,6 +85,7 @@ class Orders(TypedDict):
     save_limit_s: float | None  # none: the job is not stoppable
     silent_peer_s: float  # for which a forced end waits for a silent server, before a warning
     trainer: str  # the name of the program that saves, if the job gave one
+    after_save: str  # the job's command of that name, if it gave one
     script_name: str  # under which its batch script was submitted, if it has one
     holding: list[str | int]  # a `model.messages.Holding`, for a later agent
     meeting: list[int] | None  # then its first server and its port there, for a later agent

@@ -18,7 +18,7 @@ from itertools import takewhile
 from pathlib import Path
 from typing import NamedTuple
 
-from hocket.agent.shim.bash_state import state_of
+from hocket.agent.shim.bash_state import ON_EXIT, state_of
 from hocket.agent.shim.batch_folder import KEEPING_COMMANDS
 from hocket.agent.shim.family import Member
 from hocket.agent.shim.trap_functions import TRAP_FUNCTIONS
@@ -79,14 +79,24 @@ def may_have_trap(member: Member, number: int) -> bool:
 
 
 def has_trap(member: Member, number: int) -> bool:
-    """With a trap on EXIT bash catches every fatal signal, and every shell catches SIGINT.
+    return bool(traps_of(member, number))
 
-    A fork of bash that still catches SIGRTMAX has yet to drop its parent's traps.
+
+def traps_of(shell: Member, number: int) -> list[int]:
+    """Those that a forced end runs: on this signal or else on SIGTERM, and on EXIT.
+
+    With a trap on EXIT bash catches every fatal signal, and every shell catches SIGINT. A fork of
+    bash that still catches SIGRTMAX has yet to drop its parent's traps.
     """
-    process, number = member.process, signal.SIGTERM if number == signal.SIGINT else number
-    if not may_have_trap(member, number):
-        return False
-    return not (process.is_fork and process.catches(signal.SIGRTMAX))
+    process = shell.process
+    if shell.role != "shell" or (process.is_fork and process.catches(signal.SIGRTMAX)):
+        return []
+    known = state_of(shell.pid).traps
+    marks = {number: number, signal.SIGTERM: signal.SIGTERM, ON_EXIT: signal.SIGVTALRM}
+    found = [it for it, mark in marks.items() if process.catches(mark)]
+    found = [it for it in found if it != signal.SIGINT or not (known is None or process.is_fork)]
+    found = [it for it in found if known is None or it in known]
+    return [it for it in found if it != ON_EXIT][:1] + [ON_EXIT] * (ON_EXIT in found)
 
 
 class BegunTrap(NamedTuple):

@@ -67,6 +67,7 @@ function jobFacts(job, explanation) {
     "Time limit": spec.time_limit_s && format.duration(spec.time_limit_s * slower),
     Stoppable: spec.stoppable && (job.objection ? `not now: ${job.objection}` : "yes"),
     Trainer: spec.trainer && h("code", spec.trainer),
+    "After a save": spec.after_save && h("code", spec.after_save),
     Attempt: job.attempt > 1 && `${job.attempt}`,
     Restarts: spec.restarts && `${job.restarts_used} of ${spec.restarts} used`,
     Keeps: job.keeps && `${job.keeps.ready} of its servers, for up to ${format.duration(job.keeps.left_s)} more`,

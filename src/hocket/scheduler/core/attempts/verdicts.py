@@ -42,6 +42,7 @@ class _Context(NamedTuple):
 
     may_requeue: bool
     is_saving: bool
+    has_after_save: bool
     finished_command: Exit | None
 
 
@@ -49,13 +50,14 @@ def _only_waited(context: _Context, end: Exit) -> bool:
     """The job's command has finished on its first server, and this other one was no part of that.
 
     Any step that it was told to end was one that the command had left behind. If it was lost, no
-    step was open. It has no process of its own, so an exit code means that its container failed.
+    step was open. It has no process of its own, so an exit code means that its container failed,
+    or its `--after-save`. If the job has that command, no server can be done without.
     """
     command = context.finished_command
     if not command or end.save or end.code or end.cause == "time_limit":
         return False
     if end.cause == "lost":
-        return not (command.left_steps or end.cut_short)
+        return not (command.left_steps or end.cut_short or context.has_after_save)
     return command.left_steps or end.cut_short != "told"
 
 
@@ -97,7 +99,8 @@ def finished_command(job: Job) -> Exit | None:
 
 
 def _context(job: Job, command: Exit | None) -> _Context:
-    return _Context(job.may_requeue, bool(job.latest.order("checkpoint")), command)
+    is_saving = bool(job.latest.order("checkpoint"))
+    return _Context(job.may_requeue, is_saving, bool(job.spec.after_save), command)
 
 
 def _verdict(context: _Context, end: Exit) -> Verdict:

@@ -1,0 +1,23 @@
+"""What a submitter should know about the traps in a job's text. It is a guess, so it only warns."""
+
+import re
+from pathlib import PurePosixPath
+
+from hocket.model.spec import JobSpec
+
+_TRAP = re.compile(r"^(?:[^#\n]*[;&|({\s])?trap\s+(?!''|\"\"|-).*\b(SIG)?(TERM|EXIT|15|0)\b", re.M)
+_OTHER_SHELL = re.compile(r"(#!\s*)?(\S*/)?(env\s+)?(da|z|k)?sh\s")
+
+
+def trap_notice(spec: JobSpec) -> str:
+    """Empty if there is nothing to say."""
+    if spec.after_save or not _TRAP.search(spec.code):
+        return ""
+    is_for_script = spec.batch and spec.batch.notice and spec.batch.notice.to_script
+    if spec.trainer == PurePosixPath(spec.command[0]).name or (spec.stoppable and is_for_script):
+        return "Its script gets the signal, and goes on after a trap that has no `exit`."
+    if spec.stoppable:
+        return "It has a trap, which no stop runs, so it will decline stops. Give --after-save."
+    if _OTHER_SHELL.match(spec.code.lstrip()):
+        return "Only bash can be kept from going on after its trap. Use bash, or --after-save."
+    return ""

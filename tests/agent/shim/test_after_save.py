@@ -1,0 +1,105 @@
+"""`--after-save` runs after the save at every end, in place of traps, and is judged."""
+
+import pytest
+
+from tests.agent.shim.ends import COPY, FULL_DISK, TRAIN, train
+from tests.agent.shim.test_wrappers import in_each_way
+from tests.waiting import eventually
+
+COUNTED = f"echo >>runs; {COPY}"
+FAILS = "echo copying; cp saves/weights no/such/folder; rm -r saves"
+
+
+@in_each_way
+def test_it_keeps_the_save_once_and_no_trap_runs(start, tmp_path, how):
+    script = f"trap publish TERM EXIT; {train('time.sleep(0.2)')}; publish"
+    job = start(script, after_save=COUNTED, checkpoint="kept")
+    assert job.saves(how) and job.has("kept/weights")
+    assert (tmp_path / "runs").read_text() == "\n"
+
+
+@pytest.mark.parametrize("parks", [False, True])
+def test_also_at_a_time_limit(start):
+    end = start(f"{TRAIN}; publish", after_save=COPY, checkpoint="kept", time_limit_s=0.1).end()
+    assert (end.save, end.checkpoint_changed, end.may_be_partial) == ("in_time", True, False)
+
+
+def test_and_in_a_job_that_is_not_stoppable(start):
+    job = start(f"trap publish EXIT; {TRAIN}", after_save=COPY, stoppable=False)
+    assert not job.cancel().fault and job.has("kept/weights")
+
+
+@pytest.mark.parametrize(
+    ("code", "after_save", "ends_with"), [(0, ":", 0), (0, "false", 1), (7, ":", 7)]
+)
+def test_and_when_the_job_ends_by_itself(start, code, after_save, ends_with):
+    job = start(
+        f"mkdir saves; exit {code}", trainers=0, after_save=f"{COPY}; echo done; {after_save}"
+    )
+    assert (job.end().code, job.has("kept"), job.log) == (ends_with, True, "done\n")
+
+
+@pytest.mark.parametrize("parks", [True])
+@pytest.mark.parametrize("how", ["stop", "finish"])
+def test_it_has_the_job_s_variables_and_what_the_script_exports(start, tmp_path, how):
+    keep = "echo $HOCKET_JOB $RANK $SCRATCH >seen"
+    job = start(f"export SCRATCH=/scratch; cd .; {TRAIN} && publish", after_save=keep)
+    eventually(lambda: job.status.objection == "")
+    getattr(job, how)()
+    assert (tmp_path / "seen").read_text() == f"{job.id} 0 /scratch\n"
+
+
+def test_what_it_starts_in_the_background_is_awaited(start):
+    job = start(TRAIN, after_save=f"(sleep 0.3; {COPY}) &", checkpoint="kept")
+    assert job.saves() and job.has("kept/weights")
+
+
+@pytest.mark.parametrize(
+    ("command", "fault"),
+    [
+        (FAILS, "--after-save exited with 1: cp: "),
+        ("rm -r $UNSET./saves", "UNSET"),
+        ("kill -9 $$", "signal 9"),
+        ("sleep 600", "did not end in time"),
+    ],
+)
+def test_its_failure_fails_the_save(start, command, fault):
+    end = (job := start(TRAIN, after_save=command, save_limit_s=3)).stop()
+    assert end.save == "failed" and fault in end.fault and job.has("saves/weights")
+
+
+@pytest.mark.parametrize("parks", [True])
+def test_but_with_the_library_it_only_declines_the_stop(start, tmp_path):
+    job = start(f"{TRAIN}; publish", after_save=f"test -e mended; {COPY}", checkpoint="kept")
+    assert job.propose() == "--after-save exited with 1"
+    (tmp_path / "mended").touch()
+    assert job.saves() and job.has("kept/weights")
+
+
+@pytest.mark.parametrize("stoppable", [False, True])
+def test_a_cancelled_job_s_status_shows_its_failure(start, stoppable):
+    job = start(TRAIN, after_save=FAILS, stoppable=stoppable)
+    assert "--after-save exited with 1" in job.cancel().fault and "copying" in job.log
+
+
+def test_it_copies_no_save_that_has_failed(start):
+    job = start(train(f"Path('saves').mkdir(); {FULL_DISK}"), after_save=COPY)
+    assert job.stop().save == "failed" and not job.has("kept")
+
+
+@pytest.mark.parametrize(
+    ("traps", "signal", "declines"),
+    [
+        ("trap : INT", "SIGINT", True),
+        ("trap : TERM", "SIGUSR1", True),
+        ("trap : ERR USR2", "SIGINT", False),
+        ("trap : EXIT; trap - EXIT", "SIGTERM", False),
+        ("trap '' TERM", "SIGTERM", False),
+    ],
+)
+def test_without_it_a_job_with_a_trap_is_told_in_advance(start, traps, signal, declines):
+    job = start(f"{traps}; {TRAIN}; publish", trainer="train.py", warning_signal=signal)
+    told = "bash has a trap, which no stop runs; give --after-save in its place" * declines
+    eventually(lambda: job.status.objection == told)
+    assert job.propose() == told
+    job.finish()
