@@ -74,7 +74,7 @@ class Scheduler:
         self.desired = Desired(epoch=1, position=1, server=server, incarnation="")
         self.status: Status | None = None
         self.machine = UNMEASURED  # as of the latest registration
-        self.finished: tuple[TaskStatus, ...] = ()  # likewise
+        self.ended: tuple[TaskStatus, ...] = ()  # likewise
         self.ping: Ping | None = None
         self.measurements: list[Measurement] = []
         self.flows: Flows | None = None
@@ -141,6 +141,7 @@ class Scheduler:
             incarnation,
             launches,
             accelerators=last.accelerators,
+            since=(0, 0, "", 0) if incarnation == "void" else None,
         )
 
     def _accept(self, replica: int) -> None:
@@ -174,7 +175,7 @@ class Scheduler:
             case Status():
                 is_new = message.replaces == self.desired.incarnation != message.incarnation
                 if is_new and not message.incomplete:
-                    self.machine, self.finished = message.machine, message.finished
+                    self.machine, self.ended = message.machine, message.ended
                     listed = {task.job for task in message.tasks}
                     adopted = (each for each in self.desired.launches if each.job in listed)
                     self._commit(message.incarnation, tuple(adopted))

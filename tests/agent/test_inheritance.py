@@ -18,7 +18,7 @@ from hocket.agent.executor.device_filter import deny
 from hocket.agent.executor.ports import is_taken
 from hocket.agent.shim.cgroups import Cgroup, own_cgroup
 from hocket.agent.shim.workdir import make_work_folder
-from hocket.model.messages import FromAgent, Launch, Meeting, Peer
+from hocket.model.messages import FromAgent, Launch, Peer
 from hocket.model.resources import SEATS
 from hocket.site.config import Site
 from hocket.site.create import local_replicas
@@ -301,7 +301,7 @@ def test_no_job_can_take_the_port_of_one_that_lives_on_elsewhere(
     assert "PermissionError" in scheduler.log("1")
 
 
-def test_a_new_agent_says_where_a_job_that_it_adopts_meets(
+def test_a_new_agent_shows_the_ticket_of_a_task_that_the_log_lacks(
     agent: AgentProcess, scheduler: Scheduler, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """A restored scheduler may not know."""
@@ -314,11 +314,14 @@ def test_a_new_agent_says_where_a_job_that_it_adopts_meets(
     monkeypatch.setattr(scheduler, "_hear", note)
     peers = Peer(7, "127.0.0.1", 9000), Peer(0, "127.0.0.2", 9000)
     job = launch("1", "echo ready; exec sleep 600", peers=peers)
-    scheduler.desire(replace(job, node_rank=1, gang_port=9300))
+    scheduler.desire(replace(job, node_rank=1, gang_port=9300, ticket=b"sealed"))
     eventually(lambda: scheduler.log("1"))
     agent.kill()
+    scheduler._commit("void", ())  # as a restore does
     agent.start(scheduler)
-    eventually(lambda: any(getattr(each, "meeting", None) == Meeting(7, 9300) for each in heard))
+    eventually(
+        lambda: any(it.ticket == b"sealed" for each in heard for it in getattr(each, "tasks", ()))
+    )
 
 
 @pytest.mark.parametrize("is_early", [False, True])

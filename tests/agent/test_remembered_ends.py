@@ -4,30 +4,16 @@ import os
 import time
 
 import pytest
-from msgspec.structs import replace
 
-from hocket.agent.core.events import TaskGone, TaskStarted
 from hocket.agent.executor import lifetimes
 from hocket.agent.executor.disk import AgentDisk
 from hocket.agent.shim.stopwatch import Reading, boot_s
-from hocket.model.messages import Exit
-from tests.agent.core import test_state
-from tests.agent.core.test_state import ONE, desired, feed, state  # noqa: F401
+from tests.agent.core.test_state import ONE
 from tests.agent.executor.test_processes import processes_of
 from tests.agent.launches import launch
 from tests.waiting import eventually
 
 TICK_S = 0.01  # to which the kernel rounds the start of a process
-CRASH = Exit("exited", 3, rank=0)
-
-
-@pytest.mark.parametrize(("gang_port", "told"), [(0, [CRASH]), (9300, [])])
-def test_it_remembers_the_crash_of_a_job_of_one_server(state, gang_port, told):  # noqa: F811
-    """A gang's would cut short its other tasks, which may be saving."""
-    job = replace(test_state.launch(), gang_port=gang_port)
-    feed(state, desired(1, job), TaskStarted(ONE), TaskGone(ONE, CRASH), desired(2))
-    [said] = feed(state, desired(3, job, to="void"))
-    assert [task.exit for task in said.finished] == told
 
 
 def test_a_task_that_ends_while_no_agent_runs_has_its_own_times(agent, scheduler, tmp_path):
@@ -48,14 +34,14 @@ def test_a_task_that_ends_while_no_agent_runs_has_its_own_times(agent, scheduler
     assert 1 <= seen.ended_ago_s <= boot_s() - begun_s
 
     scheduler.desire()
-    eventually(lambda: AgentDisk(agent.data).successes())
+    eventually(lambda: AgentDisk(agent.data).kept_ends())
     for is_new_agent in False, True:
         if is_new_agent:
             agent.kill()
             agent.start(scheduler)
-        scheduler.finished = ()
+        scheduler.ended = ()
         scheduler._commit("void", (job,))  # as a restore does
-        [again] = eventually(lambda: scheduler.finished)
+        [again] = eventually(lambda: scheduler.ended)
         assert again.ran_s == pytest.approx(seen.ran_s) and again.ended_ago_s > seen.ended_ago_s
 
 
@@ -95,6 +81,7 @@ def test_an_end_that_format_4_kept_has_its_times(tmp_path):
     record = '{"job":"1","attempt":1,"exit":{"cause":"exited","code":0},"age_s":60}'
     (folder / "success").write_text(record)
     os.utime(folder / "success", (time.time() - 3600,) * 2)
-    [(status, (began_s, ended_s))] = disk.successes()
-    assert status.exit.is_success and ended_s - began_s == pytest.approx(60)
+    [kept] = disk.kept_ends()
+    began_s, ended_s = kept.lifetime
+    assert kept.exit.is_success and ended_s - began_s == pytest.approx(60)
     assert boot_s() - ended_s == pytest.approx(3600, abs=60)

@@ -60,7 +60,7 @@ def validate(state: State) -> None:
     jobs = list(state.jobs.values())
     runnable, submitted = [j for j in jobs if not j.array], [j for j in jobs if not j.is_element]
     assert all(state.by_state[job.state][job.id] is job for job in runnable)
-    assert all(state.by_key[job.user][job.key] == job.id for job in submitted)
+    assert all(state.by_key[job.user][job.listed_key] == job.id for job in submitted)
     assert sum(map(len, state.by_state.values())) == len(runnable)
     assert sum(map(len, state.by_key.values())) == len(submitted)
     _validate_waits(state)

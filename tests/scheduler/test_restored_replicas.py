@@ -151,9 +151,9 @@ def test_a_replica_that_is_new_since_the_restore_leaves_the_machines_to_the_oper
     monkeypatch.setattr(jobs, "RECONNECTING_S", 0.0)
     for server in range(4):
         restored.agent(server)
-    assert restored.store.truth.ledger.machines_in_doubt_since_s == 0
+    assert restored.store.truth.ledger.recovery.machines_in_doubt_since_s == 0
     assert run(["trust-machines", f"--site={restored.site.folder}"]) == 0
-    assert restored.store.truth.ledger.machines_in_doubt_since_s is None
+    assert restored.store.truth.ledger.recovery.machines_in_doubt_since_s is None
 
 
 def test_one_that_kept_its_revocations_ends_the_doubt_itself(
@@ -165,5 +165,5 @@ def test_one_that_kept_its_revocations_ends_the_doubt_itself(
     kept.since_s = 0
     monkeypatch.setattr(service, "Authenticator", lambda _: kept)
     with served:
-        eventually(lambda: served.store.truth.ledger.witnesses)
-    assert served.store.truth.ledger.machines_in_doubt_since_s is None
+        eventually(lambda: served.store.truth.ledger.recovery.witnesses)
+    assert served.store.truth.ledger.recovery.machines_in_doubt_since_s is None

@@ -150,7 +150,7 @@ async def _leave_once_heard(agent: Agent) -> None:
 async def _recall_earlier_tasks(host: Host, agent: Agent) -> None:
     with suppress(OSError):
         agent.state.note_begun(await host.disk_calls.quick(host.disk.logged_tasks))
-        agent.state.note_finished(await host.disk_calls.quick(host.disk.successes))
+        agent.state.kept_ends.keep(await host.disk_calls.quick(host.disk.kept_ends))
 
 
 async def serve_until_signalled(settings: AgentSettings) -> None:

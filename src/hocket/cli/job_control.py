@@ -183,7 +183,7 @@ def _followers_first(client: Client, jobs: list[str]) -> list[str]:
 def _to_cancel(client: Client, query: JobQuery) -> list[str]:
     if not _reaches_others(query):
         query = replace(query, user=client.whoami().name)
-    query = replace(query, state=query.state or "active", forgotten=True)
+    query = replace(query, state=query.state or "active")
     if not (jobs := [job for job in client.all_jobs(query) if job.state not in FINISHED]):
         note("No unfinished job matches.")
     for array in (job.job for job in jobs if job.array and query.name):

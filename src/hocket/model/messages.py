@@ -22,6 +22,9 @@ An agent's disk may be old or empty, so nothing rests on it. Instead:
 5. If it has been registered, and a `Desired` that is not below its floors has another incarnation
    (the server was fenced, or a backup restored), it goes back to step 1.
 
+After a restore, `Desired.since` asks for the ends that the agent has kept. It tells them a page at
+a time, and is registered with the last. `scheduler.core.recovery.reports` has the rest.
+
 The launches of a job of several servers are at first on *standby*. The agent does not start such a
 launch, but says whether it could. `scheduler.core.attempts.standby` has the reason.
 
@@ -65,7 +68,8 @@ MAX_STEP_REPLY_BYTES = 128 * 1024
 MAX_FROM_AGENT_BYTES = 256 * 1024
 MAX_TO_AGENT_BYTES = 32 * 1024 * 1024
 MAX_TASKS = 256  # in one status
-MAX_FINISHED = MAX_RELEASED = 2000  # likewise
+MAX_RELEASED = 2000  # in one status
+MAX_KEPT_ENDS = 2000  # on one server
 MAX_LOOPS = 128  # in one measurement
 MAX_OBJECTION_LETTERS = 512
 MAX_LOST_PEERS = 64  # in one launch; if a job loses more, its shims wait for `all_held`
@@ -83,6 +87,9 @@ StepVerb = Literal["start", "read", "write", "signal", "end"]
 Natural = Annotated[int, Meta(ge=0, le=2**62)]
 Duration = Annotated[float, Meta(ge=0, le=1e10)]
 JobTime = Annotated[float, Meta(ge=0, le=1e12)]  # by `agent.shim.job_clock`
+# Where an end stands among those that an agent keeps: its floors when it was told to forget the
+# task, and then the task's job and attempt.
+EndStamp = tuple[Natural, Natural, Line, Natural]
 Objection = Annotated[str, Meta(max_length=MAX_OBJECTION_LETTERS)]  # to a stop: "cause; cure"
 LoopTimes = Annotated[tuple[Annotated[float, Meta(ge=0, le=1e15)], ...], Meta(max_length=MAX_LOOPS)]
 
@@ -104,20 +111,6 @@ class Meeting(Struct, frozen=True, array_like=True, gc=False):
     server: Natural
     port: Annotated[int, Meta(ge=1, le=65_535)]
     follows: bool = False  # this task only serves the steps of a command that runs on that server
-
-
-class Holding(Struct, frozen=True, array_like=True, gc=False):
-    """What a task counts for against its tenant's quota."""
-
-    job: Name
-    tenant: Name
-    user: Line
-    accelerators: Annotated[int, Meta(ge=0, le=MAX_TASKS)]
-    node_rank: Natural | None = (
-        None  # so that its steps can be reached; none: of an earlier release
-    )
-    meeting: Meeting | None = None  # of a CPU job; `Status.meeting` has a training's
-    attempt: Natural = 0  # only in a `Status`
 
 
 class SaveAdvice(Struct, frozen=True, array_like=True, gc=False):
@@ -179,6 +172,7 @@ class Launch(Struct, frozen=True, gc=False):
     finished_peers: tuple[int, ...] = ()  # node ranks, if its shims would await their farewell
     bulky_spec: int = 0  # only on a connection: the number of the `BulkySpec` that is its spec
     borrows: bool = False  # it is a CPU job that a training may end
+    ticket: bytes = b""  # sealed; the agent keeps the latest, to show it after a restore
 
     @property
     def places(self) -> tuple[int, ...]:
@@ -229,15 +223,6 @@ class Launch(Struct, frozen=True, gc=False):
         return range(len(self.peers)) if self.all_held else self.lost_peers
 
     @property
-    def runs_the_whole_command(self) -> bool:
-        return self.node_rank == 0 and (len(self.peers) == 1 or self.spec.runs_once)
-
-    @property
-    def holding(self) -> Holding:
-        whose, meeting = (self.spec.tenant, self.user), None if self.slots else self.meeting
-        return Holding(self.job, *whose, len(self.slots), self.node_rank, meeting)
-
-    @property
     def meeting(self) -> Meeting | None:
         follows = self.spec.runs_once and self.node_rank > 0
         return Meeting(self.peers[0].server, self.gang_port, follows) if self.gang_port else None
@@ -260,8 +245,9 @@ class Desired(Struct, frozen=True, tag=True, gc=False):
     server: int
     incarnation: str  # empty until an agent has registered
     launches: tuple[Launch, ...] = ()
-    spared: tuple[str, ...] = ()  # after a restore, jobs that the backup had not placed may finish
+    spared: tuple[str, ...] = ()  # jobs whose tasks are to be left alone, and to stay listed
     accelerators: int = 0  # that the cluster file gives a server, for its health check
+    since: EndStamp | None = None  # after a restore, it wants the ends that were kept from here on
 
 
 class PeerList(Struct, frozen=True, tag=True, gc=False):
@@ -429,6 +415,7 @@ class TaskStatus(Struct, frozen=True, omit_defaults=True, gc=False):
     ended_ago_s: Duration = 0.0  # 0 while it runs
     ungated: bool = False  # only its traffic shows that it has looped
     success: Exit | None = None  # it has ended so, but holds its slots until a health check ends
+    ticket: bytes = b""  # until its agent is registered, if the log may lack it
 
 
 class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
@@ -446,10 +433,10 @@ class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     untold_attempt: Natural = 0  # the highest of those for which that has no room
     machine: Machine = UNMEASURED  # likewise only until then
     ready: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_TASKS)] = ()  # of those on standby
-    meeting: Meeting | None = None  # of a live task, until it is registered; a backup may lack it
-    holdings: Annotated[tuple[Holding, ...], Meta(max_length=MAX_TASKS)] = ()  # likewise
-    # Likewise: tasks that have ended, though the log has them running after a restore.
-    finished: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_FINISHED)] = ()
+    # Until it is registered: the answer to `Desired.since`, and where the next page begins.
+    since: EndStamp | None = None
+    ended: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_KEPT_ENDS)] = ()
+    next_page: EndStamp | None = None
     # The totals of the tasks that have ended, by job and attempt.
     consumed: Annotated[tuple[tuple[Name, Natural, Consumed], ...], Meta(max_length=MAX_TASKS)] = ()
     check: CheckState | None = None  # if that is its `problem`

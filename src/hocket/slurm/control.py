@@ -75,7 +75,7 @@ def _in_order(ids: Sequence[str], jobs: Sequence[JobSummary]) -> list[str]:
 def _chosen(client: Client, options: Options, words: Sequence[str], only: StateFilter) -> list[str]:
     """Even an operator's filters choose only their own jobs, unless they name a user or a job."""
     scope = {"jobs": ",".join(words)} if words else {} if "user" in options else {"me": ""}
-    jobs = selected(client, options | scope, JobQuery("active", forgotten=True), ["user", "name"])
+    jobs = selected(client, options | scope, JobQuery("active"), ["user", "name"])
     ids = [job.job for job in jobs]
     chosen, arrays = set(ids), {array_id(job) for job in jobs if array_id(job) != job.job}
     whole = {

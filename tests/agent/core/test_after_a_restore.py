@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.agent.core.events import ForgetTask, HealthChecked, Survivor, TaskGone, TaskStarted
-from hocket.agent.core.state import AgentState
+from hocket.agent.core.state import GIVEN_UP, AgentState
 from hocket.model.messages import NewEpoch, Status
 from tests.agent.core.test_state import DONE, ONE, desired, feed
 from tests.agent.launches import launch
@@ -16,23 +16,27 @@ def test_an_epoch_that_is_heard_first_does_not_bar_the_restored_log():
     assert list(map(type, said)) == [Status]
 
 
-def test_an_orphan_is_listed_until_the_check_that_follows_it():
+def kept(said):
+    return [each.kept.exit for each in said if isinstance(each, ForgetTask)]
+
+
+def test_an_orphan_is_listed_while_it_is_spared_and_until_the_check_that_follows_it():
     state = AgentState("boot", "here", 29_500, checks_health=True)
     feed(state, desired(1, launch()), HealthChecked(""), TaskStarted(ONE))
     feed(state, replace(desired(2), spared=("1",)))
-    assert ForgetTask(ONE, DONE) not in feed(state, TaskGone(ONE, DONE))
-    assert ForgetTask(ONE, DONE) in feed(state, HealthChecked(""))
+    assert not kept(feed(state, TaskGone(ONE, DONE), desired(3)))
+    assert kept(feed(state, HealthChecked(""))) == [DONE]
 
 
-@pytest.mark.parametrize(("spared", "kept"), [((), None), (("1",), DONE)])
-def test_a_success_that_the_log_took_for_lost_is_not_remembered(spared, kept):
-    state = AgentState("boot", "here", 29_500)
-    feed(state, desired(1, launch()), TaskStarted(ONE), TaskGone(ONE, DONE), desired(2, to="void"))
-    assert ForgetTask(ONE, kept) in feed(state, replace(desired(3, to="boot.1"), spared=spared))
+@pytest.mark.parametrize(("since", "end"), [(None, GIVEN_UP), ((0, 0, "", 0), DONE)])
+def test_a_success_that_the_log_took_for_lost_is_remembered_as_that(since, end):
+    state, void = AgentState("boot", "here", 29_500), replace(desired(2, to="void"), since=since)
+    feed(state, desired(1, launch()), TaskStarted(ONE), TaskGone(ONE, DONE), void)
+    assert kept(feed(state, desired(3, to="boot.1"))) == [end]
 
 
-@pytest.mark.parametrize(("later", "kept"), [([], DONE), ([desired(2, to="void")], None)])
-def test_one_that_a_registration_reports_is_remembered_unless_a_fence_came_first(later, kept):
+@pytest.mark.parametrize(("later", "end"), [([], DONE), ([desired(2, to="void")], GIVEN_UP)])
+def test_one_that_a_registration_reports_is_remembered_unless_a_fence_came_first(later, end):
     state = AgentState("boot", "here", 29_500)
     state.adopt([Survivor(ONE, (0,), exit=DONE)])
-    assert ForgetTask(ONE, kept) in feed(state, desired(1, launch(), to="old"), *later, desired(3))
+    assert kept(feed(state, desired(1, launch(), to="old"), *later, desired(3))) == [end]

@@ -1,4 +1,5 @@
 from collections.abc import Iterator
+from unittest.mock import ANY
 
 import pytest
 from hypothesis import given, settings
@@ -15,6 +16,7 @@ from hocket.agent.core.events import (
     ForgetTask,
     GiveUpOnPeers,
     Instruction,
+    KeptEnd,
     Leave,
     StartTask,
     StopTask,
@@ -85,7 +87,10 @@ def test_a_task_runs_once_and_is_remembered_until_it_is_omitted(state: AgentStat
     assert feed(state, TaskStarted(ONE)) == [status(TaskStatus("1", 1))]
     assert feed(state, TaskGone(ONE, DONE)) == [status(TaskStatus("1", 1, DONE))]
     assert feed(state, Disconnected(), desired(2, job)) == [status(TaskStatus("1", 1, DONE))]
-    assert feed(state, desired(3)) == [ForgetTask(ONE, DONE), status()]
+    assert feed(state, desired(3)) == [
+        ForgetTask(ONE, KeptEnd(ONE, DONE, floor=(state.epoch, 3))),
+        status(),
+    ]
     assert [type(each) for each in feed(state, desired(2, job))] == [Leave]
 
 
@@ -124,7 +129,7 @@ def test_an_orphan_keeps_out_its_slot_and_its_own_job(state: AgentState, next_on
         StopTask(ONE, "it is an orphan"),
         status(TaskStatus("1", 1)),
     ]
-    assert feed(state, TaskGone(ONE, DONE)) == [ForgetTask(ONE), StartTask(next_one), status()]
+    assert feed(state, TaskGone(ONE, DONE)) == [ForgetTask(ONE, ANY), StartTask(next_one), status()]
 
 
 def test_orphans_can_be_spared(state: AgentState) -> None:
@@ -146,8 +151,7 @@ def test_a_survivor_takes_its_own_version_again_and_never_an_older(state: AgentS
 def test_once_fenced_it_registers_anew_with_all_that_may_run(state: AgentState) -> None:
     feed(state, desired(1, launch("1"), launch("2")))
     listed = status(TaskStatus("1", 1), incarnation="boot.1", replaces="")
-    held = replace(launch("1").holding, attempt=1)
-    assert feed(state, desired(2, to="")) == [replace(listed, holdings=(held,))]
+    assert feed(state, desired(2, to="")) == [listed]
     assert StartTask(launch("2")) not in feed(state, TaskGone(ONE, DONE))
 
 
@@ -219,24 +223,27 @@ def test_after_three_failures_the_rest_are_handed_back_and_jobs_start_singly() -
 GANG = launch(peers=(Peer(0, "here", 29_500), Peer(1, "there", 29_500)), gang_port=29_800)
 
 
-@pytest.mark.parametrize(("end", "is_told"), [(DONE, True), (Exit("exited", 1), False)])
-def test_a_new_registration_tells_of_a_gang_s_task_that_ended_well(
-    state: AgentState, end: Exit, is_told: bool
+RESTORED = replace(desired(3, GANG, to="void"), since=(0, 0, "", 0))
+
+
+@pytest.mark.parametrize("end", [DONE, Exit("exited", 1), Exit("exited", 0, save="in_time")])
+def test_after_a_restore_it_tells_of_every_end_with_its_latest_ticket(
+    state: AgentState, end: Exit
 ) -> None:
-    feed(state, desired(1, GANG), TaskStarted(ONE), TaskGone(ONE, end), desired(2))
-    [said] = feed(state, desired(3, GANG, to="void"))
+    first, latest = (replace(GANG, ticket=each) for each in (b"first", b"latest"))
+    feed(state, desired(0, first), TaskStarted(ONE), desired(1, latest), TaskGone(ONE, end))
+    *_, said = feed(state, desired(2), RESTORED)
     assert isinstance(said, Status)
-    assert said.finished == (TaskStatus("1", 1, end),) * is_told
+    assert said.ended == (TaskStatus("1", 1, end, ticket=b"latest"),)
 
 
 def test_an_earlier_site_s_success_is_not_told_of_a_task_of_the_same_name(
     state: AgentState,
 ) -> None:
-    state.note_finished([(TaskStatus("1", 1, DONE), None)])
-    feed(state, desired(1, GANG), TaskStarted(ONE), TaskGone(ONE, Exit("exited", 1)), desired(2))
-    [said] = feed(state, desired(3, GANG, to="void"))
+    state.kept_ends.keep([KeptEnd(ONE, DONE)])
+    *_, said = feed(state, desired(1, GANG), TaskStarted(ONE), RESTORED)
     assert isinstance(said, Status)
-    assert said.finished == ()
+    assert said.ended == ()
 
 
 def test_a_forgotten_gang_gives_up_on_the_tasks_that_it_lacks(state: AgentState) -> None:
@@ -244,42 +251,6 @@ def test_a_forgotten_gang_gives_up_on_the_tasks_that_it_lacks(state: AgentState)
         state, desired(1, replace(GANG, awaits_peers=True)), TaskStarted(ONE), desired(2, to="void")
     )
     assert GiveUpOnPeers(ONE) in feed(state, replace(desired(3, to="boot.1"), spared=("1",)))
-
-
-def test_a_new_registration_tells_of_a_gang_s_task_that_left_to_save(state: AgentState) -> None:
-    end, stopped = Exit("exited", 0, save="in_time"), replace(GANG, stop=True, save=True)
-    feed(state, desired(1, GANG), TaskStarted(ONE), desired(2, stopped))
-    feed(state, TaskGone(ONE, end), desired(3))
-    [said] = feed(state, desired(4, GANG, to="void"))
-    assert isinstance(said, Status)
-    assert said.finished == (TaskStatus("1", 1, end),)
-
-
-def test_it_tells_of_any_success_that_the_log_lacks_and_of_no_other(state: AgentState) -> None:
-    for number in range(1, 100):
-        name, before = TaskId(str(number), 1), desired(2 * number, launch(str(number)))
-        feed(state, before, TaskStarted(name), TaskGone(name, DONE), desired(2 * number + 1))
-    [said] = feed(state, desired(200, launch(), to="void"))
-    assert said.finished == (TaskStatus("1", 1, DONE),)
-
-
-@pytest.mark.parametrize(("node_rank", "is_told"), [(0, False), (1, True)])
-def test_of_a_requeued_gang_only_the_script_s_own_success_is_dropped(state, node_rank, is_told):
-    """The other servers are told to stop whenever the script has ended."""
-    peers = Peer(0, "here", 1, 0), Peer(1, "there", 1, 0)
-    spec = replace(launch().spec, process_per="job")
-    gang = replace(launch(), peers=peers, gang_port=9300, node_rank=node_rank, spec=spec)
-    feed(state, desired(1, gang), TaskStarted(ONE), TaskGone(ONE, DONE))
-    feed(state, desired(2, replace(gang, stop=True)), desired(3))
-    [said] = feed(state, desired(4, gang, to="void"))
-    assert bool(said.finished) == is_told
-
-
-def test_a_success_that_a_requeue_overrode_is_not_told_after_a_restore(state):
-    feed(state, desired(1, launch()), TaskStarted(ONE), TaskGone(ONE, DONE))
-    feed(state, desired(2, replace(launch(), stop=True)), desired(3))
-    [said] = feed(state, desired(4, launch(), to="void"))
-    assert said.finished == ()
 
 
 def test_in_a_shutdown_it_hands_a_launch_back(state: AgentState) -> None:

@@ -1,9 +1,9 @@
 import pytest
 from msgspec.structs import replace
 
-from hocket.model.api import Acknowledgement, Done
+from hocket.model.api import Acknowledgement
 from hocket.model.job_control import JobUpdate
-from hocket.model.messages import RELEASED_ATTEMPTS, Exit
+from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.jobs import admission
 from hocket.scheduler.core.jobs.arrays import MOST_QUEUED
@@ -171,9 +171,7 @@ def test_after_a_restore_each_element_is_held_since_any_may_have_run(site: Drive
         known = site.state.servers[server].incarnation
         site.report(server, "1_250" if server == 0 else None, boot="new", replaces=known)
     assert site.refusal(Release("1_7", "alice", by_user=True)) == "forbidden"
-    answer = site.do(Release(array, "admin"))
-    assert isinstance(answer, Done) and "but not 1: job 1_250" in answer.message
-    assert queued(site) == ["1_0"] and site.state.jobs["1_299"].attempt >= RELEASED_ATTEMPTS
+    assert site.refusal(Release(array, "admin")) == "conflict" and not queued(site)
     assert desired(site.state, 0).spared == ("1_250",)
     site.do(Cancel(array, "alice"))
     assert not desired(site.state, 0).spared and not site.state.jobs[array].is_finished

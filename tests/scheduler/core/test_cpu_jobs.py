@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
-from hocket.model.messages import Exit, Holding, Meeting, Status, TaskStatus
+from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.pool import Pool
 from hocket.model.resources import SEATS, Machine
 from hocket.model.spec import JobSpec
@@ -176,20 +176,6 @@ def test_their_failures_keep_no_training_from_a_server(site):
     assert site.state_of(start(site, cpu(), 0, user="a")) == "queued"
     assert not bad_servers.avoided_until_s(site.state, "a", 0)
     assert site.state_of(site.run(training(), 0, user="a")) == "running"
-
-
-def test_after_a_restore_each_forgotten_gang_ends_with_its_own_command(site):
-    site.do(commands.Restored(5))
-    live, over = Meeting(1, 9300, follows=True), Meeting(2, 9301, follows=True)
-    own = Holding("91", "default", "bob", 0, 1, live), Holding("92", "default", "bob", 0, 1, over)
-    holdings = {0: (*own, Holding("93", "default", "bob", 0, 0)), 2: ()}
-    holdings[1] = (replace(own[0], node_rank=0, meeting=replace(live, follows=False)),)
-    for server, held in holdings.items():
-        tasks = tuple(TaskStatus(each.job, 1) for each in held)
-        known = site.state.servers[server]
-        status = Status("new", known.incarnation, known.address, 9000, tasks, holdings=held)
-        site.do(commands.Reported(server, 0, status))
-    assert desired(site.state, 0).spared == ("91", "93")
 
 
 def test_a_job_that_trainings_keep_ending_waits_no_longer_each_time(site):

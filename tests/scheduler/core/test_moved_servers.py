@@ -1,10 +1,13 @@
 """A restore forgets that a server was removed, and added again under its name with a new number."""
 
+from functools import partial
+
+import pytest
+
 from hocket.model.api import NewServer
 from hocket.model.messages import TaskStatus
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.core.test_power_orders import order
 from tests.scheduler.core.test_restores import ONE, RESTORED_S, register
@@ -29,14 +32,29 @@ def test_a_name_that_has_not_been_heard_since_is_not_switched_off(site: Driver) 
     assert not order(site, 0)
 
 
-@known_bug("the caller may be another machine")
-def test_it_can_be_added_again_once_its_agent_calls(site: Driver) -> None:
+def marks_of_a_removal() -> commands.Revoke:
+    """As the replicas' disks keep them."""
+    (later := Driver()).do(commands.RemoveServer(0))
+    return commands.Revoke(later.state.ledger.revoked_ms)
+
+
+@pytest.mark.parametrize("is_mark_first", [False, True])
+def test_a_removal_is_void_once_its_server_has_been_heard_again(is_mark_first: bool) -> None:
+    restore(site := Driver())
+    steps = [partial(site.do, marks_of_a_removal()), partial(register, site, 0)]
+    for step in steps if is_mark_first else reversed(steps):
+        step()
+    add = restore(second := Driver())
+    second.do(commands.Revoke(site.state.ledger.revoked_ms))
+    assert second.refusal(add) == "conflict"
+
+
+def test_it_can_be_added_again_if_the_replicas_remember_its_removal(site: Driver) -> None:
     job, waiting = site.run(ONE, 0), site.submit(ONE)
     add = restore(site)
     assert site.refusal(add) == "conflict"
-    site.do(commands.Unlisted((4,)))
-    with the_bug():
-        assert site.refusal(add) is None
+    site.do(marks_of_a_removal())
+    assert site.refusal(add) is None
     assert site.state.servers[0].removed and site.state_of(job) == "failed"
     assert site.refusal(commands.Release(waiting, "admin")) == "conflict"
     register(site, 4, TaskStatus("999", 1))

@@ -24,7 +24,7 @@ def ended(job, ran_s):
 def test_it_keeps_the_date_of_its_end(site):
     job = site.run(ONE, 0)
     restore_an_hour_later(site)
-    register(site, 0, finished=(ended(job, 60),))
+    register(site, 0, ended=(ended(job, 60),))
     assert site.state_of(job) == "succeeded"
     assert site.state.jobs[job].finished_s == START_S + 60
     assert site.state.ledger.accounts["alice"].spent["default"].accelerator_s == 8 * 60
@@ -36,7 +36,7 @@ def test_a_gang_ends_with_its_last_task_as_far_as_that_is_known(site, last_s, sh
     site.report(2, job, OK)
     site.wait(1)
     restore_an_hour_later(site)
-    register(site, 0, finished=(ended(job, 60),))
+    register(site, 0, ended=(ended(job, 60),))
     register(site, 1, ended(job, last_s) if last_s else TaskStatus(job, 1, OK))
     assert site.state.jobs[job].finished_s - START_S == pytest.approx(shown_s, abs=1)
 
@@ -46,7 +46,7 @@ def test_one_that_outlives_the_restore_ends_when_that_is_heard(site):
     restore_an_hour_later(site)
     register(site, 0, TaskStatus(job, 1))
     site.say(0, job, exit=OK, ran_s=3600)
-    register(site, 1, finished=(ended(job, 60),))
+    register(site, 1, ended=(ended(job, 60),))
     assert site.state.jobs[job].finished_s == START_S + 3600
 
 
@@ -83,7 +83,7 @@ def test_no_release_is_advised_that_would_be_refused(site):
     [
         (1, "rebooted", "tasks", "held"),
         (1, "first", "tasks", "succeeded"),
-        (1, "rebooted", "finished", "succeeded"),
+        (1, "rebooted", "ended", "succeeded"),
         (0, "rebooted", "tasks", "succeeded"),
     ],
 )

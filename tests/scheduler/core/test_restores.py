@@ -1,7 +1,6 @@
 """After a restore nothing runs twice unasked, whatever the key, the clock or the servers."""
 
 from typing import Any
-from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -10,9 +9,8 @@ from hocket.agent.core.events import GiveUpOnPeers, LetBegin, TaskId, TaskStarte
 from hocket.agent.core.state import AgentState
 from hocket.model.api import NewServer
 from hocket.model.batch import Batch
-from hocket.model.messages import Exit, Holding, Launch, Meeting, Status, TaskStatus
+from hocket.model.messages import Exit, Launch, Status, TaskStatus
 from hocket.model.spec import JobSpec, new_key
-from hocket.scheduler.api import steps
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands, snapshot
 from hocket.scheduler.planning import views
@@ -84,14 +82,16 @@ def test_nothing_is_released_while_an_agent_calls_that_the_backup_lacks(site: Dr
     assert site.state_of(cancelled) == "cancelled"
 
 
-def test_an_element_that_runs_unknown_to_the_backup_counts_against_the_limit(site: Driver) -> None:
+def test_an_array_with_a_limit_is_not_released_while_an_element_runs_with_no_ticket(
+    site: Driver,
+) -> None:
     array = site.submit(SWEEP)
     restore(site, f"{array}_0")
     site.do(commands.Release(array, "admin"))
     assert not site.state.by_state["queued"]
-    assert loaded(snapshot.encode(site.state)).admitted(array) == 1
     site.report(0, boot="again")
-    assert list(site.state.by_state["queued"]) == [f"{array}_1"]
+    site.do(commands.Release(array, "admin"))
+    assert list(site.state.by_state["queued"]) == [f"{array}_0"]
 
 
 def test_a_key_dated_by_hand_on_a_fast_clock_does_not_run_again_at_its_false_date(
@@ -118,27 +118,12 @@ def register(site: Driver, server: int, *tasks: TaskStatus, **more: Any) -> None
     site.do(commands.Reported(server, 0, status))
 
 
-@pytest.mark.parametrize("end", ["ends", "is fenced", "never began"])
-def test_a_forgotten_script_frees_its_other_servers(site: Driver, end: str) -> None:
-    site.do(commands.Restored(RESTORED_S))
-    register(site, 1, TaskStatus("999", 1), meeting=Meeting(0, 9300, follows=True))
-    assert desired(site.state, 1).spared == ("999",)
-    if end == "never began":
-        register(site, 0)
-    else:
-        register(site, 0, TaskStatus("999", 1), meeting=Meeting(0, 9300))
-        assert desired(site.state, 1).spared == ("999",)
-        site.fence(0) if end == "is fenced" else site.report(0, boot="again")
-    assert 1 in site.state.changes.servers
-    assert desired(site.state, 1).spared == ()
-
-
 def test_a_restore_spares_a_job_whose_other_task_has_finished_since_the_backup(
     site: Driver,
 ) -> None:
     job = site.run(JobSpec(("train",), 16), 0, 1)
     site.do(commands.Restored(RESTORED_S))
-    register(site, 1, finished=(TaskStatus(job, 1, OK), TaskStatus("999", 1, OK)))
+    register(site, 1, ended=(TaskStatus(job, 1, OK), TaskStatus("999", 1, OK)))
     register(site, 0, TaskStatus(job, 1))
     assert site.state_of(job) == "running" and not site.state.orphans
     site.report(0, job, OK, boot="again")
@@ -155,28 +140,12 @@ def test_a_server_that_was_fenced_meanwhile_still_tells_of_a_release(site: Drive
     assert site.refusal(commands.Release(job, "admin")) == "conflict"
 
 
-def test_a_forgotten_job_counts_against_its_tenant_s_quota(site: Driver) -> None:
-    site.do(commands.SetQuota("default", 8), commands.Restored(RESTORED_S))
-    site.now_s = RESTORED_S + 60
-    for server in 1, 2, 3:
-        register(site, server)
-    register(site, 0, TaskStatus("999", 1), holdings=(Holding("999", "default", "bob", 8),))
-    assert views.quotas(site.state) == {"default": 0}
-    assert views.quotas(loaded(snapshot.encode(site.state))) == {"default": 0}
-    site.place(job := site.submit(ONE, new_key(RESTORED_S)), 1)
-    assert site.state_of(job) == "queued"
-    site.report(0, boot="again")
-    assert views.quotas(site.state) == {"default": 8}
-    site.place(job, 1)
-    assert site.state_of(job) == "starting"
-
-
-def test_so_does_one_whose_server_has_yet_to_be_heard(site: Driver) -> None:
+def test_no_job_under_a_quota_is_placed_while_a_server_has_yet_to_be_heard(site: Driver) -> None:
     site.do(commands.SetQuota("default", 8), commands.Restored(RESTORED_S))
     site.now_s = RESTORED_S + 60
     register(site, 1)
     site.place(job := site.submit(ONE, new_key(RESTORED_S)), 1)
-    register(site, 0, TaskStatus("999", 1), holdings=(Holding("999", "default", "bob", 8),))
+    register(site, 0, TaskStatus("999", 1))
     assert site.state_of(job) == "queued"
 
 
@@ -237,7 +206,7 @@ def test_a_save_goes_on_though_one_task_had_left_for_it(site: Driver, is_remembe
     job = site.run(STOPPABLE, 0, 1)
     site.do(commands.Restored(RESTORED_S))
     register(site, 0, TaskStatus(job, 1))
-    register(site, 1, finished=(TaskStatus(job, 1, SAVED),) * is_remembered)
+    register(site, 1, ended=(TaskStatus(job, 1, SAVED),) * is_remembered)
     [launch] = desired(site.state, 0).launches
     assert launch.save or not launch.stop
     site.report(0, job, SAVED, boot="again")
@@ -288,33 +257,6 @@ def test_so_is_a_gang_that_had_started_in_part_and_may_have_been_withdrawn(site:
     site.report(1, job)
     restore(site)
     assert site.state_of(job) == "held"
-
-
-def test_the_shell_of_a_forgotten_job_can_still_be_reached(site: Driver) -> None:
-    site.do(commands.Restored(RESTORED_S))
-    task, holdings = TaskStatus("999", 1), (Holding("999", "default", "bob", 8),)
-    register(site, 1, task, holdings=holdings, meeting=Meeting(0, 9300, follows=True))
-    register(site, 0, task, holdings=holdings, meeting=Meeting(0, 9300))
-    call = Mock(path={"job": "999"}, input=Mock(attempt=1, node_rank=0))
-    call.caller.name = "bob"
-    assert steps._find(call, site.state).server == 0
-    call.caller.name = "alice"
-    with pytest.raises(commands.Refused):
-        steps._find(call, site.state)
-
-
-def test_so_can_a_step_on_any_of_its_servers(site: Driver) -> None:
-    before = Driver()
-    job = before.run(JobSpec(("train",), 24), 2, 0, 3)
-    site.do(commands.Restored(RESTORED_S))
-    for server in 0, 2, 3:
-        [launch] = desired(before.state, server).launches
-        told = {"holdings": (launch.holding,), "meeting": launch.meeting}
-        register(site, server, TaskStatus(job, 1), **told)
-    for node_rank, server in enumerate([2, 0, 3]):
-        call = Mock(path={"job": job}, input=Mock(attempt=1, node_rank=node_rank))
-        call.caller.name = "alice"
-        assert steps._find(call, site.state).server == server
 
 
 def test_but_not_a_script_that_reaches_its_limit_after_the_restore(site: Driver) -> None:

@@ -28,7 +28,7 @@ def boot(
     """Whether a new agent of server 0 is registered."""
     name = f"boot{site.state.ledger.position}"
     status = Status(
-        name, site.state.servers[0].incarnation, address, 9000, tasks, table, finished=finished
+        name, site.state.servers[0].incarnation, address, 9000, tasks, table, ended=finished
     )
     status = replace(status, machine=Machine(board=board))
     site.do(commands.Reported(0, 0, status, issued_ms=issued_ms))

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.job_control import JobUpdate
-from hocket.model.messages import Holding, Status, TaskStatus
+from hocket.model.messages import Status, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.test_restores import RESTORED_S, register
@@ -31,19 +31,17 @@ def test_it_is_refused_if_it_changes_what_a_singleton_waits_for(site, names, ren
     assert site.refusal(commands.Update(renamed, "alice", JobUpdate(name=to))) == code
 
 
-def test_a_singleton_is_held_while_a_job_of_its_user_that_a_restore_forgot_may_run(site):
+def test_a_singleton_is_held_while_a_job_with_no_ticket_may_run(site):
     def singleton(user):
-        site.state.ledger.keys_in_doubt = False  # as for the client's own keys
+        site.state.ledger.recovery.keys_in_doubt = False  # as for the client's own keys
         return site.submit(JobSpec(("train",), 8, dependency="singleton"), user=user)
 
     site.do(commands.Restored(5))
     assert site.state_of(singleton("carol")) == "held"
     for number, server in enumerate(list(site.state.servers)):
         status = Status("new", server.incarnation, server.address, 9000, (TaskStatus("91", 1),))
-        holdings = (Holding("91", "default", "alice", 8),)
-        site.do(commands.Reported(number, 0, replace(status, holdings=holdings)))
-    hers, his = singleton("alice"), singleton("bob")
-    assert [site.state_of(hers), site.state_of(his)] == ["held", "queued"]
+        site.do(commands.Reported(number, 0, status))
+    assert site.state_of(hers := singleton("alice")) == "held"
     assert site.refusal(commands.Release(hers, "root")) == "conflict"
 
 
@@ -71,10 +69,10 @@ def test_none_is_released_while_a_later_namesake_may_run(site, running):
     )
     his = site.submit(spec, user="bob")
     site.do(commands.Restored(RESTORED_S))
-    register(site, 0, TaskStatus(running, 1), holdings=(Holding(running, "default", "alice", 8),))
+    register(site, 0, TaskStatus(running, 1))
     for server in 1, 2, 3:
         register(site, server)
-    assert site.refusal(commands.Release(his, "root")) is None
+    assert bool(site.refusal(commands.Release(his, "root"))) == (running == "999")  # anybody's
     assert site.refusal(commands.Release(first, "root")) == "conflict"
     register(site, 0)
     assert site.refusal(commands.Release(first, "root")) is None

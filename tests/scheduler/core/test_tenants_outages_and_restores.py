@@ -3,12 +3,10 @@
 from msgspec.structs import replace
 
 from hocket.model.job_control import JobUpdate
-from hocket.model.messages import Holding, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import Driver
-from tests.scheduler.core.test_restores import register
 
 TRAIN = JobSpec(("train",), 8, time_limit_s=1000)
 VISION = replace(TRAIN, tenant="vision")
@@ -53,18 +51,6 @@ def test_a_former_member_cannot_use_the_tenants_priority():
     job = site.submit(VISION, user="bob")
     site.do(commands.SetMembers("vision", ("alice",)))
     assert site.refusal(commands.Update(job, "bob", JobUpdate(priority=9), True))
-
-
-def test_a_job_that_began_since_the_backup_pays_for_what_it_runs_after_the_restore():
-    site = Driver()
-    site.do(commands.Restored(int(site.now_s)))
-    register(site, 0, TaskStatus("999", 1), holdings=(Holding("999", "vision", "bob", 8),))
-    site.wait(100)
-    site.report(0, boot=site.state.servers[0].incarnation)
-    site.wait(100)
-    ledger = site.state.ledger
-    assert ledger.accounts["bob"].spent["vision"].accelerator_s == 800
-    assert round(ledger.fair_share.fact().usage_s["default", "vision", "bob"]) == 800
 
 
 def test_cancelling_pending_elements_waits_until_it_is_known_which_run():

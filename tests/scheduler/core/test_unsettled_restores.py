@@ -6,7 +6,6 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from hocket.scheduler.api import steps
-from hocket.scheduler.core.attempts.gang_ports import usual_offsets
 from hocket.scheduler.core.state.commands import Refused
 from tests.scheduler.core.driver import Driver
 
@@ -14,12 +13,12 @@ DOUBTS = [("superseded", (0,)), ("machines_in_doubt_since_s", 0)]
 
 
 @pytest.mark.parametrize(("doubt", "value"), DOUBTS)
-def test_quotas_and_ports_allow_for_a_machine_that_may_have_taken_over(doubt, value):
+def test_quotas_allow_for_a_machine_that_may_have_taken_over(doubt, value):
     state = Driver().state
-    state.ledger.counts_quotas_anew, settled = True, usual_offsets(state)
+    state.ledger.recovery.quotas_in_doubt = True
     assert not state.quotas_in_doubt
-    setattr(state.ledger, doubt, value)
-    assert state.quotas_in_doubt and usual_offsets(state) != settled
+    setattr(state.ledger.recovery, doubt, value)
+    assert state.quotas_in_doubt
 
 
 def test_a_forgotten_shell_waits_for_a_server_that_the_backup_lacks():
@@ -34,8 +33,8 @@ def test_a_forgotten_shell_waits_for_a_server_that_the_backup_lacks():
         return raised.value.problem.code
 
     assert refusal() == "not_found"
-    state.ledger.unlisted = (99,)
+    state.ledger.recovery.unlisted = (99,)
     assert refusal() == "unavailable"
-    state.ledger.unlisted, state.ledger.restored_uptime_s = (), state.ledger.uptime_s
-    replica.restored_s = state.ledger.restored_s = 1
+    state.ledger.recovery.unlisted, state.ledger.recovery.uptime_s = (), state.ledger.uptime_s
+    replica.restored_s = state.ledger.recovery.at_s = 1
     assert refusal() == "unavailable"

@@ -67,8 +67,10 @@ class Checks:
         state, before = site.state, self._placed
         self._placed = {(job.id, job.attempt) for job in state.placed()}
         for job in state.placed():
-            assert elements.spec_to_run(state, job).login_env == login_of(job.key)
-            assert (job.id, job.attempt) in before or not is_revoked(state, job) or _revokes(site)
+            login = None if job.recovered.from_ticket else login_of(job.key)
+            assert elements.spec_to_run(state, job).login_env == login
+            may_start = not (job.restored or (job.id, job.attempt) in before)
+            assert not (may_start and is_revoked(state, job)) or _revokes(site)
         for job in map(state.jobs.get, state.asked_to_stop):
             lapse_s = job.latest.proposal.uptime_s + job.spec.save_limit_s + PROPOSAL_SLACK_S
             assert min(site.now_s - lapse_s, site.sweeps) < 3, "a proposed stop lasts"

@@ -13,20 +13,19 @@ from hocket.model.messages import (
     NOT_CHECKED_YET,
     RELEASED_ATTEMPTS,
     Exit,
-    Holding,
-    Meeting,
     Status,
     TaskStatus,
 )
 from hocket.model.planning import Stop
 from hocket.model.resources import Machine
 from hocket.model.sharing import FairShareSettings
-from hocket.model.spec import LONGEST_LIMIT_S
+from hocket.model.spec import LONGEST_LIMIT_S, JobSpec
 from hocket.scheduler.core.jobs import history
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands as c
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.core.state.sealing import PUBLIC_KEYS
+from hocket.scheduler.core.state.tickets import Ticket
 from hocket.scheduler.history import records
 from tests.scheduler.core.driver import OK, check_in, dated_key
 from tests.scheduler.core.test_outcome import EXITS
@@ -278,11 +277,11 @@ class Makers:
         waiting = [it for it in launches if it.standby and self._random.random() < 0.97]
         ready = tuple(TaskStatus(it.job, it.attempt) for it in waiting)
         tasks = tuple(self._task(it) for it in launches if it.stop or it not in waiting)
-        more = self._after_a_restore(server, tasks) if server.restored else {}
+        more = self._after_a_restore(server, tasks) if server.unheard else {}
         problem = one(*[""] * 40, "disk full", NOT_CHECKED_YET, f"{FAILED_CHECK}Xid 79")
         boot = one(*[server.incarnation or "boot"] * 40, f"boot{self._random.randrange(99)}")
         status = Status(
-            "boot" if server.restored or server.fenced or server.removed else boot,
+            "boot" if server.unheard or server.fenced or server.removed else boot,
             server.incarnation,
             f"host{number}",
             9000,
@@ -294,16 +293,24 @@ class Makers:
             machine=Machine(64, one(*[512.0] * 30, 256.0, 256.0, 16.0)),
             ready=ready,
         )
-        return number, 0, replace(status, **more), {}, 1
+        return number, 0, replace(status, **more), {}, 1, self._tickets(number, more)
+
+    def _tickets(self, number, told):
+        """Of jobs that the backup lacks. The others' tasks have none."""
+        width = self._state.ledger.cluster.pool_of(number).accelerators_per_server
+        found = []
+        for task in (it for it in told.get("tasks", ()) if it.job.startswith("999")):
+            spec = JobSpec(("found",), width, array="0-1" if "_" in task.job else None)
+            names, date_s = (task.job, task.attempt, number, "alice", task.job), self._site.date_s
+            found.append(Ticket(*names, spec, date_s, date_s, (number,), tuple(range(width))))
+        return tuple(found)
 
     def _after_a_restore(self, server, tasks):
-        job = server.orphans[0] if server.orphans else self._one("999", self._job())
-        meeting = self._one(None, Meeting(0, 9300), Meeting(0, 9300, follows=True))
-        holding = Holding(job, self._one(*TENANTS), "alice", 8)
-        forgotten = {"tasks": (TaskStatus(job, 7),), "holdings": (holding,), "meeting": meeting}
+        job = server.orphans[0] if server.orphans else self._one("9999", "9998_1", self._job())
+        forgotten = {"tasks": (TaskStatus(job, 7, self._one(None, None, OK, TOLD), ran_s=0.0),)}
         ended = tuple(replace(task, exit=self._one(OK, SAVED), ran_s=1.0) for task in tasks)
         released = (TaskStatus(job, RELEASED_ATTEMPTS + 1),)
-        others = {"tasks": ()}, {"tasks": (), "finished": ended}, {"released": released}
+        others = {"tasks": ()}, {"tasks": (), "ended": ended}, {"released": released}
         return self._one({}, {}, forgotten, forgotten, *others)
 
     def _task(self, launch):

@@ -75,7 +75,7 @@ def check_entry(state, entry):
     assert all(numbers.isdisjoint(servers_of(state, rival)) for rival in rivals(state, entry))
     start_s = max(entry.start_s, state.ledger.date_s)
     for server in (state.servers[number] for number in numbers):
-        assert not server.restored or named.issuperset(server.orphans)
+        assert named.issuperset(server.spared)
         for job in (state.jobs[task.job] for task in server.tasks):
             if job.spec.reservation or job.id in named or calendar.killed_s(state, job) <= start_s:
                 continue

@@ -14,7 +14,7 @@ from hocket.cli.main import run
 from hocket.model import api, routes
 from hocket.model.errors import HocketError
 from hocket.scheduler.api import history_pages, restored_history
-from hocket.scheduler.core.restore import begin_again
+from hocket.scheduler.core.recovery.restoring import begin_again
 from hocket.scheduler.core.state.commands import GiveUpHistory, Refused, Restored
 from hocket.scheduler.core.state.history_marks import Link, Mark, Reading
 from hocket.scheduler.history import backup_file, copying, database, disk, keeper, records

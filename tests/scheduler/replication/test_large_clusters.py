@@ -80,7 +80,7 @@ def test_a_restore_between_two_pieces_waits_for_every_server(pieces_in_backup, m
     for _ in pieces[pieces_in_backup:]:
         state = after_an_election(state, cluster, restored_s=1_800_000_000)
     assert state.unheard == set(range(cluster.servers))
-    assert all(server.restored and len(server.power_orders) == 1 for server in state.servers)
+    assert all(server.unheard and len(server.power_orders) == 1 for server in state.servers)
 
 
 @pytest.mark.parametrize("seed", range(2))

@@ -70,7 +70,7 @@ class Charges:
 
     def _note_report(self, command) -> None:
         held = {(task.job, task.attempt) for task in self._servers[command.server].tasks}
-        for seen in (*command.status.tasks, *command.status.finished):
+        for seen in (*command.status.tasks, *command.status.ended):
             if (seen.job, seen.attempt) in held:
                 life = self._life(command.server, seen.job, seen.attempt)
                 life.has_record |= bool(seen.exit) and seen.ran_s is not None

@@ -93,7 +93,14 @@ class Process:
     began_s: float = 0.0
 
     def record(self, name: TaskId, lifetime: Lifetime, exit_: Exit | None = None) -> Survivor:
-        return Survivor(name, self.launch.places, self.version, exit_, lifetime=lifetime)
+        return Survivor(
+            name,
+            self.launch.places,
+            self.version,
+            exit_,
+            ticket=self.launch.ticket,
+            lifetime=lifetime,
+        )
 
 
 class Host:
@@ -108,6 +115,7 @@ class Host:
         self.disk: dict[TaskId, Survivor] = {}
         self._table: dict[TaskId, Survivor] = {}  # the tasks that have begun since the power came
         self._power_cuts = 0
+        self._kept_ends: list[events.KeptEnd] = []
         self.is_on = False
         self._checks = checks
         self._random = network.timeline.random
@@ -130,6 +138,7 @@ class Host:
         for name, process in self.processes.items():
             found[name] = process.record(name, Lifetime(process.began_s))
         self.agent.adopt(found.values())
+        self.agent.kept_ends.keep(self._kept_ends)
 
     def crash_agent(self) -> None:
         if self._link and self.network.timeline.chance(0.7):
@@ -207,7 +216,8 @@ class Host:
                     self._stop(agent, instruction)
                 case events.SetTimeLimit(name, version, float() | int() as limit_s):
                     self._set_limit(name, version, limit_s)
-                case events.ForgetTask(name):
+                case events.ForgetTask(name, kept):
+                    self._kept_ends.append(kept)
                     self.disk.pop(name, None)
                     self._table.pop(name, None)
         agent.validate()
@@ -245,7 +255,9 @@ class Host:
             return
         name = TaskId(launch.job, launch.attempt)
         self._checks.started(self.number, launch)
-        self.disk[name] = self._table[name] = Survivor(name, launch.places, launch.version)
+        self.disk[name] = self._table[name] = Survivor(
+            name, launch.places, launch.version, ticket=launch.ticket
+        )
         self.processes[name] = Process(launch, launch.version, began_s=self.loop.time())
         self._apply(launch)
         code = int(self.network.timeline.chance(0.1))

@@ -4,7 +4,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from hocket.model.messages import Desired, Exit, Holding, Launch, Meeting, NewEpoch, Pong, Status
+from hocket.model.messages import Desired, Exit, Launch, Meeting, NewEpoch, Pong, Status
 from hocket.model.plan import Turns
 
 
@@ -34,8 +34,18 @@ class Survivor(Struct, frozen=True):
     exit: Exit | None = None
     stalled_s: float = 0.0  # as the last agent reported it
     meeting: Meeting | None = None
-    holding: Holding | None = None
+    ticket: bytes = b""
     lifetime: Lifetime | None = None  # none: no record of it is left
+
+
+class KeptEnd(Struct, frozen=True):
+    """What outlasts a task, in case a restore forgets how it ended."""
+
+    task: TaskId
+    exit: Exit
+    lifetime: Lifetime | None = None
+    ticket: bytes = b""
+    floor: tuple[int, int] = 0, 0  # the epoch and position by which the log had recorded it
 
 
 class Disconnected(Struct, frozen=True):
@@ -221,7 +231,7 @@ class ForgetTask(Struct, frozen=True):
     """Deletes what is kept of a task, whose exit the scheduler has recorded."""
 
     task: TaskId
-    success: Exit | None = None  # of a gang's task, to be kept in case a restore forgets it
+    kept: KeptEnd | None = None
 
 
 class CheckHealth(Struct, frozen=True):

@@ -15,7 +15,6 @@ anything older is behind or deposed, so the agent moves to another.
 """
 
 from bisect import insort
-from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from operator import attrgetter
@@ -34,6 +33,7 @@ from hocket.agent.core.events import (
     ForgetTask,
     GiveUpOnPeers,
     Instruction,
+    KeptEnd,
     Leave,
     LetBegin,
     Lifetime,
@@ -61,15 +61,15 @@ from hocket.agent.core.events import (
     Unready,
 )
 from hocket.agent.core.health import Health
+from hocket.agent.core.kept_ends import KeptEnds
 from hocket.agent.core.ramp_up import RampUp
 from hocket.model.messages import (
-    MAX_FINISHED,
     MAX_OBJECTION_LETTERS,
     MAX_RELEASED,
     RELEASED_ATTEMPTS,
     Desired,
+    EndStamp,
     Exit,
-    Holding,
     Launch,
     Meeting,
     NewEpoch,
@@ -81,6 +81,7 @@ from hocket.model.resources import SEATS, UNMEASURED, Machine
 from hocket.model.spec import as_line
 
 HANDED_BACK = Exit("unstarted", detail="the last few jobs there failed at once")
+GIVEN_UP = Exit("lost", detail="its server was fenced, or had lost sight of it")
 SHUTTING_DOWN = "it is shutting down"
 
 
@@ -90,7 +91,7 @@ class _Task:
     version: int
     exit: Exit | None = None
     meeting: Meeting | None = None
-    counts_as: Holding | None = None
+    ticket: bytes = b""
     starting: bool = False
     listed: bool = True  # in the status; a task that is starting is not, except in an inventory
     planned: bool = True  # false until this boot has applied a plan to it
@@ -172,12 +173,13 @@ class AgentState:
         self._ramp_ups = RampUp(ramps_up), RampUp(ramps_up)  # for trainings, and for CPU jobs
         self._desired: Desired | None = None  # the last accepted by this incarnation
         self._replaces: str | None = None  # none until this connection has brought a `Desired`
-        self._in_the_log: set[tuple[str, int]] = set()  # the tasks of that `Desired`
+        self._in_the_log: set[TaskId] = set()  # the tasks of that `Desired`
+        self._since: EndStamp | None = None  # of that too
         self._sent: Status | None = None  # on this connection
         self._tasks: dict[TaskId, _Task] = {}
         self._released: list[TaskStatus] = []  # by attempt
         self._untold_attempt = 0
-        self._finished: deque[tuple[TaskStatus, Lifetime | None]] = deque(maxlen=MAX_FINISHED)
+        self.kept_ends = KeptEnds()
 
     def shut_down(self) -> None:
         """From now on it starts nothing, and hands back what has not begun."""
@@ -191,7 +193,7 @@ class AgentState:
                 found.version,
                 found.exit,
                 found.meeting,
-                found.holding,
+                found.ticket,
                 planned=False,
                 adopted=True,
                 stalled_s=found.stalled_s,
@@ -207,15 +209,6 @@ class AgentState:
                 insort(self._released, TaskStatus(*name), key=attrgetter("attempt"))
             if len(self._released) > MAX_RELEASED:
                 self._untold_attempt = max(self._untold_attempt, self._released.pop(0).attempt)
-
-    def note_finished(self, tasks: Iterable[tuple[TaskStatus, Lifetime | None]]) -> None:
-        """Remembers tasks that finished, saved or crashed alone: a backup may have them running."""
-        self._finished += tasks
-
-    def _forget_finished(self, name: TaskId) -> None:
-        """It was an earlier site's, whose job had the same number."""
-        for one in [one for one in self._finished if (one[0].job, one[0].attempt) == name]:
-            self._finished.remove(one)
 
     @property
     def incarnation(self) -> str:
@@ -256,14 +249,14 @@ class AgentState:
 
     def timed(self, status: Status, now_s: float) -> Status:
         """A status with its tasks' times, as of this moment of the boot clock."""
-        kept = self._finished if status.finished else ()
-        known = {(task.job, task.attempt): lifetime for task, lifetime in kept}
+        kept = self.kept_ends.by_task.values() if status.ended else ()
+        known = {end.task: end.lifetime for end in kept}
         known.update((name, task.lifetime) for name, task in self._tasks.items())
-        tasks, finished = (
-            tuple(_timed(task, known.get((task.job, task.attempt)), now_s) for task in some)
-            for some in (status.tasks, status.finished)
+        tasks, ended = (
+            tuple(_timed(task, known.get(TaskId(task.job, task.attempt)), now_s) for task in some)
+            for some in (status.tasks, status.ended)
         )
-        return replace(status, tasks=tasks, finished=finished)
+        return replace(status, tasks=tasks, ended=ended)
 
     def validate(self) -> None:
         held = [slot for task in self._tasks.values() if not task.exit for slot in task.slots]
@@ -316,13 +309,15 @@ class AgentState:
             why = f"its epoch and position {stamp} are older than {floor}"
             return [self._audit(desired, desired.launches, why), Leave(why)]
         self._replaces = desired.incarnation
-        self._in_the_log = {(launch.job, launch.attempt) for launch in desired.launches}
+        self._in_the_log = {TaskId(launch.job, launch.attempt) for launch in desired.launches}
+        self._since = desired.since
         if desired.incarnation == self.incarnation:
             self.epoch, self.position = stamp
             self._desired = desired
             return self._judge_versions(desired)
         for name, task in self._tasks.items():
-            task.is_known = name in self._in_the_log
+            is_listed = name in self._in_the_log or name.job in desired.spared
+            task.is_known = is_listed or desired.since is not None
         audit = self._audit(desired, desired.launches, "it is meant for another incarnation")
         if self.registered:
             self.epoch, self.position = stamp
@@ -360,16 +355,15 @@ class AgentState:
     def _reconcile(self, desired: Desired) -> Iterator[Instruction]:
         launches = {TaskId(launch.job, launch.attempt): launch for launch in desired.launches}
         for name, task in list(self._tasks.items()):
-            task.is_known |= name in launches or name.job in desired.spared
-            if task.exit and not (name in launches or self._health.holds_back(name)):
+            task.is_known |= (is_wanted := name in launches or name.job in desired.spared)
+            task.ticket = launches[name].ticket if name in launches else task.ticket
+            if task.exit and not (is_wanted or self._health.holds_back(name)):
                 yield self._forget(name, task, task.exit)
             elif not task.exit and not task.starting:
                 yield from self._steer(name, task, launches.get(name), name.job in desired.spared)
             elif not (task.exit or task.called_off) and name in launches and launches[name].stop:
                 task.called_off = True
                 yield CallOffStart(name)
-            elif task.exit and name in launches and launches[name].stop:
-                task.stopping |= launches[name].runs_the_whole_command  # it may be a requeue
         for name, launch in launches.items():
             if name in self._tasks:
                 continue
@@ -387,7 +381,7 @@ class AgentState:
                     launch.places,
                     launch.version,
                     meeting=launch.meeting,
-                    counts_as=launch.holding,
+                    ticket=launch.ticket,
                     starting=True,
                     listed=False,
                     trainer=launch.spec.trainer,
@@ -395,21 +389,15 @@ class AgentState:
                     taken_limit=launch.limit_version,
                 )
                 self.note_begun([name])
-                self._forget_finished(name)
+                self.kept_ends.by_task.pop(name, None)  # an earlier site's, of the same number
                 yield StartTask(launch)
 
     def _forget(self, name: TaskId, task: _Task, end: Exit) -> ForgetTask:
         del self._tasks[name]
-        has_finished = end.is_success and not task.stopping
-        has_saved = end.save and end.cause != "lost"
-        has_crashed = end.cause == "exited" and end.code and not (task.stopping or end.cut_short)
-        is_kept = task.is_known and (
-            has_finished or has_saved or (has_crashed and not task.meeting)
-        )
-        if is_kept:
-            self.note_finished([(TaskStatus(name.job, name.attempt, end), task.lifetime)])
+        end, floor = end if task.is_known else GIVEN_UP, (self.epoch, self.position)
+        self.kept_ends.keep([kept := KeptEnd(name, end, task.lifetime, task.ticket, floor)])
         self._ramp_ups[task.is_cpu_job].forget(name, task.stopping or task.called_off)
-        return ForgetTask(name, end if is_kept else None)
+        return ForgetTask(name, kept)
 
     def _steer(
         self, name: TaskId, task: _Task, launch: Launch | None, spared: bool
@@ -473,6 +461,21 @@ class AgentState:
         is_broken = (self._health.has_failed or self._lacks_a_gpu) and not has_finished
         return TaskStatus(*name, replace(exit, unhealthy=is_broken and exit.cause != "unstarted"))
 
+    def _with_tickets(self, status: Status) -> Status:
+        """Those that the log may lack. After a restore that is all of them, and the kept ends."""
+
+        def with_its_own(task: TaskStatus) -> TaskStatus:
+            name = TaskId(task.job, task.attempt)
+            is_due = self._since is not None or name not in self._in_the_log
+            return replace(task, ticket=self._tasks[name].ticket) if is_due else task
+
+        if self._since is not None:
+            page, next_page = self.kept_ends.page(self._since, self._in_the_log)
+            ended = tuple(TaskStatus(*it.task, it.exit, ticket=it.ticket) for it in page)
+            status = replace(status, since=self._since, ended=ended, next_page=next_page)
+        tasks = status.tasks if status.next_page else tuple(map(with_its_own, status.tasks))
+        return replace(status, tasks=tasks)
+
     def _report(self) -> list[Status]:
         if self._replaces is None:
             return []
@@ -483,11 +486,6 @@ class AgentState:
         )
         unready = SHUTTING_DOWN if self._is_shutting_down else self._unready
         standby = () if unready else (one for one in self.launches if one.standby)
-        trainings = (task for task in self._tasks.values() if not (task.exit or task.is_cpu_job))
-        meetings = (task.meeting for task in trainings if task.meeting)
-        live = ((name, it.counts_as) for name, it in self._tasks.items() if not it.exit)
-        holdings = (replace(held, attempt=name.attempt) for name, held in live if held)
-        finished = (it for it, _ in self._finished if (it.job, it.attempt) in self._in_the_log)
         status = Status(
             self.incarnation,
             self._replaces,
@@ -501,12 +499,11 @@ class AgentState:
             incomplete=bool(self._unaccounted),
             released=() if self.registered else tuple(self._released),
             untold_attempt=0 if self.registered else self._untold_attempt,
-            meeting=None if self.registered else next(meetings, None),
-            holdings=() if self.registered else tuple(holdings),
-            finished=() if self.registered else tuple(finished),
             machine=UNMEASURED if self.registered else self._machine,
             ready=tuple(TaskStatus(it.job, it.attempt) for it in standby if self._may_start(it)),
         )
+        if not self.registered:
+            status = self._with_tickets(status)
         if status == self._sent:
             return []
         self._sent = status

@@ -14,10 +14,12 @@ _LETTERS_KEPT = 256, 64, 16, 1  # never none, since an empty text means that all
 def fitted(status: Status) -> Status:
     for letters in _LETTERS_KEPT:
         if len(AGENT_PROTOCOL.encode(status)) <= MAX_FROM_AGENT_BYTES:
-            break
+            return status
         tasks = tuple(_cut(task, letters) for task in status.tasks)
-        finished = tuple(_cut(task, letters) for task in status.finished)
-        status = replace(status, tasks=tasks, finished=finished)
+        ended = tuple(_cut(task, letters) for task in status.ended)
+        status = replace(status, tasks=tasks, ended=ended)
+    if len(AGENT_PROTOCOL.encode(status)) > MAX_FROM_AGENT_BYTES:  # they are spared, not adopted
+        status = replace(status, tasks=tuple(replace(it, ticket=b"") for it in status.tasks))
     return status
 
 

@@ -4,7 +4,7 @@ format-N            an empty file, whose name has the version of all this
 held/TAG            a task's record, from before it starts until it is forgotten
 held/ran-TAG        how long it has run so far; see `shim.stopwatch`
 logs/JOB.ATTEMPT/   its output, kept until newer logs push it out, and a mark of its submission;
-                    and its exit, if it was a gang's and ended well
+                    and how it ended, with its ticket
 released/JOB.ATTEMPT  an empty file in place of that, if the job was released after a restore
 work/JOB.ATTEMPT/   its working folder if it named none; removed only if it is left empty
 audit.jsonl         every order that was accepted or rejected
@@ -29,7 +29,7 @@ from time import monotonic, time
 
 import msgspec
 
-from hocket.agent.core.events import Audit, Lifetime, TaskId
+from hocket.agent.core.events import Audit, KeptEnd, Lifetime, TaskId
 from hocket.agent.executor import lifetimes
 from hocket.agent.executor.shims import Submission, format_record, parse_record
 from hocket.agent.shim.orders import Orders, owner_of
@@ -37,7 +37,7 @@ from hocket.agent.shim.stopwatch import Reading, boot_s
 from hocket.agent.shim.workdir import make_work_folder
 from hocket.agent.timeouts import LOG_CLOCK_SLACK_S
 from hocket.model.formats import AGENT_DISK
-from hocket.model.messages import MAX_FINISHED, MAX_RELEASED, RELEASED_ATTEMPTS, Exit, TaskStatus
+from hocket.model.messages import MAX_KEPT_ENDS, MAX_RELEASED, RELEASED_ATTEMPTS, Exit
 
 KEPT_LOGS = 2000
 KEPT_LOG_BYTES = 4 << 30
@@ -45,16 +45,18 @@ IMAGE_BYTES = 128 << 30  # room for the unpacked images of a server's jobs
 AUDIT_BYTES = 64 << 20
 
 _MARK = "submission-"
-_SUCCESS = "success"
+_END = "success"  # so named when no other end was kept
 _OURS = ".hocket"  # in the folder of containers, from which an agent may then remove what it likes
 LAUNCH_BYTES = 256 * 1024  # room for the folders and the record of a large launch
 
 
-class _KeptEnd(msgspec.Struct, omit_defaults=True):
+class _StoredEnd(msgspec.Struct, omit_defaults=True):
     job: str
     attempt: int
     exit: Exit
     reading: Reading | None = None
+    ticket: bytes = b""
+    floor: tuple[int, int] = 0, 0
     age_s: int = 0  # in place of that, in format 4: how long it ran, rounded up
 
     def lifetime(self, written_s: float) -> Lifetime | None:
@@ -190,25 +192,25 @@ class AgentDisk:
             return lifetimes.until(msgspec.json.decode(kept, type=Reading))
         return None
 
-    def keep_success(self, task: TaskId, end: Exit, lifetime: Lifetime | None) -> None:
-        reading = None
+    def keep_end(self, end: KeptEnd) -> None:
+        reading, lifetime = None, end.lifetime
         if lifetime and lifetime.ended_s is not None:
             reading = Reading.at(lifetime.began_s, lifetime.ended_s)
         with suppress(OSError):
-            record = msgspec.json.encode(_KeptEnd(task.job, task.attempt, end, reading))
-            (self.log_folder(task) / _SUCCESS).write_bytes(record)
+            stored = _StoredEnd(*end.task, end.exit, reading, end.ticket, end.floor)
+            (self.log_folder(end.task) / _END).write_bytes(msgspec.json.encode(stored))
 
-    def successes(self) -> list[tuple[TaskStatus, Lifetime | None]]:
-        """The last few that were kept, the oldest first."""
+    def kept_ends(self) -> list[KeptEnd]:
+        """The last few, the oldest first."""
         files, found = [], []
-        for file in (self.folder / "logs").glob(f"*/{_SUCCESS}"):
+        for file in (self.folder / "logs").glob(f"*/{_END}"):
             with suppress(OSError):
                 files.append((file.stat().st_mtime, file))
-        for written_s, file in sorted(files)[-MAX_FINISHED:]:
+        for written_s, file in sorted(files)[-MAX_KEPT_ENDS:]:
             with suppress(OSError, msgspec.DecodeError):  # cut short by a crash
-                kept = msgspec.json.decode(file.read_bytes(), type=_KeptEnd)
-                status = TaskStatus(kept.job, kept.attempt, kept.exit)
-                found.append((status, kept.lifetime(written_s)))
+                it = msgspec.json.decode(file.read_bytes(), type=_StoredEnd)
+                task, lifetime = TaskId(it.job, it.attempt), it.lifetime(written_s)
+                found.append(KeptEnd(task, it.exit, lifetime, it.ticket, it.floor))
         return found
 
     def forget(self, task: TaskId, tag: int) -> None:

@@ -26,6 +26,7 @@ from hocket.agent.core.events import (
     Event,
     ForgetTask,
     GiveUpOnPeers,
+    KeptEnd,
     LetBegin,
     Lifetime,
     NameTrainer,
@@ -45,7 +46,7 @@ from hocket.agent.core.events import (
 from hocket.agent.executor import lifetimes
 from hocket.agent.executor.channels import Channel
 from hocket.agent.executor.disk_calls import in_own_thread
-from hocket.agent.executor.inventory import take_inventory, unaccounted_for
+from hocket.agent.executor.inventory import FoundTask, take_inventory, unaccounted_for
 from hocket.agent.executor.limits import Crowded
 from hocket.agent.executor.orders import Host
 from hocket.agent.executor.ports import (
@@ -105,7 +106,7 @@ class _Task:
     ended: bool = False
     lifetime: Lifetime | None = None
     success: Exit | None = None  # as a shim that died before this agent had recorded it
-    success_to_keep: Exit | None = None  # once it is forgotten
+    kept_end: KeptEnd | None = None  # once it is forgotten
     forgotten: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -154,7 +155,7 @@ class ProcessRunner:
                 success=found.success,
             )
         survivors = await asyncio.gather(
-            *(self._survivor(name, found.exit) for name, found in inventory.items())
+            *(self._survivor(name, found) for name, found in inventory.items())
         )
         for name, found in inventory.items():
             (task := self._tasks[name]).stops.exchange()
@@ -191,8 +192,8 @@ class ProcessRunner:
             case StopTask(name, why, save):
                 log.info("Stopping %s, because %s.", name, why)
                 self._group.create_task(self._stop(self._tasks[name], SAVE if save else STOP))
-            case ForgetTask(name, success) if name in self._tasks:
-                self._tasks[name].success_to_keep = success
+            case ForgetTask(name, kept) if name in self._tasks:
+                self._tasks[name].kept_end = kept
                 self._host.table.forget(self._tasks[name].entry)
                 self._tasks.pop(name).forgotten.set()
                 self._call_offs.pop(name, None)
@@ -280,14 +281,15 @@ class ProcessRunner:
     def note_contact(self, since_s: float, until_s: float) -> None:
         self._host.table.note_contact(since_s, until_s)
 
-    async def _survivor(self, name: TaskId, exit: Exit | None) -> Survivor:
+    async def _survivor(self, name: TaskId, found: FoundTask) -> Survivor:
         task, note = self._tasks[name], self.stall_note(name)
         version = await task.channel.version() if task.channel else 0
         stalled_s = note.stalled_s if note else 0.0
         meeting = task.shim.meeting() if task.shim else None
-        holding = task.shim.holding() if task.shim else None
         slots = tuple(task.entry.slots)
-        return Survivor(name, slots, version, exit, stalled_s, meeting, holding, task.lifetime)
+        return Survivor(
+            name, slots, version, found.exit, stalled_s, meeting, found.ticket, task.lifetime
+        )
 
     def _is_live(self, tag: int) -> bool:
         return any(task.entry.tag == tag and not task.ended for task in [*self._tasks.values()])
@@ -491,10 +493,8 @@ class ProcessRunner:
 
     async def _retire(self, task: _Task) -> None:
         await task.forgotten.wait()
-        if success := task.success_to_keep:
-            await in_own_thread(
-                partial(self._host.disk.keep_success, task.name, success, task.lifetime)
-            )
+        if task.kept_end:
+            await in_own_thread(partial(self._host.disk.keep_end, task.kept_end))
         if shim := task.shim:
             await in_own_thread(partial(self._host.disk.claim_log, task.name, shim.submission))
             await _dismiss(shim)

@@ -53,7 +53,7 @@ from hocket.agent.shim.tags import (
 from hocket.agent.timeouts import KILL_AGAIN_S
 from hocket.gate.channel import CHANNEL_BYTES, Timing, pack_timing
 from hocket.model.errors import HocketError
-from hocket.model.messages import Exit, Holding, Meeting
+from hocket.model.messages import Exit, Meeting
 from hocket.model.spec import as_line
 from hocket.site import linux
 from hocket.site.spawning import spawn_in_new_session
@@ -96,9 +96,6 @@ class ShimHandle:
 
     def meeting(self) -> Meeting | None:
         return msgspec.convert(self.read_record()[0]["meeting"], Meeting | None)
-
-    def holding(self) -> Holding:
-        return msgspec.convert(self.read_record()[0]["holding"], Holding)
 
     def descendants(self) -> set[int]:
         found: set[int] = set()

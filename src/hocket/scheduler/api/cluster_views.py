@@ -17,7 +17,6 @@ from hocket.scheduler.core.attempts import cpu_jobs
 from hocket.scheduler.core.jobs.history import last_serial, unstored_at
 from hocket.scheduler.core.state.costs import cost_of
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.spent import Spent
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history.usage import in_period
 from hocket.scheduler.replica import Replica
@@ -86,7 +85,7 @@ def _reason(replica: Replica, number: int) -> str:
     small = "it has far fewer cores or less memory than most of its pool" * server.undersized
     is_slow = any(each.until_s > state.ledger.uptime_s for each in server.slow_for)
     avoided = server.set_aside or "a job found it slow, so that user's jobs avoid it" * is_slow
-    forgotten = [f"job {job}" for job in server.forgotten]
+    forgotten = [f"job {job}" for job in server.spared]
     left = f"a restore has left {words.listing(forgotten)} here" if forgotten else ""
     return ordered or outlook(state, number) or server.problem or small or left or avoided
 
@@ -176,11 +175,6 @@ async def usage(
                 accelerator_s, core_s = cost_of(replica.state, job)
                 totals[key] = totals[key].charged(accelerator_s, loss, core_s)
                 held[key] += job.held_accelerators
-    for number in replica.state.orphans:
-        for each in replica.state.servers[number].holdings:
-            held[each.tenant, each.user] += each.accelerators
-            if only_user in (None, each.user):
-                totals.setdefault((each.tenant, each.user), Spent())
     if period and period != api.Period():
         totals = await in_period(replica.history, totals, period.since_s, period.until_s)
         booked = {}

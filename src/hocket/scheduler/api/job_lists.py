@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from hocket.model import api, hostlist, routes
 from hocket.model.arrays import element_id, id_order, parse_array, split_id
-from hocket.scheduler.api import forgotten_jobs
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.shares import Item, in_slices
 from hocket.scheduler.core.state import calendar, elements
@@ -40,10 +39,6 @@ async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
         recent = await _elements(state := call.replica.state, query, array)
     else:
         recent = await _jobs(state, query)
-    if query.forgotten and not (query.idle or query.key):
-        recent += [] if query.array else await _forgotten(state, query)
-        recent = list({one.job: one for one in recent + await _begun(state, query)}.values())
-        recent.sort(key=lambda one: id_order(one.job), reverse=True)
     # The history is read last, so that a job which moves there meanwhile is not missed.
     found = {one.job: one for one in recent}
     if _may_be_stored(state, query, recent):
@@ -69,32 +64,6 @@ async def _idle(state: State, query: api.JobQuery, uses: JobUses) -> list[api.Jo
 
     newest_first = sorted(uses.idle, key=id_order, reverse=True)
     return await _first(state, newest_first, listed, query.limit, query.nodes)
-
-
-async def _forgotten(state: State, query: api.JobQuery) -> list[api.JobSummary]:
-    def listed(job: Job) -> Job | None:
-        return job if query.name is None and _matches(state, query, job) else None
-
-    jobs = await forgotten_jobs.of_user(state, query.user)
-    jobs.sort(key=lambda job: id_order(job.id), reverse=True)
-    return await _first(state, jobs, listed, query.limit)
-
-
-async def _begun(state: State, query: api.JobQuery) -> list[api.JobSummary]:
-    """The held jobs that are running. An array stands for its elements, unless it was asked for."""
-
-    def listed(job: Job) -> Job | None:
-        array = state.jobs.get(split_id(job.id)[0]) if job.is_element else None
-        if query.array:
-            is_its_own = array and array.id == query.array
-            return job if is_its_own and _matches(state, query, job) else None
-        shown = array if array and array.spec.name == job.spec.name else job
-        return shown if _matches(state, query, replace(job, id=shown.id)) else None
-
-    jobs = dict[str, Job]()
-    async for some in in_slices(await forgotten_jobs.shown_as_held(state, query.user)):
-        jobs.update((job.id, job) for job in map(listed, some) if job)
-    return await _first(state, sorted(jobs, key=id_order, reverse=True), jobs.get, query.limit)
 
 
 def _may_be_stored(state: State, query: api.JobQuery, recent: list[api.JobSummary]) -> bool:
@@ -294,7 +263,7 @@ def _waits_for(state: State, job: Job) -> api.WaitsFor:
     if job.backoff.until_s:
         return "backoff"
     if least and (quota := state.ledger.quotas.get(spec.tenant)) is not None:
-        held = state.held_by[spec.tenant] + state.held_by_orphans[spec.tenant]
+        held = state.held_by[spec.tenant]
         if held + least > quota or state.quotas_in_doubt:
             return "quota"
     servers = pool.servers_for(least) if least else spec.servers

@@ -22,12 +22,19 @@ from hocket.model.job_control import (
 from hocket.model.messages import RELEASED_ATTEMPTS, LogChunk, ReadLog
 from hocket.model.planning import Running, Waiting
 from hocket.model.spec import JobSpec
-from hocket.scheduler.api import bad_hardware, calendar, forgotten_jobs, time_limits
+from hocket.scheduler.api import bad_hardware, calendar, time_limits
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.job_lists import summary, with_use
 from hocket.scheduler.api.reasons import Circumstances, explain
 from hocket.scheduler.api.sharing import estimated_starts
-from hocket.scheduler.core.attempts import checkpoints, holds, resources, rooms, stop_proposals
+from hocket.scheduler.core.attempts import (
+    checkpoints,
+    holds,
+    resources,
+    rooms,
+    stop_proposals,
+    task_warnings,
+)
 from hocket.scheduler.core.attempts.earlier_servers import servers_of
 from hocket.scheduler.core.state import commands, pools, scripts
 from hocket.scheduler.core.state.commands import Refused
@@ -35,7 +42,7 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.recipes import recipe_of
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.core.state.totals import Outage
-from hocket.scheduler.history import recall
+from hocket.scheduler.history import recall, summaries
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.timeouts import RECONNECTING_S, now_s
 
@@ -79,13 +86,24 @@ async def cancel(call: Call[Cancellation]) -> api.JobSummary:
     try:
         job = await call.job()
     except Refused as refusal:
-        if refusal.problem.code == "not_found" and (answer := await forgotten_jobs.cancel(call)):
-            return answer
+        if refusal.problem.code == "not_found" and call.replica.state.orphaned_on(call.path["job"]):
+            return await _cancel_orphan(call, call.path["job"])
         raise
     if not (job.is_finished or job.cancelled):
         await _write_cancellation(call, job)
         job = await recall.find(call.replica.history, job.id)
     return summary(call.replica.state, job)
+
+
+async def _cancel_orphan(call: Call[Cancellation], name: str) -> api.JobSummary:
+    """Of a task with no ticket nothing is known but its job's number."""
+    if not call.is_operator:
+        raise Refused("forbidden", f"only an operator may cancel job {name}, which is forgotten")
+    await call.replica.write(commands.Cancel(name, call.caller.name, call.input.state))
+    job = Job(name, "", "", JobSpec(("(forgotten)",), 0), 0, call.replica.restored_s, False)
+    is_cancelled = "running" in api.STATES_NAMED[call.input.state]
+    state: api.JobState = "stopping" if is_cancelled else "running"
+    return summaries.bare(replace(job, state=state, cancelled=is_cancelled))
 
 
 @handlers.of(routes.CANCEL_SEVERAL)
@@ -134,7 +152,7 @@ async def _write_cancellation(call: Call[Cancellation] | Call[Cancellations], jo
 
 def _is_from_a_backup(replica: Replica, job: Job) -> bool:
     ledger = replica.state.ledger
-    is_older = int(split_id(job.id)[0]) < 1000 * ledger.restored_s  # see `core.restore`
+    is_older = int(split_id(job.id)[0]) < 1000 * ledger.restored_s  # see `core.recovery`
     return is_older or "restore" in job.holds or replica.restored_s != ledger.restored_s
 
 
@@ -159,7 +177,7 @@ async def release(call: Call[JobRelease]) -> api.Done:
 def agents_have_called(replica: Replica) -> bool:
     """A server that a restored backup lacks is known only once its agent calls."""
     ledger = replica.state.ledger
-    is_recent = ledger.restored_s and ledger.uptime_s < ledger.restored_uptime_s + RECONNECTING_S
+    is_recent = ledger.restored_s and ledger.uptime_s < ledger.recovery.uptime_s + RECONNECTING_S
     return not is_recent and replica.restored_s == ledger.restored_s  # the log may not know yet
 
 
@@ -364,6 +382,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         straggler=_straggler(replica, job),
         stops=checkpoints.stops_of(replica.state, job),
         objection=stop_proposals.objection(replica.state, job),
+        warning=task_warnings.warning(job),
         outages=job.totals.outages.count,
         outage_s=job.totals.outages.total_s(replica.state.ledger.uptime_s),
         latest_outages=tuple(_outage(replica.state, each) for each in job.totals.outages.latest),

@@ -13,6 +13,7 @@ from hocket.scheduler.api.jobs import agents_have_called
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.tickets import unpacked
 from hocket.scheduler.history import recall
 
 handlers = Handlers()
@@ -21,7 +22,7 @@ handlers = Handlers()
 class _Task(NamedTuple):
     job: str
     server: int
-    key: str = ""  # of its submission; empty if a restore has forgotten that
+    key: str  # of its submission
 
 
 @handlers.of(routes.START_STEP)
@@ -118,22 +119,20 @@ def _find(call: Call[steps.Where], state: State) -> _Task:
     try:
         return _find_in(call, state, state.job(call.path["job"]))
     except Refused:
-        if task := _find_forgotten(call, state):
+        if task := _find_unadopted(call, state.jobs.get(call.path["job"])):
             return task
         raise
 
 
-def _find_forgotten(call: Call[steps.Where], state: State) -> _Task | None:
-    """The task, if only its agent knows of it. The shim checks the user too."""
-    wanted = call.path["job"], call.caller.name, call.input.node_rank
-    for number in state.orphans:
-        server = state.servers[number]
-        is_first = not server.orphans_meeting or server.orphans_meeting.server == number
-        for each in server.holdings:
-            node_rank = 0 if each.node_rank is None and is_first else each.node_rank
-            if (each.job, each.user, node_rank) == wanted:
-                return _Task(each.job, number)
-    return None
+def _find_unadopted(call: Call[steps.Where], job: Job | None) -> _Task | None:
+    """A task of an attempt that was found after a restore, and still awaits another server."""
+    if not (job and job.recovered.found and job.user == call.caller.name):
+        return None
+    servers, where = unpacked(job.recovered.found.ticket.servers), call.input
+    if where.attempt != job.recovered.found.ticket.attempt or where.node_rank >= len(servers):
+        return None
+    number = servers[where.node_rank]
+    return _Task(job.id, number, job.key) if number in job.recovered.found.sightings else None
 
 
 def _find_in(call: Call[steps.Where], state: State, job: Job) -> _Task:

@@ -5,12 +5,10 @@ from collections.abc import Callable
 from typing import Any
 
 from hocket.model.api import Done
-from hocket.scheduler.core import restore
 from hocket.scheduler.core.attempts import (
     backoff,
     bad_links,
     bad_servers,
-    forgotten_jobs,
     hangs,
     lifecycle,
     resources,
@@ -32,6 +30,7 @@ from hocket.scheduler.core.jobs import (
     revocations,
     updates,
 )
+from hocket.scheduler.core.recovery import adoption, reports, restoring
 from hocket.scheduler.core.servers import (
     cluster_pieces,
     layout,
@@ -94,7 +93,7 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.AbortGang: standby.abort_gang,
     commands.CallOffStop: stop_proposals.call_off_overdue,
     commands.PartialRelease: lifecycle.release_partly,
-    commands.Reported: presence.report,
+    commands.Reported: reports.report,
     commands.Detached: presence.detach,
     commands.Unintelligible: presence.note_sign_of_life,
     commands.Fence: presence.fence,
@@ -104,8 +103,8 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.ClosePowerOrder: power_orders.close_order,
     commands.AbandonPowerOrder: power_orders.abandon_order,
     commands.PowerOffFailed: power_orders.note_failure,
-    commands.Restored: restore.begin_again,
-    commands.Unlisted: restore.note_unlisted,
+    commands.Restored: restoring.begin_again,
+    commands.Unlisted: restoring.note_unlisted,
     commands.TrustKeys: forgotten_keys.trust,
     commands.TrustMachines: replaced_machines.trust,
     commands.KeptRevocations: replaced_machines.note_witness,
@@ -155,7 +154,7 @@ def apply(state: State, entry: Entry) -> Changes:
         ledger.generation += 1
         changes.resized.update(pool.name for pool in ledger.cluster.pools if state.servers)
     save_advice.count_time(state, entry.uptime_s)
-    forgotten_jobs.charge(state, passed_s := entry.uptime_s - ledger.uptime_s)
+    passed_s = entry.uptime_s - ledger.uptime_s
     ledger.position, ledger.at_s, ledger.uptime_s = entry.position, entry.at_s, entry.uptime_s
     if has_clock_moved := abs(ledger.date_of(entry.uptime_s) - entry.at_s) > DATE_SLACK_S:
         ledger.origin_s = entry.at_s - entry.uptime_s
@@ -173,6 +172,8 @@ def apply(state: State, entry: Entry) -> Changes:
             result = HANDLERS[type(proposal.command)](state, proposal.command)
         except Refused as refusal:
             result = refusal.problem
+        if changes.heard or changes.doubted:
+            adoption.advance(state)
         if isinstance(result, Done):
             changes.notes.append(result.message)
         changes.results[proposal.ticket] = result
@@ -180,7 +181,9 @@ def apply(state: State, entry: Entry) -> Changes:
             agenda.work(state)
     if resources.note_growth(state):
         agenda.work(state)
-    ledger.counts_quotas_anew = state.quotas_in_doubt  # a server that is added later runs nothing
+    ledger.recovery.quotas_in_doubt = (
+        state.quotas_in_doubt
+    )  # a server that is added later runs nothing
     resources.judge_sizes(state)
     history.expire(state)
     return changes

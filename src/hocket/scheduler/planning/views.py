@@ -72,13 +72,11 @@ def server_view(server: Server) -> ServerView:
 
 
 def quotas(state: State) -> dict[str, int]:
-    """The planner knows nothing of orphans, so it gets only what they leave."""
-    if state.quotas_in_doubt:
-        return dict.fromkeys(state.ledger.quotas, 0)
-    left = dict(state.ledger.quotas)
-    for tenant in state.held_by_orphans.keys() & left.keys():
-        left[tenant] = max(0, left[tenant] - state.held_by_orphans[tenant])
-    return left
+    return (
+        dict.fromkeys(state.ledger.quotas, 0)
+        if state.quotas_in_doubt
+        else dict(state.ledger.quotas)
+    )
 
 
 def calendar(ledger: Ledger) -> tuple[Reservation, ...]:

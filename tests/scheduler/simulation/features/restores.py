@@ -60,7 +60,7 @@ class Restores(Feature):
     def _release(self):
         stream = self.stream
         stream.loop.call_later(self.random.uniform(0.5, 2), self._release)
-        if self.state.ledger.machines_in_doubt_since_s is not None:
+        if self.state.ledger.recovery.machines_in_doubt_since_s is not None:
             stream.propose(KeptRevocations(0, 1, 0))  # as the replicas' services would
         for job in self.state.jobs.values():
             if "restore" in job.holds and "released after" in job.reason:

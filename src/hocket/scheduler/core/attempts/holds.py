@@ -93,12 +93,12 @@ def note_released(state: State, number: int, status: Status) -> None:
     The state does not know of those runs if the same backup has been restored a second time.
     """
     ledger = state.ledger
-    if state.servers[number].restored or status.untold_attempt < 1000 * ledger.restored_s:
-        ledger.untold_attempt = max(ledger.untold_attempt, status.untold_attempt)
+    if state.servers[number].unheard or status.untold_attempt < 1000 * ledger.restored_s:
+        ledger.recovery.untold_attempt = max(ledger.recovery.untold_attempt, status.untold_attempt)
     for task in status.released:
         job = state.jobs.get(task.job)
         if job and not job.is_finished and task.attempt > job.attempt:
-            job = replace(job, released_to=number)
+            job = job.with_recovered(released_to=number)
             waits = job.state == "held" and not job.cancelled
             state.put_job(replace(job, reason=why_held(state, job)) if waits else job)
 
@@ -108,15 +108,15 @@ def may_have_run_untold(state: State, job: Job) -> bool:
 
     Their attempts are numbered from the time of their restore, and a later job is none of them.
     """
-    untold = state.ledger.untold_attempt
+    untold = state.ledger.recovery.untold_attempt
     was_there = job.submitted_s < untold / 1000 + CLOCK_SLACK_S or (job.may_repeat and job.restored)
     return job.attempt < untold and was_there
 
 
 def is_for_good(state: State, job: Job) -> bool:
-    """Whether a restore holds it, and it has had its one release."""
-    was_released = job.released_to is not None or may_have_run_untold(state, job)
-    return "restore" in job.holds and was_released
+    """Whether a restore holds it, and it has had its one release or can have none."""
+    was_released = job.recovered.released_to is not None or may_have_run_untold(state, job)
+    return "restore" in job.holds and (was_released or job.recovered.from_ticket)
 
 
 def why_held(state: State, job: Job) -> str:
@@ -135,11 +135,13 @@ def _why(state: State, job: Job, why: Hold) -> str:
         return f"its environment is sealed with the key {name}, which the replicas lack"
     if why != "restore":
         return f"{job.user if why == 'user' else 'an operator'} put it on hold"
-    if job.released_to is None and job.may_repeat:
+    if job.recovered.from_ticket:
+        return "a restore forgot it, and some server has yet to tell what became of it"
+    if job.recovered.released_to is None and job.may_repeat:
         return why_it_may_repeat(state, job)
-    if job.released_to is None:
+    if job.recovered.released_to is None:
         return "it may have run since the backup that was restored"
-    server = state.server_name(job.released_to)
+    server = state.server_name(job.recovered.released_to)
     return f"it was released after an earlier restore, and started on {server}"
 
 

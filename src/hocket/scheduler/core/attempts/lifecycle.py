@@ -5,7 +5,6 @@ before then.
 """
 
 import math
-from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -19,7 +18,6 @@ from hocket.scheduler.core.attempts import (
     bad_servers,
     checkpoints,
     crowding,
-    forgotten_jobs,
     hardware,
     holds,
     outages,
@@ -28,6 +26,7 @@ from hocket.scheduler.core.attempts import (
     vacating,
 )
 from hocket.scheduler.core.attempts.transitions import (
+    Ending,
     Event,
     ending,
     may_stop,
@@ -41,7 +40,7 @@ from hocket.scheduler.core.state.commands import (
     Refused,
     Requeue,
 )
-from hocket.scheduler.core.state.costs import cost_of
+from hocket.scheduler.core.state.costs import Cost, cost_of
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.plans import put_plan
 from hocket.scheduler.core.state.state import State
@@ -60,20 +59,6 @@ def cancel(state: State, job: Job, reason: str) -> None:
         holds.hold_cancelled(state, job)
     else:
         finish(state, job, "cancel")
-
-
-def finish_held(state: State, job_ids: Iterable[str]) -> None:
-    """Finishes those of these held jobs that had only to be known to run nowhere.
-
-    They are sorted, so that every replica does it in the same order.
-    """
-    for job in filter(None, map(state.by_state["held"].get, sorted(job_ids))):
-        if job.cancelled and not state.why_it_may_run(job.id):
-            finish(state, job, "cancel")
-        elif (succeeded_s := job.latest.succeeded_s) and not job.cancelled:
-            job = state.put_job(job.with_attempt(succeeded_s=0.0))
-            if not forgotten_jobs.runs_again(state, job):
-                finish(state, replace(job, reason=""), "succeed", succeeded_s)
 
 
 def release_partly(state: State, command: PartialRelease) -> None:
@@ -135,12 +120,18 @@ def end_attempt(state: State, job: Job) -> None:
     job = replace(job, latest=job.latest.without_rows())
     bad_servers.acquit(state, job)
     state.changes.ended.append(job.id)
+    _go_on(state, job, end, ended_s, keeps_servers)
+
+
+def _go_on(state: State, job: Job, end: Ending, ended_s: float, keeps_servers: bool) -> None:
+    if job.restored and end not in _OUTCOMES:
+        job = job.with_attempt(held_end_s=ended_s)
+        state.changes.doubted.append(job.id)
     match end:
         case "succeed" | "fail" | "cancel":
             finish(state, job, end, ended_s)
-        case "hold" | "hold_succeeded":
-            succeeded_s = ended_s if end == "hold_succeeded" else 0.0
-            holds.hold(state, job.with_attempt(succeeded_s=succeeded_s), "restore")
+        case "hold":
+            holds.hold(state, job, "restore")
         case "hold_cancelled":
             holds.hold_cancelled(state, job)
         case "recover":
@@ -199,7 +190,7 @@ def _what_was_left_out(state: State, job: Job) -> str:
 
 def _settle(state: State, job: Job) -> Job:
     """Charges for an attempt that is over, and notes what it showed of servers and saves."""
-    job = _book(state, job)
+    job = _booked(state, job, cost_of(state, job), job.latest.loss)
     save_advice.count_fault(state, job)
     if (suspect := job.latest.outcome.suspect) is not None:
         bad_servers.blame(state, job, suspect)
@@ -231,12 +222,19 @@ def finish(state: State, job: Job, event: Event, at_s: float | None = None) -> N
         job, finished_s=at_s or state.ledger.at_s, finished_uptime_s=state.ledger.uptime_s
     )
     job = replace(job, stored_spec=job.spec.without_secrets(), login=b"")
+    job = job.with_recovered(found=None)
     move(state, replace(job, holds=(), awaits=()), event, _OUTCOMES[event])
 
 
-def _book(state: State, job: Job) -> Job:
+def book_late(state: State, job: Job, cost_s: float) -> Job:
+    """For attempts that the log does not know."""
+    state.ledger.fair_share.add(state.holder_of(job), cost_s)
+    return _booked(state, job, Cost(cost_s, 0.0) if job.spec.accelerators else Cost(0.0, cost_s))
+
+
+def _booked(state: State, job: Job, cost: Cost, loss: float = 0.0) -> Job:
     spent, totals = state.ledger.accounts[job.user].spent, job.totals
-    accelerator_s, core_s = cost_of(state, job)
-    spent[job.spec.tenant] = spent[job.spec.tenant].charged(accelerator_s, job.latest.loss, core_s)
+    accelerator_s, core_s = cost
+    spent[job.spec.tenant] = spent[job.spec.tenant].charged(accelerator_s, loss, core_s)
     accelerator_s, core_s = totals.accelerator_s + accelerator_s, totals.core_s + core_s
     return job.with_totals(accelerator_s=accelerator_s, core_s=core_s)

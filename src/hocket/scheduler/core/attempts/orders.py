@@ -27,6 +27,7 @@ class Orders(NamedTuple):
     all_held: bool
     has_lost_peers: bool
     has_finished_peers: bool
+    stop_orders: int  # how many its ticket has
 
 
 def orders_of(job: Job) -> Orders:
@@ -44,6 +45,7 @@ def orders_of(job: Job) -> Orders:
         all_held=bool(rows.held) and not awaits_a_hold,
         has_lost_peers=bool(attempt.lost_peers),
         has_finished_peers=may_await_a_farewell(job),
+        stop_orders=len(attempt.orders),
     )
 
 

@@ -19,6 +19,7 @@ from hocket.scheduler.core.state.state import State
 
 SHORT_LOGS_KEPT = 64
 
+FENCED = Exit("lost", detail="its server was fenced")
 NOT_FOUND = Exit("lost", detail="its agent came back without it")
 
 

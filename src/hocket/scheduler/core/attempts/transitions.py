@@ -31,7 +31,6 @@ from hocket.model.api import UNSAVED, JobState
 from hocket.scheduler.core.attempts import (
     crowding,
     false_starts,
-    forgotten_jobs,
     hardware,
     orders,
     resources,
@@ -65,7 +64,14 @@ TRANSITIONS: dict[JobState, dict[Event, JobState]] = {
         "requeue": "queued",
         "hold": "held",
     },
-    "held": {"release": "queued", "cancel": "cancelled", "hold": "held", "succeed": "succeeded"},
+    "held": {
+        "release": "queued",
+        "cancel": "cancelled",
+        "hold": "held",
+        "place": "starting",  # an attempt of it is adopted
+        "succeed": "succeeded",  # no later attempt was found
+        "fail": "failed",  # likewise, and it cannot be released
+    },
     "succeeded": {},
     "failed": {},
     "cancelled": {},
@@ -92,7 +98,6 @@ Ending = Literal[
     "cancel",
     "hold",
     "hold_cancelled",  # it becomes `cancelled` once it is known to run nowhere
-    "hold_succeeded",  # likewise `succeeded`
     "recover",  # from a fault of the hardware, after a backoff
     "restart",  # uses one of its restarts, after a backoff
     "renew",  # with a new time limit
@@ -152,8 +157,17 @@ def _may_have_run_again(state: State, job: Job) -> bool:
 
 def _may_have_been_renewed(state: State, job: Job) -> bool:
     """It was stopping in the backup, which may end before the exit with which it requeued."""
-    was_stopping = job.restored and job.latest.stopped_uptime_s <= state.ledger.restored_uptime_s
+    was_stopping = job.restored and job.latest.stopped_uptime_s <= state.ledger.recovery.uptime_s
     return was_stopping and job.may_requeue
+
+
+def _may_have_been_requeued(state: State, job: Job) -> bool:
+    """A script that ended well may have been, just then, and run again on an unheard server."""
+    if not (job.restored and job.may_requeue):
+        return False
+    script = job.latest.rows[0]
+    was_away = script.gone_s <= state.servers[script.server].connected_s
+    return state.is_spared(job.id) or bool(state.unheard and was_away)
 
 
 def _may_still_be_running(state: State, job: Job) -> bool:
@@ -171,8 +185,7 @@ _AFTER_FAILURE: list[tuple[Condition, Ending]] = [
 # By the cause of the stop, if there was one. The first row whose condition holds applies.
 ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
     None: [
-        (forgotten_jobs.runs_again, "hold"),
-        (forgotten_jobs.may_run_again_unheard, "hold_succeeded"),
+        (_may_have_been_requeued, "hold"),
         (_always, "succeed"),
     ],
     "cancellation": [(_may_still_be_running, "hold_cancelled"), (_always, "cancel")],

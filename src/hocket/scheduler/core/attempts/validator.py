@@ -3,6 +3,8 @@
 A decision that fails the check is not applied, and the job's next view tells the planner so.
 """
 
+from collections.abc import Mapping
+
 from msgspec.structs import replace
 
 from hocket.model import dates, size_range
@@ -140,7 +142,6 @@ def _over_quota(state: State, job: Job, placement: Placement) -> str | None:
     if state.quotas_in_doubt:
         return f"the tenant {tenant} may hold its quota on {state.unheard_server()}"
     room = state.ledger.quotas[tenant] - state.held_by[tenant]
-    room -= state.held_by_orphans[tenant]
     return f"the tenant {tenant} would be over its quota" if _size(placement) > room else None
 
 
@@ -159,7 +160,7 @@ def _start(state: State, job: Job, start: Start, command: Decided) -> None:
         return
     if not job.latest.number:
         state.changes.waits_s.append((job.spec.tenant, ledger.uptime_s - job.queued_uptime_s))
-    job = _with_latest_kept(state, checkpoints.resume(state, job))
+    job = with_latest_kept(state, checkpoints.resume(state, job))
     attempt = new_attempt(state, job, placement, untimed=command.while_loading)
     placed = replace(
         _with_its_latest_counted(job),
@@ -171,7 +172,7 @@ def _start(state: State, job: Job, start: Start, command: Decided) -> None:
         plan=start.plan,
         profile=start.profile,
     )
-    sentence = f"was placed on {_names(state, placement)}"
+    sentence = f"was placed on {names(state, placement)}"
     sentence += f", {describe(start.plan)}" if placement.slots else ""
     if spec_range := size_range.has_range(job.spec) and size_range.as_text(job.spec):
         sentence += f"; it has {attempt.accelerators} accelerators, of {spec_range}"
@@ -184,7 +185,7 @@ def _start(state: State, job: Job, start: Start, command: Decided) -> None:
         cpu_jobs.make_way(state, job, placement)
 
 
-def _with_latest_kept(state: State, job: Job) -> Job:
+def with_latest_kept(state: State, job: Job) -> Job:
     """Remembers where the job's latest attempt ran, so that its logs can still be found."""
     if not job.latest.number:
         return job
@@ -200,13 +201,19 @@ def _with_its_latest_counted(job: Job) -> Job:
     return job.with_totals(withdrawn=job.never_ran) if job.latest.never_ran else job
 
 
-def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> Attempt:
+def new_attempt(
+    state: State,
+    job: Job,
+    placement: Placement,
+    untimed: bool = False,
+    seats: Mapping[int, int] = {},
+) -> Attempt:
     """Reserves the slots and the port of the job's next attempt."""
     ledger, attempt, is_gang = state.ledger, job.attempt + 1, len(placement.servers) > 1
     peers = []
     for node_rank, number in enumerate(placement.servers):
         server = state.servers[number]
-        seat = 0 if placement.slots else cpu_jobs.free_seat(state, server)
+        seat = 0 if placement.slots else seats.get(number) or cpu_jobs.free_seat(state, server)
         port = server.first_port + (seat or min(placement.slots))
         rack, pod = ledger.cluster.place_of(number)
         peers.append(Peer(number, server.address, port, rack, pod, server.machine.ipv4))
@@ -252,7 +259,7 @@ def _replan(state: State, job: Job, replan: Replan) -> None:
         put_plan(state, job, replan.plan)
 
 
-def _names(state: State, placement: Placement) -> str:
-    names = ", ".join(map(state.server_name, placement.servers[:SERVERS_NAMED]))
+def names(state: State, placement: Placement) -> str:
+    first = ", ".join(map(state.server_name, placement.servers[:SERVERS_NAMED]))
     more = len(placement.servers) - SERVERS_NAMED
-    return f"{names} and {more} more" if more > 0 else names
+    return f"{first} and {more} more" if more > 0 else first

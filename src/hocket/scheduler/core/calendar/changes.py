@@ -124,7 +124,7 @@ def in_the_way(state: State, entry: Reservation) -> list[str]:
         if not job.spec.reservation or any(binding(calendar.own(state, job.request), [entry]))
     )
     forgotten = (
-        state.servers[n].forgotten for n in state.orphans if calendar.has_any(state, entry, [n])
+        state.servers[n].spared for n in state.orphans if calendar.has_any(state, entry, [n])
     )
     known = sorted((job.id for job in strangers), key=id_order)
     return known + sorted(set[str]().union(*forgotten).difference(known))

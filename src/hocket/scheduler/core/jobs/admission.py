@@ -22,12 +22,11 @@ from hocket.model.launchers import READ_VARIABLE, STARTS_VARIABLE
 from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s, key_restored_s
 from hocket.scheduler.core.attempts import holds, resources
 from hocket.scheduler.core.jobs import dependencies, forgotten_keys, pacing
-from hocket.scheduler.core.state import calendar, logins, pools, scripts
+from hocket.scheduler.core.state import calendar, logins, pools, scripts, tickets
 from hocket.scheduler.core.state.array_progress import Progress
 from hocket.scheduler.core.state.commands import Refused, Shared, Submit
 from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.job import Issued, Job
-from hocket.scheduler.core.state.job_facts import introduce
 from hocket.scheduler.core.state.ledger import Account
 from hocket.scheduler.core.state.recipes import recipe_of
 from hocket.scheduler.core.state.sealing import PUBLIC_KEYS, Keys
@@ -118,7 +117,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
         _begin_held(state, replace(job, awaits=dependencies.of(spec) + namesakes), shared_bytes)
         dependencies.begin(state, state.jobs[job.id], command.recalled)
     else:
-        state.changes.facts += introduce(state.put_job(job), ledger)
+        state.put_job(job)
     of_name = "It is held for an operator, since a restore may have forgotten a running namesake."
     notices = calendar.notice(state, job), of_name * for_its_name, of_cores, _of_quota(state, job)
     return Acknowledgement(job_id, False, spare_slots, for_its_key, " ".join(filter(None, notices)))
@@ -137,6 +136,8 @@ def _of_quota(state: State, job: Job) -> str:
 def duplicate(state: State, job: Job, command: Submit) -> Acknowledgement:
     """The answer to a key that has made this job, whose spec has its script or the name of it."""
     first, spec = job.submitted_spec.without_secrets(), command.spec.without_secrets()
+    if job.recovered.from_ticket:
+        return _duplicate_of_a_ticket(job, spec)
     if command.shared and scripts.name_in(first) != scripts.name_in(spec):
         first, _ = scripts.split(job.user, first)
     first, spec = _without_guesses(first), _without_guesses(spec)
@@ -147,6 +148,13 @@ def duplicate(state: State, job: Job, command: Submit) -> Acknowledgement:
         raise Refused("conflict", f"the key {job.key} already made job {job.id}, which differs")
     for_its_key = job.may_repeat and job.state == "held" and key_restored_s(job.key) is None
     return Acknowledgement(job.id, True, job.spare_slots, for_its_key)
+
+
+def _duplicate_of_a_ticket(job: Job, spec: JobSpec) -> Acknowledgement:
+    """Its spec may have been abridged or updated, so a difference proves nothing."""
+    if tickets.abridged(replace(spec, tenant=job.spec.tenant)) != job.spec:
+        raise Refused("key_expired", f"the key {job.key} made job {job.id}, before a restore")
+    return Acknowledgement(job.id, True, job.spare_slots)
 
 
 def _without_guesses(spec: JobSpec) -> JobSpec:
@@ -341,7 +349,7 @@ def unpacked_size_of(state: State, spec: JobSpec) -> int:
     if spec.container:
         strings += spec.container.mounts or "", spec.container.workdir or ""
     size_bytes = JOB_BYTES + STRING_BYTES * len(strings)
-    size_bytes += sum(map(text_bytes, filter(None, (*strings, *others))))
+    size_bytes += sum(map(text_bytes, filter(None, (*strings, *others, spec.after_save))))
     if spec.array or spec.dependency:
         size_bytes += PART_BYTES * ((spec.array or "").count(",") + len(dependencies.of(spec)))
         size_bytes += len(spec.dependency or "")  # which may name one job many times

@@ -40,23 +40,23 @@ def namesakes(state: State, user: str, spec: JobSpec) -> tuple[Dependency, ...]:
 
 
 def may_have_a_forgotten_namesake(state: State, job: Job) -> bool:
-    """Agents say whose the jobs are that a restore forgot, but not what they are named."""
+    """Until every server has reported, and while a task with no ticket is spared."""
     if not _is_singleton(job.spec):
         return False
-    holdings = (each for number in state.orphans for each in state.servers[number].holdings)
-    users = (each.user for each in holdings if split_id(each.job)[0] not in state.jobs)
-    return state.quotas_in_doubt or job.user in users
+    spared = (each for number in state.orphans for each in state.servers[number].spared)
+    return state.quotas_in_doubt or any(each not in state.jobs for each in spared)
 
 
 def why_a_namesake_may_run(state: State, job: Job) -> str | None:
     """For a singleton's release. It awaits earlier jobs anyway, but a later one may have begun."""
-    for number in sorted(state.orphans) if _is_singleton(job.spec) else ():
-        for task in state.servers[number].holdings:
-            other = state.jobs.get(task.job, job)  # a forgotten one may have any name
-            is_another = split_id(task.job)[0] != split_id(job.id)[0]
-            if is_another and (task.user, other.spec.name) == (job.user, job.spec.name):
-                where = state.server_name(number)
-                return f"it is a singleton, and job {task.job} on {where} may have its name"
+    if not _is_singleton(job.spec):
+        return None
+    spared = (each for number in sorted(state.orphans) for each in state.servers[number].spared)
+    for name in *sorted(each.id for each in state.placed() if each.restored), *spared:
+        other = state.jobs.get(name, job)  # one with no ticket may have any name
+        is_another = split_id(name)[0] != split_id(job.id)[0]
+        if is_another and (other.user, other.spec.name) == (job.user, job.spec.name):
+            return f"it is a singleton, and job {name}, which still runs, may have its name"
     return None
 
 

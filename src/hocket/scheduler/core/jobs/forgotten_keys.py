@@ -13,6 +13,7 @@ nothing, since the clock that gave it may have been fast.
 from hocket.model.api import Done
 from hocket.model.spec import key_date_s, key_restored_s
 from hocket.scheduler.core.state.commands import Refused, TrustKeys
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.state import State
 
@@ -38,20 +39,27 @@ def is_dated_before_the_restore(state: State, key: str) -> bool:
 
 def may_repeat(ledger: Ledger, key: str) -> bool:
     """Whether a key that has passed `check` may all the same be older than the last restore."""
-    return ledger.keys_in_doubt and key_restored_s(key) is None
+    return ledger.recovery.keys_in_doubt and key_restored_s(key) is None
 
 
-def why_one_may_run(state: State) -> str | None:
-    """Why a job that the state has forgotten, and whose key is not known, may still be running."""
+def why_one_may_run(state: State, job: Job | None = None) -> str | None:
+    """Why a forgotten job may still be running, whose key is not known or is this job's."""
+    for other in state.placed() if job else ():
+        if (
+            job
+            and other.recovered.shares_its_key
+            and (other.user, other.key) == (job.user, job.key)
+        ):
+            return f"job {other.id}, which the backup lacks, is {other.state}"
     for number in sorted(state.orphans):
-        if lost := [job for job in state.servers[number].forgotten if job not in state.jobs]:
+        if lost := [it for it in state.servers[number].spared if it not in state.jobs]:
             return f"job {lost[0]}, which the backup lacks, runs on {state.server_name(number)}"
     unheard = state.unheard_server()
     return unheard and f"a job that the backup lacks may be running on {unheard}"
 
 
 def trust(state: State, _: TrustKeys) -> Done:
-    if state.ledger.keys_in_doubt and (doubt := why_one_may_run(state)):
+    if state.ledger.recovery.keys_in_doubt and (doubt := why_one_may_run(state)):
         raise Refused("conflict", f"keys cannot be trusted yet, because {doubt}")
-    state.ledger.keys_in_doubt = False
+    state.ledger.recovery.keys_in_doubt = False
     return Done("New jobs are no longer held for their keys. Those that are held need a release.")

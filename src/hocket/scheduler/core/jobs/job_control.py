@@ -3,14 +3,15 @@
 A command for an array reaches all of its elements in one entry, so none can start in between.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
 from hocket.model import words
 from hocket.model.api import PENDING, STATES_NAMED, Done, Hold, JobState
+from hocket.model.arrays import split_id
 from hocket.model.messages import RELEASED_ATTEMPTS
-from hocket.scheduler.core.attempts import forgotten_jobs, holds, lifecycle, resources
+from hocket.scheduler.core.attempts import holds, lifecycle, resources
 from hocket.scheduler.core.jobs import (
     arrays,
     dependencies,
@@ -26,39 +27,49 @@ from hocket.scheduler.core.state.state import State
 
 def cancel(state: State, command: commands.Cancel) -> Done | None:
     """One by state has an answer to remember, since a late retry might find other jobs in it."""
-    if forgotten_jobs.is_forgotten(state, command.job):
-        forgotten_jobs.cancel(state, command)
-        return None
+    if not elements.known(state, command.job) and (servers := state.orphaned_on(command.job)):
+        return _end_orphan(state, servers, command)
     job, states = elements.shown(state, command.job), STATES_NAMED[command.only]
     if job.is_finished or job.cancelled:
         return None
-    spared = () if "running" in states else begun_since_the_backup(state, job, states)
+    begun, spared = _running_though_held(state, job), set[str]()
+    if "held" in states and "running" not in states and why_it_may_have_begun(state, job):
+        if server := state.unheard_server():
+            advice = "try again later, or cancel it whatever its state"
+            raise Refused("conflict", f"job {job.id} may be running on {server}; {advice}")
+        spared = {each.id for each in begun}
     if job.array:
         _cancel_array(state, job, states, command.by, spared)
     elif job.state in states and not spared:
         lifecycle.cancel(state, elements.find(state, job.id), f"{command.by} cancelled it")
-    for each in running_though_held(state, job) if command.only == "running" else ():
+    for each in begun if command.only == "running" else ():
         lifecycle.cancel(state, each, f"{command.by} cancelled it")
     return Done(f"What was {command.only} of job {job.id} is cancelled.") if command.only else None
 
 
-def begun_since_the_backup(state: State, job: Job, states: frozenset[JobState]) -> Collection[str]:
-    """Of the job or its elements, those that are shown as held, but are running."""
-    if "held" not in states or not forgotten_jobs.may_have_begun(state, job):
-        return ()
-    if server := state.unheard_server():
-        advice = "try again later, or cancel it whatever its state"
-        raise Refused("conflict", f"job {job.id} may be running on {server}; {advice}")
-    return forgotten_jobs.running_of(state, job)
+def _running_though_held(state: State, job: Job) -> list[Job]:
+    names = {each for number in state.orphans for each in state.servers[number].spared}
+    own = (state.jobs.get(it) for it in sorted(names) if job.id in (it, split_id(it)[0]))
+    return [each for each in own if each and each.may_have_run and not each.cancelled]
 
 
-def running_though_held(state: State, job: Job) -> list[Job]:
-    found = map(state.jobs.get, sorted(forgotten_jobs.running_of(state, job)))
-    return [each for each in found if each and each.may_have_run and not each.cancelled]
+def _end_orphan(state: State, servers: Iterable[int], command: commands.Cancel) -> Done:
+    """One that has no ticket, and so is no job of the log's."""
+    for number in sorted(servers) if "running" in STATES_NAMED[command.only] else ():
+        server = state.servers[number]
+        spared = (it for it in server.spared if command.job not in (it, split_id(it)[0]))
+        state.put_server(number, replace(server, spared=tuple(spared)))
+    return Done(f"{command.by} cancelled job {command.job}, which the log does not know.")
+
+
+def why_it_may_have_begun(state: State, job: Job) -> str | None:
+    """Of a job that a restore holds, or of such an array's elements."""
+    own = elements.held_by_restore(state, job) if job.array else [job]
+    return state.why_it_may_run(job.id) if any(each.may_have_run for each in own) else None
 
 
 def _cancel_array(
-    state: State, array: Job, states: frozenset[JobState], by: str, spared: Collection[str]
+    state: State, array: Job, states: frozenset[JobState], by: str, spared: set[str]
 ) -> None:
     """Cancelling a whole array is never put off, unless unusually many of its records wait."""
     reason, is_whole = f"{by} cancelled it", states >= STATES_NAMED["active"]
@@ -173,13 +184,16 @@ def _release_restored(state: State, held: list[Job], command: commands.Release) 
 def _objection(state: State, job: Job, accelerators: int | None) -> str | None:
     """Why a job that a restore holds may not run again."""
     advice = "cancel it, and submit it anew if it should run again"
-    if job.released_to is not None:
+    if job.recovered.from_ticket:
+        return f"job {job.id} cannot run again, since a restore forgot its submission; {advice}"
+    if job.recovered.released_to is not None:
         return f"job {job.id} is held, because {holds.why_held(state, job)}; {advice}"
     if holds.may_have_run_untold(state, job):
         why = "a server has run more released jobs than it can list"
         return f"job {job.id} may have run after an earlier restore, since {why}; {advice}"
-    doubt = state.why_it_may_run(job.id)
-    if job.may_repeat and not doubt and (other := forgotten_keys.why_one_may_run(state)):
+    has_limit = job.is_element and elements.limit_of(job)  # which no orphan counts against
+    doubt = state.why_it_may_run(split_id(job.id)[0] if has_limit else job.id)
+    if job.may_repeat and not doubt and (other := forgotten_keys.why_one_may_run(state, job)):
         doubt = f"{other}, and may have the same key"
     if doubt := doubt or dependencies.why_a_namesake_may_run(state, job):
         return f"job {job.id} cannot be released yet, because {doubt}"
@@ -192,6 +206,7 @@ def _end_restore_hold(state: State, job: Job, command: commands.Release) -> None
         job = job.with_backoff(must_borrow=True)
     beyond_any_that_ran = max(job.attempt, RELEASED_ATTEMPTS, 1000 * state.ledger.restored_s)
     job = replace(job, restored=False, attempt=beyond_any_that_ran, restarts_used=job.spec.restarts)
+    job = job.with_attempt(held_end_s=0.0).with_recovered(found=None)
     job = replace(job, may_repeat=False, holds=tuple(why for why in job.holds if why != "restore"))
     if job.unmet:
         dependencies.give_up(state, job, job.unmet)

@@ -18,8 +18,8 @@ from hocket.scheduler.core.attempts import (
 )
 from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.scheduler.core.calendar.changes import follow_servers
-from hocket.scheduler.core.servers import layout, power_orders
-from hocket.scheduler.core.servers.presence import account_for, disowned
+from hocket.scheduler.core.servers import layout, power_orders, replaced_machines
+from hocket.scheduler.core.servers.presence import account_for, disowned, fence
 from hocket.scheduler.core.state import commands, elements, pools
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
@@ -63,7 +63,7 @@ def move_jobs(state: State, command: commands.MoveJobs) -> Done:
         vacating.vacate(state, job, "drain", f"{name} is being drained")
     staying = [job.id for job in jobs if not is_leaving(state, state.jobs[job.id])]
     leaving = words.count(len(jobs) - len(staying), "job")
-    staying += server.forgotten
+    staying += server.spared
     rest = f", but not {words.listing(staying)}, which cannot be stopped" if staying else ""
     is_asked = any(state.jobs[job.id].latest.proposal for job in jobs)
     caveat = " A job that declines to stop stays, and `hocket status` says why." * is_asked
@@ -78,11 +78,16 @@ def is_leaving(state: State, job: Job) -> bool:
 def add_server(state: State, command: commands.AddServer) -> Done:
     cluster, new = state.ledger.cluster, command.server
     names = tuple(map(cluster.server_name, range(cluster.servers)))
-    taken = (name for name, server in zip(names, state.servers, strict=True) if not server.removed)
-    if new.name in taken or new.name.isdigit():
+    former = state.server_numbers.get(new.name)
+    is_taken = former is not None and not state.servers[former].removed
+    if (is_taken and not _is_removed_unheard(state, former)) or new.name.isdigit():
         raise Refused("conflict", f"{new.name} is a number, or already the name of a server")
     grown = layout.with_rack_for(cluster, new)
     pool = pools.named(cluster, new.pool)
+    if former is not None and is_taken:
+        server = state.servers[former]
+        fence(state, commands.Fence(former, server.incarnation, "removed", server.silent_since_s))
+        account_for(state, former, replace(state.servers[former], removed=True))
     pool_numbers = (*(cluster.pool_numbers or [0] * cluster.servers), cluster.pools.index(pool))
     grown = replace(grown, rack_of=(*cluster.rack_of, new.rack), server_names=(*names, new.name))
     layout.renumber(state, grown.with_pools(cluster.pools, pool_numbers))
@@ -92,14 +97,22 @@ def add_server(state: State, command: commands.AddServer) -> Done:
     )
     forgotten = tuple(islice((one for one in orders if one.replica == FORGOTTEN_REPLICA), 1))
     inherited = forgotten + power_orders.of_rack(state, new.rack)
-    added = Server(restored=bool(state.ledger.restored_s), power_orders=inherited)
+    added = Server(gap=state.ledger.recovery.gap, power_orders=inherited)
     if pool_numbers.count(pool_numbers[-1]) == 1:  # its pool has had no planner
         state.ledger.generation += 1
     state.put_server(cluster.servers, added)
     follow_servers(state)
-    state.ledger.unlisted = tuple(n for n in state.ledger.unlisted if n != cluster.servers)
+    state.ledger.recovery.unlisted = tuple(
+        n for n in state.ledger.recovery.unlisted if n != cluster.servers
+    )
     in_pool = f" and the pool {pool.name}" if len(cluster.pools) > 1 else ""
     return Done(f"{new.name} is server {cluster.servers}, in rack {new.rack}{in_pool}.")
+
+
+def _is_removed_unheard(state: State, number: int | None) -> bool:
+    """Whether only the backup still has this server."""
+    is_unheard = number is not None and state.servers[number].unheard
+    return is_unheard and number is not None and replaced_machines.was_removed(state, number)
 
 
 def remove_server(state: State, command: commands.RemoveServer) -> Done:
@@ -115,6 +128,7 @@ def remove_server(state: State, command: commands.RemoveServer) -> Done:
         advice = "wait, or if a replica died at that, see `hocket server reclaim`"
         raise Refused("conflict", f"a power command may still switch {name} off; {advice}")
     account_for(state, command.server, replace(disowned(state, server), removed=True))
+    replaced_machines.note_removal(state, command.server, is_removed=True)
     follow_servers(state)
     return Done(f"{name} is removed, and its agent is no longer let in.")
 

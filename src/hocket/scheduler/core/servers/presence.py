@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from hocket.model import size_range, words
 from hocket.model.api import Done
-from hocket.model.arrays import split_id
 from hocket.model.messages import (
     MAX_LOST_PEERS,
     CheckState,
@@ -19,21 +18,22 @@ from hocket.model.messages import (
 )
 from hocket.model.relays import holder_name
 from hocket.model.resources import ServerSize
+from hocket.model.use import Consumed
 from hocket.scheduler.core.attempts import (
-    forgotten_jobs,
     gang_ports,
     hangs,
     holds,
-    lifecycle,
     measuring,
     save_advice,
     standby,
     stop_proposals,
+    task_warnings,
     tasks,
+    ticketing,
 )
 from hocket.scheduler.core.attempts.orders import may_await_a_farewell, orders_of
 from hocket.scheduler.core.servers import replaced_machines
-from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state import elements, tickets
 from hocket.scheduler.core.state.commands import (
     Detached,
     Fence,
@@ -50,32 +50,23 @@ from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.core.state.times import NO_DOWNTIME
 
-_FENCED = Exit("lost", detail="its server was fenced")
-
 
 def desired(state: State, number: int, keys: Keys = PUBLIC_KEYS) -> Desired:
     server, ledger = state.servers[number], state.ledger
     launches = tuple(_launch(state, task, keys) for task in server.tasks)
-    spared = tuple(job for job in server.orphans if _may_finish(state, server, job))
+    spared = tuple(job for job in server.spared if _may_finish(state, job))
     stamp, width = (
         (ledger.epoch, ledger.position),
         ledger.cluster.pool_of(number).accelerators_per_server,
     )
-    return Desired(*stamp, number, server.incarnation, launches, spared, accelerators=width)
+    since = server.gap.since if server.gap else None
+    return Desired(*stamp, number, server.incarnation, launches, spared, width, since)
 
 
-def _may_finish(state: State, server: Server, job_id: str) -> bool:
-    """Of an orphan. One that only serves steps never ends by itself, but with its command."""
+def _may_finish(state: State, job_id: str) -> bool:
+    """Of an orphan that was spared."""
     job = state.jobs.get(job_id)
-    was_released = job and job.attempt >= 1000 * state.ledger.restored_s
-    if not server.restored or was_released or (job and job.cancelled):
-        return False
-    if forgotten_jobs.must_end(state, server, job_id):
-        return False
-    meeting = server.meeting_of(job_id)
-    if not (meeting and meeting.follows and meeting.server < len(state.servers)):
-        return True
-    return (first := state.servers[meeting.server]).unheard or job_id in first.orphans
+    return not (job and (job.cancelled or job.attempt >= 1000 * state.ledger.restored_s))
 
 
 def why_a_rival(server: Server, status: Status | None, issued_ms: int) -> str:
@@ -89,11 +80,12 @@ def why_a_rival(server: Server, status: Status | None, issued_ms: int) -> str:
         return ""
     if server.unheard:  # the log does not know its jobs, and one that runs any was given them
         runs_some = any(task.exit is None for task in status.tasks)
-        knows_some = any(seen for _, seen in _pair(server, _with_finished(server, status)))
+        told = replace(status, tasks=(*status.tasks, *status.ended))
+        knows_some = (status.since and status.ended) or any(seen for _, seen in _pair(server, told))
         may_miss_some = not (runs_some or knows_some)  # other ends may be from long ago
     else:
         misses_tasks = any(seen is None for _, seen in _pair(server, status))
-        misses_orphans = server.restored and not _orphans(server, status) >= set(server.orphans)
+        misses_orphans = not _orphans(server, status) >= set(server.spared)
         is_another = server.launch_table not in ("", status.launch_table)
         may_miss_some = is_another and (misses_tasks or misses_orphans)
     if may_miss_some:
@@ -153,6 +145,7 @@ def _launch(state: State, task: Task, keys: Keys) -> Launch:
         advice=attempt.advice,
         limit_version=attempt.limit_version,
         spread=job.spread(cluster, state.servers[row.server].machine.interfaces),
+        ticket=tickets.sealed(ticketing.ticket_of(job, task), keys),
         size=ServerSize.of(cluster.pool(spec.pool)),
     )
 
@@ -175,18 +168,25 @@ def has_news(state: State, server: Server, replica: int, status: Status) -> bool
     """Whether reporting this status would change the state."""
     if status.incarnation != server.incarnation:
         is_current = status.replaces == server.incarnation and not server.removed
+        if status.since and status.since != (server.gap and server.gap.since):
+            return False  # the log has that page
         return is_current and (not status.incomplete or status.problem != server.problem)
     pairs = _pair(server, status)
     progress = any(seen and _differs(state, task, seen) for task, seen in pairs)
     progress = progress or bool(standby.changed_readiness(state, server, status))
     orphans_gone = bool(server.orphans) and not _orphans(server, status).issuperset(server.orphans)
+    orphans_gone |= bool(server.spared) and not _alive(status).issuperset(server.spared)
     has_new_health = (status.problem, status.sick) != (server.problem, server.sick)
     return server.replica != replica or progress or orphans_gone or has_new_health
 
 
 def _differs(state: State, task: Task, seen: TaskStatus) -> bool:
     report = state.jobs[task.job], task.node_rank, seen
-    if stop_proposals.has_news(*report) or save_advice.has_news(*report):
+    if (
+        stop_proposals.has_news(*report)
+        or save_advice.has_news(*report)
+        or task_warnings.has_news(*report)
+    ):
         return True
     row = state.row_of(task)
     if seen.limit_version > row.limit_version or measuring.has_news(state, task, seen):
@@ -198,14 +198,16 @@ def _differs(state: State, task: Task, seen: TaskStatus) -> bool:
     return bool(seen.exit) or not row.started or has_changed or is_first_to_loop
 
 
+def is_accepted(state: State, command: Reported) -> bool:
+    server, status = state.servers[command.server], command.status
+    is_new = has_news(state, server, command.replica, status)
+    return is_new and not why_a_rival(server, status, command.issued_ms)
+
+
 def report(state: State, command: Reported) -> None:
-    """Applies an agent's status: registers a new agent, and notes which tasks began or ended."""
+    """Applies an accepted status: registers a new agent, and notes which tasks began or ended."""
     number, status = command.server, command.status
     server = before = state.servers[number]
-    if not has_news(state, server, command.replica, status):
-        return
-    if is_from_a_rival(state, command):
-        return
     if status.problem and status.problem != server.problem:
         state.changes.notes.append(f"{state.server_name(number)} takes no jobs: {status.problem}.")
     server = replace(server, problem=status.problem, sick=status.sick, incomplete=status.incomplete)
@@ -219,27 +221,25 @@ def report(state: State, command: Reported) -> None:
     lists_all_begun = status.launch_table == server.launch_table != ""
     was_unheard, in_doubt = server.unheard, _ends_in_doubt(state, server, status)
     if booted:
-        lost = (task for task in status.tasks if task.exit and task.exit.cause == "lost")
-        forgotten_jobs.note_losses(state, number, lost)
-        _note_forgotten_replacement(state, command)
         _revoke_older_credentials(state, command)
         replaced_machines.note_address(state, number, status)
-        status = _with_finished(state.servers[number], status)
         server = replace(_register(state, number, status), issued_ms=command.issued_ms)
     if booted or server.replica != command.replica:
         server = replace(server, connected_s=state.ledger.uptime_s)
     if server.replica is None:
         server = replace(server, found_silent_after=NO_DOWNTIME)
     orphans = tuple(filter(_orphans(server, status).__contains__, server.orphans))
-    restored = server.restored and bool(orphans)
+    spared = tuple(job for job in server.spared if job in orphans and job in _alive(status))
     account_for(
-        state, number, replace(server, replica=command.replica, orphans=orphans, restored=restored)
+        state, number, replace(server, replica=command.replica, orphans=orphans, spared=spared)
     )
     for task, seen in _pair(server, status):
         if seen:
             measuring.note_report(state, task, seen, status.age_s, before)
         if seen and task not in in_doubt:
-            _note_progress(state, task, seen, command)
+            totals = (it[2] for it in status.consumed if it[:2] == (task.job, task.attempt))
+            loss = command.losses.get(task.job, 0.0)
+            _note_progress(state, task, seen, loss, next(totals, None) if seen.exit else None)
         elif booted and (state.row_of(task).started or not lists_all_begun):
             measuring.note_unmeasured_end(state, task, tasks.NOT_FOUND, before)
             tasks.not_found(state, task, was_unheard)
@@ -248,20 +248,6 @@ def report(state: State, command: Reported) -> None:
 
 def check_of(state: State, status: Status) -> CheckState | None:
     return status.check
-
-
-def is_from_a_rival(state: State, command: Reported) -> bool:
-    return bool(why_a_rival(state.servers[command.server], command.status, command.issued_ms))
-
-
-def _note_forgotten_replacement(state: State, command: Reported) -> None:
-    """If this machine took over before the restore, the old one's report since proved nothing."""
-    server = state.servers[command.server]
-    is_another = server.launch_table not in ("", command.status.launch_table)
-    is_reissued = server.issued_ms < command.issued_ms < 1000 * state.ledger.restored_s
-    is_successor = replaced_machines.is_successor(state, command.server, command.status)
-    if is_successor or (is_another and is_reissued):
-        state.put_server(command.server, replace(server, restored=True))
 
 
 def _revoke_older_credentials(state: State, command: Reported) -> None:
@@ -283,14 +269,15 @@ def _ends_in_doubt(state: State, server: Server, status: Status) -> list[Task]:
     return [task for task, job in ended if job.may_run_again or job.has_restarts_left]
 
 
-def _with_finished(server: Server, status: Status) -> Status:
-    """Adds the exits that a restore has forgotten, or the job's other tasks would be killed."""
-    missing = {(task.job, task.attempt) for task, seen in _pair(server, status) if seen is None}
-    ends = [one for one in status.finished if one.exit and (one.job, one.attempt) in missing]
-    return replace(status, tasks=(*status.tasks, *ends)) if server.restored else status
+def note_task(state: State, task: Task, seen: TaskStatus, held_s: float = 0.0) -> None:
+    """What a server has told of one task, outside its usual reports."""
+    measuring.note_report(state, task, seen, held_s, state.servers[state.row_of(task).server])
+    _note_progress(state, task, seen)
 
 
-def _note_progress(state: State, task: Task, seen: TaskStatus, command: Reported) -> None:
+def _note_progress(
+    state: State, task: Task, seen: TaskStatus, loss: float = 0.0, used: Consumed | None = None
+) -> None:
     row, end = state.row_of(task), seen.exit
     if not row.started and (end is None or shows_a_start(state, end)):
         tasks.started(state, task)
@@ -298,10 +285,7 @@ def _note_progress(state: State, task: Task, seen: TaskStatus, command: Reported
         job = state.jobs[task.job]
         state.put_job(job.with_row(task.node_rank, limit_version=seen.limit_version))
     if end:
-        totals = (
-            each[2] for each in command.status.consumed if each[:2] == (task.job, task.attempt)
-        )
-        tasks.gone(state, task, end, command.losses.get(task.job, 0.0), next(totals, None))
+        tasks.gone(state, task, end, loss, used)
         return
     if seen.success and not row.success:
         state.put_job(state.jobs[task.job].with_row(task.node_rank, success=seen.success))
@@ -312,6 +296,7 @@ def _note_progress(state: State, task: Task, seen: TaskStatus, command: Reported
     if seen.held and row.phase != "held":
         tasks.held(state, task)
     save_advice.note_report(state, task, seen)
+    task_warnings.note_report(state, task, seen)
     stop_proposals.note_report(state, task, seen)
 
 
@@ -320,22 +305,12 @@ def shows_a_start(state: State, end: Exit) -> bool:
 
 
 def account_for(state: State, number: int, server: Server) -> None:
-    """Stores a server that reported or was fenced, and ends cancellations that waited for it."""
+    """Stores a server that reported or was fenced, and notes what may have waited for that."""
     old = state.servers[number]
-    holdings = tuple(each for each in server.holdings if each.job in server.orphans)
-    state.put_server(number, server := replace(server, holdings=holdings))
-    if (old.orphans, old.unheard) != (server.orphans, server.unheard):  # see `_may_finish`
-        state.changes.servers.update(state.orphans_ports.get(number, ()))
-    if old.orphans != server.orphans:
-        follow_up_arrays(state, old.orphans)
-    if not state.unheard:
-        lifecycle.finish_held(state, state.by_state["held"] if old.unheard else old.orphans)
-
-
-def follow_up_arrays(state: State, orphans: tuple[str, ...]) -> None:
-    for orphan in orphans:
-        if (array := split_id(orphan)[0]) in state.arrays:  # it may have room for another element
-            state.follow_up(state.jobs[array])
+    state.put_server(number, server)
+    if old.unheard and not server.unheard:
+        state.changes.heard.append(number)
+    state.changes.doubted += set(old.orphans).difference(server.orphans)
 
 
 def _register(state: State, number: int, status: Status) -> Server:
@@ -359,8 +334,8 @@ def _register(state: State, number: int, status: Status) -> Server:
         sick=status.sick,
         incomplete=False,
         orphans=tuple(sorted(orphans)),
-        orphans_meeting=status.meeting if orphans and server.restored else None,
-        holdings=status.holdings if server.restored else (),
+        spared=tuple(sorted(orphans)) if server.gap else server.spared,
+        gap=None,
         fenced=None,
     )
 
@@ -368,6 +343,10 @@ def _register(state: State, number: int, status: Status) -> Server:
 def _pair(server: Server, status: Status) -> list[tuple[Task, TaskStatus | None]]:
     seen = {(task.job, task.attempt): task for task in status.tasks}
     return [(task, seen.get((task.job, task.attempt))) for task in server.tasks]
+
+
+def _alive(status: Status) -> set[str]:
+    return {task.job for task in status.tasks if not task.exit}
 
 
 def _orphans(server: Server, status: Status) -> set[str]:
@@ -418,10 +397,9 @@ def fence(state: State, command: Fence) -> Done:
     server = check_still_silent(state, number, command.incarnation, command.silent_since_s)
     if server.unheard:  # so the operator cannot have meant a machine that it replaced
         replaced_machines.forget_move(state, number)
-    forgotten_jobs.note_losses(state, number, server.holdings)
     account_for(state, number, replace(disowned(state, server), fenced=command.reason))
     for task in server.tasks:
-        tasks.lost(state, task, _FENCED)
+        tasks.lost(state, task, tasks.FENCED)
     return Done(f"{name} is fenced, and its {server.busy_slots} reserved slots are free.")
 
 
@@ -453,6 +431,6 @@ def disowned(state: State, server: Server) -> Server:
         launch_table="",
         replica=None,
         orphans=(),
-        holdings=(),
-        restored=False,
+        spared=(),
+        gap=None,
     )

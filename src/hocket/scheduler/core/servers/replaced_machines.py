@@ -8,26 +8,30 @@ machines, since a replaced one that stayed on reports just as one that was never
 A successor with a copy of the old credentials revokes nothing. So each change of a server's address
 or board leaves a *mark* among the revocations, which outlasts a restore as they do. A server that
 does not match its mark is *superseded*, and releases and cancellations wait for its successor.
+
+A removal leaves a mark too. So a server that was removed and added again since the backup can be
+added once more, though its old number will never report.
 """
 
 import re
 import zlib
-from collections.abc import Iterable
+from collections.abc import Collection
 
 from hocket.model.api import Done
 from hocket.model.messages import Status
-from hocket.scheduler.core.attempts import lifecycle
-from hocket.scheduler.core.state.commands import KeptRevocations, Refused, TrustMachines
+from hocket.scheduler.core.state.commands import KeptRevocations, Refused, Reported, TrustMachines
 from hocket.scheduler.core.state.server import Server
 from hocket.scheduler.core.state.state import State
 
 _MARK = re.compile(r"server-([0-9]{1,9})-address")
+_REMOVAL = re.compile(r"server-([0-9]{1,9})-removals")  # a count, which is odd while it is removed
 _A_MOVE = 2**32  # a mark counts the moves, so that the latest is the highest, and adds a hash
 
 
 def note_address(state: State, number: int, host: Server | Status) -> None:
     """Called as an agent registers."""
-    if number not in state.ledger.superseded:
+    note_removal(state, number, is_removed=False)
+    if number not in state.ledger.recovery.superseded:
         old = state.servers[number]
         is_new_board = old.machine.board not in ("", host.machine.board)
         if is_new_board or old.address not in ("", host.address):
@@ -36,20 +40,42 @@ def note_address(state: State, number: int, host: Server | Status) -> None:
         forget_move(state, number)
 
 
-def is_successor(state: State, number: int, host: Server | Status) -> bool:
-    return number in state.ledger.superseded and _is_marked(state, number, host)
+def took_over_unknown(state: State, command: Reported) -> bool:
+    """Whether this machine took over before the restore, so that the old one's report is void."""
+    server, status, recovery = state.servers[command.server], command.status, state.ledger.recovery
+    is_another = server.launch_table not in ("", status.launch_table)
+    is_reissued = server.issued_ms < command.issued_ms < 1000 * recovery.at_s
+    is_successor = command.server in recovery.superseded and _is_marked(
+        state, command.server, status
+    )
+    return not server.unheard and (is_successor or (is_another and is_reissued))
 
 
-def note_marks(state: State, names: Iterable[str]) -> None:
+def was_removed(state: State, number: int) -> bool:
+    return state.ledger.revoked_ms.get(f"server-{number}-removals", 0) % 2 == 1
+
+
+def note_removal(state: State, number: int, is_removed: bool) -> None:
+    if was_removed(state, number) != is_removed:
+        name, known = f"server-{number}-removals", state.ledger.revoked_ms
+        state.ledger.revoked_ms = known | {name: known.get(name, 0) + 1}
+
+
+def note_marks(state: State, names: Collection[str]) -> None:
     """Called with the revocations that the log has just learned from a replica."""
+    for mark in filter(None, map(_REMOVAL.fullmatch, names)):
+        if (number := int(mark[1])) < len(state.servers) and not state.servers[number].unheard:
+            note_removal(state, number, state.servers[number].removed)
     ledger, marks = state.ledger, filter(None, map(_MARK.fullmatch, names))
     numbers = {number for mark in marks if (number := int(mark[1])) < len(state.servers)}
     moved = {n for n in numbers if not _is_marked(state, n, state.servers[n])}
-    ledger.superseded = tuple(sorted(set(ledger.superseded) - numbers | moved))
+    ledger.recovery.superseded = tuple(sorted(set(ledger.recovery.superseded) - numbers | moved))
 
 
 def forget_move(state: State, number: int) -> None:
-    state.ledger.superseded = tuple(n for n in state.ledger.superseded if n != number)
+    state.ledger.recovery.superseded = tuple(
+        n for n in state.ledger.recovery.superseded if n != number
+    )
 
 
 def _hash(host: Server | Status) -> int:
@@ -70,34 +96,37 @@ def _mark(state: State, number: int, host: Server | Status) -> None:
 def doubt(state: State) -> None:
     """Called with the backup's state. A doubt that was open in the backup stays open."""
     ledger = state.ledger
-    if ledger.machines_in_doubt_since_s is None:
-        ledger.machines_in_doubt_since_s = ledger.restored_s
-    ledger.witnesses = ()
+    if ledger.recovery.machines_in_doubt_since_s is None:
+        ledger.recovery.machines_in_doubt_since_s = ledger.restored_s
+    ledger.recovery.witnesses = ()
 
 
 def note_witness(state: State, command: KeptRevocations) -> None:
     ledger = state.ledger
     if is_witness_wanted(state, command):
-        ledger.witnesses += (command.replica,)
-        if 2 * len(ledger.witnesses) > command.replicas:
+        ledger.recovery.witnesses += (command.replica,)
+        if 2 * len(ledger.recovery.witnesses) > command.replicas:
             _end_doubt(state)
 
 
 def is_witness_wanted(state: State, command: KeptRevocations) -> bool:
-    since_s, known = state.ledger.machines_in_doubt_since_s, state.ledger.witnesses
+    since_s, known = (
+        state.ledger.recovery.machines_in_doubt_since_s,
+        state.ledger.recovery.witnesses,
+    )
     return since_s is not None and command.since_s <= since_s and command.replica not in known
 
 
 def trust(state: State, _: TrustMachines) -> Done:
-    if state.unheard or state.ledger.unlisted:
+    if state.unheard or state.ledger.recovery.unlisted:
         raise Refused("conflict", f"first wait for {state.unheard_server()}")
-    for number in state.ledger.superseded:
+    for number in state.ledger.recovery.superseded:
         _mark(state, number, state.servers[number])
-    state.ledger.superseded = ()
+    state.ledger.recovery.superseded = ()
     _end_doubt(state)
     return Done("The machines that have reported are taken for their servers' latest.")
 
 
 def _end_doubt(state: State) -> None:
-    state.ledger.machines_in_doubt_since_s = None
-    lifecycle.finish_held(state, state.by_state["held"])
+    state.ledger.recovery.machines_in_doubt_since_s = None
+    state.changes.doubted += state.by_state["held"]

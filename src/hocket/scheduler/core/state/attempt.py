@@ -213,7 +213,9 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     outcome: Outcome = NO_OUTCOME  # final once every task is gone
     stopped_uptime_s: float = 0.0  # when its tasks were told to stop
     stopped_s: float = 0.0  # the date of that, or of the latest proposal to
-    succeeded_s: float = 0.0  # the date of a success that counts once every server has reported
+    held_end_s: float = (
+        0.0  # the date of its end, while its job is held since it may have run again
+    )
 
     loss: float = 0.0  # the share of its time that it lost to the network
     partly_released: bool = False  # some tasks linger, and the servers of the rest are free again

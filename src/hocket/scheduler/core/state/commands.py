@@ -32,6 +32,7 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.announcements import Announcements
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.core.state.server import PowerOrder
+from hocket.scheduler.core.state.tickets import Ticket
 from hocket.scheduler.core.state.times import NO_DOWNTIME, Downtime
 
 SERVERS_A_COMMAND = 4096
@@ -67,6 +68,7 @@ class Restored(_Command, frozen=True):
 
     at_s: int
     switches_off: bool = False  # the site has a power command
+    epoch: int = 0  # the backup's
 
 
 class TrustKeys(_Command, frozen=True):
@@ -302,6 +304,7 @@ class Reported(_Command, frozen=True):
     status: Status
     losses: dict[str, float] = {}  # by exited job, the share of its time lost to the network
     issued_ms: int = 0  # the date of its agent's credentials
+    tickets: tuple[Ticket, ...] = ()  # those of the status, opened
 
 
 class Detached(_Command, frozen=True):

@@ -20,8 +20,8 @@ INDEXED_A_STEP = 10  # records, which take about as long as a step of a digest
 # By name in `State`. The first kind has only values that never change, and so is quick to copy.
 FLAT = """server_numbers unmade dropped held_by_restore partly_gone with_lost_peers hung
     asked_to_stop set_aside found_slow unheard silent fenced with_power_orders orphans held_by
-    held_by_orphans queued_for active_bytes active_bytes_of finished_bytes finished_bytes_of"""
-GROUPED = "by_state by_key finished_of dependents sick_and_busy attached orphaned_elements"
+    queued_for active_bytes active_bytes_of finished_bytes finished_bytes_of"""
+GROUPED = "by_state by_key finished_of dependents sick_and_busy attached awaiting"
 
 Indexes = dict[tuple[object, ...], object]  # by name, and then by the part of it
 
@@ -79,8 +79,6 @@ def _indexes(state: State) -> Indexes:
         add(vars(pool), "counters", name)
     for name, array in state.arrays.items():
         add({**array.by_state, "queued_at": array.queued_at, "ready": array.ready}, "arrays", name)
-    for server, told in state.orphans_ports.items():
-        add(told, "orphans_ports", server)
     add(vars(state.logins), "logins")
     add(vars(state.scripts), "scripts")
     return found

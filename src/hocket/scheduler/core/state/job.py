@@ -24,6 +24,7 @@ from hocket.model.spec import LONGEST_LIMIT_S, JobSpec
 from hocket.scheduler.core.state.array_progress import Progress
 from hocket.scheduler.core.state.attempt import NO_ATTEMPT, Attempt, StopCause
 from hocket.scheduler.core.state.packed_specs import unpack
+from hocket.scheduler.core.state.tickets import Found
 from hocket.scheduler.core.state.totals import NO_HABITS, NO_TOTALS, Habits, Totals
 
 PLACED: tuple[JobState, ...] = ("starting", "running", "stopping")
@@ -47,6 +48,18 @@ class Backoff(Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 NO_BACKOFF = Backoff()
+
+
+class Recovered(Struct, frozen=True, omit_defaults=True, gc=False):
+    """What agents have told of a job since a restore."""
+
+    from_ticket: bool = False  # the backup lacks it, so its spec is abridged; see `revival`
+    shares_its_key: bool = False  # it is from a ticket, and its key has since made another job
+    found: Found | None = None  # a later attempt, which has yet to be adopted
+    released_to: int | None = None  # a server where it ran, after a release that the backup lacks
+
+
+NOT_RECOVERED = Recovered()
 
 
 class Issued(Struct, frozen=True, array_like=True, gc=False):
@@ -74,8 +87,8 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     reason: str = ""  # why it is held, stopping or finished
     cancelled: bool = False  # from the request on, while it may still be stopping or held
     restored: bool = False  # it comes from a backup, and may have run since
+    recovered: Recovered = NOT_RECOVERED
     may_repeat: bool = False  # it is held for its key; see `forgotten_keys`
-    released_to: int | None = None  # a server where it ran, after a release that the backup lacks
     finished_s: float | None = None
     finished_uptime_s: float = 0.0
     history: tuple[JobEvent, ...] = ()
@@ -188,6 +201,10 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         habits = replace(self.habits, **fields)
         return replace(self, habits=NO_HABITS if habits == NO_HABITS else habits)
 
+    def with_recovered(self, **fields: object) -> "Job":
+        recovered = replace(self.recovered, **fields)
+        return replace(self, recovered=NOT_RECOVERED if recovered == NOT_RECOVERED else recovered)
+
     def with_backoff(self, **fields: object) -> "Job":
         backoff = replace(self.backoff, **fields)
         return replace(self, backoff=NO_BACKOFF if backoff == NO_BACKOFF else backoff)
@@ -206,6 +223,11 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     def progress(self) -> Progress:
         assert self.array
         return self.array
+
+    @property
+    def listed_key(self) -> str:
+        """Its place in `State.by_key`. No real key has a space."""
+        return f"{self.key} {self.id}" if self.recovered.shares_its_key else self.key
 
     @property
     def is_element(self) -> bool:

@@ -14,6 +14,7 @@ from hocket.scheduler.core.state.fault_rate import FaultRate
 from hocket.scheduler.core.state.history_marks import HistoryMarks
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.links import Finding
+from hocket.scheduler.core.state.recovery import Recovery
 from hocket.scheduler.core.state.server import Lag, PowerOff
 from hocket.scheduler.core.state.spent import Spent
 
@@ -60,16 +61,7 @@ class Ledger(Struct):
     generation: int = 0  # rises whenever the planner must be built anew
     next_job: int = 1
     first_version: int = 1
-    restored_s: int = 0  # when the store was last restored
-    restored_uptime_s: float = 0.0
-    keys_in_doubt: bool = False  # from then until an operator trusts them
-    # The `restored_s` of the backup, until it is known that no replaced machine can register.
-    machines_in_doubt_since_s: int | None = None
-    witnesses: tuple[int, ...] = ()  # replicas that have kept their revocations since then
-    superseded: tuple[int, ...] = ()  # servers that moved since the backup, until heard there
-    counts_quotas_anew: bool = False  # until all servers have first been heard since
-    unlisted: tuple[int, ...] = ()  # servers whose agents have called since, though they were lost
-    untold_attempt: int = 0  # the highest that any server has left out of `Status.released`
+    recovery: Recovery = field(default_factory=Recovery)
     cluster: Cluster = NO_CLUSTER
     cluster_pieces: tuple[bytes, ...] = ()  # of a large cluster, until the log has them all
     link_gbps: dict[int, float] = {}  # where an operator says that it is not as built
@@ -99,10 +91,12 @@ class Ledger(Struct):
     calendar: tuple[Reservation, ...] = ()  # by their starts, until they have ended
     past_calendar: tuple[Reservation, ...] = ()  # the last to end, in case the clock was wrong
     removed_calendar: tuple[Reservation, ...] = ()  # the last to be removed, in case they return
-    cancelled_orphans: tuple[str, ...] = ()  # see `forgotten_jobs`
-    bereaved_orphans: tuple[tuple[str, int], ...] = ()  # likewise: attempts that have lost a task
     former_sizes: FormerSizes | None = None
     unanswered: tuple[Unanswered, ...] = ()
+
+    @property
+    def restored_s(self) -> int:
+        return self.recovery.at_s
 
     @property
     def tenants(self) -> set[str]:

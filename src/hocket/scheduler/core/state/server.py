@@ -1,10 +1,12 @@
 """What is known of a server. Like a job, it is frozen and replaced whole."""
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from hocket.model.api import ServerState
-from hocket.model.messages import CheckState, Holding, Meeting
+from hocket.model.messages import CheckState
 from hocket.model.resources import UNMEASURED, Machine
+from hocket.scheduler.core.state.recovery import Gap
 from hocket.scheduler.core.state.times import NO_DOWNTIME, Downtime
 
 
@@ -87,7 +89,8 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     connected_s: float = 0.0  # the uptime when its agent last started, or came to that replica
     tasks: tuple[Task, ...] = ()
     orphans: tuple[str, ...] = ()  # jobs that run here, though the log has no such task
-    restored: bool = False  # from a restore until it is known to have no orphans
+    spared: tuple[str, ...] = ()  # of those, the ones that may finish; its agent ends the others
+    gap: Gap | None = None  # from a restore until it has reported
     drained: str | None = None  # the reason
     fenced: str | None = None  # the reason
     removed: bool = False
@@ -104,8 +107,6 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     set_aside_until_s: float = 0.0
     times_set_aside: int = 0  # in a row
     gangs: tuple[str, ...] = ()  # jobs that may still have a port here; see `gang_ports`
-    orphans_meeting: Meeting | None = None  # it counts only while there are orphans
-    holdings: tuple[Holding, ...] = ()  # of the orphans that a restore left it
     issued_ms: int = 0  # the date of the credentials with which its agent registered
 
     @property
@@ -155,7 +156,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def unheard(self) -> bool:
         """Whether it has not reported since a restore, so that anything may be running on it."""
-        return self.restored and not self.orphans and not self.removed
+        return self.gap is not None and not self.removed
 
     @property
     def jobs(self) -> set[str]:
@@ -163,23 +164,14 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
         return {*(task.job for task in self.tasks), *self.orphans}
 
     @property
-    def forgotten(self) -> tuple[str, ...]:
-        """The orphans that a restore left it. Its agent ends any other at once."""
-        return self.orphans if self.restored else ()
-
-    @property
     def busy_slots(self) -> int:
         return sum(len(task.slots) for task in self.tasks)
 
-    @property
-    def meetings(self) -> list[Meeting]:
-        """Those of its orphans."""
-        known = self.orphans_meeting, *(each.meeting for each in self.holdings)
-        return list(filter(None, known)) if self.orphans else []
-
-    def meeting_of(self, orphan: str) -> Meeting | None:
-        own = (it.meeting for it in self.holdings if it.job == orphan and not it.accelerators)
-        return next(own, self.orphans_meeting)
+    def without_orphan(self, job: str) -> "Server":
+        orphans, spared = (
+            tuple(it for it in own if it != job) for own in (self.orphans, self.spared)
+        )
+        return replace(self, orphans=orphans, spared=spared)
 
     def task_of(self, job: str) -> Task | None:
         return next((task for task in self.tasks if task.job == job), None)

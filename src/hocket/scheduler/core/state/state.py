@@ -38,7 +38,6 @@ WHOLE_SHARE_BYTES = 150_000_000  # the jobs of a user who holds more keep only t
 class Changes:
     results: dict[int, Result] = field(default_factory=dict)  # by ticket
     servers: set[int] = field(default_factory=set)  # whose desired state may differ
-    facts: list[object] = field(default_factory=list)
     replaced: dict[str, Job | None] = field(default_factory=dict)  # jobs, as they were before
     replaced_servers: dict[int, Server] = field(default_factory=dict)  # as they were before
     recipes: list[RecipeLearned] = field(default_factory=list)  # that the planner has learned
@@ -51,6 +50,8 @@ class Changes:
     saves: list[tuple[str, str]] = field(default_factory=list)
     resized: set[str] = field(default_factory=set)  # pools whose servers' sizes may have changed
     has_grown: bool = False  # the smallest server of some pool may have
+    heard: list[int] = field(default_factory=list)  # servers that have ceased to be unheard
+    doubted: list[str] = field(default_factory=list)  # held jobs that may now be known not to run
     side_effects: int = 0  # about how many jobs it changed that no command named
 
 
@@ -91,13 +92,10 @@ class State:
         self.fenced: set[int] = set()  # servers
         self.with_power_orders: set[int] = set()  # servers
         self.orphans: dict[int, tuple[str, ...]] = {}  # by server, where there are any
-        self.orphans_ports: dict[int, dict[int, set[int]]] = {}  # by their server, then who tells
-        self.orphaned_elements: dict[str, Counter[str]] = {}  # by array: on how many servers
+        self.awaiting: dict[int, set[str]] = {}  # by server, the jobs whose `found` awaits it
         self.counters = ServerCounters()
         self.fleets: defaultdict[str, Fleet] = defaultdict(Fleet)  # by pool
         self.held_by: Counter[str] = Counter()  # accelerators, by tenant
-        self.held_by_orphans: Counter[str] = Counter()  # and those that a restore forgot
-        self.orphans_holders: dict[Holder, int] = {}  # the same, by pool and user too
         self.queued_for: Counter[str | None] = Counter()  # jobs, by the pool that they name
         self.active_bytes = 0
         self.active_bytes_of: Counter[str] = Counter()  # by user
@@ -133,8 +131,12 @@ class State:
             yield from self.by_state[name].values()
 
     def orphaned_on(self, job_id: str) -> set[int]:
-        """The servers that run a task of this job which the log does not know."""
-        return {number for number, jobs in self.orphans.items() if job_id in jobs}
+        """The servers that run a task of this job, or of its elements, unknown to the log."""
+        orphans = ((number, job) for number, jobs in self.orphans.items() for job in jobs)
+        return {number for number, job in orphans if job_id in (job, split_id(job)[0])}
+
+    def is_spared(self, job_id: str) -> bool:
+        return any(job_id in self.servers[number].spared for number in self.orphans)
 
     def why_it_may_run(self, job_id: str) -> str | None:
         """Why an attempt that the restored backup does not know of may still be running."""
@@ -144,18 +146,18 @@ class State:
 
     def unheard_server(self) -> str | None:
         """A server on which anything may be running since a restore, and why, in words."""
-        if self.ledger.unlisted:
+        if self.ledger.recovery.unlisted:
             why = "whose agent calls, but which the backup lacks; add it again"
-            return f"server {self.ledger.unlisted[0]}, {why}"
+            return f"server {self.ledger.recovery.unlisted[0]}, {why}"
         if self.unheard:
             name = self.server_name(min(self.unheard))
             return f"{name}, which has not reported or been fenced since the restore"
-        if self.ledger.superseded:
-            name = self.server_name(self.ledger.superseded[0])
+        if self.ledger.recovery.superseded:
+            name = self.server_name(self.ledger.recovery.superseded[0])
             return (
                 f"the machine that took over {name} since the backup; see `hocket trust-machines`"
             )
-        if self.ledger.machines_in_doubt_since_s is not None:
+        if self.ledger.recovery.machines_in_doubt_since_s is not None:
             return "a machine that is newer than the backup; see `hocket trust-machines --help`"
         return None
 
@@ -163,9 +165,8 @@ class State:
         return bool(self.unheard or self.unheard_server())  # the first spares a search
 
     def admitted(self, array: str) -> int:
-        """How many elements count against an array's limit, orphans among them."""
-        orphans = self.orphaned_elements.get(array, ())
-        return self.arrays[array].admitted + len(orphans)
+        """How many elements count against an array's limit."""
+        return self.arrays[array].admitted
 
     def put_job(self, job: Job, event: str | None = None) -> Job:
         """Store a job that is new or not yet finished, and add the event to its history."""
@@ -189,6 +190,8 @@ class State:
             self._index_by_state(old, job)
         if job.state == "held" or (old and old.state == "held"):
             self._index_waits(old, job)
+        if job.recovered.found or (old and old.recovered.found):
+            self._index_found(old, job)
         if job.is_finished:
             self._count_active(job, -1)
             self.finished[job.id] = self.finished_of[job.user][job.id] = None
@@ -217,7 +220,7 @@ class State:
         else:
             del self.by_state[job.state][job.id]
         if not job.is_element:
-            del self.by_key[job.user][job.key]
+            del self.by_key[job.user][job.listed_key]
         self._count_finished(job, -1)
         self._count_script(job, 0, -1)
 
@@ -249,12 +252,6 @@ class State:
             (self.found_slow, server.slow_for),
         ):
             (index.add if belongs else index.discard)(number)
-        if server.orphans != old.orphans:
-            self._count_orphans(old, -1)
-            self._count_orphans(server, +1)
-        self._index_orphans_port(number, old, server)
-        if server.holdings != old.holdings:
-            self._count_holdings(number, old, server)
         self.orphans.pop(number, None)
         if server.orphans:
             self.orphans[number] = server.orphans
@@ -280,7 +277,7 @@ class State:
     @property
     def quotas_in_doubt(self) -> bool:
         """A server that has not reported since a restore may be running any tenant's jobs."""
-        return self.ledger.counts_quotas_anew and self.awaits_a_server()
+        return self.ledger.recovery.quotas_in_doubt and self.awaits_a_server()
 
     def server_name(self, number: int) -> str:
         return self.ledger.cluster.server_name(number)
@@ -305,7 +302,7 @@ class State:
         self._count_login(job, +1)
         self._count_script(job, +1, 0)
         if not job.is_element:
-            self.by_key[job.user][job.key] = job.id
+            self.by_key[job.user][job.listed_key] = job.id
         elif (array := self.jobs.get(split_id(job.id)[0])) and array.spec == job.spec:
             return replace(job, stored_spec=array.stored_spec)
         return interned(job)
@@ -348,34 +345,13 @@ class State:
                 if not self.dependents[other]:
                     del self.dependents[other]
 
-    def _count_holdings(self, number: int, old: Server, server: Server) -> None:
-        pool = self.ledger.cluster.pool_of(number).name
-        for sign, holdings in (-1, old.holdings), (+1, server.holdings):
-            for each in holdings:
-                self.held_by_orphans[each.tenant] += sign * each.accelerators
-                holder = pool, each.tenant, each.user
-                if held := self.orphans_holders.pop(holder, 0) + sign * each.accelerators:
-                    self.orphans_holders[holder] = held
-
-    def _index_orphans_port(self, number: int, old: Server, server: Server) -> None:
-        for first in {meeting.server for meeting in old.meetings} if old.orphans else ():
-            del self.orphans_ports[first][number]
-            if not self.orphans_ports[first]:
-                del self.orphans_ports[first]
-        for meeting in server.meetings if server.orphans else ():
-            told = self.orphans_ports.setdefault(meeting.server, {})
-            told.setdefault(number, set()).add(meeting.port)
-
-    def _count_orphans(self, server: Server, sign: int) -> None:
-        for job in server.orphans:
-            array, index = split_id(job)
-            if index is not None:
-                counts = self.orphaned_elements.setdefault(array, Counter())
-                counts[job] += sign
-                if not counts[job]:
-                    del counts[job]
-                if not counts:
-                    del self.orphaned_elements[array]
+    def _index_found(self, old: Job | None, job: Job) -> None:
+        if old and old.recovered.found:
+            self.awaiting[old.recovered.found.awaits].remove(job.id)
+            if not self.awaiting[old.recovered.found.awaits]:
+                del self.awaiting[old.recovered.found.awaits]
+        if job.recovered.found:
+            self.awaiting.setdefault(job.recovered.found.awaits, set()).add(job.id)
 
     def _count_active(self, job: Job, times: int) -> None:
         self.active_bytes += times * job.size_bytes

@@ -8,6 +8,7 @@ def migrate(attempt: Record, job: Record) -> None:
         for row in page:
             rows.migrate(row)
     _close(attempt)
+    rename(attempt, succeeded_s="held_end_s")
     _hand_over(attempt, job)
     attempt["declines"] = [attempt.pop(it, 0) for it in ("declines", "resumed_s", "ask_again_s")]
     drop(attempt, "begun_by_s", "ended_by_s", "late_launch_s", "vouched_s", "early_outage_s")

@@ -1,9 +1,9 @@
 """What a restore does to the state, given that the cluster ran on after the backup was taken.
 
 The epoch, job numbers and plan versions jump to the time of the restore, which is beyond anything
-that they reached since the backup. Agents must register again, which shows what became of the
-placed jobs. No job starts again until an operator releases it, and `forgotten_keys` sees to those
-that are submitted again. Every element of an array gets a record, since each may have run or not.
+that they reached since the backup. Agents must register again, and their `reports` show what
+became of the jobs. No job starts again until an operator releases it, and `forgotten_keys` sees to
+those that are submitted again. Every element of an array gets a record, since any may have run.
 
 The backup may also lack servers and power orders. An agent that calls from such a server counts as
 a server that has not reported. And each server gets a power order that no replica works on, which
@@ -24,6 +24,7 @@ from hocket.scheduler.core.jobs.history import note_fork
 from hocket.scheduler.core.servers import replaced_machines
 from hocket.scheduler.core.servers.presence import disowned
 from hocket.scheduler.core.state.commands import Restored, Unlisted
+from hocket.scheduler.core.state.recovery import Gap
 from hocket.scheduler.core.state.server import FORGOTTEN_REPLICA, PowerOrder, Server
 from hocket.scheduler.core.state.state import State
 
@@ -33,18 +34,21 @@ FORGOTTEN_CALL_S = 3600.0  # an unknown agent that first calls later is taken fo
 def begin_again(state: State, command: Restored) -> None:
     replaced_machines.doubt(state)
     note_fork(state)
-    ledger = state.ledger
+    ledger, recovery = state.ledger, state.ledger.recovery
     beyond = max(1000 * command.at_s, ledger.next_job)
+    gap = Gap((command.epoch, ledger.position, "", 0), ledger.next_job)
     ledger.next_job = ledger.first_version = beyond
-    ledger.restored_s, ledger.restored_uptime_s = command.at_s, ledger.uptime_s
-    ledger.counts_quotas_anew = ledger.keys_in_doubt = True
+    if not state.quotas_in_doubt:  # or the backup itself had servers to hear from
+        recovery.gap, recovery.revived = gap, {}
+    recovery.at_s, recovery.uptime_s = command.at_s, ledger.uptime_s
+    recovery.quotas_in_doubt = recovery.keys_in_doubt = True
     forgotten = (PowerOrder(FORGOTTEN_REPLICA, ledger.position),) * command.switches_off
     state.changes.notes.append("The store was restored, so every agent must register again.")
     for number, server in enumerate(state.servers):
         silent = replace(disowned(state, server), silent_since_s=ledger.uptime_s)
         silent = replace(silent, backup_table=table_to_compare(state, server))
         orders = server.power_orders + forgotten
-        state.put_server(number, replace(silent, restored=True, power_orders=orders))
+        state.put_server(number, replace(silent, gap=server.gap or gap, power_orders=orders))
     for array in list(state.arrays):
         make_all(state, state.jobs[array])
     for job_id in sorted([*state.by_state["held"], *state.by_state["queued"]], key=id_order):
@@ -63,9 +67,9 @@ def table_to_compare(state: State, server: Server) -> str:
 
 
 def note_unlisted(state: State, command: Unlisted) -> None:
-    is_soon = state.ledger.uptime_s < state.ledger.restored_uptime_s + FORGOTTEN_CALL_S
-    state.ledger.counts_quotas_anew |= is_soon
-    called = {*state.ledger.unlisted, *command.servers}
-    state.ledger.unlisted = tuple(
+    is_soon = state.ledger.uptime_s < state.ledger.recovery.uptime_s + FORGOTTEN_CALL_S
+    state.ledger.recovery.quotas_in_doubt |= is_soon
+    called = {*state.ledger.recovery.unlisted, *command.servers}
+    state.ledger.recovery.unlisted = tuple(
         number for number in sorted(called) if number >= len(state.servers)
     )

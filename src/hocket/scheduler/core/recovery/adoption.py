@@ -1,0 +1,247 @@
+"""An attempt that was found after a restore becomes its job's latest, as if it had been placed.
+
+That needs its slots. They are its own on a server that has reported. On one that has not, the
+backup may have an earlier job there, whose exit that server is about to tell. So an attempt waits,
+with its job held and its live tasks spared, until
+
+- each of its servers has reported or been fenced, or else
+- some task of it lives, and the log has its slots free on the servers that are still unheard.
+
+Its tasks then start and end by the usual rules, and `Job.restored` keeps it from running again.
+"""
+
+from collections.abc import Iterable
+from operator import attrgetter
+
+from msgspec.structs import asdict, replace
+
+from hocket.model.api import JobEvent
+from hocket.model.job_control import JobUpdate
+from hocket.model.messages import RELEASED_ATTEMPTS, Exit, TaskStatus
+from hocket.model.plan import Placement, Plan
+from hocket.scheduler.core.attempts import (
+    gang_ports,
+    lifecycle,
+    measuring,
+    orders,
+    tasks,
+    validator,
+)
+from hocket.scheduler.core.attempts.transitions import judge, move
+from hocket.scheduler.core.recovery import revival
+from hocket.scheduler.core.servers import presence
+from hocket.scheduler.core.state.attempt import StopOrder
+from hocket.scheduler.core.state.commands import PartialRelease
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.server import Task
+from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.tickets import Found, Sighting, Ticket, unpacked
+
+_OVERTAKEN = StopOrder("requeue", "a later attempt was found")
+
+
+def note_found(state: State, job: Job, ticket: Ticket, sighting: Sighting) -> None:
+    known = job.recovered.found
+    if known and known.ticket.attempt > ticket.attempt:
+        return
+    if known and known.ticket.attempt == ticket.attempt:
+        latest = max(known.ticket, ticket, key=lambda each: len(each.orders))
+        found = Found(latest, known.awaits, known.sightings | {ticket.server: sighting})
+        is_news = _lives(found) and not _lives(known)
+    else:
+        found, is_news = Found(ticket, ticket.server, {ticket.server: sighting}), True
+    job = state.put_job(job.with_recovered(found=found))
+    if job.is_placed:
+        _end_the_earlier(state, job)
+    if is_news or found.awaits == ticket.server:
+        _try(state, job.id)
+
+
+def note_exit(state: State, number: int, sighting: Sighting) -> None:
+    """Of a task that was spared meanwhile."""
+    job = state.jobs.get(sighting.task.job)
+    if job and (found := job.recovered.found) and found.ticket.attempt == sighting.task.attempt:
+        if known := found.sightings.get(number):
+            sighting = replace(sighting, seat=known.seat)
+        found = replace(found, sightings=found.sightings | {number: sighting})
+        state.put_job(job.with_recovered(found=found))
+
+
+def advance(state: State) -> None:
+    """Does what has waited for the servers that have just reported, or been fenced."""
+    changes = state.changes
+    heard, changes.heard = changes.heard, []
+    for job_id in sorted({job for number in heard for job in state.awaiting.get(number, ())}):
+        _try(state, job_id)
+    doubted, changes.doubted = changes.doubted, []
+    if not state.unheard:
+        _end_held(state, state.by_state["held"] if heard else doubted)
+
+
+def _end_held(state: State, job_ids: Iterable[str]) -> None:
+    """Ends those of these held jobs that had only to be known to run nowhere."""
+    for job in filter(None, map(state.by_state["held"].get, sorted(job_ids))):
+        if job.cancelled:
+            if not state.why_it_may_run(job.id):
+                was_ended_so = job.stop_cause == "cancellation"
+                lifecycle.finish(state, job, "cancel", job.latest.held_end_s * was_ended_so)
+        elif job.recovered.found:
+            continue
+        elif job.latest.held_end_s and not job.stop_cause:
+            if not state.is_spared(job.id):
+                lifecycle.finish(state, replace(job, reason=""), "succeed", job.latest.held_end_s)
+            else:  # a later attempt, with no ticket
+                state.put_job(job.with_attempt(held_end_s=0.0))
+        elif job.recovered.from_ticket and not state.why_it_may_run(job.id):
+            revival.end(state, job)
+
+
+def give_orders(state: State, job: Job, ticket: Ticket) -> None:
+    """Those to stop that its attempt had, and the log lacks."""
+    lacking = {cause: reason for cause, reason in ticket.orders if not job.latest.order(cause)}
+    if not (more := [StopOrder(*each) for each in lacking.items()]):
+        return
+    job = job.with_attempt(orders=(*job.latest.orders, *more))
+    job = replace(job, cancelled=job.cancelled or bool(job.latest.order("cancellation")))
+    orders.put_job(state, judge(state, job))
+
+
+def _lives(found: Found) -> bool:
+    return any(each.task.exit is None for each in found.sightings.values())
+
+
+def _end_the_earlier(state: State, job: Job) -> None:
+    """No attempt is placed before the last is over. The later one's ticket has its charge."""
+    state.put_job(job.with_attempt(orders=(*job.latest.orders, _OVERTAKEN)))
+    for row in job.latest.rows:
+        if task := state.servers[row.server].task_of(job.id):
+            ran_s = row.times.ran_by_s(state.ledger.recovery.uptime_s) if row.times else 0.0
+            seen = TaskStatus(job.id, job.attempt, Exit("exited", 0, cut_short="told"), ran_s=ran_s)
+            presence.note_task(state, task, seen)
+
+
+def _try(state: State, job_id: str) -> None:
+    job = state.jobs[job_id]
+    if not (found := job.recovered.found):
+        return
+    ticket = found.ticket
+    placement = Placement(unpacked(ticket.servers), ticket.slots)
+    if (number := _awaited(state, found, placement)) is not None:
+        state.put_job(job.with_recovered(found=replace(found, awaits=number)))
+        if ticket.gang_port and placement.servers[0] < len(state.servers):
+            gang_ports.keep(state, job.id, placement.servers[0])
+    elif _fits(state, job, placement):
+        _adopt(state, job.with_recovered(found=None), found, placement)
+    else:
+        state.put_job(job.with_recovered(found=None))
+
+
+def _awaited(state: State, found: Found, placement: Placement) -> int | None:
+    """A CPU job's seat on a server is known only from there."""
+    may_go_ahead = _lives(found) and placement.slots
+    for number in placement.servers:
+        if number >= len(state.servers):
+            return number
+        server, sighting = state.servers[number], found.sightings.get(number)
+        if not server.unheard or (sighting and sighting.task.exit and server.address):
+            continue
+        is_free = all(set(task.slots).isdisjoint(placement.slots) for task in server.tasks)
+        if sighting or not (may_go_ahead and is_free and server.address):
+            return number
+    return None
+
+
+def _fits(state: State, job: Job, placement: Placement) -> bool:
+    """It may not, since pools are as in the backup."""
+    cluster = state.ledger.cluster
+    pool = cluster.pool(job.spec.pool)
+    width = pool.accelerators_per_server
+    is_in_its_pool = all(cluster.pool_of(number) == pool for number in placement.servers)
+    return is_in_its_pool and all(slot < width for slot in placement.slots)
+
+
+def _adopt(state: State, job: Job, found: Found, placement: Placement) -> None:
+    ticket, ledger = found.ticket, state.ledger
+    if job.cancelled:
+        ticket = replace(ticket, orders=(*ticket.orders, ("cancellation", job.reason)))
+    seats = {number: each.seat for number, each in found.sightings.items()}
+    job = _as_it_was_placed(state, validator.with_latest_kept(state, job), ticket)
+    attempt = validator.new_attempt(state, job, placement, seats=seats)
+    attempt = replace(attempt, standby=False, gang_port=ticket.gang_port, placed_s=ticket.placed_s)
+    age_s = max(0.0, ledger.at_s - ticket.placed_s)
+    attempt = replace(attempt, placed_uptime_s=ledger.uptime_s - age_s)
+    job = replace(job, attempt=attempt.number, latest=attempt, plan=Plan())
+    job = replace(job, version=max(job.version + 1, ledger.first_version))
+    placed = JobEvent(ticket.placed_s, f"was placed on {validator.names(state, placement)}")
+    job = replace(job, history=tuple(sorted((*job.history, placed), key=attrgetter("at_s"))))
+    job = move(state, job, "place", f"has attempt {attempt.number} back, which a restore forgot")
+    give_orders(state, job, ticket)
+    longest = max(found.sightings.values(), key=lambda each: each.task.ran_s or 0.0)
+    missing = [n for n in placement.servers if not _take_over(state, job, n, found)]
+    for number in missing:
+        if not state.servers[number].unheard:
+            _note_missing(state, job, number, longest)
+    if state.jobs[job.id].is_placed:
+        _release_what_is_gone(state, placement)
+
+
+def _as_it_was_placed(state: State, job: Job, ticket: Ticket) -> Job:
+    spec, totals = ticket.spec, job.totals
+    terms = JobUpdate(spec.priority, spec.time_limit_s, spec.name, spec.trainer)
+    if terms != job.terms:
+        updated = replace(job.spec, **asdict(terms))
+        job = replace(job, stored_spec=updated, as_submitted=job.as_submitted or job.terms)
+    if (unbooked_s := ticket.charged_s - totals.accelerator_s - totals.core_s) > 0:
+        job = lifecycle.book_late(state, job, unbooked_s)
+    if ticket.attempt > RELEASED_ATTEMPTS:
+        job = job.with_recovered(released_to=ticket.server)
+    return replace(
+        job.with_totals(withdrawn=ticket.withdrawn),
+        attempt=ticket.attempt - 1,
+        spare_slots=ticket.spare_slots,
+        restarts_used=ticket.restarts_used,
+        limit_used_s=ticket.limit_used_s,
+        holds=(),
+        awaits=(),
+        unmet="",
+        reason="",
+        may_repeat=False,
+        restored=True,
+    )
+
+
+def _take_over(state: State, job: Job, number: int, found: Found) -> bool:
+    """Returns whether that server still has the task, or its exit."""
+    server, sighting = state.servers[number], found.sightings.get(number)
+    if not (sighting and (sighting.task.exit or job.id in server.orphans)):
+        return False
+    state.put_server(number, server.without_orphan(job.id))
+    held_s = state.ledger.uptime_s - sighting.uptime_s
+    presence.note_task(state, _task(state, job, number), sighting.task, held_s)
+    return True
+
+
+def _note_missing(state: State, job: Job, number: int, longest: Sighting) -> None:
+    """It is taken to have run for as long as its peers."""
+    server, task = state.servers[number], _task(state, job, number)
+    end = tasks.FENCED if server.state in ("fenced", "removed") else tasks.NOT_FOUND
+    held_s = state.ledger.uptime_s - longest.uptime_s
+    measuring.note_report(state, task, replace(longest.task, exit=end), held_s, server)
+    if end is tasks.FENCED:
+        tasks.lost(state, task, end)
+    else:
+        tasks.not_found(state, task, was_unheard=True)
+
+
+def _task(state: State, job: Job, number: int) -> Task:
+    task = state.servers[number].task_of(job.id)
+    assert task
+    return task
+
+
+def _release_what_is_gone(state: State, placement: Placement) -> None:
+    """A job keeps the servers of its ended tasks for a while, but these may have gone to others."""
+    servers = set(placement.servers)
+    for job in map(state.jobs.__getitem__, sorted(state.partly_gone)):
+        if not servers.isdisjoint(job.placement.servers):
+            lifecycle.release_partly(state, PartialRelease(job.id, job.attempt))

@@ -1,0 +1,86 @@
+"""What an agent tells after a restore, before it registers.
+
+The server's `Gap` goes to its agent, which answers with the exits that it has kept since then, a
+page at a time, and with the tasks that it still has. Each comes with its ticket. The last page is
+the registration, so a server counts as unheard until it has told everything.
+
+    a task's attempt is        then
+    placed in the log          it gets the exit, and any orders to stop that were forgotten
+    later than the log's       it is *found*, and `adoption` makes it the job's latest
+    of no job in the log       `revival` first makes that job, if the backup was too early for it
+    any other                  the log knows how it ended
+
+A live task with no ticket, as release 0.4 started them, remains an orphan. It is spared, and its
+server takes nothing new until it has ended.
+"""
+
+from msgspec.structs import replace
+
+from hocket.model.messages import TaskStatus
+from hocket.scheduler.core.recovery import adoption, revival
+from hocket.scheduler.core.servers import presence, replaced_machines
+from hocket.scheduler.core.state import tickets
+from hocket.scheduler.core.state.commands import Reported
+from hocket.scheduler.core.state.recovery import Gap
+from hocket.scheduler.core.state.sealing import Keys
+from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.tickets import Sighting, Ticket
+
+
+def with_tickets_opened(command: Reported, keys: Keys) -> Reported:
+    """A replica does this before the report enters the log. It drops those that it cannot open."""
+    status = command.status
+    sealed = (task.ticket for task in (*status.ended, *status.tasks) if task.ticket)
+    found = tuple(filter(None, (tickets.opened(each, keys) for each in sealed)))
+    live, ended = (
+        tuple(replace(it, ticket=b"") for it in some) for some in (status.tasks, status.ended)
+    )
+    return replace(command, status=replace(status, tasks=live, ended=ended), tickets=found)
+
+
+def report(state: State, command: Reported) -> None:
+    number, status = command.server, command.status
+    if not presence.is_accepted(state, command):
+        return
+    is_new = status.incarnation != state.servers[number].incarnation and not status.incomplete
+    if is_new and replaced_machines.took_over_unknown(state, command):
+        state.put_server(number, replace(state.servers[number], gap=state.ledger.recovery.gap))
+    if is_new and (gap := state.servers[number].gap):
+        _take_in(state, command, gap)
+        if status.next_page:
+            server = replace(state.servers[number], gap=replace(gap, since=status.next_page))
+            state.put_server(number, server)
+            return
+    for task in status.tasks if state.servers[number].spared else ():
+        if task.exit:
+            adoption.note_exit(state, number, _sighting(state, command, task))
+    presence.report(state, command)
+
+
+def _take_in(state: State, command: Reported, gap: Gap) -> None:
+    number, status = command.server, command.status
+    state.put_server(number, replace(state.servers[number], connected_s=state.ledger.uptime_s))
+    own = {(it.job, it.attempt): it for it in command.tickets if it.server == number}
+    for seen in (*status.ended, *status.tasks):
+        if ticket := own.get((seen.job, seen.attempt)):
+            _note_ticket(
+                state, ticket, replace(_sighting(state, command, seen), seat=ticket.seat), gap
+            )
+    for seen in status.ended:
+        task = state.servers[number].task_of(seen.job)
+        if task and seen.exit and task.attempt == seen.attempt:
+            presence.note_task(state, task, seen, status.age_s)
+
+
+def _note_ticket(state: State, ticket: Ticket, sighting: Sighting, gap: Gap) -> None:
+    job = state.jobs.get(ticket.job) or revival.revive(state, ticket, gap)
+    if job is None or job.is_finished or (job.user, job.key) != (ticket.user, ticket.key):
+        return
+    if job.is_placed and job.attempt == ticket.attempt:
+        adoption.give_orders(state, job, ticket)
+    elif (job.restored or job.may_have_run) and job.attempt < ticket.attempt:
+        adoption.note_found(state, job, ticket, sighting)
+
+
+def _sighting(state: State, command: Reported, task: TaskStatus) -> Sighting:
+    return Sighting(task, state.ledger.uptime_s - command.status.age_s)

@@ -1,0 +1,124 @@
+"""A *ticket*: what the log would need to know of an attempt, if it ever forgot that.
+
+Each launch has one, sealed so that no server can invent or read it. The agent keeps the latest with
+the task, and then with its exit. `recovery.adoption` turns tickets into jobs.
+
+Agents keep tickets across upgrades, so a field may be added here, but never changed.
+"""
+
+import zlib
+from functools import lru_cache
+from itertools import accumulate, pairwise
+
+from msgspec import DecodeError, Struct, msgpack
+from msgspec.structs import replace
+
+from hocket.model.messages import TaskStatus
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.state.attempt import StopCause
+from hocket.scheduler.core.state.sealing import Keys
+
+MOST_SPEC_BYTES = 600  # so that the tickets of a full server fit one status
+MOST_COMMAND_LETTERS = 256
+MOST_LISTED = 32  # numbers; more are compressed
+NO_SCRIPT = "#!/bin/sh\necho 'A restore has forgotten this script.' >&2\nexit 1\n"
+
+Numbers = tuple[int, ...] | bytes  # see `packed`
+
+
+class Ticket(Struct, frozen=True, omit_defaults=True, gc=False):
+    job: str
+    attempt: int
+    server: int  # the only one that may show it
+    user: str
+    key: str
+    spec: JobSpec  # see `abridged`
+    submitted_s: float
+    placed_s: float
+    servers: Numbers
+    slots: tuple[int, ...] = ()
+    seat: int = 0  # on that server, in place of those
+    gang_port: int = 0
+    orders: tuple[tuple[StopCause, str], ...] = ()  # to stop, with their reasons
+    # These are as in the job's record when the attempt was placed.
+    recipe: str = ""
+    spare_slots: int = 0
+    withdrawn: int = 0
+    restarts_used: int = 0
+    limit_used_s: float = 0.0
+    charged_s: float = 0.0
+
+
+class Sighting(Struct, frozen=True, array_like=True, gc=False):
+    task: TaskStatus
+    uptime_s: float  # when that was true
+    seat: int = 0
+
+
+class Found(Struct, frozen=True, gc=False):
+    """An attempt that is known from its tickets, and cannot be adopted until a server reports."""
+
+    ticket: Ticket
+    awaits: int  # that server
+    sightings: dict[int, Sighting] = {}  # by server
+
+
+_DECODER = msgpack.Decoder(Ticket)
+
+
+def sealed(ticket: Ticket, keys: Keys) -> bytes:
+    return keys.seal("ticket", msgpack.encode(ticket))
+
+
+def opened(sealed: bytes, keys: Keys) -> Ticket | None:
+    """None if it is damaged, or another site's."""
+    try:
+        return _DECODER.decode(keys.open("ticket", sealed) or b"")
+    except DecodeError:
+        return None
+
+
+def abridged(spec: JobSpec) -> JobSpec:
+    """Enough to show a job and judge its end, but not to run it."""
+    spec = spec.without_secrets()
+    if spec.batch:
+        spec = replace(spec, batch=replace(spec.batch, script=NO_SCRIPT))
+    if len(msgpack.encode(spec)) > MOST_SPEC_BYTES:
+        spec = replace(spec, env={}, pass_env=(), exclude=None, dependency=None, container=None)
+        spec = replace(spec, after_save=None)
+    if len(msgpack.encode(spec)) > MOST_SPEC_BYTES:
+        spec = replace(spec, workdir=None, output=None, error=None, command=_start(spec.command))
+    return spec
+
+
+def _start(command: tuple[str, ...]) -> tuple[str, ...]:
+    kept = tuple("\0".join(command)[:MOST_COMMAND_LETTERS].split("\0"))
+    return kept if kept == command else (*kept, "...")
+
+
+def packed(numbers: tuple[int, ...]) -> Numbers:
+    return numbers if len(numbers) <= MOST_LISTED else _compressed(_ByIdentity(numbers))
+
+
+def unpacked(numbers: Numbers) -> tuple[int, ...]:
+    if isinstance(numbers, tuple):
+        return numbers
+    return tuple(accumulate(msgpack.decode(zlib.decompress(numbers))))
+
+
+class _ByIdentity:
+    """Hashing a wide job's servers for each of its launches would cost the square of its width."""
+
+    def __init__(self, numbers: tuple[int, ...]) -> None:
+        self.numbers = numbers
+
+    def __hash__(self) -> int:
+        return id(self.numbers)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, _ByIdentity) and other.numbers is self.numbers
+
+
+@lru_cache(64)
+def _compressed(wide: _ByIdentity) -> bytes:
+    return zlib.compress(msgpack.encode([b - a for a, b in pairwise((0, *wide.numbers))]))
