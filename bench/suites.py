@@ -70,7 +70,8 @@ def _week(log: Log, source: Source, site: Site, held_out: bool, random: Random) 
     half_s = (log.jobs[-1].submit_s - first_s) / 2
     largest = random.choice(source.largest)
     jobs = [  # without their waits, or the logged site's backlog would come too
-        job._replace(wait_s=None, accelerators=min(job.accelerators, largest)) for job in log.jobs
+        job._replace(wait_s=None, accelerators=min(job.accelerators, largest), servers=0)
+        for job in log.jobs
     ]
     tenants = sorted({job.tenant for job in jobs})
     for _ in range(MOST_DRAWS):

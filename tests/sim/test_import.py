@@ -12,7 +12,7 @@ from hocket.sim.importing.assumptions import Assumptions
 from hocket.sim.importing.formats import read_log
 from hocket.sim.importing.importer import import_log
 from hocket.sim.importing.rows import LoggedJob
-from hocket.sim.importing.sacct_log import SACCT_COMMAND
+from hocket.sim.importing.table_log import SACCT_COMMAND
 from hocket.sim.score import Wait
 from hocket.sim.workload import load_workload
 from hocket.site.files import BadFile
@@ -85,7 +85,6 @@ def with_odd_rows(path: Path, kind: str, odd: list[str]) -> Path:
     ("kind", "odd", "kept", "unreadable"),
     [
         ("sacct", ["1|5|5|INVALID|node=1|train"], 0, "line 12 ('INVALID' is not a number"),
-        ("sacct", ["1|5|5|01:00|node=1|two\nlines.sh"], 1, "line 13 (Start is missing)"),
         ("sacct", ["1|5|5|01:00|node=1|test-gres/gpu=1"], 1, ""),
         ("csv", ['5,60,8,"big'], 0, "line 12 (a quote is out of place)"),
         ("csv", ['5,60,8,"big', '5,60,8,small"'], 1, "line 12 (a quote is out of place)"),

@@ -28,7 +28,7 @@ def import_(
         typer.Option("--format", help="Guessed if left out.", rich_help_panel=_LOG),
     ] = None,
     column: Annotated[
-        list[str] | None, _option(_LOG, "FIELD=HEADER: a CSV's own name for a column. Repeat it.")
+        list[str] | None, _option(_LOG, "FIELD=HEADER: a table's own name for a column. Repeat it.")
     ] = None,
     from_day: Annotated[
         float | None,
@@ -39,6 +39,10 @@ def import_(
         float, _option(_LOG, "Accelerators for each one, or each processor, in it.", 1e-6, 1e6)
     ] = _USUAL.scale,
     time_limits: Annotated[bool, _option(_LOG, "Whether to keep its time limits.")] = True,
+    pool: Annotated[
+        str | None,
+        _option(_LOG, "A pool of --cluster, or else a partition or a type of GPU in the log."),
+    ] = None,
     cluster: Annotated[
         Path | None, _option(_FABRIC, "Your cluster file, in place of the options below.")
     ] = None,
@@ -72,22 +76,23 @@ def import_(
     seed: Annotated[int, _option(_JOBS, "Another seed assumes other traffic.", 0)] = _USUAL.seed,
 ) -> None:
     """Make a workload from your own job log, and say what had to be assumed."""
-    from hocket.sim.importing.csv_log import CSV_COLUMNS
+    from hocket.sim.importing.columns import COLUMNS
     from hocket.sim.importing.formats import read_log
     from hocket.sim.importing.importer import import_log
     from hocket.sim.importing.logged_wait import save_logged_wait
     from hocket.sim.workload import ASSUMPTIONS_FILE, save_workload
-    from hocket.site.cluster_file import load_one_pool
+    from hocket.site.cluster_file import load_cluster
 
     columns = dict(pair.partition("=")[::2] for pair in column or ())
-    if unknown := set(columns).difference(CSV_COLUMNS):
-        raise typer.BadParameter(f"{min(unknown)} is no field; there are {', '.join(CSV_COLUMNS)}")
+    if unknown := set(columns).difference(COLUMNS):
+        raise typer.BadParameter(f"{min(unknown)} is no field; there are {', '.join(COLUMNS)}")
     assumed = Assumptions(
         from_day=from_day,
         days=days,
         scale=scale,
         time_limits=time_limits,
-        cluster=load_one_pool(cluster) if cluster else None,
+        pool=pool,
+        cluster=load_cluster(cluster, is_live=False) if cluster else None,
         load=load,
         servers_per_rack=servers_per_rack,
         spines=spines,

@@ -15,6 +15,7 @@ from hocket.site.cluster_file import MOST_SPINES, format_cluster, with_usual_mos
 from hocket.site.files import YAML_SUFFIXES
 from hocket.site.topology_import import kubernetes, slurm
 from hocket.site.topology_import.building import Given, build
+from hocket.site.topology_import.pools import with_a_pool_for_each
 
 MOST_ACCELERATORS = 64
 
@@ -80,6 +81,7 @@ def import_topology(
         routing=routing,
         hash_known=False,  # a real switch's hash is its own
     )
+    cluster, of_pools = with_a_pool_for_each(cluster, tree.models)
     typer.echo(format_cluster(with_usual_most_flows(cluster)), nl=False)
-    for each in notes:
+    for each in notes + of_pools:
         note(each)

@@ -10,6 +10,7 @@ class Assumptions(Struct, frozen=True):
     days: float = 14.0  # at most; the first seventh is not measured
     scale: float = 1.0  # accelerators for each that the log counts
     time_limits: bool = True  # false: leave out those that the log has
+    pool: str | None = None  # or a partition, a type of GPU or a cluster in the log
 
     cluster: Cluster | None = None  # the site's own, in place of the next eight
     load: float = 1.05  # work offered over capacity, which sets the number of racks

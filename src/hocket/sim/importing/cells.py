@@ -55,6 +55,12 @@ def size(text: str) -> float:
     return count
 
 
+def gib(text: str) -> float:
+    """Memory as Slurm writes it: 900G, or a number of MiB."""
+    amount = text.rstrip("KMGTP")
+    return max(0.0, number(amount) * 1024.0 ** ("KMGTP".index(text[len(amount) :] or "M") - 2))
+
+
 def number(text: str) -> float:
     try:
         if math.isfinite(value := float(text)):

@@ -1,14 +1,14 @@
 """Reading a job log: Slurm's `sacct`, the Standard Workload Format, or CSV."""
 
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from pathlib import Path
 
 from hocket.sim.importing import LogFormat
-from hocket.sim.importing.csv_log import DELIMITERS, find_header, read_csv
+from hocket.sim.importing.columns import DELIMITERS, find_header
 from hocket.sim.importing.rows import Log
-from hocket.sim.importing.sacct_log import read_sacct
 from hocket.sim.importing.swf_log import read_swf
+from hocket.sim.importing.table_log import SACCT_COMMAND, read_table
 from hocket.sim.json_lines import text_lines
 from hocket.site.files import BadFile
 
@@ -18,26 +18,20 @@ OPENING_LINES = 30  # a header may come after a title or a login's banner
 def read_log(
     path: Path, log_format: LogFormat | None = None, columns: Mapping[str, str] | None = None
 ) -> Log:
-    """`columns` gives a CSV's own header for some of `CSV_COLUMNS`."""
+    """`columns` gives a table's own header for some of `COLUMNS`."""
     lines = text_lines(path, errors="replace")  # a job's name may hold any bytes
     if not any(map(str.strip, lines)):
         raise BadFile(f"{path}: it is empty")
     opening = lines[:OPENING_LINES]
     header = find_header(opening, columns or {})
-    match log_format or (_guess_format(path, opening) if header.missing else "csv"):
-        case "sacct":
-            return read_sacct(path, lines)
-        case "swf":
-            return read_swf(path, lines)
-        case _:
-            return read_csv(path, lines, header)
-
-
-def _guess_format(path: Path, opening: Sequence[str]) -> LogFormat:
-    if re.fullmatch(r"\s*;.*|[-\d.\s]+", next(filter(str.strip, opening), "")):
-        return "swf"
-    if any("|" in line or "JobID " in line for line in opening):
-        return "sacct"
-    if any(delimiter in line for line in opening for delimiter in DELIMITERS):
-        return "csv"
+    first = next(filter(str.strip, opening), "")
+    is_swf = header.missing and re.fullmatch(r"\s*;.*|[-\d.\s]+", first)
+    if log_format == "swf" or (is_swf and not log_format):
+        return read_swf(path, lines)
+    if header.places:
+        return read_table(path, lines, header, columns or {})
+    if log_format == "sacct" or any("|" in line or "JobID " in line for line in opening):
+        raise BadFile(f"{path}: it has no header that can be read; use `{SACCT_COMMAND}`")
+    if log_format or any(delimiter in line for line in opening for delimiter in DELIMITERS):
+        return read_table(path, lines, header, columns or {})  # which says what is missing
     raise BadFile(f"{path}: this is not sacct output, the Standard Workload Format or CSV")

@@ -6,14 +6,20 @@ from collections.abc import Iterator, Sequence
 from random import Random
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from hocket.model.cluster import Cluster
 from hocket.model.errors import HocketError
+from hocket.model.resources import ServerSize
 from hocket.model.words import count, listing
+from hocket.scheduler.planning.pool_cluster import PoolCluster
 from hocket.sim import habits
 from hocket.sim.cpu_load import CpuJob
 from hocket.sim.habits import Traffic
 from hocket.sim.importing.assumptions import Assumptions
+from hocket.sim.importing.pools import chosen_pool, of_one_pool
 from hocket.sim.importing.rows import Log, LoggedJob
+from hocket.sim.importing.sizes import held_by, width_in
 from hocket.sim.layouts import draw_layout
 from hocket.sim.score import Wait
 from hocket.sim.workload import JobSpec, Workload
@@ -21,7 +27,6 @@ from hocket.site.cluster_file import MOST_RACKS, MOST_SERVERS
 
 DAY_S = 86_400
 WARM_UP_SHARE = 1 / 7
-USUAL_WIDTH = 8  # accelerators in a server
 RATE = (0.35, 0.8)  # of a server's speed
 POPULAR_SHARE = 0.7  # of the recipes: they train one of a few popular models
 
@@ -33,18 +38,21 @@ class Imported(NamedTuple):
 
 
 def import_log(log: Log, assumed: Assumptions) -> Imported:
-    width = assumed.cluster.accelerators_per_server if assumed.cluster else USUAL_WIDTH
+    log, pool_note = of_one_pool(log, assumed.cluster, assumed.pool)
+    if assumed.cluster:
+        own = _one_pool(assumed.cluster, assumed.pool)
+        assumed, size = replace(assumed, cluster=own), ServerSize.of(own.pool(None))
+    else:
+        size = ServerSize(width_in(log.jobs))
+    width = size.slots
     scale = assumed.scale * (width if log.unit == "server" else 1)
     begin_s = _begin_s(log.jobs, assumed)
     logged, to_s = _period(log.jobs, begin_s, assumed.days)
-    sized = [job._replace(accelerators=_size(job.accelerators * scale, width)) for job in logged]
-    rounded = sum(
-        a.accelerators != b.accelerators * scale for a, b in zip(sized, logged, strict=True)
-    )
+    sized = [job._replace(accelerators=held_by(job, scale, size)) for job in logged]
     room = assumed.cluster.accelerators if assumed.cluster else MOST_SERVERS * width
     if not (fitting := [job for job in sized if job.accelerators <= room]):
         raise HocketError(f"no job fits the cluster's {room:,} accelerators")
-    cluster = assumed.cluster or _cluster_for(fitting, to_s, assumed)
+    cluster = assumed.cluster or _cluster_for(fitting, to_s, width, assumed)
 
     random = Random(assumed.seed)
     jobs = habits.with_recipes(list(_with_traffic(fitting, cluster, assumed, random)), random)
@@ -65,9 +73,10 @@ def import_log(log: Log, assumed: Assumptions) -> Imported:
         "left out": ", ".join(f"{number:,} {why}" for why, number in left_out.items()),
         "unreadable": listing([f"line {n} ({why})" for n, why in log.unreadable.items()], most=4),
         "columns": log.columns,
+        "pool": pool_note,
         "jobs": _jobs_note(workload, (begin_s - log.jobs[0].submit_s) / DAY_S),
         "sizes": f"each {log.unit} in the log is taken as {scale:g} of the accelerators, {width} to"
-        f" a server; {count(rounded, 'job')} had to be rounded up",
+        f" a server; {_rounding_note(logged, sized, scale)}",
         "fabric": _fabric_note(cluster, _load(fitting, cluster.accelerators, to_s), assumed),
         **_habit_notes(fitting, cluster, assumed),
     }
@@ -75,10 +84,35 @@ def import_log(log: Log, assumed: Assumptions) -> Imported:
     return Imported(workload, said, _logged_wait(fitting, workload))
 
 
+def _one_pool(site: Cluster, name: str | None) -> Cluster:
+    pool = chosen_pool(site, name if site.pools[1:] else None)
+    if not any(site.pool_of(server) == pool for server in range(site.servers)):
+        raise HocketError(f"the pool {pool.name} has no servers; choose another with --pool")
+    cluster = PoolCluster(site, pool.name).cluster if site.pools[1:] else site
+    if not all(cluster.link_gbps):
+        raise HocketError("a simulated link cannot be down; take it out of the cluster's [links]")
+    return cluster
+
+
+def _rounding_note(logged: Sequence[LoggedJob], sized: Sequence[LoggedJob], scale: float) -> str:
+    more = [b.accelerators - a.accelerators * scale for a, b in zip(logged, sized, strict=True)]
+    note = f"{count(sum(map(bool, more)), 'job')} had to be rounded up"
+    if not any(more):
+        return note
+    more_s = sum(each * job.run_s for each, job in zip(more, logged, strict=True))
+    share = more_s / sum(job.accelerators * scale * job.run_s for job in logged)
+    return (
+        f"{note}, to whole servers or for cores and memory, as Hocket would. That takes"
+        f" {share:.1%} more accelerator time than in your log. Every policy gets those sizes, so"
+        " take that from any gain that `hocket compare` shows"
+    )
+
+
 def _cpu_job(job: LoggedJob, begin_s: float) -> CpuJob:
-    each = math.ceil(job.cores / job.servers), job.memory_gib / job.servers or None
+    servers = int(job.servers) or 1
+    each = math.ceil(job.cores / servers), job.memory_gib / servers or None
     whose = job.tenant or "default", job.user
-    return CpuJob(job.submit_s - begin_s, job.run_s, *each, int(job.servers), 0, *whose)
+    return CpuJob(job.submit_s - begin_s, job.run_s, *each, servers, 0, *whose)
 
 
 def _begin_s(jobs: Sequence[LoggedJob], assumed: Assumptions) -> float:
@@ -119,20 +153,16 @@ def _logged_wait(jobs: Sequence[LoggedJob], workload: Workload) -> Wait | None:
     return Wait.of(waits_s) if waits_s else None
 
 
-def _size(accelerators: float, width: int) -> int:
-    return (
-        math.ceil(accelerators / width) * width if accelerators > width else math.ceil(accelerators)
-    )
-
-
 def _load(jobs: Sequence[LoggedJob], accelerators: int, to_s: float) -> float:
     """The work that the jobs would do in the period if none had to wait, over the capacity."""
     work_s = sum(job.accelerators * min(job.run_s, to_s - job.submit_s) for job in jobs)
     return work_s / (accelerators * to_s)
 
 
-def _cluster_for(jobs: Sequence[LoggedJob], to_s: float, assumed: Assumptions) -> Cluster:
-    rack = assumed.servers_per_rack * USUAL_WIDTH
+def _cluster_for(
+    jobs: Sequence[LoggedJob], to_s: float, width: int, assumed: Assumptions
+) -> Cluster:
+    rack = assumed.servers_per_rack * width
     largest = max(job.accelerators for job in jobs)
     racks = max(round(_load(jobs, rack, to_s) / assumed.load), math.ceil(largest / rack))
     if racks > MOST_RACKS or racks * assumed.servers_per_rack > MOST_SERVERS:
@@ -145,6 +175,7 @@ def _cluster_for(jobs: Sequence[LoggedJob], to_s: float, assumed: Assumptions) -
         assumed.servers_per_rack,
         spines=assumed.spines,
         oversubscription=assumed.oversubscription,
+        accelerators_per_server=width,
         server_gbps=assumed.server_gbps,
         routing=assumed.routing,
         hash_known=False,

@@ -12,6 +12,7 @@ from hocket.site.files import BadFile
 
 UNREADABLE = "that could not be read"
 REPEATED = "that repeat another row"
+ON_A_SLICE = "on a slice of a GPU (MIG, MPS or a shard), which Hocket does not schedule"
 # Numbers that all lie in one of these ranges are likelier to be dates than seconds.
 _DATE_RANGES = {"a spreadsheet's dates": (32_874, 73_051), "YYYYMMDD": (19_900_101, 21_000_101)}
 
@@ -25,9 +26,12 @@ class LoggedJob(NamedTuple):
     user: str = ""
     tenant: str = ""
     recipe: str = ""
-    cores: float = 0  # this and the next two: in all, where the log counts them beside accelerators
+    cores: float = 0  # this and the next two: in all, or 0 if the log does not say
     memory_gib: float = 0
-    servers: float = 1
+    servers: float = 0
+    partition: str = ""
+    gpu_type: str = ""
+    cluster: str = ""
 
 
 class Run(NamedTuple):

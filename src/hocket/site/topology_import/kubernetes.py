@@ -9,9 +9,16 @@ from msgspec import Struct, field
 from hocket.model import hostlist
 from hocket.model.words import count, listing
 from hocket.site.files import YAML_SUFFIXES, BadFile, read_json, read_yaml
+from hocket.site.gpu_names import is_a_slice
 from hocket.site.topology_import.tree import Switch, Tree, names_in
 
 _ACCELERATORS = "nvidia.com/gpu", "amd.com/gpu", "habana.ai/gaudi", "aws.amazon.com/neuron"
+# The labels that name a node's model of accelerator, best first.
+_MODELS = (
+    *("nvidia.com/gpu.product", "amd.com/gpu.product-name", "amd.com/gpu.device-id"),
+    *("cloud.google.com/gke-accelerator", "k8s.amazonaws.com/accelerator", "gpu.nvidia.com/class"),
+    *("karpenter.k8s.aws/instance-gpu-name", "node.kubernetes.io/instance-type"),
+)
 _LIKELY = "topo", "clique", "rack", "block", "pod", "leaf", "nvlink"  # in the names of labels
 
 
@@ -27,6 +34,18 @@ class _Status(Struct):
 class _Node(Struct):
     metadata: _Metadata
     status: _Status = field(default_factory=_Status)
+
+    @property
+    def model(self) -> str:
+        """Empty if nothing says. Where GPUs are shared by time, their label has a suffix."""
+        named = next(filter(None, map(self.metadata.labels.get, _MODELS)), "")
+        return named.removesuffix("-SHARED")
+
+    @property
+    def is_sliced(self) -> bool:
+        """Whether MIG has divided any of its GPUs."""
+        kinds = (kind for kind, count in self.status.capacity.items() if count != "0")
+        return any(map(is_a_slice, (self.model, *kinds)))
 
     @property
     def accelerators(self) -> int:
@@ -57,6 +76,10 @@ def read_nodes(
             raise BadFile(f"{path}: no node has the label {label}{_likely_labels(nodes)}")
         notes += _left_out(nodes, labelled, f"without the label {label}")
         nodes = labelled
+    if not (whole := [node for node in nodes if not node.is_sliced]):
+        raise BadFile(f"{path}: MIG has sliced its nodes' GPUs, and Hocket needs whole ones")
+    notes += _left_out(nodes, whole, "whose GPUs MIG has sliced")
+    nodes = whole
     if sizes := Counter(node.accelerators for node in nodes if node.accelerators):
         accelerators = accelerators or sizes.most_common(1)[0][0]
         if not (alike := [node for node in nodes if node.accelerators == accelerators]):
@@ -69,7 +92,8 @@ def read_nodes(
         pods[labels.get(pod_label or "", "")][labels[rack_label]] += names_in(name, f"{path}")
     if pod_label and len(pods) > 1 and all(len(racks) == 1 for racks in pods.values()):
         notes.append(f"Left out {pod_label}, which joins no racks. Are the two labels swapped?")
-    return Tree(_switches(pods, str(path)), notes, accelerators)
+    models = {node.metadata.name: node.model for node in nodes}
+    return Tree(_switches(pods, str(path)), notes, accelerators, models)
 
 
 def _switches(pods: dict[str, dict[str, list[str]]], where: str) -> dict[str, Switch]:

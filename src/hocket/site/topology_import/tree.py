@@ -23,6 +23,7 @@ class Tree(NamedTuple):
     switches: dict[str, Switch]
     notes: Sequence[str] = ()  # what the file holds and the switches do not
     accelerators_per_server: int | None = None  # if the file says
+    models: Mapping[str, str] = {}  # of accelerator, by server, likewise
 
 
 def names_in(text: str, where: str) -> list[str]:
