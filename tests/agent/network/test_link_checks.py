@@ -3,6 +3,7 @@
 import asyncio
 import math
 import subprocess
+import sys
 from unittest.mock import Mock
 
 import pytest
@@ -13,6 +14,7 @@ from hocket.lab.fabric import tool
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.lab.trial import Emulation, Trial
 from hocket.model.job import Profile
+from hocket.model.spec import JobSpec
 from tests.lab.planner import await_planner
 from tests.waiting import eventually
 
@@ -79,3 +81,46 @@ def test_a_dead_link_is_named_and_the_next_job_keeps_off_it_both_ways(tmp_path):
         client.cancel(trial.ids[first])
         trial.start([second])
         eventually(lambda: trial.status(second).measured)
+
+
+IN_STEP = """
+import os, socket, threading, time
+def crash():
+    while not os.path.exists("crash"): time.sleep(0.1)
+    os._exit(int(os.environ["HOCKET_ATTEMPT"] == "1"))
+threading.Thread(target=crash).start()
+where = os.environ["MASTER_ADDR"], int(os.environ["MASTER_PORT"])
+if is_first := os.environ["RANK"] == "0":
+    listener = socket.create_server(("", where[1]))
+    flows = [listener.accept()[0] for _ in range(16)]
+else:
+    flows = [socket.socket() for _ in range(16)]
+    for flow in flows:
+        while flow.connect_ex(where): time.sleep(0.1)
+while True:
+    for flow in flows: flow.sendall(bytes(8000))
+    for flow in flows: flow.recv(8000, socket.MSG_WAITALL)
+    open("sending", "w").close()
+    time.sleep(0.1)
+"""
+
+
+@pytest.mark.slow
+@pytest.mark.usefixtures("nftables")
+def test_a_crash_behind_a_dead_link_uses_no_restart(tmp_path):
+    cluster = lab_cluster(2, 1, spines=2, routing="hashed", link_gbps=0.05)
+    command, everything = (
+        (sys.executable, "-c", IN_STEP),
+        2 * cluster.pools[0].accelerators_per_server,
+    )
+    spec = JobSpec(command, everything, process_per="server", workdir=str(tmp_path), restarts=1)
+    with Lab(cluster, tmp_path / "lab", replicas=1) as lab, lab.client() as client:
+        job = client.submit(spec).job
+        eventually((tmp_path / "sending").exists)
+        eventually(lambda: client.flows(job).outflows)
+        queue = [tool("tc"), "qdisc", "replace", "dev", "spine1", "root", "pfifo", "limit", "0"]
+        subprocess.run([*lab.fabric.enter("rack1"), *queue], check=True)
+        eventually(lambda: any(link.fault for link in client.links()))
+        (tmp_path / "crash").touch()
+        eventually(lambda: "is queued" in str(client.status(job).history))
+        assert "no restart used" in str(told := client.status(job).history), told

@@ -105,6 +105,7 @@ def test_the_same_exits_give_the_same_outcome_whatever_was_heard_and_when(spec, 
         ([saw(CRASH), saw(TOLD, pause=gap(None))], FREE, 1),
         ([saw(CRASH), saw(TOLD, gap(None, -60))], OWN, None),  # only the way to the scheduler
         ([saw(CRASH, gap(None, -60)), saw(TOLD, gap(None, -60))], FREE, 0),
+        ([saw(CRASH, gap(None, -60)), Exit("exited", 0)], FREE, 0),
         ([replace(CRASH, gaps=(gap(None, -15, 10),))], FREE, 0),
         ([replace(CRASH, gaps=(gap(None),))], OWN, None),
         ([replace(CRASH, gaps=(gap(None, 1, 60),))], OWN, None),

@@ -99,10 +99,10 @@ class LinkChecks:
         self._beyond = {peer.server: to for to, peer in peers.items() if peer.pod != here.pod}
         self._across: dict[_Cable, Ends] = {}  # a flow that crosses each
         self._most_bytes_a_second = 0.0
-        self._lossy_s: list[float] = []  # the dates of the first checks in a row that had losses
+        self._lossy_s = 0.0  # the date of the first check in a row that had losses; 0: none
 
     def losses(self) -> Gap | None:
-        return Gap(None, self._lossy_s[0], time.time()) if self._lossy_s[1:] else None
+        return Gap(None, self._lossy_s, time.time()) if self._lossy_s else None
 
     async def run(self) -> NoReturn:
         await asyncio.sleep(FIRST_PAUSE_S)
@@ -110,10 +110,10 @@ class LinkChecks:
         while True:
             was_idle = not self._meter.bytes_a_second
             for _ in range(IN_A_ROW):
-                began_s, was_slow = time.time(), self._note_rate()
+                began_s = time.time()
                 checked = LinksChecked(next(self._numbers), await self._check())
-                is_lossy = was_slow and any(each.lost for each in checked.sightings)
-                self._lossy_s = [*self._lossy_s[:1], began_s] if is_lossy else []
+                is_lossy = self._note_rate() and any(each.lost for each in checked.sightings)
+                self._lossy_s = (self._lossy_s or began_s) if is_lossy else 0.0
                 if not checked.sightings:
                     break
                 self.unsent = checked
@@ -126,7 +126,7 @@ class LinkChecks:
         now = self._meter.bytes_a_second
         self._most_bytes_a_second = max(self._most_bytes_a_second, now)
         if not (is_slow := now <= SLOWED * self._most_bytes_a_second):
-            self._lossy_s = []
+            self._lossy_s = 0.0
         return is_slow
 
     async def _wait(self, least_s: float, was_idle: bool) -> float:

@@ -50,9 +50,9 @@ def between(tasks: Sequence[EndedTask], since_s: float, until_s: float) -> Cut |
     if pairs := [(rank, gap.peer) for rank, gap in gaps if gap.peer is not None]:
         cut_off = _cut_off(pairs, set(from_site), {task.node_rank for task in tasks})
         return Cut(*next((pair for pair in pairs if cut_off in pair), pairs[0]), cut_off)
-    long = [rank for rank, gap in from_site.items() if gap.until_s - gap.since_s > LONG_CUT_S]
-    if long and len(long) == len(tasks):
-        return Cut(long[0], None, long[0])
+    long = {rank for rank, gap in from_site.items() if gap.until_s - gap.since_s > LONG_CUT_S}
+    if long and all(it.node_rank in long for it in tasks if it.exit.code or it.exit.cut_short):
+        return Cut(min(long), None, min(long))
     is_unwatched = len(tasks) > 1 and not any(task.exit.last_seen for task in tasks)
     if is_unwatched and 0 < len(from_site) < len(tasks):  # as by shims of an earlier release
         return Cut(rank := min(from_site), None, rank)
