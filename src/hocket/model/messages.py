@@ -169,7 +169,6 @@ class Launch(Struct, frozen=True, gc=False):
     seat: int = 0  # in place of slots, if it has no accelerators; see `resources.SEATS`
     limit_version: int = 1  # of the time limit; a restore may bring back a lower one, which is void
     ungated: bool = False  # only traffic has shown its loops, so they are expected only in that
-    finished_peers: tuple[int, ...] = ()  # node ranks, if its shims would await their farewell
     bulky_spec: int = 0  # only on a connection: the number of the `BulkySpec` that is its spec
     borrows: bool = False  # it is a CPU job that a training may end
     ticket: bytes = b""  # sealed; the agent keeps the latest, to show it after a restore

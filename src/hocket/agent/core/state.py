@@ -98,7 +98,6 @@ class _Task:
     is_known: bool = False  # to the log at or since registering, which else took it for lost
     called_off: bool = False
     settled_peers: Sequence[int] = ()  # of which its shim has been told
-    finished_peers: Sequence[int] = ()  # likewise
     may_await_peers: bool = True  # until this boot has let it begin
     stopping: bool = False
     looped: bool = False
@@ -409,9 +408,8 @@ class AgentState:
         if may_wait_in_vain and task.may_await_peers and task.meeting:
             task.may_await_peers = False
             yield GiveUpOnPeers(name)
-        told = task.settled_peers, task.finished_peers
-        if launch and (news := (launch.settled_peers, launch.finished_peers)) != told:
-            task.settled_peers, task.finished_peers = news
+        if launch and launch.settled_peers != task.settled_peers:
+            task.settled_peers = launch.settled_peers
             yield PassOverPeers(launch)
         least_version = task.version + 1 if task.planned else task.version
         if launch and launch.version >= least_version:

@@ -26,7 +26,6 @@ class Orders(NamedTuple):
     save: bool
     all_held: bool
     has_lost_peers: bool
-    has_finished_peers: bool
     stop_orders: int  # how many its ticket has
 
 
@@ -44,15 +43,8 @@ def orders_of(job: Job) -> Orders:
         save=save,
         all_held=bool(rows.held) and not awaits_a_hold,
         has_lost_peers=bool(attempt.lost_peers),
-        has_finished_peers=may_await_a_farewell(job),
         stop_orders=len(attempt.orders),
     )
-
-
-def may_await_a_farewell(job: Job) -> bool:
-    """A shim of release 0.2 holds its script until each peer agrees, or is known to be gone."""
-    goes_on = job.state in ("starting", "running") and not job.spec.runs_once
-    return goes_on and bool(job.latest.rows.gone) and not job.latest.limit_version
 
 
 def put_job(state: State, job: Job, event: str | None = None) -> Job:

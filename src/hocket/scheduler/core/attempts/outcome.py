@@ -85,8 +85,6 @@ class Evidence:
     @property
     def has_finished(self) -> bool:
         """Whether every task ended well by itself, before any order reached it."""
-        if self.attempt.order("hang") and not self.attempt.limit_version:
-            return False  # a shim of release 0.2 does not say that it was told to end
         return len(self.claiming["finished"]) == self.attempt.width
 
     def ended_s(self, task: EndedTask) -> float:

@@ -110,8 +110,6 @@ def may_have_another_limit(state: State, job: Job) -> bool:
 def _check_running(state: State, job: Job, limit_s: float, by_user: bool) -> None:
     if job.state == "stopping":
         raise Refused("conflict", f"job {job.id} is stopping, so its time limit cannot change")
-    if not job.latest.limit_version:
-        raise Refused("conflict", f"job {job.id} began before the upgrade, so its limit is fixed")
     changed = replace(job, stored_spec=replace(job.spec, time_limit_s=limit_s))
     ran_s = limit_spent_s(state, job)
     if (changed.time_left_s or math.inf) <= ran_s:

@@ -31,7 +31,7 @@ from hocket.scheduler.core.attempts import (
     tasks,
     ticketing,
 )
-from hocket.scheduler.core.attempts.orders import may_await_a_farewell, orders_of
+from hocket.scheduler.core.attempts.orders import orders_of
 from hocket.scheduler.core.servers import replaced_machines
 from hocket.scheduler.core.state import elements, tickets
 from hocket.scheduler.core.state.commands import (
@@ -43,7 +43,6 @@ from hocket.scheduler.core.state.commands import (
     SilentServer,
     Unintelligible,
 )
-from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.plans import own_part
 from hocket.scheduler.core.state.sealing import PUBLIC_KEYS, Keys
 from hocket.scheduler.core.state.server import Server, Task
@@ -139,7 +138,6 @@ def _launch(state: State, task: Task, keys: Keys) -> Launch:
         spare_slots=job.spare_slots,
         standby=orders.standby or standby.awaits_its_peers(job, task.node_rank),
         lost_peers=attempt.lost_peers[:MAX_LOST_PEERS],
-        finished_peers=_finished_peers(job),
         all_held=orders.all_held,
         awaits_peers=standby.processes_must_wait(job, task.node_rank),
         advice=attempt.advice,
@@ -150,17 +148,10 @@ def _launch(state: State, task: Task, keys: Keys) -> Launch:
     )
 
 
-def _finished_peers(job: Job) -> tuple[int, ...]:
-    rows = job.latest.rows if may_await_a_farewell(job) else ()
-    return tuple(rank for rank, row in enumerate(rows) if row.exit)
-
-
 def lacks_a_gone_peer(state: State, launch: Launch) -> bool:
     """`Changes` leaves this out, or a wide job's end would cost a message per pair of tasks."""
     if (job := state.jobs.get(launch.job)) is None:
         return False
-    if may_await_a_farewell(job) and len(launch.finished_peers) < job.latest.rows.gone:
-        return True
     return len(launch.lost_peers) < min(len(job.latest.lost_peers), MAX_LOST_PEERS)
 
 

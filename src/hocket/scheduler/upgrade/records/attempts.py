@@ -7,6 +7,7 @@ def migrate(attempt: Record, job: Record) -> None:
     for page in attempt.get("rows", {}).get("pages", ()):
         for row in page:
             rows.migrate(row)
+    attempt["limit_version"] = attempt.get("limit_version") or 1  # 0.2 had none
     _close(attempt)
     rename(attempt, succeeded_s="held_end_s")
     _hand_over(attempt, job)
