@@ -47,7 +47,8 @@ class IdleRoom(Referee):
             return []
         self._busy = [sum(slots for _, slots in tasks) for tasks in claims_in(state)]
         self._usable = {number for number, server in enumerate(state.servers) if server.usable}
-        free = {job.id: self._free_for(job, queued) for job in queued}
+        self._kept_for = {n: job for job in (*queued, *state.placed()) for n in job.room}
+        free = {job.id: self._free_for(job) for job in queued}
         rivals = [job for job in queued if not self._would_take(job, free[job.id])]
         startable = []
         for job in queued:
@@ -67,16 +68,15 @@ class IdleRoom(Referee):
     def _closed_to(self, job: Job) -> set[int]:
         return set().union(*(feature.closed_to(job) for feature in self._features))
 
-    def _free_for(self, job: Job, queued: list[Job]) -> set[int]:
+    def _free_for(self, job: Job) -> set[int]:
         state, spec = self._state, job.spec
         width = state.ledger.cluster.pool(spec.pool).accelerators_per_server
         usable = self._allowed(job) & self._usable
         if not spec.accelerators:
             free = {n for n in usable if has_cores_for(state, job, n, self._busy[n])}
         else:
-            others = (it for it in (*queued, *state.placed()) if it.room and it is not job)
             free = {n for n in usable if self._busy[n] + min(width, spec.accelerators) <= width}
-            free = free.difference(*(it.room for it in others))
+            free = {n for n in free if self._kept_for.get(n, job) is job}
         return free and free - set(job.backoff.avoid) - self._closed_to(job)
 
     def _would_take(self, job: Job, free: set[int]) -> bool:
@@ -84,7 +84,9 @@ class IdleRoom(Referee):
         if not free or not spec.accelerators:
             return len(free) >= spec.servers and most_together(state, list(free)) >= spec.servers
         sizes = job.sizes(cluster)
-        is_idle = not any(self._busy[n] for n in self._allowed(job))
+        is_idle = not any(
+            self._busy[n] or self._kept_for.get(n, job) is not job for n in self._allowed(job)
+        )
         by_rack = Counter(cluster.rack_of[number] for number in free)
         most = max(count - count % spec.segment for count in by_rack.values())
         most = most_together(state, list(free), spec.segment) if is_idle else most

@@ -41,6 +41,7 @@ class LatestStarts:
         self._calm, self._troubled_s = False, 0.0
         self._faulty_s = 0.0
         self.are_waived = False  # for a quota or the calendar; `queueing` has their referees
+        self._waived: set[str] = set()  # jobs that had promises then, and still wait
         self._outranked_s: dict[str, float] = {}  # by job, when it last was
         self._written_s = self._uptime_s = 0.0  # of the last entry
         self._least_lag_s = -math.inf  # of the uptime behind the true time
@@ -82,6 +83,11 @@ class LatestStarts:
             self._counts["refused starts"] += 1
             now_s = state.ledger.uptime_s
             self._refused.append((now_s, killed_s(job, now_s, start.placement), start.placement))
+        elif job:  # a promise of the same round reaches the log after this start
+            for other in state.by_state["queued"].values():
+                is_near = pool_of(state, other) == pool_of(state, job)
+                if is_near and other.spec.priority < job.spec.priority:
+                    self._outranked_s[other.id] = state.ledger.uptime_s
 
     def check(self, state: State, demoted: set[str], extended: str | None = None) -> None:
         """`demoted` has the jobs whose users have just given up their promises, by an update."""
@@ -91,13 +97,15 @@ class LatestStarts:
             until_s = killed_s(job, job.latest.placed_uptime_s)
             self._ended.append((state.ledger.uptime_s, until_s, job.placement))
         before = {name: it for name, it in self._promised.items() if name not in demoted}
-        before = {} if self.are_waived else before
         queued = state.by_state["queued"]
         self._promised = {
             job.id: job.standing
             for job in queued.values()
             if job.standing and job.standing.latest_start_s is not None
         }
+        self._waived = self._promised.keys() & (self._promised if self.are_waived else self._waived)
+        self._promised = {it: one for it, one in self._promised.items() if it not in self._waived}
+        before = {name: it for name, it in before.items() if name not in self._waived}
         self._may_be_put_off &= before.keys()
         for name in before.keys() & queued.keys():
             old, new = before[name], self._promised.get(name, Standing(name))
@@ -144,7 +152,7 @@ class LatestStarts:
         waited = self._promised.keys() & before.keys()
         avoids_more = any(self._avoided[name] - before[name] for name in waited)
         is_whole = all(server.usable for server in state.servers)
-        if not self._calm or self.are_waived or avoids_more or not is_whole:
+        if not self._calm or self.are_waived or self._waived or avoids_more or not is_whole:
             self._troubled_s = now_s
         return now_s > self._troubled_s + LAUNCH_S
 

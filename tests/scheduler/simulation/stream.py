@@ -48,6 +48,7 @@ class Stream(World, Referee):
         for kind in kinds:
             self.cluster = kind.equip(self.cluster)
         self.policy = "best-fit" if seed % 7 == 6 else "hocket"
+        self.submissions = round(self.submissions * math.prod(kind.load for kind in kinds))
         super().__init__(seed)
         self.network.compares_planners = True
         self.meetings = Meetings(self.checks)

@@ -29,6 +29,7 @@ class Feature(Referee):
     fields: tuple[str, ...] = ()  # of a job's spec, and
     commands: tuple[type, ...] = ()  # kinds of command, that `generated` then draws often
     stage = 9  # features shape a job in this order
+    load = 1.0  # the share of the usual number of submissions that fills the site
     actions = 0  # calls of `act`, at random times among the faults
     refusals: tuple[str, ...] = ()  # that a submission may now meet
     # Features that no job can have with this one, and why. They meet by sharing a server.

@@ -7,7 +7,7 @@ from tests.scheduler.simulation.features import Feature
 
 
 class Arrays(Feature):
-    fields = ("array",)
+    fields, load = ("array",), 0.65
 
     def __init__(self, stream):
         super().__init__(stream)
