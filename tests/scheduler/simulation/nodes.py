@@ -105,7 +105,10 @@ class Node:
         timeline, unreliability = self._network.timeline, self._network.unreliability
         if self._is_compared(round_):
             self._planner.play(replace(round_, decide_at_s=None))
-            assert_knows(self._planner, self.replica.state, but_for_plans=not round_.follows)
+            try:
+                assert_knows(self._planner, self.replica.state, but_for_plans=not round_.follows)
+            except AssertionError as drift:  # or else the replica's tasks would wrap it
+                timeline.failure = drift
             round_ = replace(round_, facts=[])
         await asyncio.sleep(timeline.random.uniform(0, 0.02))
         if self._network.policy == "best-fit" and timeline.chance(unreliability / 4):
