@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from hocket.planner.cpu.pool import CpuPool
 from hocket.planner.queueing.calendar import Calendar
-from hocket.scheduler.core import restore
 from hocket.scheduler.core.calendar import changes
+from hocket.scheduler.core.recovery import restoring
 from hocket.scheduler.planning.feed import Feed
 from tests.scheduler.simulation.features import features
 from tests.scheduler.simulation.meetings import pair
@@ -33,7 +33,6 @@ def test_it_meets_each_other_feature_often(name):
     for seed in range(first := 1000 * NAMES.index(name), first + MOST_SEEDS):
         met = {other: counts[pair(name, other)] for other in partners_of(name)}
         if min(met.values()) >= MEETINGS:
-            print("MET", name, seed - first, met)
             return
         names = sorted([name, *sorted(met, key=met.get)[:PARTNERS_A_SEED]])
         print(f"bench/run simulation --seeds 1 --first {seed} --features", *names)
@@ -66,7 +65,7 @@ def take_old_jobs_into_a_new_entry(patch):
 
 
 def hold_nothing_after_a_restore(patch):
-    patch.setattr(restore, "hold", lambda state, job, why: job)
+    patch.setattr(restoring, "hold", lambda state, job, why: job)
 
 
 def answer_no_decision(patch):

@@ -13,6 +13,7 @@ from hocket.model.messages import (
     NOT_CHECKED_YET,
     RELEASED_ATTEMPTS,
     Exit,
+    Gap,
     Status,
     TaskStatus,
 )
@@ -102,7 +103,7 @@ class Makers:
             c.Once: (5, lambda: ("user", one(b"a", b"b", b"c"), c.Requeue(job(), "bob"), "bob")),
             c.SwitchTiming: (2, lambda: (one(None, job()), one(False, True))),
             c.Decided: (10 if self._site.leads else 200, self._decision),
-            c.AbortGang: (10, attempt),
+            c.AbortGang: (10, lambda: (*attempt(), one(None, self._server()))),
             c.RestartHung: (5, attempt),
             c.PartialRelease: (5, attempt),
             c.MakeWay: (10, attempt),
@@ -313,12 +314,20 @@ class Makers:
         others = {"tasks": ()}, {"tasks": (), "ended": ended}, {"released": released}
         return self._one({}, {}, forgotten, forgotten, *others)
 
+    def _witnessed(self, end):
+        """Now and then with what its server saw of the hardware."""
+        one, at_s = self._one, end.failed_s
+        gap = Gap(one(None, 0, 1), max(0.0, at_s - 2), at_s + 1)
+        own = Gap(None, gap.since_s, gap.until_s)
+        seen = {"gaps": (gap,)}, {"pause": own}, {"losses": own}, {"last_seen": ((1, at_s),)}
+        return replace(end, **one({}, {}, {}, {"also_failed": (3,)}, {"quiet_s": 1.0}, *seen))
+
     def _task(self, launch):
         one, obedient = self._one, SAVED if launch.save else TOLD if launch.stop else None
         return TaskStatus(
             launch.job,
             launch.attempt,
-            one(*[obedient] * 5, one(*ENDS), one(*ENDS), one(*EXITS)),
+            one(*[obedient] * 5, one(*ENDS), one(*ENDS), self._witnessed(one(*EXITS))),
             stalled_s=one(*[0.0] * 9, 99.0),
             looped=one(False, True),
             held=launch.must_end or self._random.random() < 0.02,

@@ -35,6 +35,7 @@ RARE = {
     "recipe": [None, "llama"],
     "save_limit_s": [300.0, 0.0, 5.0, 600.0],
     "checkpoint": [None, "last", "/saved"],
+    "after_save": [None, "cp new safe"],
     "trainer": [None, "train.py"],
     "requeue_at_limit": [False, True],
     "mesh": [None, "tp=8,dp=2"],

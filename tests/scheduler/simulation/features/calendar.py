@@ -34,7 +34,8 @@ class Calendar(Feature):
     def __init__(self, stream):
         super().__init__(stream)
         stream.patch.setattr(job_model, "LOAN_S", LOAN_S)
-        stream.loop.call_at(2.0, self._reserve)
+        first = NewReservation("a", None, None, 30, self._names(2, 10), users=USERS, reason="a")
+        stream.loop.call_at(2.0, stream.propose, c.Reserve(first))
         self._serials = count()
         self._meant = {}  # by job or array, the reason of the entry that it named
 
@@ -42,13 +43,13 @@ class Calendar(Feature):
         pool = self.stream.cluster.pool(spec.pool)
         fewest = pool.servers_for(spec.min_accelerators or spec.accelerators) or spec.servers
         entries = [it for it in self.state.ledger.calendar if it.sizes.get(pool.name, 0) >= fewest]
-        if (entries := [it for it in entries if it.users]) and self.chance(0.6):
+        if (entries := [it for it in entries if it.users]) and self.chance(0.7):
             return replace(spec, reservation=self.random.choice(entries).name)
         return spec
 
     def act(self):
         random, entries, propose = self.random, self.state.ledger.calendar, self.stream.propose
-        if len(entries) < 2 or self.chance(0.3):
+        if not entries or self.chance(0.4):
             self._reserve()
         elif self.chance(0.4):
             propose(c.Unreserve(name := random.choice(entries).name))
@@ -61,14 +62,17 @@ class Calendar(Feature):
                 propose(c.Update(job.id, "admin", JobUpdate(time_limit_s=30)))
 
     def _soon_s(self):
-        return START_S + self.stream.timeline.now_s + self.random.choice([0, 0, 0, 5, 25, 60])
+        return START_S + self.stream.timeline.now_s + self.random.choice([0, 0, 0, 0, 5, 25, 60])
+
+    def _names(self, first, end):
+        return ",".join(map(self.stream.cluster.server_name, range(first, end)))
 
     def _reserve(self, name=None):
-        choice, name_of = self.random.choice, self.stream.cluster.server_name
-        some = ",".join(map(name_of, range(*choice([(0, 4), (0, 6), (2, 10), (6, 12), (8, 12)]))))
+        choice = self.random.choice
+        some = self._names(*choice([(0, 2), (0, 6), (2, 10), (2, 10), (6, 12), (10, 12)]))
         terms = choice([{"servers": some}, {"servers": some}, {"count": choice([2, 4, 5])}])
         terms |= choice([{"users": USERS}] * 4 + [{"users": USERS[:2]}, {"maintenance": True}])
-        terms |= {"duration_s": choice([8, 20, 35]), "reason": str(next(self._serials))}
+        terms |= {"duration_s": choice([8, 20, 30]), "reason": str(next(self._serials))}
         self.stream.propose(
             c.Reserve(NewReservation(name or choice("abc"), self._soon_s(), **terms))
         )

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from hocket.model.cluster import Cluster
 from hocket.scheduler.core.state.commands import HashAgain, LeaveLinks, LinkFound, SetLink
 from tests.scheduler.simulation.features import Feature
 
@@ -12,13 +13,9 @@ class Links(Feature):
 
     @staticmethod
     def equip(cluster):
-        return replace(cluster, routing="probed", hash_known=False)
-
-    def shape(self, spec):
-        """Many are too large for a rack, and short."""
-        command = "sleep", str(self.random.uniform(0.2, 3))
-        larger = replace(spec, command=command, accelerators=self.random.choice([40, 48, 64]))
-        return larger if self.chance(0.4) else spec
+        """With small racks, so that most gangs cross a link."""
+        small_racks = Cluster.regular(6, 2, spines=2, routing="probed", hash_known=False)
+        return replace(small_racks, min_run_s=cluster.min_run_s, max_delay_s=cluster.max_delay_s)
 
     def act(self):
         stream, random, cluster = self.stream, self.random, self.stream.cluster

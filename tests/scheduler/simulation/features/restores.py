@@ -36,7 +36,7 @@ class Restores(Feature):
 
     def _restore(self, *backup):
         stream = self.stream
-        for job in self.state.placed():
+        for job in (*self.state.placed(), *self.state.by_state["queued"].values()):
             stream.meetings.note(self.name, job)
         stream.restore(*backup)
         self.checks.counts["restores"] += 1
