@@ -23,7 +23,7 @@ def test_waits_and_usage_are_told_by_tenant(served: Served) -> None:
     admin.call(routes.SET_QUOTA, api.Quota(24), tenant="speech")
     first, _, _ = (alice.submit(JobSpec(("train",), 8, tenant="speech")).job for _ in range(3))
     eventually(lambda: by_tenant(served, "oldest_queued_seconds")["speech"] > 0.5)
-    served.agent(0)
+    agent = served.agent(0)
     eventually(lambda: alice.status(first).attempt)
 
     others = {"default": 0, "(others)": 0}
@@ -37,6 +37,7 @@ def test_waits_and_usage_are_told_by_tenant(served: Served) -> None:
     job = alice.status(first)
     waited_s = by_tenant(served, "wait_seconds_sum", counts.index(1))["speech"]
     assert job.started_s and abs(waited_s - (job.started_s - job.submitted_s)) < 0.25
+    agent.report(TaskStatus(first, 1, ran_s=0.0))
     eventually(lambda: by_tenant(served, "accelerator_seconds_total")["speech"] > 4)
 
 

@@ -14,12 +14,19 @@ from hocket.scheduler.api import cluster_views
 from hocket.scheduler.core.calendar import upkeep
 from hocket.scheduler.core.calendar.changes import in_the_way
 from hocket.scheduler.core.calendar.choosing import rivals, servers_of
+from hocket.scheduler.core.jobs import history
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import calendar, leaving
 from hocket.scheduler.core.state.commands import MakeWay
 from hocket.slurm.nodes import Node
 from tests.scheduler.core.driver import START_S
 from tests.scheduler.generated.site import GeneratedSite
+
+
+@pytest.fixture(autouse=True)
+def long_waits(monkeypatch):
+    """Here they are no outages, which would put off the hourly readings."""
+    monkeypatch.setattr(history, "OUTAGE_S", math.inf)
 
 
 class Views:
