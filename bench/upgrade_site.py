@@ -18,6 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import psutil
 
@@ -41,6 +42,17 @@ echo run >> "$1.runs"; echo "hello from $1"
 until [ -s "$1.end" ]; do sleep 0.2; done
 exit "$(cat "$1.end")"
 """
+# Saves when it is signalled, and finishes once it finds what it saved.
+TRAINER = """
+import os, pathlib, signal, sys, time
+saved = pathlib.Path("saved", os.environ["RANK"])
+signal.signal(signal.SIGTERM, lambda *_: (saved.write_text("weights"), sys.exit(0)))
+print("hello from saves", flush=True)
+with open("saves.runs", "a") as runs:
+    runs.write("run\\n")
+while not saved.exists():
+    time.sleep(0.2)
+"""
 EXPECTED = {  # the state, the exit code and how often it ran
     "succeeded": ("succeeded", 0, 1),
     "failed": ("failed", 3, 2),
@@ -55,6 +67,8 @@ EXPECTED = {  # the state, the exit code and how often it ran
     "array": ("succeeded", 0, 3),
     "cpu": ("succeeded", 0, 1),
     "requeued-batch": ("succeeded", 0, 2),
+    "saves": ("succeeded", 0, 4),
+    "shortened": ("failed", None, 1),
 }
 BULKY = ("true", *["x" * 4000] * 28)
 # So many bulky jobs make the finished ones leave for the history at once.
@@ -116,13 +130,21 @@ class Site:
         if drains:
             self.end("ends-meanwhile", 4)
             self.finish_the_running()
-        self.submit("queued", "--accelerators=32", "--process-per=job", *["--hold"] * drains)
+        self.submit("queued", "--accelerators=48", "--process-per=job", *["--hold"] * drains)
         self.submit("queued-batch", f"--dependency=afterok:{self.jobs['queued']}")
 
     def _use_later_features(self) -> None:
         self.submit("array", "--array=0-2%2")
         self.submit("cpu", "--accelerators=0", "--cores=1")
         self.submit("requeued-batch")
+        self.submit("shortened", "--time-limit=1h")
+        (self.folder / "saved").mkdir()
+        (self.folder / "train.py").write_text(TRAINER)
+        options = "--accelerators=16", "--process-per=server", "--stoppable", "--checkpoint=saved"
+        script = "python train.py && echo published >> published"
+        submitted = self.hocket("submit", *options, "--trainer=train.py", "--", "sh", "-c", script)
+        self.jobs["saves"] = submitted.split()[-1]
+        eventually(lambda: [*map(self.runs, ("shortened", "saves"))] == [1, 2])
         eventually(lambda: [*map(self.runs, ("array", "cpu", "requeued-batch"))] == [2, 1, 1])
         self.python("-c", FILL_THE_HISTORY, *BULKY)
         eventually(lambda: all(map(_stored_jobs, self.lab.replicas)))
@@ -187,9 +209,8 @@ class Site:
 
     def wrong_jobs(self) -> list[str]:
         drained = self.version <= LAST_OF_0_2
-        if job := self.jobs.get("requeued-batch"):
-            self.hocket("requeue", job)
-            eventually(lambda: self.runs("requeued-batch") == 2 or self._is_queued(job))
+        if not drained:
+            self._steer_the_old_shims()
         for name in "held", "queued", "queued-batch", "array", "cpu", "requeued-batch":
             self.end(name)
         self.hocket("release", self.jobs["held"], *[self.jobs["queued"]] * drained)
@@ -205,13 +226,25 @@ class Site:
                 if found != EXPECTED[name] or f"hello from {name}" not in log:
                     wrong.append(name)
             wrong += [job for job in self.stream if client.wait(job).state != "succeeded"]
+        if "saves" in self.jobs and len((self.folder / "published").read_text().split()) != 2:
+            wrong.append("what a stopped script published")
         if self.stream:
             runs = sorted(map(int, (self.folder / "stream").read_text().split()))
             wrong += ["the stream"] * (runs != [*range(len(self.stream))])
         return wrong + self.changed_jobs()
 
-    def _is_queued(self, job: str) -> bool:
-        return json.loads(self.hocket("status", job, "--json"))["state"] == "queued"
+    def _steer_the_old_shims(self) -> None:
+        for name in "requeued-batch", "saves":
+            self.hocket("requeue", job := self.jobs[name])
+            eventually(partial(self._has_stopped, job))
+        ran_s = time.time() - self._status(self.jobs["shortened"])["started_s"]
+        self.hocket("update", self.jobs["shortened"], f"--time-limit={ran_s + 10:.0f}s")
+
+    def _has_stopped(self, job: str) -> bool:
+        return (status := self._status(job))["state"] == "queued" or status["attempt"] > 1
+
+    def _status(self, job: str) -> dict[str, Any]:
+        return json.loads(self.hocket("status", job, "--json"))
 
     def lose_the_history(self) -> None:
         stop(self.lab.replicas)
@@ -269,7 +302,7 @@ def main() -> None:
     version = (given := parser.parse_args()).format
     with tempfile.TemporaryDirectory() as folder:
         check_out(RELEASES[version], folder, "src")
-        lab = Lab(lab_cluster(2, 2), Path(folder, "lab"), policy="best-fit", loopback=True)
+        lab = Lab(lab_cluster(2, 3), Path(folder, "lab"), policy="best-fit", loopback=True)
         site, enough = Site(lab, Path(folder), version, given.crashes), threading.Event()
         with lab, ThreadPoolExecutor() as threads:
             site.use()
