@@ -11,6 +11,7 @@ from hocket.lab.wiring import address
 from tests.end_to_end.terminal import Terminal
 from tests.installed import needs
 from tests.known_bugs import known_bug, the_bug
+from tests.waiting import eventually
 
 pytestmark = needs("torch")
 
@@ -133,8 +134,29 @@ def test_copies_that_are_meant_succeed(hocket):
 @known_bug("a sweep over seeds would look the same")
 def test_copies_that_differ_by_a_random_number_fail_too(hocket):
     status, _ = run(hocket, "torchrun --standalone --nnodes 1 worker.py --save run-$(date +%N)")
+    assert "separate worlds" in status.warning
     with the_bug():
         assert status.state == "failed"
+
+
+def test_the_status_says_if_the_script_s_launcher_never_ran(hocket):
+    status, _ = run(hocket, "if false; then torchrun worker.py; fi")
+    assert status.state == "succeeded"
+    assert "has torchrun, but none has been seen" in hocket.run(f"status {status.job}")
+    assert "--process-per accelerator" in hocket.run(f"why {status.job}")
+
+
+@needs("accelerate")
+def test_and_while_accelerate_runs_another_number_of_processes_than_the_job_has(hocket):
+    accelerate = f"{sysconfig.get_path('scripts')}/accelerate"
+    (hocket.folder / "waits.py").write_text("import time; time.sleep(600)")
+    (hocket.folder / "one.sh").write_text(f"{accelerate} launch --num_processes 1 waits.py")
+    job = hocket.run("submit -n 4 -- bash one.sh")
+    with Client.for_site(hocket.site) as client:
+        warning = eventually(lambda: client.status(job).warning)
+        assert "started 2 processes, and the job has 4 accelerators" in warning
+        client.cancel(job)
+        assert client.wait(job).warning == warning
 
 
 @pytest.mark.slow
@@ -148,3 +170,4 @@ def test_mpirun_spans_the_servers(hocket):
     say = "sh -c 'echo rank $RANK$OMPI_COMM_WORLD_RANK of ${WORLD_SIZE:-4} on $HOCKET_SERVER'"
     status, log = run(hocket, f"mpirun.openmpi --allow-run-as-root --bind-to none {say}")
     assert real_order(log) == [task.server for task in status.tasks for _ in range(2)], log
+    assert not status.warning

@@ -180,6 +180,12 @@ def test_a_script_whose_wrapper_found_no_srun_does_not_succeed(client, wrapper):
     assert "found no srun" in client.status(job).reason
 
 
+def test_any_other_such_complaint_is_a_warning(client):
+    Path("inner.sh").write_text("PATH=/nowhere; srun /bin/true; :")
+    output(client, job := submit("\n#SBATCH -n1\nsh inner.sh"))
+    assert "srun was not found" in client.status(job).warning
+
+
 def test_a_script_finds_its_host_name_in_its_node_list(client):
     script = """
 #SBATCH -N2

@@ -214,6 +214,7 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         and f"no loop for {words.duration(time.time() - job.hung_since_s)}",
         "Idle": _unused(job),
         "Reason": words.printable(job.reason),
+        "Warning": words.printable(job.warning),
         "Array": job.array and f"{spec.array}: {_elements(job)}",
         "Dependency": spec.dependency,
         "Exit code": None if job.exit_code is None else str(job.exit_code),

@@ -33,7 +33,6 @@ from hocket.scheduler.core.attempts import (
     resources,
     rooms,
     stop_proposals,
-    task_warnings,
 )
 from hocket.scheduler.core.attempts.earlier_servers import servers_of
 from hocket.scheduler.core.state import commands, pools, scripts
@@ -382,7 +381,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         straggler=_straggler(replica, job),
         stops=checkpoints.stops_of(replica.state, job),
         objection=stop_proposals.objection(replica.state, job),
-        warning=task_warnings.warning(job),
+        warning=job.latest.warning,
         outages=job.totals.outages.count,
         outage_s=job.totals.outages.total_s(replica.state.ledger.uptime_s),
         latest_outages=tuple(_outage(replica.state, each) for each in job.totals.outages.latest),

@@ -72,6 +72,7 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
             yield f"It uses {job.use.in_words}."
         if job.state == "starting" or any(task.silent for task in job.tasks):
             yield _awaited(job)
+    yield from _warning(job)
     yield from _spare_slots(job)
     yield from _size(job)
     if why.measured_loss is not None:
@@ -208,6 +209,11 @@ def _servers_in_view(job: JobDetail) -> Iterator[str]:
     if job.avoids:
         servers = words.listing(job.avoids)
         yield f"For now it avoids {servers}, where it or other jobs have just failed or been slow."
+
+
+def _warning(job: JobDetail) -> Iterator[str]:
+    if job.warning:
+        yield f"Warning: {job.warning}."
 
 
 def _stops(job: JobDetail) -> Iterator[str]:

@@ -63,6 +63,7 @@ function jobFacts(job, explanation) {
     "Latest start": explanation?.first && (explanation.latest_start_s === null
       ? "none, because it needs servers whose jobs have no time limit"
       : format.date(explanation.latest_start_s)),
+    Warning: job.warning,
     Reservation: spec.reservation,
     "Time limit": spec.time_limit_s && format.duration(spec.time_limit_s * slower),
     Stoppable: spec.stoppable && (job.objection ? `not now: ${job.objection}` : "yes"),

@@ -13,9 +13,3 @@ def has_news(job: Job, node_rank: int, seen: TaskStatus) -> bool:
 def note_report(state: State, task: Task, seen: TaskStatus) -> None:
     if has_news(job := state.jobs[task.job], task.node_rank, seen):
         state.put_job(job.with_row(task.node_rank, warning=seen.warning))
-
-
-def warning(job: Job) -> str:
-    """The first of its latest attempt. A task's exit has the last word."""
-    texts = (row.exit.warning if row.exit else row.warning for row in job.latest.rows)
-    return next(filter(None, texts), "")

@@ -169,6 +169,7 @@ class Closed(Struct, frozen=True, array_like=True, gc=False):
     progress: bytes  # for each task, its index in `TASK_PROGRESS`
     started_s: float
     lasted_s: float
+    warning: str = ""
 
 
 NO_DECLINES = Declines()
@@ -305,10 +306,16 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
             TASK_PROGRESS[closed.progress[node_rank]] if closed else self.rows[node_rank].progress
         )
 
+    @property
+    def warning(self) -> str:
+        """The first of its tasks'. A task's exit has the last word."""
+        texts = (row.exit.warning if row.exit else row.warning for row in self.rows)
+        return self.closed.warning if self.closed else next(filter(None, texts), "")
+
     def without_rows(self) -> "Attempt":
         """What is kept once it is over."""
         progress = bytes(TASK_PROGRESS.index(row.progress) for row in self.rows)
-        closed = Closed(progress, self.started_s, self.lasted_s)
+        closed = Closed(progress, self.started_s, self.lasted_s, self.warning)
         return replace(self, rows=NO_ROWS, closed=closed, peers=(), lost_peers=(), witnesses=())
 
 
