@@ -9,11 +9,11 @@ from itertools import accumulate
 import pytest
 from msgspec.structs import replace
 
+from hocket.model.fleet import Fleet
 from hocket.model.messages import Exit, Status
 from hocket.model.plan import Plan
 from hocket.model.planning import JobView
 from hocket.model.spec import JobSpec
-from hocket.planner import slots
 from hocket.planner.stops.rooms import Rooms
 from hocket.scheduler.core import machine
 from hocket.scheduler.core.attempts import (
@@ -27,7 +27,7 @@ from hocket.scheduler.core.attempts import (
     validator,
 )
 from hocket.scheduler.core.servers import presence
-from hocket.scheduler.core.state import commands, leaving, pools
+from hocket.scheduler.core.state import commands, leaving
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
@@ -135,8 +135,7 @@ def test_a_free_restart_too_many_or_too_few_is_caught(rule, answer, promise, mon
 
 
 def test_a_job_on_a_server_that_it_excludes_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(slots, "_excluded", lambda numbers, exclude: frozenset())
-    monkeypatch.setattr(pools, "may_use", lambda cluster, spec, server: True)
+    monkeypatch.setattr(Fleet, "_named", lambda fleet, hosts: frozenset())
     with pytest.raises(AssertionError, match="P16"):
         simulate_pools(0)
 

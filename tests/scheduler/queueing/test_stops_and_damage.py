@@ -5,6 +5,7 @@ from collections.abc import Callable
 import pytest
 from msgspec.structs import replace
 
+from hocket.model import fit
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile
 from hocket.model.messages import Status, TaskStatus
@@ -13,7 +14,6 @@ from hocket.model.resources import Machine
 from hocket.model.spec import JobSpec
 from hocket.planner import slots
 from hocket.planner.islands import islands_of
-from hocket.planner.planner import Planner
 from hocket.planner.queueing.fair_share import FairShare
 from hocket.planner.stops.rooms import Leaving
 from hocket.scheduler.core.state import commands
@@ -174,7 +174,7 @@ def take_any_racks_with_a_link_to_reach_each_other(patch: pytest.MonkeyPatch) ->
 
 
 def know_no_sizes(patch: pytest.MonkeyPatch) -> None:
-    patch.setattr(Planner, "_sized", lambda planner, request: request)
+    patch.setattr(fit, "depends_on", lambda job, basis: False)
 
 
 @pytest.mark.slow
