@@ -72,9 +72,9 @@ def test_a_folder_that_release_0_3_wrote_opens_whole(unstarted, scheduler):
     unstarted.data.mkdir(0o700)
     archive = Path(__file__).with_name("format-3.tar.xz")
     subprocess.run(["tar", "--no-same-owner", "-xf", archive], cwd=unstarted.data, check=True)
-    scheduler.desire(launch("1"), launch("2"))  # as a backup has them
+    scheduler._commit("void", (launch("1"), launch("2")))  # as a restore does
     unstarted.start(scheduler)
-    assert [(one.job, one.exit.is_success) for one in scheduler.finished] == [("1", True)]
+    assert [(one.job, one.exit.is_success) for one in scheduler.ended] == [("1", True)]
     logs = [scheduler.log(job, user="alice", key=f"key{job}") for job in "12"]
     assert logs == ["trained\n", "crashed\n"]
 
@@ -85,9 +85,9 @@ def test_a_folder_that_release_0_4_wrote_opens_whole(unstarted, scheduler):
     unstarted.data.mkdir(0o700)
     archive = Path(__file__).with_name("format-4.tar.xz")
     subprocess.run(["tar", "--no-same-owner", "-xf", archive], cwd=unstarted.data, check=True)
-    scheduler.desire(*(launch(job, slots=(int(job) - 1,)) for job in "1234"))  # as a backup has
+    scheduler._commit("void", tuple(launch(job, slots=(int(job) - 1,)) for job in "1234"))
     unstarted.start(scheduler)
-    ends = {one.job: one.exit for one in scheduler.finished}
+    ends = {one.job: one.exit for one in scheduler.ended}
     ends |= {job: scheduler.exit_of(job) for job in "34"}
     assert {job: (end.cause, end.code) for job, end in ends.items()} == {
         "1": ("exited", 0),
