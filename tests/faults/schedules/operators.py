@@ -58,11 +58,14 @@ def restore(scene: Scene) -> None:
 
 
 def restore_twice(scene: Scene) -> None:
-    """Held jobs are released and run. Half the agents restart, and it is all done again."""
+    """Held jobs are released and run. Half the agents restart, and a second restore finds them."""
     rig, faults = scene.rig, scene.faults
 
     def release(job: Job) -> bool:
         return rig.clients.release(job.key, job.job).outcome == "done"
+
+    def has_run(job: Job) -> bool:
+        return any(start.attempt > RELEASED_ATTEMPTS for start in scene.starts(job.key))
 
     scene.flood(life_s=4.0)
     with faults.window("forgettable"):
@@ -72,16 +75,15 @@ def restore_twice(scene: Scene) -> None:
         jobs = [job for job in list(scene.load.jobs.values()) if job.job in held][:8]
         for job in jobs:
             expect("a release", partial(release, job))
-        for job in jobs:
-            scene.until_finished(job)
-        if not any(start.attempt > RELEASED_ATTEMPTS for start in scene.starts(jobs[0].key)):
+        ends = {job.job: scene.until_finished(job).state for job in jobs}
+        if not has_run(jobs[0]):
             raise Missed("a released job that runs")
         faults.stop(rig.lab.agents[::2])
         faults.restart(*rig.lab.agents)
         restore_backup(scene)
     expect("a whole cluster", lambda: not rig.ailing())
     for job in jobs:
-        scene.until(job, "held")
+        scene.until(job, ends[job.job] if has_run(job) else "held")
         release(job)
     _go_on_from_the_past(scene, jobs[0].key)
 

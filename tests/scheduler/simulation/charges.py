@@ -23,6 +23,8 @@ class _Life:
     ended_s: float = math.inf
     heard_s: float = math.inf  # when the log last learned that it ran
     silent_s: float = math.inf  # at the earliest, when its server was then found silent
+    size: int = 0  # its accelerators, or else its cores
+    width: int = 0  # of its attempt
     has_record: bool = False
     was_cut_off: bool = False  # by a loss of power
 
@@ -36,7 +38,9 @@ class Charges:
         self._has_true_dates = True
 
     def began(self, server, launch) -> None:
-        self._life(server, launch.job, launch.attempt).began_s = self._timeline.now_s
+        life = self._life(server, launch.job, launch.attempt)
+        life.began_s, life.width = self._timeline.now_s, len(launch.peers)
+        life.size = len(launch.slots) or launch.spec.cores or 1
 
     def ended(self, server, launch, was_cut_off=False) -> None:
         life = self._life(server, launch.job, launch.attempt)
@@ -50,6 +54,7 @@ class Charges:
     def before(self, state) -> None:
         self._jobs = {job.id: job for job in state.placed()}
         self._servers = list(state.servers)
+        self._all_jobs = dict(state.jobs) if state.ledger.restored_s else {}
         self._booked = _booked(state)
 
     def after(self, state, command) -> None:
@@ -62,18 +67,43 @@ class Charges:
                 self._life(number, task.job, task.attempt).silent_s = self._entries_s[0]
         if isinstance(command, Reported) and command.server in state.changes.servers:
             self._note_report(command)
-        for name in self._jobs.keys() & set(state.changes.ended):
+        adopted = {it for it in state.changes.replaced if self._was_adopted(state.jobs.get(it))}
+        for name in adopted:
+            self._check_adoption(self._all_jobs.get(name), state.jobs[name])
+        for name in self._jobs.keys() & set(state.changes.ended) - adopted:
             self._check_booking(self._jobs[name], state.jobs[name])
+
+    def _was_adopted(self, job) -> bool:
+        old = job and self._all_jobs.get(job.id)
+        is_back = job and (job.restored or job.recovered.found)
+        return bool(is_back and _known(job) > (_known(old) if old else (0, True)))
+
+    def _check_adoption(self, old, job) -> None:
+        """All the attempts that have ended since the log last knew the job are booked at once."""
+        attempts = range(_unbooked(old) if old else 1, _unbooked(job))
+        own = [(n, it) for (_, name, n), it in self._lives.items() if name == job.id and it.size]
+        lives = [(attempt, life) for attempt, life in own if attempt in attempts]
+        recorded = Counter(attempt for attempt, life in lives if life.has_record)
+        if len(recorded) < len(attempts) or any(recorded[n] < it.width for n, it in lives):
+            return  # a task with no record has no bound that a restore keeps
+        charged_s = _total_s(job) - (_total_s(old) if old else 0.0)
+        bounds = [[it.size * each for each in self._bounds_s(job, it)] for _, it in lives]
+        least_s, most_s = (sum(each[side] for each in bounds) for side in (0, 1))
+        assert least_s - 10 * ROUNDING_S <= charged_s <= most_s + 10 * ROUNDING_S, (
+            f"usage: adopted job {job.id} is charged {charged_s:.2f} for {least_s:.2f} to {most_s:.2f}"
+        )
+        self._counts["adopted charges"] += bool(lives)
 
     def _life(self, server, job, attempt) -> _Life:
         return self._lives.setdefault((server, job, attempt), _Life())
 
     def _note_report(self, command) -> None:
         held = {(task.job, task.attempt) for task in self._servers[command.server].tasks}
+        held |= {(ticket.job, ticket.attempt) for ticket in command.tickets}
         for seen in (*command.status.tasks, *command.status.ended):
             if (seen.job, seen.attempt) in held:
                 life = self._life(command.server, seen.job, seen.attempt)
-                life.has_record |= bool(seen.exit) and seen.ran_s is not None
+                life.has_record = bool(seen.exit) and seen.ran_s is not None
                 life.heard_s = life.heard_s if seen.exit else self._timeline.now_s
 
     def _check_booking(self, old, job) -> None:
@@ -107,6 +137,21 @@ class Charges:
             return 0.0, most_s
         known_s = min(life.ended_s, life.silent_s if life.silent_s > life.heard_s else life.heard_s)
         return max(0.0, known_s - life.heard_s - PROMISED_S), most_s
+
+
+def _known(job) -> tuple[int, bool]:
+    """Its latest attempt, and whether that has been placed in the log."""
+    found = job.recovered.found
+    return (found.ticket.attempt, False) if found else (job.attempt, True)
+
+
+def _unbooked(job) -> int:
+    attempt, was_placed = _known(job)
+    return attempt + (was_placed and not job.is_placed)
+
+
+def _total_s(job) -> float:
+    return job.totals.accelerator_s + job.totals.core_s
 
 
 def _booked(state) -> Counter:

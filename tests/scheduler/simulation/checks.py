@@ -128,7 +128,7 @@ class Checks:
     def restore(self, backup: Backup) -> None:
         """What clients were told is void. What the servers have done is not."""
         self.truth = truth = loaded(backup.snapshot)
-        self._waits = backup.waits.going_on_with(truth)
+        self._waits = backup.waits.going_on_with(truth, self._waits)
         self.kept_servers = self.kept_servers.going_on_with(truth)
         self.latest_starts = LatestStarts(self.counts)
         self.acknowledged = {key: it for key, it in self.acknowledged.items() if it in truth.jobs}
@@ -199,6 +199,7 @@ class Checks:
                 self._stopped.add((job_id, attempt))
             saving = (job_id, attempt) in self._stopped
             is_spared = saving and (job_id, attempt) not in self.out_of_time
+            is_spared &= not job.recovered.from_ticket  # which cannot run again
             assert not is_spared or job.state != "failed", "P13: a stop failed a job"
             if is_withdrawn := job.stop_cause == "withdrawal" and job.state in ("queued", "held"):
                 run = _run_key(job.key, job_id), attempt
@@ -398,7 +399,7 @@ class Checks:
             attempts = ((job_id, n) for n in self._attempts[job_id])
             failures = sum(not (self._is_free(*each) or each in excused) for each in attempts)
             is_out_of_time = job.stop_cause == "time_limit" and job.spec.time_limit_s
-            failed = job.state == "failed" and not is_out_of_time
+            failed = job.state == "failed" and not (is_out_of_time or job.recovered.from_ticket)
             restarts = self._restarts_of(job)
             assert not failed or failures > restarts, f"P13: job {job_id} lost a restart"
         self.counts["stops"] = len(self._stopped)

@@ -43,6 +43,7 @@ class Waits:
         self._specs: dict[str, JobSpec] = {}  # as they should be now
         self._holders: defaultdict[str, set[str]] = defaultdict(set)
         self._cancelled: set[str] = set()
+        self._may_be_cancelled: set[str] = set()  # by an order that a restore forgot
         self._no_age_before_s: dict[str, float] = {}
         self._attempts: Counter[str] = Counter()
         self._ends_a_restore = False  # whether the command is a release that would
@@ -54,8 +55,10 @@ class Waits:
         shared = self._state, self._counts, *self._specs.values()
         return deepcopy(self, {id(each): each for each in shared})
 
-    def going_on_with(self, state: State) -> "Waits":
+    def going_on_with(self, state: State, later: "Waits") -> "Waits":
+        """The cancellation of a placed job comes back with its ticket."""
         self._state = state
+        self._may_be_cancelled |= later._cancelled | later._may_be_cancelled
         return self
 
     def before(self, command: Command | None) -> None:
@@ -82,11 +85,22 @@ class Waits:
                 self._cancelled |= {j for j, s in self._before.items() if not only or s in pending}
             case commands.Update() as update, Done():
                 self._updated(update)
+        self._note_adoptions()
         self._check_limits()
         for placed in self._state.placed():
             if isinstance(command, commands.Decided) and placed.attempt > self._attempts[placed.id]:
                 self._attempts[placed.id] = placed.attempt
                 self._check_placed(placed)
+
+    def _note_adoptions(self) -> None:
+        """An attempt that comes back was checked when it was placed, and brings its terms."""
+        for job in filter(None, map(self._state.jobs.get, self._state.changes.replaced)):
+            is_adopted = job.restored and job.attempt > self._attempts[job.id]
+            if is_adopted or (job.recovered.from_ticket and job.id not in self._specs):
+                self._attempts[job.id], self._specs[job.id] = job.attempt, job.spec
+                self._holders[job.id] = set()
+                if job.recovered.from_ticket:
+                    self._may_be_cancelled.add(job.id)
 
     def started(self, launch: Launch, alive: Iterable[Launch]) -> None:
         if launch.spec.array and (limit := parse_array(launch.spec.array).limit):
@@ -103,7 +117,7 @@ class Waits:
                     "P15: an array's end"
                 )
                 self._counts["elements"] += len(parts)
-            elif job.state == "cancelled" and name not in self._cancelled:
+            elif job.state == "cancelled" and name not in self._cancelled | self._may_be_cancelled:
                 assert not self._dependencies_met(spec), "P1: a job was cancelled for no reason"
                 assert "never be met" in job.reason, "P15: a job was not told why it ended"
                 self._counts["never met"] += 1

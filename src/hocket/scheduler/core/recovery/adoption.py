@@ -53,6 +53,10 @@ def note_found(state: State, job: Job, ticket: Ticket, sighting: Sighting) -> No
     job = state.put_job(job.with_recovered(found=found))
     if job.is_placed:
         _end_the_earlier(state, job)
+    if (job := state.jobs[job.id]).is_finished:
+        return
+    if (unbooked_s := ticket.charged_s - job.totals.accelerator_s - job.totals.core_s) > 0:
+        state.put_job(lifecycle.book_late(state, job, unbooked_s))
     if is_news or found.awaits == ticket.server:
         _try(state, job.id)
 
@@ -115,8 +119,7 @@ def _end_the_earlier(state: State, job: Job) -> None:
     state.put_job(job.with_attempt(orders=(*job.latest.orders, _OVERTAKEN)))
     for row in job.latest.rows:
         if task := state.servers[row.server].task_of(job.id):
-            ran_s = row.times.ran_by_s(state.ledger.recovery.uptime_s) if row.times else 0.0
-            seen = TaskStatus(job.id, job.attempt, Exit("exited", 0, cut_short="told"), ran_s=ran_s)
+            seen = TaskStatus(job.id, job.attempt, Exit("exited", 0, cut_short="told"), ran_s=0.0)
             presence.note_task(state, task, seen)
 
 
@@ -186,13 +189,11 @@ def _adopt(state: State, job: Job, found: Found, placement: Placement) -> None:
 
 
 def _as_it_was_placed(state: State, job: Job, ticket: Ticket) -> Job:
-    spec, totals = ticket.spec, job.totals
+    spec = ticket.spec
     terms = JobUpdate(spec.priority, spec.time_limit_s, spec.name, spec.trainer)
     if terms != job.terms:
         updated = replace(job.spec, **asdict(terms))
         job = replace(job, stored_spec=updated, as_submitted=job.as_submitted or job.terms)
-    if (unbooked_s := ticket.charged_s - totals.accelerator_s - totals.core_s) > 0:
-        job = lifecycle.book_late(state, job, unbooked_s)
     if ticket.attempt > RELEASED_ATTEMPTS:
         job = job.with_recovered(released_to=ticket.server)
     return replace(

@@ -71,7 +71,7 @@ def end(state: State, job: Job) -> None:
     attempt = job.latest
     if not attempt.number:
         reason = "a restore forgot it, and no server remembers running it"
-        lifecycle.finish(state, replace(job, reason=reason), "cancel")
+        lifecycle.finish(state, replace(job, reason=reason, cancelled=True), "cancel")
     else:
         reason = f"{attempt.outcome.reason}, and a restore forgot what it needs to run again"
         lifecycle.finish(state, replace(job, reason=reason), "fail", attempt.held_end_s)
