@@ -9,7 +9,7 @@ import math
 from collections import Counter
 from dataclasses import dataclass
 
-from hocket.scheduler.core.state.commands import Reported
+from hocket.scheduler.core.state.commands import Reported, Restored
 from tests.scheduler.simulation.nodes import START_S
 
 PROMISED_S, ROUNDING_S = 1.0, 1e-3
@@ -65,6 +65,9 @@ class Charges:
         for number, (old, new) in enumerate(zip(self._servers, state.servers, strict=False)):
             for task in old.tasks if old.replica is not None and new.replica is None else ():
                 self._life(number, task.job, task.attempt).silent_s = self._entries_s[0]
+        for number, server in enumerate(state.servers) if isinstance(command, Restored) else ():
+            for task in server.tasks:
+                self._life(number, task.job, task.attempt).has_record = False
         if isinstance(command, Reported) and command.server in state.changes.servers:
             self._note_report(command)
         adopted = {it for it in state.changes.replaced if self._was_adopted(state.jobs.get(it))}
@@ -90,7 +93,7 @@ class Charges:
         bounds = [[it.size * each for each in self._bounds_s(job, it)] for _, it in lives]
         least_s, most_s = (sum(each[side] for each in bounds) for side in (0, 1))
         assert least_s - 10 * ROUNDING_S <= charged_s <= most_s + 10 * ROUNDING_S, (
-            f"usage: adopted job {job.id} is charged {charged_s:.2f} for {least_s:.2f} to {most_s:.2f}"
+            f"usage: adopted {job.id} is charged {charged_s:.2f} for {least_s:.2f} to {most_s:.2f}"
         )
         self._counts["adopted charges"] += bool(lives)
 

@@ -134,6 +134,7 @@ class Checks:
         self.acknowledged = {key: it for key, it in self.acknowledged.items() if it in truth.jobs}
         self.cancelled, self.progress = set(), {}
         self._requeued, self._attempts, self._released = backup.of_the_log
+        self._stopped -= {(it.id, it.attempt) for it in truth.placed() if not it.stop_cause}
         self._forgotten |= self._earlier.keys() - {(it.id, it.attempt) for it in truth.placed()}
 
     def written(self, put: Put) -> None:
@@ -173,8 +174,18 @@ class Checks:
             first = self._plans.setdefault((job.id, job.version), job.plan)
             assert first == job.plan, "P5: the log gives one version two plans"
             self._note_attempt(job)
+        self._note_adoptions()
         self._check_endings(command, attempts, proposals)
         self._check_slots(has_acted=bool(entry.proposals))
+
+    def _note_adoptions(self) -> None:
+        """Attempts that come back from their tickets may be over within the same command."""
+        for job in filter(None, map(self.truth.jobs.get, self.truth.changes.replaced)):
+            earlier = self._earlier.get((job.id, job.attempt))
+            if job.restored and earlier is not None and job.attempt not in self._attempts[job.id]:
+                self._attempts[job.id] = [*earlier, job.attempt]
+            if job.recovered.released_to is not None:
+                self._released.add(job.id)
 
     def _check_endings(self, command: Command | None, attempts: dict, proposals: dict) -> None:
         """Of the attempts that were placed before the command, with their proposed stops."""

@@ -13,7 +13,9 @@ from hocket.model import messages
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.messages import Desired, Exit, FromAgent, Launch, Pong, Status, ToAgent
 from hocket.scheduler.agents.sessions import Session, Sessions
+from hocket.scheduler.core.recovery.reports import with_tickets_opened
 from hocket.scheduler.core.state.commands import Reported
+from hocket.scheduler.core.state.sealing import PUBLIC_KEYS
 from hocket.scheduler.replica import Replica
 from tests.scheduler.simulation.checks import Checks
 from tests.scheduler.simulation.loops import Loop
@@ -170,6 +172,7 @@ class Host:
         if self._said:
             number = self._random.randrange(len(self.network.nodes))
             late = Reported(self.number, number, self._random.choice(self._said))
+            late = with_tickets_opened(late, PUBLIC_KEYS)
             self.network.nodes[number].deliver(0.0, lambda it: it.proposals.propose(late, 5.0))
 
     def receive(self, link: Link, message: ToAgent) -> None:

@@ -14,6 +14,8 @@ LONGEST_S = 600.0
 
 
 class KeptServers:
+    _restore_before: int | None = None
+
     def __init__(self, state: State, counts: Counter[str]) -> None:
         self._state, self._counts = state, counts
         self.looped: set[tuple[str, int]] = set()  # attempts, as their hosts know
@@ -29,10 +31,13 @@ class KeptServers:
         other = KeptServers(state, self._counts)
         other.looped, other._earned = self.looped, self._earned
         other.may_give_way = self.may_give_way
+        other._restore_before = state.ledger.restored_s
         return other
 
     def check(self, command) -> None:
         state, ledger = self._state, self._state.ledger
+        if ledger.restored_s == self._restore_before:  # the log has yet to learn of the next
+            return
         start = command.decision if isinstance(command, Decided) else None
         for name in self._since:
             if (keeper := state.jobs[name]).state == "queued" and self.may_give_way(keeper, start):
