@@ -57,6 +57,21 @@ On a busy machine, `bench/run upgrade`, with 12,000 servers and 120,000 jobs, of
 
 The state is loaded twice, so twice the time is about the least for this design. An old record of the history took 35 µs to read, where 0.4 took 22, before any step had been added.
 
+## Real sites
+
+`bench/run upgrade_site` upgrades a lab of three replicas. From 0.3 and 0.4 it has running jobs, a history, and a user who goes on submitting. Afterwards it requeues a batch script,
+stops a gang for a checkpoint and shortens a limit, all under the old shims. Then it deletes every history, and restores a backup of each release. With `--crashes` it kills the replay, or all replicas, while 0.4 is replaying.
+No job was lost, changed or run twice. These are single runs on a busy machine.
+
+| from | crashes | no submission was taken for, s |
+| --- | --- | --- |
+| early 0.2 | 0 | 6.1 |
+| 0.2 | 2 | 13.8 |
+| 0.3 | 0, 3, 3 | 11.7, 12.7, 26.9 |
+| 0.4 | 0, 0, 4, 6 | 11.3, 12.9, 29.2, 25.1 |
+
+Five faults were planted to try the tests: a snapshot before the first new entry, no snapshot after the upgrade, a changed default, a field left unnamed, and a dropped charge. Each made a test fail.
+
 ## The shims of 0.2
 
 The agent and the scheduler had rules only for those: a HOLD before SAVE, a list of finished peers, a fixed time limit, and a doubt about exits after a hang. They are gone, so a job that 0.2 started must end before the upgrade.
