@@ -394,6 +394,18 @@ def test_the_history_says_once_what_a_cancellation_left_out(site: Driver) -> Non
     assert told == "did not end attempt 1 cleanly: on server0, a trap was not run"
 
 
+def test_the_history_says_once_how_traps_went_on_each_server_that_differs():
+    job = (site := Driver()).run(JobSpec(("train",), 24), 0, 1, 2)
+    site.do(commands.Cancel(job, "alice"))
+    for server, traps in enumerate(["ran cp (0)", "ran cp (0)", "ran cp (1)"]):
+        site.report(server, job, Exit("exited", 143, cut_short="told", traps=traps))
+    told = [it.what for it in site.state.jobs[job].history if "only --after-save" in it.what]
+    assert [it.partition(": ")[2] for it in told] == [
+        "on server0, ran cp (0)",
+        "on server2, ran cp (1)",
+    ]
+
+
 @known_bug("a client of 0.3 would refuse a new word")
 def test_a_stop_that_is_under_way_is_not_called_finished():
     site = Driver()

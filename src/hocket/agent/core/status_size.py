@@ -33,5 +33,5 @@ def _cut(task: TaskStatus, letters: int) -> TaskStatus:
 
 def _cut_exit(end: Exit, letters: int) -> Exit:
     end = replace(end, detail=end.detail[:letters], lost_output=end.lost_output[:letters])
-    end = replace(end, warning=end.warning[:letters])
+    end = replace(end, warning=end.warning[:letters], traps=end.traps[:letters])
     return replace(end, fault=end.fault[:letters], output=end.output[-letters:])

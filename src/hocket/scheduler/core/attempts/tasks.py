@@ -78,7 +78,7 @@ def gone(
     job = job.with_attempt(loss=loss) if loss else job
     if consumed:
         job = job.with_totals(consumed=(job.totals.consumed or Consumed()) + consumed)
-    job = _note_unsafe_end(state, job, task, end)
+    job = _note_unsafe_end(state, _note_traps(state, job, task, end), task, end)
     job = judge(state, _note_lost_output(state, job, task, end), task.node_rank)
     if job.latest.rows.gone < job.latest.width:
         orders.put_job(state, job)
@@ -123,6 +123,16 @@ def withdraw(state: State, job: Job, reason: str) -> None:
     for number in attempt.placement.servers if attempt.standby else ():
         if task := state.servers[number].task_of(job.id):
             gone(state, task, Exit("unstarted"))
+
+
+def _note_traps(state: State, job: Job, task: Task, end: Exit) -> Job:
+    """Those of the first few servers on which they went otherwise than before."""
+    opening = f"ran traps to end attempt {task.attempt}, and only --after-save can confirm a copy"
+    told = [event.what for event in job.history if end.traps and event.what.startswith(opening)]
+    if not end.traps or len(told) >= 3 or any(it.endswith(end.traps) for it in told):
+        return job
+    name = state.server_name(state.row_of(task).server)
+    return orders.put_job(state, job, f"{opening}: on {name}, {end.traps}")
 
 
 def _note_unsafe_end(state: State, job: Job, task: Task, end: Exit) -> Job:
