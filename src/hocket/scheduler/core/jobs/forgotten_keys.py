@@ -44,12 +44,9 @@ def may_repeat(ledger: Ledger, key: str) -> bool:
 
 def why_one_may_run(state: State, job: Job | None = None) -> str | None:
     """Why a forgotten job may still be running, whose key is not known or is this job's."""
-    for other in state.placed() if job else ():
-        if (
-            job
-            and other.recovered.shares_its_key
-            and (other.user, other.key) == (job.user, job.key)
-        ):
+    sharing = (it for it in state.placed() if it.recovered.shares_its_key) if job else ()
+    for other in sorted(sharing, key=lambda it: it.id):  # so that every replica names the same
+        if job and (other.user, other.key) == (job.user, job.key):
             return f"job {other.id}, which the backup lacks, is {other.state}"
     for number in sorted(state.orphans):
         if lost := [it for it in state.servers[number].spared if it not in state.jobs]:

@@ -57,7 +57,7 @@ def begin_again(state: State, command: Restored) -> None:
             hold(state, job, "restore")
         elif job.may_repeat:
             state.put_job(replace(job, restored=True))
-    for job in list(state.placed()):
+    for job in sorted(state.placed(), key=lambda job: job.id):  # alike on every replica
         job = without_proposal(state, job).with_attempt(standby=False)
         state.put_job(replace(job, restored=True, version=beyond))
 

@@ -67,7 +67,7 @@ def set_pods(state: State, command: commands.SetPods) -> Done:
     if new.topology != cluster.topology:
         found = state.ledger.findings  # a core link's name may now mean another cable
         state.ledger.findings = tuple(each for each in found if not each.cable.is_core)
-        for job in list(state.placed()):
+        for job in sorted(state.placed(), key=lambda job: job.id):  # alike on every replica
             _move_to_pods(state, job, cluster.topology, new.topology)
     state.ledger.generation += 1
     return Done(told)
