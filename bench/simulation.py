@@ -2,6 +2,7 @@
 
 With `--stream`, each seed mixes a few features, or those of `--features`; the totals say how often
 each pair has met. `--fresh` begins at a random seed, and `--workers` bounds the processes.
+With `--commands`, random commands of every kind go to the bare state machine instead.
 With `--stops`, half of the jobs can save a checkpoint, and planners try to stop any job.
 With `--declines`, tasks also decline such stops, and users ask again.
 With `--limits`, jobs have time limits, and Hocket's own planner is held to its latest starts.
@@ -26,6 +27,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from bench.tiny import add_tiny
+from tests.scheduler.generated.checks import check_commands
 from tests.scheduler.simulation.checks import Checks
 from tests.scheduler.simulation.features import features
 from tests.scheduler.simulation.histories import simulate_history
@@ -43,6 +45,7 @@ from tests.scheduler.simulation.world import (
 
 KINDS: dict[str, Callable[[int], Checks]] = {
     "stream": simulate_stream,
+    "commands": check_commands,
     "stops": partial(simulate, stops=True),
     "declines": partial(simulate, stops=True, decline_chance=0.25),
     "limits": simulate_limits,

@@ -1,5 +1,8 @@
 """What must hold after each entry of a generated stream, whatever its commands."""
 
+from collections import Counter
+
+import pytest
 from msgspec.structs import replace
 
 from hocket.model.messages import PROPOSAL_SLACK_S
@@ -13,12 +16,25 @@ from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.log import decode_entry
 from tests.scheduler.core.driver import briefing
 from tests.scheduler.core.test_digest import digest
+from tests.scheduler.generated.site import GeneratedSite, shrink_bounds
 from tests.scheduler.generated.specs import login_of
 from tests.scheduler.invariants import contents, loaded
+from tests.waiting import without_spinning
+
+
+def check_commands(seed):
+    """Odd seeds have bounds so small that they are reached."""
+    checks = Checks([1, 20, 40, 40, 40, 40, 40][seed % 7])
+    with pytest.MonkeyPatch.context() as patch, without_spinning(200):
+        if seed % 2:
+            shrink_bounds(patch)
+        GeneratedSite(seed, checks).play()
+    return checks
 
 
 class Checks:
     def __init__(self, entries_a_snapshot):
+        self.counts = Counter()
         self._entries_a_snapshot = entries_a_snapshot
         self._twin, self._digester, self._digests = State(), Digester(), set()
         self._launches, self._placed = [], set()
@@ -66,6 +82,7 @@ class Checks:
     def _check_jobs(self, site):
         state, before = site.state, self._placed
         self._placed = {(job.id, job.attempt) for job in state.placed()}
+        self.counts["attempts"] += len(self._placed - before)
         for job in state.placed():
             login = None if job.recovered.from_ticket else login_of(job.key)
             assert elements.spec_to_run(state, job).login_env == login

@@ -85,15 +85,21 @@ class Makers:
     def _of_jobs(self):
         one, job, attempt = self._one, self._job, self._attempt
         return {
-            c.Submit: (120, self._submission),
+            c.Submit: (220, self._submission),
             c.Cancel: (
                 30,
                 lambda: (job(), "admin", one(None, None, *sorted(STATES_NAMED, key=str))),
             ),
             c.PutOnHold: (10, lambda: (job(), one("admin", *USERS))),
             c.Release: (
-                40,
-                lambda: (job("held"), one(*USERS), one(False, True), None, one(None, 8)),
+                80,
+                lambda: (
+                    job("held"),
+                    one(*USERS),
+                    one(False, False, True),
+                    None,
+                    one(None, None, None, 8),
+                ),
             ),
             c.Update: (
                 30,
@@ -123,7 +129,7 @@ class Makers:
             c.FenceAll: (10, lambda: ((c.SilentServer(*silence()),), "off")),
             c.OrderPowerOff: (20, lambda: (*silence(), 0, 2, 99, one("silent", "off", "stalled"))),
             c.OrderRackOff: (5, lambda: (self._rack(), 0, 3, 99, one(False, True))),
-            c.ClosePowerOrder: (40, order),
+            c.ClosePowerOrder: (80, order),
             c.AbandonPowerOrder: (10, order),
             c.PowerOffFailed: (10, lambda: (*silence()[::2], "no answer")),
             c.LeaveSickServer: (5, lambda: (server(),)),
@@ -138,8 +144,8 @@ class Makers:
         return {
             c.Bootstrap: (1, lambda: (ledger().cluster,)),
             c.ClusterPiece: (1, lambda: (0, 2, b"late")),
-            c.Restored: (2, lambda: (int(self._site.date_s), one(False, True))),
-            c.TrustKeys: (3, tuple),
+            c.Restored: (0.7, lambda: (int(self._site.date_s), one(False, True))),
+            c.TrustKeys: (10, tuple),
             c.KeysAtHand: (1, lambda: (one(*[PUBLIC_KEYS.names] * 3, ("another",)),)),
             c.TrustMachines: (3, tuple),
             c.KeptRevocations: (1, lambda: (0, 1, 0)),

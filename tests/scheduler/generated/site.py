@@ -76,8 +76,8 @@ class GeneratedSite(Driver):
                 self.epoch += 1
                 self.clock_error_s += random.choice([0, 30, 5000])
             elif random.random() < 0.002:
+                self.sweeps = passed_s = 0
                 self.outage(random.choice([30, 400]), is_missed=random.random() < 0.5)
-                passed_s = 0
             some = [self.makers.command() for _ in range(random.choice([1, 1, 1, 2, 3]))]
             overdue = self._watchdog.overdue(state, (), self.now_s)
             self.sweeps = self.sweeps + 1 if passed_s == 1 else 0

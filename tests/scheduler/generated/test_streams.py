@@ -10,9 +10,8 @@ from hocket.scheduler.core.jobs import agenda, arrays
 from hocket.scheduler.core.machine import HANDLERS
 from hocket.scheduler.core.state import commands as c
 from tests.scheduler.generated import specs
-from tests.scheduler.generated.checks import Checks
-from tests.scheduler.generated.site import GeneratedSite, shrink_bounds
-from tests.waiting import without_spinning
+from tests.scheduler.generated.checks import Checks, check_commands
+from tests.scheduler.generated.site import GeneratedSite
 
 OF_JOBS = c.Submit, c.Cancel, c.PutOnHold, c.Release, c.Update, c.Requeue, c.SwitchTiming
 OF_THEIR_FATES = c.Decided, c.Reported, c.Restored, c.Stored, c.Revoke
@@ -24,11 +23,8 @@ def test_every_command_and_every_field_of_a_job_has_a_maker():
 
 
 @pytest.mark.parametrize("seed", range(36))
-def test_any_commands_apply_alike_everywhere(seed, monkeypatch):
-    if seed % 2:
-        shrink_bounds(monkeypatch)
-    with without_spinning(200):
-        GeneratedSite(seed, Checks([1, 20, 40, 40, 40, 40, 40][seed % 7])).play()
+def test_any_commands_apply_alike_everywhere(seed):
+    assert check_commands(seed).counts["attempts"]
 
 
 @pytest.mark.parametrize("seed", range(2, 48, 3))
