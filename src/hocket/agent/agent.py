@@ -396,8 +396,7 @@ class Agent:
                     self._audit(instruction)
                 case Status():
                     assert self._connection
-                    tasks = tuple(map(self._own_cuts.told_in, instruction.tasks))
-                    status = replace(instruction, tasks=tasks)
+                    status = self._own_cuts.added_to(instruction)
                     self._connection.send(fitted(self._with_totals(status)))
                 case CheckHealth(accelerators):
                     assert self._health_check

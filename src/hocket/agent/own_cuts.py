@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from hocket.agent.connection import Door
 from hocket.agent.timeouts import LONGEST_ANSWER_S, PROBE_SITE_S
-from hocket.model.messages import PING_EVERY_S, Gap, TaskStatus
+from hocket.model.messages import PING_EVERY_S, Gap, Status, TaskStatus
 
 
 class OwnCuts:
@@ -44,6 +44,10 @@ class OwnCuts:
             origin_s = time.time() - time.monotonic()
             self._latest = Gap(None, *(origin_s + at_s for at_s in self._silence_s))
         self._silence_s = None
+
+    def added_to(self, status: Status) -> Status:
+        tasks, ended = (tuple(map(self.told_in, some)) for some in (status.tasks, status.ended))
+        return replace(status, tasks=tasks, ended=ended)
 
     def told_in(self, task: TaskStatus) -> TaskStatus:
         """The status, with what this agent has to add to its exit."""

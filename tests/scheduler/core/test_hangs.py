@@ -76,36 +76,15 @@ def test_a_restart_needs_restarts() -> None:
         JobSpec(("true",), restart_if_hung=True)
 
 
-def test_a_restart_that_never_loops_is_given_longer_each_time(site: Driver) -> None:
+def test_a_restart_that_may_still_be_starting_is_shown_as_hung_and_not_ended(site: Driver) -> None:
     job = site.run(JobSpec(("true",), accelerators=16, restarts=5, restart_if_hung=True), 0, 1)
-    site.wait(10)
-    site.say(0, job, looped=True)
-    for attempt, (within_s, loading_s) in enumerate([(0, 0), (80, 600), (160, 1200)], 1):
-        assert desired(site.state, 0).launches[0].first_loops_within_s == within_s
-        for server in 0, 1:
-            site.say(server, job)
-            site.say(server, job, stalled_s=40)
-        if loading_s:
-            site.wait(loading_s - 1)
-            watch(site, 12)
-            assert site.state.hung == {job}
-        site.wait(1)
-        watch(site, 12)
-        for server in 0, 1:
-            site.report(server, job, TOLD, attempt=attempt)
-        site.wait(10)
-        site.place(job, 0, 1)
-    assert desired(site.state, 0).launches[0].false_starts == 2
-
-
-def test_a_last_restart_that_may_still_be_starting_is_not_ended(site: Driver) -> None:
-    job = site.run(JobSpec(("true",), accelerators=16, restarts=1, restart_if_hung=True), 0, 1)
     site.wait(10)
     site.say(0, job, looped=True)
     for server in 0, 1:
         site.report(server, job, replace(OK, code=1))
     site.wait(10)
     site.place(job, 0, 1)
+    assert desired(site.state, 0).launches[0].first_loops_within_s == 80
     for server in 0, 1:
         site.say(server, job)
         site.say(server, job, stalled_s=80)
@@ -121,20 +100,3 @@ def test_a_job_that_finishes_before_the_order_reaches_it_has_succeeded(site: Dri
     for server in 0, 1:
         site.report(server, job, OK)
     assert site.state_of(job) == "succeeded"
-
-
-def test_a_restart_that_may_only_compute_uses_none_while_its_time_doubles(site: Driver) -> None:
-    job, used = site.run(replace(RESTARTED, restarts=3), 0, 1), []
-    site.say(0, job, looped=True)
-    for attempt in range(1, 9):
-        for server in 0, 1:
-            site.say(server, job)
-            site.say(server, job, stalled_s=40)
-        site.wait(40_000)
-        watch(site, 12)
-        for server in 0, 1:
-            site.report(server, job, replace(OK, code=143, cut_short="told"), attempt=attempt)
-        used.append(site.state.jobs[job].restarts_used)
-        site.wait(10)
-        site.place(job, 0, 1)
-    assert used == [1] * 7 + [2]

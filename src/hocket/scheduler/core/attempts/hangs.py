@@ -4,12 +4,12 @@
 for a restart. A restart needs all its servers to be connected, so that their reports are fresh.
 
 A job that has looped is expected to loop again in each later attempt. But it must first load its
-checkpoint, which nobody has timed. So one that does not is soon shown as hung, and restarted late.
+checkpoint, which nobody has timed. So one that does not is soon shown as hung. It may only be
+computing, so it is ended only if a link above it drops packets.
 """
 
 from hocket.model import words
 from hocket.scheduler.core.attempts import detours, transitions
-from hocket.scheduler.core.attempts.false_starts import MOST_DOUBLINGS, is_starting_again
 from hocket.scheduler.core.state.commands import RestartHung
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Task
@@ -17,23 +17,17 @@ from hocket.scheduler.core.state.state import State
 
 RESUMING_S = 600.0  # a job that was parked for a declined stop has this long to loop again
 TIMES_STARTUP = 4
-LOADING_S = 600.0  # at least, before an attempt that has not looped is restarted
+LOADING_S = 600.0  # before the stall of an attempt that has not looped counts against a rack
 
 
-def false_starts(job: Job) -> int:
-    """For the job's next attempt."""
-    return 0 if job.latest.looped else job.habits.false_starts + (job.stop_cause == "hang")
+def is_starting_again(job: Job) -> bool:
+    return bool(job.habits.startup_s) and not job.latest.looped
 
 
 def first_loops_within_s(job: Job) -> float:
     """For how long its tasks may show no progress before they loop. 0: nobody knows."""
-    return job.habits.startup_s and _doubled(
-        job, job.spec.hung_after_s + TIMES_STARTUP * job.habits.startup_s
-    )
-
-
-def _doubled(job: Job, seconds: float) -> float:
-    return seconds * 2.0 ** min(job.habits.false_starts, MOST_DOUBLINGS)
+    startup_s = job.habits.startup_s
+    return startup_s and job.spec.hung_after_s + TIMES_STARTUP * startup_s
 
 
 def task_stalled(state: State, task: Task, stalled_s: float) -> None:
@@ -53,15 +47,15 @@ def may_be_at_work(state: State, job: Job) -> bool:
     if resumed_s and state.ledger.uptime_s < resumed_s + RESUMING_S:
         return True
     ran_s = state.ledger.uptime_s - job.latest.placed_uptime_s
-    may_be_loading = is_starting_again(job) and ran_s < _doubled(job, LOADING_S)
+    may_be_loading = is_starting_again(job) and ran_s < LOADING_S
     return may_be_loading and not detours.meets_losses(state, job)
 
 
 def is_due_for_restart(state: State, job: Job) -> bool:
     if may_be_at_work(state, job):
         return False
-    if is_starting_again(job) and not (job.has_restarts_left or detours.meets_losses(state, job)):
-        return False  # it may only be slow to start, and would fail for good
+    if is_starting_again(job) and not detours.meets_losses(state, job):
+        return False
     servers = (state.servers[number] for number in job.placement.servers)
     return job.is_hung and job.spec.restart_if_hung and all(s.replica is not None for s in servers)
 

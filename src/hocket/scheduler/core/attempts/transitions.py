@@ -30,7 +30,6 @@ from msgspec.structs import replace
 from hocket.model.api import UNSAVED, JobState
 from hocket.scheduler.core.attempts import (
     crowding,
-    false_starts,
     hardware,
     orders,
     resources,
@@ -197,7 +196,7 @@ ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
         (_always, "fail"),
     ],
     "failure": _AFTER_FAILURE,
-    "hang": [_AFTER_FAILURE[0], (false_starts.is_excused, "requeue"), *_AFTER_FAILURE[1:]],
+    "hang": _AFTER_FAILURE,
     "checkpoint": [
         (_had_finished, "succeed"),
         (_was_evicted_unsaved, "renew"),

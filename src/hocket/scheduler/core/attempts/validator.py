@@ -26,7 +26,6 @@ from hocket.scheduler.core.attempts import (
     detours,
     earlier_servers,
     gang_ports,
-    hangs,
     holds,
     resources,
     rooms,
@@ -197,7 +196,7 @@ def with_latest_kept(state: State, job: Job) -> Job:
 
 def _with_its_latest_counted(job: Job) -> Job:
     startup_s = job.latest.startup_s or job.habits.startup_s
-    job = job.with_habits(startup_s=startup_s, false_starts=hangs.false_starts(job))
+    job = job.with_habits(startup_s=startup_s)
     return job.with_totals(withdrawn=job.never_ran) if job.latest.never_ran else job
 
 

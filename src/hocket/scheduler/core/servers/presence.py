@@ -128,7 +128,6 @@ def _launch(state: State, task: Task, keys: Keys) -> Launch:
         spines=cluster.spines if has_paths else 0,
         core_switches=cluster.cores if has_paths else 0,
         detours=attempt.detours if steered or cluster.routing == "pinned" else (),
-        false_starts=job.habits.false_starts,
         first_loops_within_s=hangs.first_loops_within_s(job),
         ungated=job.habits.ungated,
         steered=steered,

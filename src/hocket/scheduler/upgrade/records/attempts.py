@@ -31,7 +31,8 @@ def _hand_over(attempt: Record, job: Record) -> None:
         return {name: attempt.pop(name) for name in names if name in attempt}
 
     job["totals"] = taken("charged_s", "consumed", "outages", "withdrawn")
-    job["habits"] = taken("save_stall_s", "expected_startup_s", "ungated", "false_starts")
+    job["habits"] = taken("save_stall_s", "expected_startup_s", "ungated")
+    drop(attempt, "false_starts")
     job |= taken("server_size")
     rename(job["totals"], charged_s="accelerator_s")
     rename(job["habits"], expected_startup_s="startup_s")
