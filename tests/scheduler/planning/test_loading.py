@@ -16,10 +16,9 @@ from hocket.model.planning import Replan, SiteView, Standing
 from hocket.model.spec import JobSpec
 from hocket.planner.warm import warm_up_the_stand_in
 from hocket.scheduler import timeouts
-from hocket.scheduler.core.attempts import stale_plans
 from hocket.scheduler.core.state import snapshot
 from hocket.scheduler.core.state.commands import Command
-from hocket.scheduler.planning import driver, planner_process
+from hocket.scheduler.planning import driver, planner_process, views
 from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import PlannerProcess, PlannerReply, Round
 from tests.known_bugs import known_bug, the_bug
@@ -241,7 +240,7 @@ def test_so_do_they_under_the_next_leader() -> None:
 
     asyncio.run(lead())
     assert all(site.state.jobs[job].plan.turns for job in jobs)
-    assert stale_plans.view(site.state) == SiteView()
+    assert views.stale_plans(site.state) == SiteView()
 
 
 @pytest.mark.slow

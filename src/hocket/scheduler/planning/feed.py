@@ -17,7 +17,6 @@ from hocket.model.arrays import id_order
 from hocket.model.calendar import Reservation
 from hocket.model.cluster import Cluster
 from hocket.model.planning import Decision, Fact, JobView, RecipeLearned, ServerView, SiteView
-from hocket.scheduler.core.attempts import stale_plans
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.recipes import remembered
@@ -83,7 +82,7 @@ class Feed:
 
     def take_over(self, state: State) -> Iterator[Fact | None]:
         """As `take`, for a planner that is about to decide for the first time."""
-        overdue = stale_plans.view(state)
+        overdue = views.stale_plans(state)
         return chain(self.take(state), [overdue] * (overdue != _NO_NEWS))
 
     def _job_views(

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from hocket.model.calendar import Reservation
 from hocket.model.job import Request
-from hocket.model.planning import Ended, JobView, Keeping, Placed, ServerView
+from hocket.model.planning import Ended, JobView, Keeping, Placed, ServerView, SiteView
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.leaving import is_sure_to_save
 from hocket.scheduler.core.state.ledger import Ledger
@@ -85,4 +85,18 @@ def calendar(ledger: Ledger) -> tuple[Reservation, ...]:
     return tuple(
         replace(each, start_s=each.start_s - shift_s, end_s=each.end_s - shift_s)
         for each in ledger.calendar
+    )
+
+
+def stale_plans(state: State) -> SiteView:
+    """What `attempts.stale_plans` has noted, and the jobs that the stand-in placed untimed."""
+    ledger, changes = state.ledger, state.ledger.unanswered
+    cluster, changed = ledger.cluster, ledger.changed_gbps()
+    links = (cluster.topology.number(each.link) for each in changes if each.link)
+    jobs = [j.id for j in state.placed() if j.latest.untimed or (j.plan.turns and not j.timing)]
+    is_of_all = not ledger.timing or any(not (each.link or each.job) for each in changes)
+    return SiteView(
+        link_gbps={n: changed.get(n, cluster.link_gbps[n]) for n in links if n is not None},
+        timing=ledger.timing if is_of_all else None,
+        stale_plans=tuple(dict.fromkeys([*jobs, *(each.job for each in changes if each.job)])),
     )
