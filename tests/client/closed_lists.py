@@ -1,6 +1,7 @@
 """The lists in the API's answers beyond which a client refuses the whole answer.
 
-Run as a module, it prints them. `closed_lists.json` is what release 0.3 printed.
+Run as a module, it prints them. `closed_lists.json` is what release 0.3 printed, less the lists
+that have grown since, with a step in the changelog. From 0.4 on, a client takes new words.
 """
 
 import json

@@ -4,6 +4,7 @@ import pytest
 from msgspec import json, to_builtins
 
 from hocket.client import caller
+from hocket.client.endpoint import _problem
 from hocket.client.later_words import opened
 from hocket.model import routes
 from hocket.model.formats import FormatMismatch
@@ -35,3 +36,8 @@ def test_a_status_is_read_though_a_later_release_has_added_a_word(tmp_path):
 def test_in_any_answer_only_states_and_tags_are_closed():
     lists = closed_lists(opened)
     assert {name.partition(".")[2] for name in lists} == {"state", "stream", "type"}
+
+
+def test_an_error_with_a_later_code_keeps_its_message():
+    problem = _problem(409, b'{"code": "over_budget", "message": "ask for more", "left": 0}')
+    assert (problem.code, problem.message) == ("over_budget", "ask for more")

@@ -33,6 +33,21 @@ def test_a_window_is_shown_and_explained_until_it_is_called_off(client, commands
     assert output(client, job) == ["ran"]
 
 
+@pytest.mark.parametrize(
+    ("given", "lasts_s"),
+    [("EndTime=2099-01-01T12:00", 3600), ("Duration=120", 7200)],
+)
+def test_a_later_start_keeps_the_end_or_the_duration_that_was_given(
+    client, commands, given, lasts_s
+):
+    usual = "ReservationName=works Nodes=ALL Flags=MAINT Users=root"
+    printed(f"{SCONTROL} create reservation {usual} StartTime=2099-01-01T10:00 {given}")
+    printed(f"{SCONTROL} update ReservationName=works StartTime=2099-01-01T11:00")
+    (entry,) = client.calendar()
+    printed(f"{SCONTROL} delete reservation works")
+    assert entry.end_s - entry.start_s == lasts_s
+
+
 def test_srun_runs_in_a_reservation_and_pools_show_their_limits(client, commands):
     printed(f"{HOCKET} reservation add paper --count 1 --duration 1h --tenant default")
     node = printed("sinfo -h -t resv -o %N").strip()

@@ -6,9 +6,9 @@ from unittest.mock import patch
 import pytest
 
 from hocket.cli.main import run
+from hocket.cli.submit import make_spec
 from hocket.client import Client, JobSpec, OutcomeUnknown, Unavailable
 from hocket.slurm import main
-from tests.known_bugs import known_bug, the_bug
 from tests.slurm.test_scripts import output, printed, shell, submit
 from tests.waiting import DEADLINE_S
 
@@ -138,10 +138,37 @@ def test_a_byte_that_is_not_utf_8_is_shown_in_its_refusal() -> None:
     assert r"'caf\xe9' is not UTF-8" in shell(LATIN_1_NAME).stderr
 
 
-@known_bug("a name must be UTF-8 in any locale")
-def test_a_name_may_be_in_the_encoding_of_its_locale() -> None:
+def test_a_name_may_be_in_the_encoding_of_its_locale(client: Client) -> None:
     shell("localedef -i en_US -f ISO-8859-1 ./latin")
     done = shell(LATIN_1_NAME.replace("LC_ALL=C", "LOCPATH=$PWD LC_ALL=latin"))
-    with the_bug():
-        assert "is not UTF-8" not in done.stderr
-    assert done.returncode == 0
+    assert client.status(done.stdout.strip()).name == "café"
+
+
+def test_a_quiet_sbatch_prints_only_a_number_that_was_asked_for() -> None:
+    assert printed("sbatch --quiet --hold --wrap true") == ""
+    assert printed("sbatch -Q --parsable --hold --wrap true").isdecimal()
+
+
+def test_a_script_knows_when_it_began_and_will_be_ended(client: Client) -> None:
+    job = submit("""
+        #SBATCH -n1 --time=4:00:00
+        echo $((SLURM_JOB_END_TIME - SLURM_JOB_START_TIME))
+        [ $SLURM_JOB_END_TIME = $(srun printenv SLURM_JOB_END_TIME) ]
+        """)
+    assert client.wait(job, DEADLINE_S).state == "succeeded"
+    assert printed(f"hocket logs {job}") == "14400"
+
+
+@pytest.mark.parametrize(("own", "inherited"), [("", ""), ("OMP_NUM_THREADS=3", "3")])
+def test_a_job_passes_on_no_default_of_hockets(client: Client, own: str, inherited: str) -> None:
+    inner = f"[ $RANK != 0 ] || {own} hocket submit printenv OMP_NUM_THREADS >inner"
+    outer = printed(f"env -u OMP_NUM_THREADS hocket submit --accelerators 2 -- sh -c '{inner}'")
+    assert client.wait(outer, DEADLINE_S).state == "succeeded"
+    client.wait(job := Path("inner").read_text().strip(), DEADLINE_S)
+    assert printed(f"hocket logs {job}") == inherited
+
+
+def test_an_image_is_found_in_the_jobs_folder_whatever_its_name() -> None:
+    shell("mkdir -p 'my projekt ä' && touch 'my projekt ä/toy.sif'")
+    options = {"command": ["true"], "image": "toy.sif", "workdir": Path("my projekt ä")}
+    assert make_spec(None, options).image == str(Path("my projekt ä/toy.sif").absolute())

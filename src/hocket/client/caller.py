@@ -8,6 +8,8 @@ success.
 
 import itertools
 import json
+import locale
+import os
 import random
 import secrets
 import time
@@ -21,6 +23,7 @@ import msgspec
 from hocket.client import later_words
 from hocket.client.endpoint import Endpoint
 from hocket.client.errors import OutcomeUnknown, Refused, Unavailable
+from hocket.client.logins import NOT_TEXT
 from hocket.client.timeouts import FIRST_PAUSE_S, FIRST_TRY_S, LONGEST_PAUSE_S, LONGEST_TRY_S
 from hocket.model import routes
 from hocket.model.api import MAX_BODY_BYTES, Problem
@@ -120,7 +123,11 @@ class Caller:
 def _encode(
     route: Route[Takes, Gives], given: Takes, parts: dict[str, object]
 ) -> tuple[str, bytes | None]:
+    """A name is for people, so it may be in the caller's encoding. All else keeps its bytes."""
     fields = msgspec.to_builtins(given)
+    for named in fields, fields.get("spec", {}):
+        if isinstance(name := named.get("name"), str) and NOT_TEXT.search(name):
+            named["name"] = os.fsencode(name).decode(locale.getencoding(), "surrogateescape")
     try:
         path = route.path.format_map({name: quote(str(part), "") for name, part in parts.items()})
         if route.method == "GET":

@@ -7,6 +7,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
+from hocket.client import later_words
 from hocket.client.idle import Idle
 from hocket.client.timeouts import CONNECT_WITHIN_S
 from hocket.model.api import Problem
@@ -68,7 +69,7 @@ class Endpoint:
 
 def _problem(status: int, content: bytes) -> Problem:
     try:
-        return msgspec.json.decode(content, type=Problem)
+        return later_words.decode(content, Problem)
     except msgspec.DecodeError:
         return Problem("malformed" if status < 500 else "unknown", f"HTTP status {status}")
 

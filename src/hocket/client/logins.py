@@ -9,7 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from hocket.client.errors import Refused
-from hocket.model.batch import TORCHRUN_VARIABLE
+from hocket.model.batch import DEFAULTS_VARIABLE, TORCHRUN_VARIABLE
 from hocket.model.errors import complain
 from hocket.model.flow_settings import (
     FILED_VARIABLE,
@@ -131,6 +131,8 @@ def login_variables() -> dict[str, str]:
     is_in_a_job = os.environ.keys() & {"HOCKET_JOB", "SLURM_JOB_ID", "TORCHELASTIC_RUN_ID"}
     if is_in_a_job and "WORLD_SIZE" in os.environ:  # alone, RANK is a setting, as of LoRA
         variables.pop("RANK", None)
+    defaults = os.environ.get(DEFAULTS_VARIABLE, "").split()
+    variables = {name: it for name, it in variables.items() if f"{name}={it}" not in defaults}
     if "PATH" in variables:
         variables["PATH"] = _JOBS_COMMANDS.sub("", variables["PATH"])
     for name, value in list(variables.items()):

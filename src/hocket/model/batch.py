@@ -18,6 +18,7 @@ STEPS_VARIABLE = "HOCKET_SRUN_FILE"  # in which the job's sruns count their step
 REFUSALS_VARIABLE = "HOCKET_REFUSALS_FILE"  # srun notes a refused step there, which fails the job
 GPUS_VARIABLE = "HOCKET_GPUS_PER_NODE"  # how many the job sees on each node, as in 8(x2),4
 EXPORTED_VARIABLE = "HOCKET_EXPORTED"  # the names of the variables that were submitted
+DEFAULTS_VARIABLE = "HOCKET_DEFAULTS"  # NAME=value words, for what Hocket set for want of a choice
 TORCHRUN_VARIABLE = "HOCKET_TORCHRUN_NAMES"  # those of torchrun's that Hocket gave this process
 
 # Scripts do sums with SLURM_JOB_ID, and Lightning takes its port from the last four digits. So an

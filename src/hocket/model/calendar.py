@@ -34,6 +34,7 @@ class Reservation(Struct, frozen=True, omit_defaults=True, gc=False):
     reason: str = ""
     pod: int | None = None  # it takes in any server that joins this pod,
     pod_pool: str | None = None  # if that is of this pool; none: of any
+    end_was_given: bool = False  # and not its duration
     first_job: int = 0  # an earlier job that names it meant another of that name
 
     @property

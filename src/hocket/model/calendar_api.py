@@ -45,6 +45,7 @@ class ReservationChange(Input, frozen=True):
     users: Names | None = None
     reason: Line | None = None
     # These apply to the reservation as it then is, so that no change undoes another.
+    keep_given_end: bool = False  # as in Slurm, a new start moves no end that was given as a date
     longer_by_s: Annotated[float, Meta(ge=-1e9, le=1e9)] = 0.0
     add_tenants: Names = ()
     add_users: Names = ()

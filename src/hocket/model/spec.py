@@ -24,11 +24,11 @@ _NAME = r"^[A-Za-z0-9_][A-Za-z0-9_.@:+=-]*$(?!\n)"
 _TEXT = r"^[^\x00]*$"
 _LINE = r"^[^\x00-\x1f\x7f]*$(?!\n)"
 _VARIABLE = r"^[^\x00=]+$"
-_IMAGE = r"^[A-Za-z0-9/][A-Za-z0-9_.@:+=/-]*$(?!\n)"
+_IMAGE = r"^([A-Za-z0-9][A-Za-z0-9_.@:+=/-]*|/[^\x00-\x1f\x7f]*)$(?!\n)"
 _PROGRAM = r"^[^\x00-\x1f\x7f/]+$(?!\n)"
 _IN_WORDS = {
     _PROGRAM: "the file name of a program or a script, without its folder, such as train.py",
-    _IMAGE: "the name of an image, or its absolute path, in letters, digits and _.@:+=/-",
+    _IMAGE: "the name of an image, in letters, digits and _.@:+=/-, or its absolute path",
     MOUNTS: 'mounts such as /a:/b,/c:/d:ro, whose paths have none of :,\\"',
     FOLDER: "an absolute path",
     _NAME: "letters, digits and _.@:+=-",

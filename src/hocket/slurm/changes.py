@@ -52,6 +52,7 @@ def change(verb: str, arguments: Sequence[str]) -> None:
             raise HocketError("say which, as in ReservationName=tuesday")
         elif verb == "update":
             fields = _fields(client, pairs, _named(client, name))
+            fields["keep_given_end"] = "start_s" in fields
             answers = [client.change_reservation(name, checked(ReservationChange, fields))]
         else:
             _read(pairs, {})

@@ -45,7 +45,8 @@ def sbatch(arguments: Sequence[str]) -> int:
             tell_if_no_gpu(spec.accelerators, options, pools, tell)
             if answer.notice:
                 tell(answer.notice)
-            print(job if "parsable" in options else f"Submitted batch job {job}", flush=True)
+            if "parsable" in options or "quiet" not in options:
+                print(job if "parsable" in options else f"Submitted batch job {job}", flush=True)
             if "wait" in options and (ended := client.wait(job)).state != "succeeded":
                 return _highest_code(client, ended) or 1
     return 0

@@ -51,6 +51,8 @@ def differences(found, shown, path=""):
     """From what 0.4 showed. Today's release may show more fields."""
     if path.endswith(tuple(f"/{end}" for end in CHANGED_VIEWS)):
         return
+    if (found, shown) == ("under_way", "finished"):  # 0.4 had no word for such a stop
+        return
     if isinstance(shown, dict) and isinstance(found, dict):
         is_by_job = any(name[:1].isdigit() for name in (*found, *shown))
         for name in found | shown if is_by_job else shown:

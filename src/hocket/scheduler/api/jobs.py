@@ -379,7 +379,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         first_failed=job.array.first_failed if job.array else "",
         awaits=tuple(dict.fromkeys(one.job for one in job.awaits)),
         straggler=_straggler(replica, job),
-        stops=checkpoints.stops_of(replica.state, job),
+        stops=checkpoints.shown_stops(replica.state, job),
         objection=stop_proposals.objection(replica.state, job),
         warning=job.latest.warning,
         outages=job.totals.outages.count,

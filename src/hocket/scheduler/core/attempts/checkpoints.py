@@ -83,6 +83,11 @@ def stops_of(state: State, job: Job) -> tuple[JobStop, ...]:
     return (*(replace(each, output="") for each in job.stops), stop)[-STOPS_KEPT:]
 
 
+def shown_stops(state: State, job: Job) -> tuple[JobStop, ...]:
+    stops = stops_of(state, job)
+    return tuple(replace(it, outcome="under_way") if it.took_s is None else it for it in stops)
+
+
 def _date_of_stop(state: State, job: Job, uptime_s: float) -> float:
     """An uptime's date moves with each outage, and serves only for a stop that 0.3 began."""
     return job.latest.stopped_s or state.ledger.date_of(uptime_s)

@@ -137,9 +137,13 @@ def _with_terms(
     if asked.end_s is not None and asked.duration_s is not None:
         raise Refused("malformed", "give an end or a duration, but not both")
     start_s = usual_start_s(state, old) if asked.start_s is None else asked.start_s
-    lasts_s = asked.duration_s or old.end_s - old.start_s
     edits = asked if isinstance(asked, ReservationChange) else ReservationChange()
-    end_s = (start_s + lasts_s if asked.end_s is None else asked.end_s) + edits.longer_by_s
+    is_by_duration = bool(asked.duration_s or edits.longer_by_s)
+    end_was_given = not is_by_duration and (asked.end_s is not None or old.end_was_given)
+    if (end_s := asked.end_s) is None:
+        lasts_s = asked.duration_s or old.end_s - old.start_s
+        end_s = old.end_s if end_was_given and edits.keep_given_end else start_s + lasts_s
+    end_s += edits.longer_by_s
     if end_s <= max(start_s, now_s):
         when = "has passed" if end_s <= now_s else "is not after its start"
         raise Refused("malformed", f"its end, {dates.in_utc(end_s)}, {when}")
@@ -158,7 +162,7 @@ def _with_terms(
         named = {*(asked.tenants or ()), *edits.add_tenants}
         for tenant in sorted(named - known - {DEFAULT_TENANT}):
             raise Refused("not_found", f"there is no tenant {tenant}")
-    return replace(entry, start_s=start_s, end_s=end_s)
+    return replace(entry, start_s=start_s, end_s=end_s, end_was_given=end_was_given)
 
 
 def usual_start_s(state: State, entry: Reservation) -> float:
