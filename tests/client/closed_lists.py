@@ -1,13 +1,13 @@
 """The lists in the API's answers beyond which a client refuses the whole answer.
 
-Run as a module, it prints them. `closed_lists.json` is what release 0.3 printed, less the lists
-that have grown since, with a step in the changelog. From 0.4 on, a client takes new words.
+Run as a module, it prints them. `closed_lists.json` is what release 0.4 printed.
 """
 
 import json
 
 import msgspec
 
+from hocket.client.later_words import opened
 from hocket.model.api import Problem
 from hocket.scheduler.api.server import HANDLERS
 
@@ -31,4 +31,4 @@ def _words(schema):
 
 
 if __name__ == "__main__":
-    print(json.dumps(closed_lists()).replace("], ", "],\n "))
+    print(json.dumps(closed_lists(opened)).replace("], ", "],\n "))

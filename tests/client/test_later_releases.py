@@ -15,7 +15,7 @@ from tests.scheduler.served import Served
 
 def test_no_answer_has_a_word_or_a_field_that_a_released_client_would_refuse():
     released = json.decode(Path(__file__).with_name("closed_lists.json").read_bytes())
-    today = closed_lists()
+    today = closed_lists(opened)
     assert {name: today.get(name) for name in released} == released
 
 

@@ -10,12 +10,11 @@ from hocket.model.planning import (
     Stop,
 )
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.attempts.checkpoints import stops_of
+from hocket.scheduler.core.attempts.checkpoints import shown_stops
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands, snapshot
 from hocket.scheduler.core.state.leaving import is_sure_to_save
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import OK, START_S, Driver, briefing
 
 STOPPABLE = JobSpec(("train",), 16, stoppable=True, checkpoint="/run")
@@ -406,11 +405,8 @@ def test_the_history_says_once_how_traps_went_on_each_server_that_differs():
     ]
 
 
-@known_bug("a client of 0.3 would refuse a new word")
 def test_a_stop_that_is_under_way_is_not_called_finished():
     site = Driver()
     job = stopped(site)
-    (stop,) = stops_of(site.state, site.state.jobs[job])
-    assert stop.took_s is None
-    with the_bug():
-        assert stop.outcome != "finished"
+    (stop,) = shown_stops(site.state, site.state.jobs[job])
+    assert (stop.outcome, stop.took_s) == ("under_way", None)
