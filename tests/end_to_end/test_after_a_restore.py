@@ -14,7 +14,6 @@ from hocket.client import JobSpec, Refused
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.lab.node import Node
 from hocket.model.errors import HocketError
-from hocket.scheduler.core.attempts.gang_ports import OFFSETS
 from tests.waiting import eventually
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(600)]
@@ -66,16 +65,13 @@ def restore(lab: Lab, silent: int) -> None:
     eventually(has_settled)
 
 
-def test_a_save_a_port_and_steps_outlive_a_restore(lab: Lab) -> None:
+def test_a_save_and_a_later_job_s_steps_outlive_a_restore(lab: Lab) -> None:
     def gang() -> str:
         with lab.client() as client:
             spec = JobSpec(("sleep", "600"), 16, workdir=str(Path.cwd()), process_per="server")
             job = client.submit(spec).job
             eventually(lambda: client.status(job).state == "running")
             return job
-
-    def port_of(job: str) -> int:
-        return int(hocket(lab, "exec", job, "--", "printenv", "MASTER_PORT"))
 
     Path("train.py").write_text(SAVES_SLOWLY)
     lines = "#SBATCH -N2 --gpus-per-node=8", f"srun {sys.executable} train.py", "touch published"
@@ -84,7 +80,6 @@ def test_a_save_a_port_and_steps_outlive_a_restore(lab: Lab) -> None:
     eventually(lambda: len(list(Path().glob("training-*"))) == 2)
     hocket(lab, "store", "backup", "backup")
     forgotten = gang()
-    old_port = port_of(forgotten)
     waits = "touch begun; until [ -e go ]; do sleep 0.1; done; echo $HOCKET_SERVER"
     step = ThreadPoolExecutor().submit(
         hocket, lab, "exec", forgotten, "--node-rank=1", "--", "sh", "-c", waits
@@ -98,8 +93,9 @@ def test_a_save_a_port_and_steps_outlive_a_restore(lab: Lab) -> None:
 
     lab.agents[first].kill()
     restore(lab, silent=1)
-    new_port = port_of(gang())
-    assert old_port < 29_500 + OFFSETS[-16] <= new_port  # the reserve
+    with lab.client() as client:
+        eventually(lambda: client.status(forgotten).tasks[1].state == "running")
+        assert [task.server for task in client.status(forgotten).tasks] == [first, second]
 
     Path("go").touch()
     assert int(step.result()) == second

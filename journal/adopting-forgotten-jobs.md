@@ -1,0 +1,59 @@
+# Adopting the jobs that a restore forgot
+
+## The problem
+
+A job that began after a backup was known only as a name on a server. Each list, filter, quota, port, step and cancellation had its own code for that, and six
+known issues were places that had none. A job that had also ended was lost with its charge, and one that was cancelled came back as failed.
+
+## The design
+
+Each launch carries a sealed *ticket*: the attempt's placement, an abridged spec, its orders to stop, and what the job had been charged before. The agent keeps the latest with every exit.
+After a restore a ticket first makes the job, held as if it had waited in the backup, and then its attempt, which the usual rules carry to its end.
+
+| question | rejected | chosen |
+| --- | --- | --- |
+| Who ordered an end? | The agent's word, which a server could invent | The orders are in the ticket, and a change sends a new one |
+| What is in a ticket? | The job's record, whose fields change with each release | A record of its own, to which fields are only added |
+| Which ends are told? | All 2,000, from every server | Those that the log recorded after the backup's position, 32 to a page |
+| How are earlier attempts charged? | By replaying each, in whatever order servers report | The latest ticket has their sum, and the others are ignored |
+| A job that has already left for the history | Keeping all finished jobs until every server has reported | Only numbers that the backup had not given out are made, and those with several attempts are remembered |
+
+## When to adopt a gang
+
+| option | verdict |
+| --- | --- |
+| At its first ticket | Not built. An unheard server may hold the same slots for a job of the backup, whose success it is about to tell. The planner and every check assume that no slot has two jobs. |
+| When every server of the site has reported | Not built. One dead server would hide all forgotten jobs, and end their shells. |
+| When its own servers have | Safe, but one dead server of its own hides it. |
+| **That, or at once if it lives and the log has its slots free** | Chosen. Otherwise it is shown as held, can be cancelled, and takes steps. |
+
+## Costs
+
+One run each, on the pure state, with the agents' own state machines.
+
+| what comes back | entries | applying them | longest | log |
+| --- | --- | --- | --- | --- |
+| 2,000 ended jobs of one server | 69 | 1.0 s | 21 ms | 740 KB |
+| a running job of 1,024 servers | 1,027 | 0.2 s | 16 ms | 590 KB |
+| the same, ended | 1,027 | 0.6 s | 206 ms | 570 KB |
+| one element of a forgotten array of 10,000 | 7 | 0.75 s | 377 ms | 1 KB |
+
+A ticket adds 270 bytes and about 4 µs to a launch, and 335 bytes at 1,024 servers. At half a millisecond for each end, 12,000 servers with a page each would put three minutes of work
+ahead of any submission. So a replica has only four pages on their way at a time. A large site with a million ends since its backup thus needs about ten minutes until every server has been heard. That was computed, and not run.
+
+## Wrong guesses
+
+- The orphans could not all go. A fenced server's tasks are orphans, and so is a task of release 0.4, which has no ticket. Those are now only names, which are spared and keep their servers.
+- An attempt that a later one overtook was first charged up to the backup. The simulation found it overcharged when it had ended, unheard, before that. It now costs nothing itself, and the later ticket has the sum.
+- A cancellation of a job that was already stopping changed no order of its launch, so its ticket was not sent. The generator of commands found that.
+
+## Smaller parts
+
+- The reserve of ports is gone. A gang's first server has reported before anything is placed on it, and its ticket has the port.
+- A removal leaves a mark among the revocations. So a server that was moved since the backup can be added again, which also removes its old number. Matching machines by their launch tables would fail at any reboot.
+- After a give-up, older records of the history count only if one of the state's marks is among them or just before them. A site from 0.3 that loses its first mark's neighbours gives up at most a day more.
+
+## What is left
+
+- A job that was submitted after the backup cannot run again, since a ticket has no environment or script. If it was saving for a stop, it fails with that reason.
+- The rules of holds and releases still name restores across the core: about 40 files do, where the aim was 10. Most read `Job.restored` once, or have the word in a sentence.
