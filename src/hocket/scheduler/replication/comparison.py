@@ -66,6 +66,7 @@ class Comparison:
         self._digester = Digester()
         self._sound: tuple[Sample, int, Verdict] | None = None  # the latest, with its digest
         self._last_misindexed = 0  # a position; a replay up to it may go wrong in the same way
+        self._confirmed_digest = 0
         self._must_reload = False
         self._reloads = 0  # since it last served
 
@@ -100,10 +101,11 @@ class Comparison:
                 await self._rehash(self._sound[0].image, self._sound[1])
                 await self._check_indexes()
 
-    async def _rehash(self, image: Image, digest: int) -> None:
-        divergences = self.divergences
+    async def _rehash(self, image: Image, digest: int, is_urgent: bool = False) -> None:
+        divergences, digester = self.divergences, Digester()
         try:
-            has_changed = await self._digest(Digester(), image, may_hurry=False) != digest
+            await self._pace(digester.take(image), may_hurry=False, is_urgent=is_urgent)
+            has_changed = digester.digest() != digest
         except MsgspecError:
             has_changed = True
         if has_changed and divergences == self.divergences:
@@ -136,7 +138,7 @@ class Comparison:
                 await self._reload()
                 continue
             verdict = await self._compare(sample.image.entry, digest)
-            if verdict == "diverged":
+            if verdict == "diverged" and not self._must_reload:
                 self._diverge(sample.image, "another replica's")
             if self._must_reload:
                 await self._reload()
@@ -162,7 +164,14 @@ class Comparison:
                 return None
             if self._sound is sound:
                 self._sound = sample, digest, "confirmed"
+        self._confirmed_digest = digest
         return sample
+
+    async def is_unchanged(self, sample: Sample, is_urgent: bool) -> bool:
+        """Of the last that was `confirmed`. Digests miss a record that was changed in place."""
+        digest, divergences = self._confirmed_digest, self.divergences
+        await self._rehash(sample.image, digest, is_urgent)
+        return divergences == self.divergences
 
     def wants_a_snapshot(self) -> bool:
         """Whether another replica differs or an index was wrong, which a snapshot would mend."""
@@ -184,15 +193,15 @@ class Comparison:
         sample, self._due = self._due, None
         return sample
 
-    async def _digest(self, digester: Digester, image: Image, may_hurry: bool = True) -> int:
-        await self._pace(digester.take(image), may_hurry)
+    async def _digest(self, digester: Digester, image: Image) -> int:
+        await self._pace(digester.take(image), may_hurry=True)
         return digester.digest()
 
-    async def _pace(self, work: Iterator[None], may_hurry: bool) -> None:
+    async def _pace(self, work: Iterator[None], may_hurry: bool, is_urgent: bool = False) -> None:
         """It keeps its pace however long the loop's turns are, by taking more steps in each."""
         steps = 1.0
         for _ in work:
-            if self._log_follower.divergence:  # it serves nobody meanwhile
+            if is_urgent or self._log_follower.divergence:  # it then serves nobody
                 await asyncio.sleep(0)
             elif (steps := steps - 1) < 1:
                 rested_s = now_s()
