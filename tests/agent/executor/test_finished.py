@@ -1,4 +1,4 @@
-"""An agent can tell a restored scheduler which tasks of gangs ended well, even after a restart."""
+"""An agent can tell a restored scheduler how its tasks ended, even after a restart."""
 
 from msgspec.structs import replace
 
@@ -18,6 +18,7 @@ def test_a_restarted_agent_tells_of_a_gang_s_task_that_ended_well(
     scheduler.desire()
     eventually(lambda: not scheduler.task("1") and not any((agent.data / "held").iterdir()))
     agent.kill()
-    scheduler.desire(gang)  # as a backup has it
+    scheduler._commit("void", (gang,))  # as a restore does
     agent.start(scheduler)
-    assert [(one.job, one.attempt, one.exit) for one in scheduler.finished] == [("1", 1, end)]
+    told = eventually(lambda: scheduler.ended)
+    assert [(one.job, one.attempt, one.exit) for one in told] == [("1", 1, end)]

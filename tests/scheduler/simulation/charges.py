@@ -9,7 +9,7 @@ import math
 from collections import Counter
 from dataclasses import dataclass
 
-from hocket.scheduler.core.state.commands import Reported, Restored
+from hocket.scheduler.core.state.commands import Fence, Reported, Restored
 from tests.scheduler.simulation.nodes import START_S
 
 PROMISED_S, ROUNDING_S = 1.0, 1e-3
@@ -68,6 +68,9 @@ class Charges:
         for number, server in enumerate(state.servers) if isinstance(command, Restored) else ():
             for task in server.tasks:
                 self._life(number, task.job, task.attempt).has_record = False
+        if isinstance(command, Fence) and self._servers[command.server].unheard:
+            for (number, *_), life in self._lives.items():  # no ticket is taken from there
+                life.has_record &= number != command.server
         if isinstance(command, Reported) and command.server in state.changes.servers:
             self._note_report(command)
         adopted = {it for it in state.changes.replaced if self._was_adopted(state.jobs.get(it))}

@@ -201,6 +201,7 @@ class Checks:
                 if is_moved or (is_requeued and not proposals[job_id]):
                     self._requeued.add(job_id)
                 is_allowed = self.truth.ledger.stops or job_id in self._requeued
+                is_allowed |= job.restored and not proposal  # the order came back with its ticket
                 assert is_allowed, "P13: stops were switched off"
             if not proposal:
                 self._requeued.discard(job_id)

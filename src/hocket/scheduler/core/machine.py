@@ -30,7 +30,7 @@ from hocket.scheduler.core.jobs import (
     revocations,
     updates,
 )
-from hocket.scheduler.core.recovery import adoption, reports, restoring
+from hocket.scheduler.core.recovery import adoption, cancelling, releases, reports, restoring
 from hocket.scheduler.core.servers import (
     cluster_pieces,
     layout,
@@ -79,9 +79,9 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.RegainHistory: history.regain,
     commands.Recounted: history.recount,
     commands.Decided: validator.carry_out,
-    commands.Cancel: job_control.cancel,
+    commands.Cancel: cancelling.cancel,
     commands.PutOnHold: job_control.hold,
-    commands.Release: job_control.release,
+    commands.Release: releases.release,
     commands.Update: updates.update,
     commands.Requeue: lifecycle.requeue,
     commands.RestartHung: hangs.restart,

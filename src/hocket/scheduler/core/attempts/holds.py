@@ -4,7 +4,7 @@ A job is held for any of these, and is queued when none is left:
 
     a hold by its user       until the user or an operator releases it
     a hold by an operator    until an operator does
-    a restore                until an operator does, since it may have run: see `restore`
+    a restore                until an operator does, since it may have run: see `recovery`
     a revocation             until an operator does: see `revocations`
     a key that is lacking    until the leader has it: see `keys_at_hand`
     its `dependencies`       until those jobs have ended
@@ -111,6 +111,12 @@ def may_have_run_untold(state: State, job: Job) -> bool:
     untold = state.ledger.recovery.untold_attempt
     was_there = job.submitted_s < untold / 1000 + CLOCK_SLACK_S or (job.may_repeat and job.restored)
     return job.attempt < untold and was_there
+
+
+def why_it_may_have_begun(state: State, job: Job) -> str | None:
+    """Of a job that a restore holds, or of such an array's elements."""
+    own = elements.held_by_restore(state, job) if job.array else [job]
+    return state.why_it_may_run(job.id) if any(each.may_have_run for each in own) else None
 
 
 def is_for_good(state: State, job: Job) -> bool:

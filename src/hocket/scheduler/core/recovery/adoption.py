@@ -19,6 +19,7 @@ from hocket.model.api import JobEvent
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import RELEASED_ATTEMPTS, Exit, TaskStatus
 from hocket.model.plan import Placement, Plan
+from hocket.model.resources import SEATS
 from hocket.scheduler.core.attempts import (
     gang_ports,
     lifecycle,
@@ -167,7 +168,8 @@ def _adopt(state: State, job: Job, found: Found, placement: Placement) -> None:
     ticket, ledger = found.ticket, state.ledger
     if job.cancelled:
         ticket = replace(ticket, orders=(*ticket.orders, ("cancellation", job.reason)))
-    seats = {number: each.seat for number, each in found.sightings.items()}
+    seats = dict.fromkeys(placement.servers, SEATS[0])  # for those whose task is at once gone
+    seats |= {number: each.seat for number, each in found.sightings.items()}
     job = _as_it_was_placed(state, validator.with_latest_kept(state, job), ticket)
     attempt = validator.new_attempt(state, job, placement, seats=seats)
     attempt = replace(attempt, standby=False, gang_port=ticket.gang_port, placed_s=ticket.placed_s)

@@ -1,0 +1,113 @@
+"""An operator's release of a job that a restore holds. It allows one more run.
+
+A job with a range may have had a first attempt that nobody remembers. Unless it is resizable, what
+it saved holds only at that size. Only its user is sure to know, so the release names the size.
+"""
+
+from msgspec.structs import replace
+
+from hocket.model import size_range, words
+from hocket.model.api import Done
+from hocket.model.arrays import split_id
+from hocket.model.messages import RELEASED_ATTEMPTS
+from hocket.scheduler.core.attempts import holds, resources
+from hocket.scheduler.core.jobs import dependencies, forgotten_keys, job_control
+from hocket.scheduler.core.state import commands, elements
+from hocket.scheduler.core.state.commands import Refused
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.state import State
+
+_TAKES_NO_SIZE = "takes no --accelerators, which is for a size that a restore has forgotten"
+
+
+def release(state: State, command: commands.Release) -> Done:
+    """An operator's release ends the hold of a restore if there is one, and then no other."""
+    job_control.check_credentials(state, command)
+    job = elements.shown(state, command.job)
+    if not command.by_user and job.array and (held := elements.held_by_restore(state, job)):
+        return _release_elements(state, held, command)
+    if not command.by_user and "restore" in job.holds:
+        if objection := _objection(state, job, command.accelerators):
+            raise Refused("conflict", objection)
+        _end_hold(state, job, command)
+    elif command.accelerators and "restore" not in job.holds:
+        raise Refused("conflict", f"job {job.id} {_TAKES_NO_SIZE}")
+    else:
+        job_control.end_holds(state, job, command)
+    job = elements.shown(state, job.id)
+    if job.state == "queued":
+        return Done(f"Job {job.id} is queued.")
+    return Done(f"Job {job.id} is released, but is {job.state}, because {job.reason}.")
+
+
+def _release_elements(state: State, held: list[Job], command: commands.Release) -> Done:
+    size = command.accelerators
+    objections = {job.id: found for job in held if (found := _objection(state, job, size))}
+    first = next(iter(objections.values()), None)
+    if len(objections) == len(held):
+        raise Refused("conflict", str(first))
+    for job in held:
+        if job.id not in objections:
+            _end_hold(state, job, command)
+    released = f"Released {words.count(len(held) - len(objections), 'element')}"
+    return Done(f"{released}, but not {len(objections):,}: {first}." if first else f"{released}.")
+
+
+def _objection(state: State, job: Job, accelerators: int | None) -> str | None:
+    """Why a job that a restore holds may not run again."""
+    advice = "cancel it, and submit it anew if it should run again"
+    if job.recovered.from_ticket:
+        return f"job {job.id} cannot run again, since a restore forgot its submission; {advice}"
+    if job.recovered.released_to is not None:
+        return f"job {job.id} is held, because {holds.why_held(state, job)}; {advice}"
+    if holds.may_have_run_untold(state, job):
+        why = "a server has run more released jobs than it can list"
+        return f"job {job.id} may have run after an earlier restore, since {why}; {advice}"
+    has_limit = job.is_element and elements.limit_of(job)  # which no orphan counts against
+    doubt = state.why_it_may_run(split_id(job.id)[0] if has_limit else job.id)
+    if job.may_repeat and not doubt and (other := forgotten_keys.why_one_may_run(state, job)):
+        doubt = f"{other}, and may have the same key"
+    if doubt := doubt or dependencies.why_a_namesake_may_run(state, job):
+        return f"job {job.id} cannot be released yet, because {doubt}"
+    return _objection_to_size(state, job, accelerators)
+
+
+def _end_hold(state: State, job: Job, command: commands.Release) -> None:
+    job = _with_size(job, command.accelerators)
+    if job.spec.may_run_again and resources.exceeds_margin(state, job.spec):
+        job = job.with_backoff(must_borrow=True)
+    beyond_any_that_ran = max(job.attempt, RELEASED_ATTEMPTS, 1000 * state.ledger.restored_s)
+    job = replace(job, restored=False, attempt=beyond_any_that_ran, restarts_used=job.spec.restarts)
+    job = job.with_attempt(held_end_s=0.0).with_recovered(found=None)
+    job = replace(job, may_repeat=False, holds=tuple(why for why in job.holds if why != "restore"))
+    if job.unmet:
+        dependencies.give_up(state, job, job.unmet)
+    else:
+        holds.reconsider(state, job, f"was released by {command.by}")
+
+
+def _objection_to_size(state: State, job: Job, accelerators: int | None) -> str | None:
+    """Why a job that a restore holds cannot be released with this size, or without one."""
+    if not _is_size_forgotten(job):
+        return f"job {job.id} {_TAKES_NO_SIZE}" if accelerators else None
+    if accelerators and accelerators in job.asked(state.ledger.cluster):
+        return None
+    return (
+        f"job {job.id} may have run since the backup, and can resume only at the size that it had; "
+        f"name that with `hocket release {job.id} --accelerators N`, "
+        f"or any size of {size_range.as_text(job.spec)} if it has saved nothing"
+    )
+
+
+def _with_size(job: Job, accelerators: int | None) -> Job:
+    return job.with_attempt(scale=accelerators / job.most_accelerators) if accelerators else job
+
+
+def _is_size_forgotten(job: Job) -> bool:
+    """An attempt settles the size once it can no longer be withdrawn."""
+    if not size_range.has_range(job.spec) or job.spec.resizable or job.attempt >= RELEASED_ATTEMPTS:
+        return False
+    attempt = job.latest
+    progress = set(map(attempt.progress, range(attempt.width)))
+    has_run = progress == {"ran"} and not attempt.order("withdrawal")
+    return not has_run and attempt.number <= job.totals.withdrawn + 1
