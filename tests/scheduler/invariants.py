@@ -111,10 +111,16 @@ def _validate_waits(state: State) -> None:
         indices, limit = parse_array(array.spec.array or "")
         index, counts = state.arrays[array.id], elements.counts(state, array)
         assert sum(counts.values()) == indices.count
-        assert index.admitted <= (limit or indices.count)
+        in_doubt = sum(job.startswith(f"{array.id}_") for job in on_unheard_servers(state))
+        assert index.admitted - in_doubt <= (limit or indices.count)
         assert array.state == "queued" or not index.by_state["queued"]
         is_stuck = array.state == "queued" and not state.admitted(array.id) and counts.get("queued")
         assert array.id in due or not (is_stuck or counts.keys() <= FINISHED)
+
+
+def on_unheard_servers(state: State) -> set[str]:
+    """Jobs that a backup has running. They may have made way for others that were adopted."""
+    return {task.job for number in state.unheard for task in state.servers[number].tasks}
 
 
 def contents(state: State) -> object:

@@ -24,6 +24,8 @@ def simulate_cpu_jobs(seed):
 def check_amounts(state):
     """P3 for cores and memory, worked out afresh from the documented rule."""
     for number, server in enumerate(state.servers):
+        if server.unheard:  # it has the backup's tasks beside adopted ones, and takes no more
+            continue
         pool, cores, memory = state.ledger.cluster.pool_of(number), 0.0, 0.0  # as parts of all
         in_margin = []
         trainings = [state.jobs[task.job].spec for task in server.tasks if task.slots]

@@ -20,6 +20,7 @@ from hocket.scheduler.core.state import commands, elements
 from hocket.scheduler.core.state.commands import Command, Result
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
+from tests.scheduler.invariants import on_unheard_servers
 
 
 def jobs_of(job: str, spec: JobSpec) -> list[str]:
@@ -148,7 +149,8 @@ class Waits:
 
     def _check_limits(self) -> None:
         jobs = [*self._state.placed(), *self._state.by_state["queued"].values()]
-        for array, count in Counter(split_id(job.id)[0] for job in jobs if "_" in job.id).items():
+        names = {job.id for job in jobs} - on_unheard_servers(self._state)
+        for array, count in Counter(split_id(name)[0] for name in names if "_" in name).items():
             limit = parse_array(self._specs[array].array or "").limit
             assert count <= (limit or count), "P15: an array runs more than its limit, or may"
 
