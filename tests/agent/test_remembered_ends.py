@@ -5,8 +5,10 @@ import time
 
 import pytest
 
+from hocket.agent.core.events import Lifetime
 from hocket.agent.executor import lifetimes
 from hocket.agent.executor.disk import AgentDisk
+from hocket.agent.executor.shims import ShimHandle, Submission
 from hocket.agent.shim.stopwatch import Reading, boot_s
 from tests.agent.core.test_state import ONE
 from tests.agent.executor.test_processes import processes_of
@@ -63,6 +65,7 @@ def test_one_whose_shim_died_unseen_ran_until_its_last_sign_of_life(agent, sched
     assert scheduler.exit_of("1").cause == "lost"
     kept, ran_s = disk.lifetime_of(tag), scheduler.task("1").ran_s
     assert before_s - TICK_S <= kept.began_s < killed_s < kept.ended_s <= dead_s
+    assert scheduler.task("1").ended_unseen != lives_on
     if lives_on:
         assert dead_s + 1 <= kept.began_s + ran_s <= boot_s()
     else:
@@ -73,7 +76,16 @@ def test_one_whose_shim_died_unseen_ran_until_its_last_sign_of_life(agent, sched
 def test_a_reading_of_an_earlier_boot_goes_by_the_date_but_lies_before_this_one(date_error_s):
     date_s = time.time() - boot_s() - 500 - date_error_s
     lifetime = lifetimes.until(Reading(70, "an earlier boot", 1e7, date_s))
-    assert lifetime == pytest.approx((-70, 0) if date_error_s else (-570, -500), abs=1)
+    assert lifetime[:2] == pytest.approx((-70, 0) if date_error_s else (-570, -500), abs=1)
+
+
+def test_a_shim_of_0_4_ended_when_it_wrote_its_record(tmp_path):
+    (record := tmp_path / "record").write_text('{}\n{"cause": "exited", "code": 0, "detail": ""}\n')
+    os.utime(record, (time.time() - 3600,) * 2)
+    with record.open() as file:
+        shim = ShimHandle(1, 1, -1, file.fileno(), -1, -1, -1, Submission("alice", "key"))
+        began_s, ended_s, _ = lifetimes.at_its_end(shim, Lifetime(boot_s() - 5000))
+    assert ended_s - began_s == pytest.approx(1400, abs=60)
 
 
 def test_an_end_that_format_4_kept_has_its_times(tmp_path):
@@ -82,6 +94,6 @@ def test_an_end_that_format_4_kept_has_its_times(tmp_path):
     (folder / "success").write_text(record)
     os.utime(folder / "success", (time.time() - 3600,) * 2)
     [kept] = disk.kept_ends()
-    began_s, ended_s = kept.lifetime
+    began_s, ended_s, _ = kept.lifetime
     assert kept.exit.is_success and ended_s - began_s == pytest.approx(60)
     assert boot_s() - ended_s == pytest.approx(3600, abs=60)

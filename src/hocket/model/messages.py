@@ -413,6 +413,7 @@ class TaskStatus(Struct, frozen=True, omit_defaults=True, gc=False):
     limit_version: Natural = 0  # of the time limit that its shim has taken, unless it is the first
     ran_s: Duration | None = None  # from its start until now, or its end; none: not measured
     ended_ago_s: Duration = 0.0  # 0 while it runs
+    ended_unseen: bool = False  # those two go by its last sign of life, as after a power cut
     ungated: bool = False  # only its traffic shows that it has looped
     success: Exit | None = None  # it has ended so, but holds its slots until a health check ends
     ticket: bytes = b""  # until its agent is registered, if the log may lack it

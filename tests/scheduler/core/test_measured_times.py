@@ -164,11 +164,14 @@ def test_but_not_for_an_outage_that_came_later_or_that_it_has_reported(site):
 
 
 @absences
-def test_a_power_cut_leaves_a_record(site, absence):
+@pytest.mark.parametrize("end", [LOST, OK])
+def test_a_power_cut_leaves_a_record(site, absence, end):
+    """A job may have succeeded, and its leftovers still have run."""
     job = site.run(TRAIN, 0)
     site.wait(100)
     absence(site)
-    report(site, TaskStatus(job, 1, LOST, ran_s=120, ended_ago_s=HOUR_S - 20), incarnation="new")
+    seen = TaskStatus(job, 1, end, ran_s=120, ended_ago_s=HOUR_S - 20, ended_unseen=True)
+    report(site, seen, incarnation="new")
     assert dates_s(site, job)[1] == 121
     assert charged_s(site, job) == 120
 
@@ -178,7 +181,8 @@ def test_one_from_an_old_disk_does_not_date_the_end_before_the_server_was_last_h
     site.wait(500)
     site.do(commands.Detached(0, (0,)))
     site.wait(100)
-    report(site, TaskStatus(job, 1, LOST, ran_s=20, ended_ago_s=580), incarnation="new")
+    seen = TaskStatus(job, 1, LOST, ran_s=20, ended_ago_s=580, ended_unseen=True)
+    report(site, seen, incarnation="new")
     assert dates_s(site, job) == (0, 500)
 
 

@@ -105,7 +105,12 @@ class Charges:
 
     def _note_report(self, command) -> None:
         held = {(task.job, task.attempt) for task in self._servers[command.server].tasks}
-        held |= {(ticket.job, ticket.attempt) for ticket in command.tickets}
+        gone = {  # as by a fence, after which its record comes too late
+            (job.id, job.attempt)
+            for job in self._jobs.values()
+            if any(row.exit and row.server == command.server for row in job.latest.rows)
+        }
+        held |= {(ticket.job, ticket.attempt) for ticket in command.tickets} - gone
         for seen in (*command.status.tasks, *command.status.ended):
             if (seen.job, seen.attempt) in held:
                 life = self._life(command.server, seen.job, seen.attempt)

@@ -159,7 +159,7 @@ class Host:
             self._checks.lost_power(self.number, process.launch)
             kept_s = (self.loop.time() - process.began_s) // STOPWATCH_KEPT_S * STOPWATCH_KEPT_S
             if kept_s and name in self.disk:
-                lifetime = Lifetime(process.began_s, process.began_s + kept_s)
+                lifetime = Lifetime(process.began_s, process.began_s + kept_s, ended_unseen=True)
                 self.disk[name] = process.record(name, lifetime)
 
     def hear(self, event: events.Event) -> None:

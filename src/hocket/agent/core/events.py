@@ -23,6 +23,7 @@ class Lifetime(NamedTuple):
 
     began_s: float
     ended_s: float | None = None
+    ended_unseen: bool = False  # that is only its last sign of life
 
 
 class Survivor(Struct, frozen=True):

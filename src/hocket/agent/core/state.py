@@ -143,7 +143,7 @@ def _timed(task: TaskStatus, lifetime: Lifetime | None, now_s: float) -> TaskSta
         return task
     until_s = now_s if lifetime.ended_s is None else lifetime.ended_s
     ran_s, ago_s = max(0.0, until_s - lifetime.began_s), max(0.0, now_s - until_s)
-    return replace(task, ran_s=ran_s, ended_ago_s=ago_s)
+    return replace(task, ran_s=ran_s, ended_ago_s=ago_s, ended_unseen=lifetime.ended_unseen)
 
 
 class AgentState:

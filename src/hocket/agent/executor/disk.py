@@ -57,11 +57,12 @@ class _StoredEnd(msgspec.Struct, omit_defaults=True):
     reading: Reading | None = None
     ticket: bytes = b""
     floor: tuple[int, int] = 0, 0
-    age_s: int = 0  # in place of that, in format 4: how long it ran, rounded up
+    age_s: int = 0  # in place of the reading, in format 4: how long it ran, rounded up
+    ended_unseen: bool = False
 
     def lifetime(self, written_s: float) -> Lifetime | None:
         if self.reading or not self.age_s:
-            return self.reading and lifetimes.until(self.reading)
+            return self.reading and lifetimes.until(self.reading, self.ended_unseen)
         ended_s = boot_s() - (time() - written_s)
         return Lifetime(ended_s - self.age_s, ended_s)
 
@@ -189,7 +190,7 @@ class AgentDisk:
                 return recorded
         with suppress(OSError, msgspec.DecodeError):
             kept = self.stopwatch_file(tag).read_bytes()
-            return lifetimes.until(msgspec.json.decode(kept, type=Reading))
+            return lifetimes.until(msgspec.json.decode(kept, type=Reading), ended_unseen=True)
         return None
 
     def keep_end(self, end: KeptEnd) -> None:
@@ -198,6 +199,7 @@ class AgentDisk:
             reading = Reading.at(lifetime.began_s, lifetime.ended_s)
         with suppress(OSError):
             stored = _StoredEnd(*end.task, end.exit, reading, end.ticket, end.floor)
+            stored.ended_unseen = bool(lifetime and lifetime.ended_unseen)
             (self.log_folder(end.task) / _END).write_bytes(msgspec.json.encode(stored))
 
     def kept_ends(self) -> list[KeptEnd]:

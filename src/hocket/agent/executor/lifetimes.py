@@ -10,9 +10,9 @@ from hocket.agent.executor.shims import ShimHandle
 from hocket.agent.shim.stopwatch import READING, Reading, began_s, boot_s
 
 
-def until(reading: Reading) -> Lifetime:
+def until(reading: Reading, ended_unseen: bool = False) -> Lifetime:
     ended_s = reading.at_s
-    return Lifetime(ended_s - reading.ran_s, ended_s)
+    return Lifetime(ended_s - reading.ran_s, ended_s, ended_unseen)
 
 
 def recorded_in(record: bytes) -> Lifetime | None:

@@ -7,7 +7,6 @@ import select
 import signal
 import socket
 import sys
-import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
@@ -89,10 +88,6 @@ class ShimHandle:
 
     def read_record(self, so_far: bool = False) -> tuple[Orders, Exit | None]:
         return parse_record(os.pread(self.record, os.fstat(self.record).st_size, 0), so_far)
-
-    def recorded_s(self) -> float:
-        """When it last added to its record, by the monotonic clock."""
-        return time.monotonic() - max(0.0, time.time() - os.fstat(self.record).st_mtime)
 
     def meeting(self) -> Meeting | None:
         return msgspec.convert(self.read_record()[0]["meeting"], Meeting | None)

@@ -36,16 +36,16 @@ def has_news(state: State, task: Task, seen: TaskStatus) -> bool:
 
 def note_report(state: State, task: Task, seen: TaskStatus, held_s: float, server: Server) -> None:
     """`held_s` is the age of the report, and `server` is as it was before that."""
-    end, known = seen.exit or seen.success, state.row_of(task).times
+    known = state.row_of(task).times
     if known and known.has_ended:
         return
     if seen.ran_s is None:
         if seen.exit:
             note_unmeasured_end(state, task, seen.exit, server)
-    elif end:
+    elif seen.exit or seen.success:
         ran_s = _believed_s(state, task, seen.ran_s)
         ago_s = _since_its_end_s(state, task, ran_s, seen.ended_ago_s + held_s)
-        gone_ago_s = _surely_gone_s(state, server, ago_s) if end.cause == "lost" else ago_s
+        gone_ago_s = _surely_gone_s(state, server, ago_s) if seen.ended_unseen else ago_s
         _put_end(state, task, ran_s, ago_s, gone_ago_s)
     else:
         since_s = seen.ran_s + seen.ended_ago_s + held_s  # its exit may await a health check
@@ -95,7 +95,7 @@ def _since_its_end_s(state: State, task: Task, ran_s: float, told_s: float) -> f
 
 
 def _surely_gone_s(state: State, server: Server, ago_s: float) -> float:
-    """Of a lost task. Its record may be from an old disk, if its server was heard later."""
+    """Of a task that ended unseen. Its record is from an old disk if its server was heard later."""
     silent_s = state.ledger.uptime_s - server.silent_since_s + server.found_silent_after.lasted_s
     return max(0.0, min(ago_s - LAST_READING_S, silent_s if server.replica is None else math.inf))
 
