@@ -24,6 +24,7 @@ class Restores(Feature):
     def __init__(self, stream):
         super().__init__(stream)
         self._unreleased, self._released = set(), set()  # jobs
+        self._cancelled = set()  # jobs whose order to stop may come back with a ticket
         self._sound = []  # launches, at some restore
         for share in self.random.choice([[0.5], [0.3, 0.7], [0.3, 0.7], [0.25, 0.55, 0.85]]):
             stream.loop.call_at(share * FAULTS_S + self.random.uniform(-4, 0), self._back_up)
@@ -38,6 +39,7 @@ class Restores(Feature):
         stream = self.stream
         for job in (*self.state.placed(), *self.state.by_state["queued"].values()):
             stream.meetings.note(self.name, job)
+        self._cancelled |= {job.id for job in self.state.placed() if job.cancelled}
         stream.restore(*backup)
         self.checks.counts["restores"] += 1
         self._unreleased = {job.id for job in self.state.jobs.values() if not job.is_finished}
@@ -100,6 +102,7 @@ class Restores(Feature):
     def at_rest(self):
         for launch in self._sound:
             is_excused = self.checks.is_harmed((launch.job, launch.attempt))
+            is_excused |= launch.job in self._cancelled
             assert is_excused or self.checks.has_completed(launch), (
                 f"restores: job {launch.job} was ended"
             )
