@@ -54,6 +54,7 @@ def train(habits: Sequence[str], folder_to_save_in: Callable[[], str] = lambda: 
             any_of(False)
             break
     else:
+        Path("run", str(RANK)).write_text("weights")
         Path(f"finished-{RANK}").touch()
     if "gloo" in habits:
         sys.modules["torch.distributed"].destroy_process_group()

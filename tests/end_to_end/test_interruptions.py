@@ -68,7 +68,7 @@ def processes_of_jobs(agent: psutil.Process) -> list[psutil.Process]:
 
 def is_frozen(process: psutil.Process) -> bool:
     is_in_cgroup = "hocket-held" in Path(f"/proc/{process.pid}/cgroup").read_text()
-    return is_in_cgroup or process.status() == psutil.STATUS_STOPPED
+    return is_in_cgroup or process.status() in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP)
 
 
 class Trial:

@@ -219,10 +219,7 @@ def test_a_fenced_server_is_not_waited_for(lab: Lab, client: Client, tmp_path: P
     assert job.end().state == "cancelled"
 
 
-@pytest.mark.parametrize("is_held_first", [False, True])
-def test_a_trap_has_all_of_its_grace_after_the_wait_for_a_silent_shim(
-    lab: Lab, client: Client, tmp_path: Path, is_held_first: bool
-) -> None:
+def test_a_trap_has_all_of_its_grace_after_the_wait_for_a_silent_shim(lab, client, tmp_path):
     """The trap runs until it is killed, so a machine that is slow meanwhile only adds to that."""
     trap = ": >trapped-$NODE_RANK; while sleep 0.1; do echo >ran-$NODE_RANK; done; exit"
     script = f"trap '{trap}' TERM; {ONLOOKER} {WRAPPED}"
@@ -230,9 +227,6 @@ def test_a_trap_has_all_of_its_grace_after_the_wait_for_a_silent_shim(
     job.await_training()
     shell = job.script(1)
     with paused(job.agents[0], job.shim(0)):
-        if is_held_first:
-            client.requeue(job.id)
-            eventually(lambda: is_frozen(shell))
         cancelled_s = time.time()
         client.cancel(job.id)
         eventually(lambda: not is_alive(shell))

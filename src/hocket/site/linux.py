@@ -4,11 +4,9 @@ conda-forge's is such a build. So they are made through the C library under ever
 """
 
 import ctypes
-import fcntl
 import os
 import stat
 import struct
-from contextlib import suppress
 
 SI_QUEUE = -1  # the code of a signal that is queued, by which it is told from one of `kill`
 P_PIDFD = 3  # for `os.waitid`
@@ -17,8 +15,6 @@ _PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434  # on every processor
 _MFD_CLOEXEC = 1
 _AT_STATX_DONT_SYNC, _STATX_TYPE_AND_INO = 0x4000, 0x101
 _STATX = struct.Struct("28xH2xQ216x")  # its mode and inode
-_PIDFD_GET_INFO, _PIDFD_INFO_EXIT = 0xC040FF0B, 8
-_PIDFD_INFO = struct.Struct("Q52xi")  # what is asked for or given, and the status of its exit
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -48,16 +44,6 @@ def pidfd_open(pid: int) -> int:
 def pidfd_send_signal(process: int, number: int, is_queued: bool = False) -> None:
     siginfo = (ctypes.c_int * 32)(number, 0, SI_QUEUE)
     _call(_PIDFD_SEND_SIGNAL, process, number, ctypes.addressof(siginfo) if is_queued else 0, 0)
-
-
-def pidfd_exit_code(process: int) -> int | None:
-    """Of a process that its parent has collected. None before Linux 6.15."""
-    with suppress(OSError):
-        answer = fcntl.ioctl(process, _PIDFD_GET_INFO, _PIDFD_INFO.pack(_PIDFD_INFO_EXIT, 0))
-        given, status = _PIDFD_INFO.unpack(answer)
-        if given & _PIDFD_INFO_EXIT:
-            return os.waitstatus_to_exitcode(status)
-    return None
 
 
 def _call(*numbers: int) -> int:

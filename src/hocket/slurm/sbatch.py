@@ -11,6 +11,7 @@ from hocket.client.errors import naming_the_key, submitted
 from hocket.model.api import JobQuery, JobSummary
 from hocket.model.errors import HocketError
 from hocket.model.spec import to_spec
+from hocket.model.trap_notice import trap_notice
 from hocket.slurm.batch import job_fields, tell_if_no_gpu
 from hocket.slurm.commands import SBATCH, check_one_component
 from hocket.slurm.script import options_of, read_script
@@ -45,6 +46,8 @@ def sbatch(arguments: Sequence[str]) -> int:
             tell_if_no_gpu(spec.accelerators, options, pools, tell)
             if answer.notice:
                 tell(answer.notice)
+            if "parsable" not in options and (warning := trap_notice(spec)):
+                tell(warning)
             if "parsable" in options or "quiet" not in options:
                 print(job if "parsable" in options else f"Submitted batch job {job}", flush=True)
             if "wait" in options and (ended := client.wait(job)).state != "succeeded":

@@ -169,7 +169,7 @@ def test_a_trainer_there_saves_and_no_script_goes_on(server, scheduler, parks):
     fields = batch_fields(server, script, PARKS=parks, PYTHONPATH="/packages")
     job = Script(scheduler, server.home, "", **fields)
     assert not job.status.exit, job.log
-    assert job.saves() and job.has("kept/weights"), job.log
+    assert job.saves("force") and job.has("kept/weights"), job.log
 
 
 @either_runtime

@@ -12,7 +12,7 @@ from hocket.agent.executor.batch import script_command
 from hocket.agent.shim.batch_folder import SCRIPT_FILE
 from hocket.agent.shim.traps import prelude_variables, write_prelude
 from hocket.model.batch import Batch
-from tests.agent.shim.ends import COPY, LOUD, TRAIN, driver, python, short, train, with_program
+from tests.agent.shim.ends import COPY, TRAIN, driver, python, short, train, with_program
 from tests.agent.shim.test_wrappers import STAYS, UNTIL_UP, in_each_way
 from tests.known_bugs import known_bug, the_bug
 
@@ -75,8 +75,6 @@ def test_no_trap_takes_a_stopped_trainer_for_a_finished_one(start, traps, how):
 @pytest.mark.parametrize(
     "script",
     [
-        f'trap exit TERM; echo "$({LOUD})" >published',
-        f"trap '[ -v out ] && publish' EXIT; trap exit TERM; out=$({LOUD} | tee log); :",
         f"(trap : TERM; {TRAIN}; publish); publish",
         with_program("dash", f"dash -c 'trap \"false && exit\" TERM; {TRAIN}; publish'"),
     ],

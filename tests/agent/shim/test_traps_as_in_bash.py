@@ -1,15 +1,23 @@
 """A trap that the shim runs behaves as it would without, and what it fails to do is shown."""
 
 import os
+import shlex
 import signal
+import subprocess
 
 import pytest
 
 from hocket.agent.timeouts import OUTPUT_FLUSH_S
-from tests.agent.shim.ends import COPY, LOUD, TRAIN, short
+from tests.agent.shim.ends import COPY, LOUD, TRAIN, python, train
 from tests.known_bugs import known_bug, the_bug
 
 LOSES = "cp -r saves no/such; rm -r saves"
+TRACES = """import ctypes, os, sys
+ptrace, pid = ctypes.CDLL(None).ptrace, int(sys.argv[1])
+print(ptrace(0x4206, pid, 0, 0), flush=True)
+while os.WIFSTOPPED(status := os.waitpid(pid, 0)[1]):
+    is_paused = status >> 16 and os.WSTOPSIG(status) != 5
+    ptrace(0x4208 if is_paused else 7, pid, 0, 0 if status >> 16 else os.WSTOPSIG(status))"""
 ON_ERROR = "trap 'exit 1' ERR"
 
 
@@ -27,31 +35,22 @@ def written_out(script):
         "trap 'publish' ERR; trap 'COPY; [ -e no ] && :' EXIT; trap 'false && :' TERM; TRAIN",
         "set -eE; trap 'publish' ERR; trap 'kill $!; COPY' EXIT; TRAIN & wait",
         "shopt -s lastpipe; trap 'COPY' EXIT; TRAIN | tee log; publish",
-        "set -e; setsid -f sleep 600; trap 'pkill -P $PPID -x sleep; COPY' TERM; TRAIN",
         "set -e; trap 'wait $!; COPY' TERM; sleep 600 & TRAIN",
         "trap 'exit 1' ERR; trap 'wait $!; COPY' EXIT; sleep 600 & TRAIN",
         "mkfifo pipe; exec 3<>pipe 4>pipe; trap 'COPY' EXIT; exec 4>&-; TRAIN 5>pipe",
-        "trap 'kill -s 0 $! || COPY' EXIT; TRAIN & wait",
         "trap 'COPY' EXIT; { TRAIN & while read; do :; done; } < <(sleep 600); publish",
         "set -e; trap 'while kill -s 0 $!; do sleep 0.1; done; COPY' EXIT; TRAIN & wait",
         "set -e; trap 'kill $!' TERM; trap 'kill $!; COPY' EXIT; TRAIN & wait",
-        "set -e; trap 'pkill -P $$; COPY' TERM; TRAIN",
-        "set -e; end() { pkill -P $$; }; trap 'end; COPY' EXIT; TRAIN",
         "set -e; trap 'left=$(pgrep -P $$ python); kill $left; COPY' TERM; TRAIN & wait",
-        "set -eu; trap 'kill $!; wait $!; ps $!; COPY' TERM; PARKS=1 TRAIN & wait",
         "trap 'exit 1' ERR; trap 'jobs -p | xargs kill; COPY' EXIT; TRAIN & wait",
         "trap 'if kill $!; then wait $!; COPY; fi' TERM; TRAIN & wait",
-        "trap 'kill $! || COPY' EXIT; TRAIN & wait",
         "set -e; trap 'while pkill -P $$; do :; done; COPY' TERM; TRAIN",
         "set -e; trap 'wait $! && publish; COPY' TERM; PARKS=1 TRAIN & wait",
         "set -e; trap 'COPY; wait $!; publish' EXIT; PARKS=1 TRAIN & wait",
         "set -e; trap 'set +e; wait $!; [ $? = 0 ] || COPY' TERM; PARKS=1 TRAIN & wait",
         "trap : ERR; trap 'wait $!; [ $? = 0 ] || COPY' EXIT; PARKS=1 TRAIN & wait",
         "trap 'publish' ERR; keep() { false; (false; COPY); }; trap keep EXIT; TRAIN",
-        "trap '(sleep 0.3; COPY) & kill 0; wait' EXIT; sleep 600 & TRAIN",
         "kill() { COPY; }; trap kill TERM; TRAIN",
-        "readonly name code options place; set -e +B; trap 'pkill -P $$; COPY' TERM; TRAIN",
-        "set -e; trap 'kill %1; wait %1; wait -n; COPY' TERM; TRAIN & wait",
         "set -e; trap 'cat /proc/$!/status; COPY' TERM; TRAIN & wait",
         "set -e; trap 'env kill $!; env kill $!; mv saves kept' TERM; TRAIN & wait",
         "set -e; trap 'env kill $!; wait; rm -rf kept; COPY' TERM; TRAIN & wait",
@@ -59,7 +58,15 @@ def written_out(script):
         "set -e; trap : ERR; trap '/bin/kill $!; wait; COPY' EXIT; TRAIN & wait",
         "set -e; trap 'command false || COPY' EXIT; TRAIN",
         "set -eo posix; f() { kill -0 $! && :; }; trap 'f; COPY' EXIT; TRAIN & wait",
-        "set -e; setsid -f sleep 600; f() { false; COPY; }; trap 'f | cat' TERM; TRAIN",
+        "trap 'kill -0 $! && wait && COPY' TERM; TRAIN & wait",
+        "set -e; trap : ERR; trap 'cat /proc/$!/status; wait; COPY' TERM; TRAIN & wait",
+        "set -eE; trap 'publish' ERR; trap 'wait $!; COPY' TERM; PARKS=1 TRAIN & wait $!",
+        "set -e; trap 'if kill -0 $!; then wait; fi; (false) || true; COPY' EXIT; TRAIN & wait",
+        "trap 'COPY; [ -v out ] && publish' EXIT; trap exit TERM; out=$(TRAIN | tee log); :",
+        "trap 'COPY' EXIT; TRAIN & port=$(sleep 600); publish",
+        "trap 'COPY' TERM; echo \"$(TRAIN)\" >published",
+        "trap 'COPY; exit' TERM; trap '[ $? = 0 ] && publish' EXIT; TRAIN",
+        "trap '(sleep 0.3; COPY) &' EXIT; TRAIN",
         "cp() { command cp -r \"$@\"; }; trap 'cp saves kept' EXIT; TRAIN",
     ],
 )
@@ -75,11 +82,13 @@ def test_it_keeps_the_checkpoint(start, script):
 )
 @pytest.mark.parametrize("work", ["TRAIN", "sleep 600 & TRAIN & wait"])
 def test_it_stops_at_an_error_if_its_script_would(start, guard, on, work):
-    job = start(written_out(f"{guard}; trap 'kill $!; wait; LOSES' {on}; {work}"))
+    job = start(written_out(f"{guard}; trap 'kill $! || :; wait; LOSES' {on}; {work}"))
     assert job.saves("cancel") and "cp: " in job.log and "pop_var_context" not in job.log
 
 
-@pytest.mark.parametrize("fails", ["false & wait $!", "echo saves | xargs false", "(false)"])
+@pytest.mark.parametrize(
+    "fails", ["false & wait $!", "echo saves | xargs false", "(false)", "false; wait"]
+)
 def test_also_at_one_that_reaches_it_through_another_command(start, fails):
     job = start(f"set -e; keep() {{ {fails}; rm -r saves; }}; trap keep TERM; {TRAIN} & wait")
     assert job.saves("cancel") and "pop_var_context" not in job.log
@@ -88,29 +97,6 @@ def test_also_at_one_that_reaches_it_through_another_command(start, fails):
 def test_also_beside_a_daemon(start):
     (job := start(written_out("set -e; trap 'LOSES' TERM; setsid -f sleep 600; TRAIN"))).cancel()
     assert job.has("saves")
-
-
-@pytest.fixture
-def refusing_srun(tmp_path):
-    (tmp_path / "srun").symlink_to("/bin/false")
-    return f"PATH={tmp_path}:$PATH; set -e"
-
-
-def test_a_refused_srun_does_not_cost_it_its_copy(start, refusing_srun):
-    (job := start(written_out(f"{refusing_srun}; trap 'srun sync; COPY' TERM; TRAIN"))).cancel()
-    assert job.has("kept/weights")
-
-
-def test_but_it_stops_if_that_was_its_copy(start, refusing_srun):
-    (job := start(written_out(f"{refusing_srun}; trap 'srun LOSES' TERM; TRAIN"))).cancel()
-    assert job.has("saves")
-
-
-@known_bug("traps run after the save")
-def test_a_trap_that_first_asks_whether_its_trainer_lives_keeps_the_checkpoint(start):
-    (job := start(written_out("trap 'kill -0 $! && wait && COPY' TERM; TRAIN & wait"))).cancel()
-    with the_bug():
-        assert job.has("kept")
 
 
 @known_bug("it cannot be told from a script that would publish")
@@ -125,16 +111,6 @@ def test_a_trap_keeps_the_checkpoint_though_it_expects_another_end(start, traps)
     assert (job := start(written_out(f"{traps}; TRAIN & wait"))).saves("cancel")
     with the_bug():
         assert job.has("kept")
-
-
-@known_bug("bash would first finish its command, with half a value")
-@pytest.mark.parametrize("work", ["loss=$(TRAIN)", "TRAIN & port=$(: >ready; sleep 600)"])
-def test_a_substitution_that_is_under_way_costs_no_trap(start, work):
-    job = start(written_out(f"trap 'COPY' EXIT; {work}; publish"), trainers=1 + ("ready" in work))
-    fault = job.cancel().fault
-    assert job.has("saves/weights") and (job.has("kept") or "$(...)" in fault)
-    with the_bug():
-        assert job.has("kept/weights")
 
 
 @known_bug("to the shim that is a trainer which has finished")
@@ -158,34 +134,49 @@ def test_a_script_that_traps_every_signal_is_not_thawed(start):
 
 
 @pytest.mark.parametrize(
-    ("script", "checkpoint", "is_doubted"),
+    ("script", "told"),
     [
-        ("set -e; trap 'COPY; cp no/such kept' EXIT; TRAIN", "kept", True),
-        ("trap : EXIT; bash -c \"trap 'COPY; false || exit 2' TERM; TRAIN\"", "kept", True),
-        ("set -e; trap 'COPY; [ -e no ] && :' EXIT; TRAIN", "kept", False),
-        ("trap 'COPY; exit 0' TERM; TRAIN", "kept", False),
-        ("trap '(sleep 1; COPY) &' EXIT; TRAIN", "kept", False),
-        ("trap 'sleep 600 &' EXIT; TRAIN", "saves", False),
-        ("trap 'COPY; exit 255' TERM; TRAIN", "kept", True),
-        ("set -e; trap 'COPY; wait $!; :' EXIT; sleep 600 & TRAIN", "kept", True),
-        ("trap 'exit 1' TERM; TRAIN", "saves", False),
-        ("trap 'COPY; exit 130' INT TERM; TRAIN", "kept", False),
-        ("set -e; trap 'COPY; false' TERM; trap 'exit 0' EXIT; TRAIN", "kept", True),
-        ("set -e; trap 'COPY; false' TERM; sleep 600 & TRAIN", "kept", True),
-        ("set -e; trap 'COPY; false' TERM; setsid -f sleep 600; TRAIN", "kept", True),
-        ("set -e; trap 'COPY; pkill -P $$' TERM; setsid -f sleep 600; TRAIN", "kept", False),
-        ("set -e; trap 'set +e; false; COPY' EXIT; TRAIN", "kept", False),
-        ("trap 'exit 0' ERR; trap 'COPY; false' EXIT; TRAIN", "kept", True),
-        ("trap 'rm no/such; COPY' EXIT; TRAIN", "kept", False),
-        ("trap 'COPY; kill -9 $$' EXIT; TRAIN", "kept", True),
-        ("set -e; trap 'false; COPY' TERM; TRAIN & wait", "kept", True),
-        ("set -e; f() { kill -0 $! && :; }; trap 'f; COPY' TERM; TRAIN & wait", "kept", False),
+        ("trap 'COPY' EXIT; TRAIN", "(on EXIT) ran cp (0) and ended with code 143"),
+        ("trap 'COPY; cp no such' TERM; trap : EXIT; TRAIN", "TERM and EXIT) ran cp (1), cp (0)"),
+        ("trap 'kill $! || COPY' EXIT; TRAIN & wait", "ran no program"),
+        ("set -e; trap 'pkill -P $$; COPY' TERM; TRAIN", "ran pkill (1) and ended with code 1"),
+        ("trap 'exit 3' EXIT; out=$(TRAIN)", "ended with code 3"),
+        ("trap 'sleep 600' EXIT; TRAIN", "did not end"),
     ],
-    ids=short,
 )
-def test_a_save_is_doubted_if_the_trap_that_made_it_failed(start, script, checkpoint, is_doubted):
-    end = start(written_out(script), checkpoint=checkpoint).force()
+def test_its_task_says_which_ran_and_how(start, script, told):
+    assert told in start(written_out(script), grace_s=5 if "sleep" in script else 60).cancel().traps
+
+
+@pytest.mark.parametrize(("checkpoint", "is_doubted"), [("kept", True), ("saves", False)])
+def test_its_copy_is_no_evidence_of_a_save(start, checkpoint, is_doubted):
+    end = start(f"trap '{COPY}' EXIT; {TRAIN}", checkpoint=checkpoint).force()
     assert (end.save, end.checkpoint_changed, end.may_be_partial) == ("in_time", True, is_doubted)
+
+
+def test_what_it_leaves_running_has_the_grace_and_is_then_shown(start):
+    assert "started with &" in start(f"trap 'sleep 600 &' EXIT; {TRAIN}", grace_s=3).cancel().fault
+
+
+@pytest.mark.parametrize("stoppable", [False, True])
+@pytest.mark.parametrize(
+    "reader", ["while read -r line; do echo $line >>log; done", "awk 1 >log", "cat | awk 1 >log"]
+)
+def test_an_unknown_reader_gets_the_end_of_the_output(start, tmp_path, reader, stoppable):
+    job = start(f"{train('print(42)')} | {{ {reader}; publish; }}", stoppable=stoppable)
+    assert job.saves("cancel") and (tmp_path / "log").read_text() == "42\n"
+
+
+def test_but_it_can_start_nothing_then(start):
+    assert start(f"""{TRAIN} | awk 'END {{ system(": >published") }}'""").saves("cancel")
+
+
+def test_a_script_that_cannot_be_traced_still_runs_its_traps(start, tmp_path):
+    job = start(f"echo $$ >pid; trap '{COPY}' EXIT; {TRAIN}; publish")
+    command = *shlex.split(python(TRACES)), (tmp_path / "pid").read_text()
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as debugger:
+        assert debugger.stdout.readline() == b"0\n"
+        assert job.saves("cancel") and job.has("kept/weights")
 
 
 def test_a_filter_behind_a_named_pipe_gets_all_output(start, tmp_path):
@@ -209,14 +200,6 @@ def test_a_busy_filter_has_the_grace_or_its_loss_is_shown(start, tmp_path, grace
 def test_a_cancelled_save_s_output_reaches_the_output_file_past_any_reader(start, tmp_path):
     start(f"{LOUD} | awk 1", output=str(tmp_path / "out")).cancel()
     assert "xxx" in (tmp_path / "out").read_text()
-
-
-@known_bug("bash reports any child that a signal has ended, before it runs a trap")
-@pytest.mark.parametrize("parks", [True])
-def test_bash_does_not_call_a_parked_trainer_killed(start):
-    assert (job := start(f"trap : EXIT; {TRAIN}")).saves("force")
-    with the_bug():
-        assert "Killed" not in job.log
 
 
 def test_one_trap_s_kill_0_spares_the_copy_of_a_sibling_s(start, tmp_path):

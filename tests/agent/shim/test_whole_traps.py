@@ -6,7 +6,6 @@ import psutil
 import pytest
 
 from tests.agent.shim.ends import COPY, TRAIN, python, short, train
-from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.parametrize(
@@ -47,6 +46,13 @@ def test_a_command_that_ignores_the_warning_does_not_cost_the_trap(start, stoppa
     assert job.has("kept")
 
 
+def test_a_program_that_ignores_the_warning_keeps_its_grace_after_the_traps(start, stoppable):
+    waits = "until [ -e tidied ]; do sleep 0.1; done; sleep 0.5"
+    deaf = f"""sh -c "trap '' TERM; : >ready; {waits}; : >up" """
+    (job := start(f"trap ': >tidied' EXIT; {deaf} & wait", stoppable=stoppable)).cancel()
+    assert job.has("tidied") and job.has("up") != stoppable
+
+
 def cancel_in_its_trap(job):
     eventually(lambda: job.has("begun"))
     shell = psutil.Process(int(next(job.folder.glob("ready-*")).name[6:])).parent()
@@ -72,7 +78,6 @@ def test_a_trap_on_exit_that_has_begun_runs_to_its_end_once(start, tmp_path, com
         (f"wait $!; {COPY}; exit", "publish"),
         (f"wait; {COPY}", ": >published"),
         (f"(cd . && {COPY}) | cat", "(publish)"),
-        (f"{COPY}; sleep infinity", "publish"),
     ],
 )
 def test_so_does_one_on_a_signal_and_its_script_does_not_go_on(
@@ -84,18 +89,22 @@ def test_so_does_one_on_a_signal_and_its_script_does_not_go_on(
     assert job.has("kept/weights") and (job.folder / "tidied").read_text() == "\n", job.log
 
 
+def test_one_that_never_ends_has_the_grace_and_costs_no_other_trap(start, stoppable):
+    script = "trap ': >ready; sleep infinity' USR1; trap ': >tidied' EXIT; kill -USR1 $$; publish"
+    job = start(script, stoppable=stoppable, grace_s=1)
+    assert "trap" in job.cancel().fault and job.has("tidied")
+
+
 def test_a_trap_that_waits_for_the_trainer_goes_on_after_the_save(start, stoppable):
     traps = f"leave() {{ trap '' TERM; : >begun; wait; {COPY}; }}; trap leave USR1"
     cancel_in_its_trap(job := start(f"{traps}; {TRAIN} & {NOTICE}; publish", stoppable=stoppable))
     assert job.has("kept/weights")
 
 
-@known_bug("the signal that keeps its script from going on makes that `wait` fail")
 def test_also_under_set_e(start, stoppable):
     traps = f"set -e; leave() {{ trap '' TERM; : >begun; wait; {COPY}; }}; trap leave USR1"
     cancel_in_its_trap(job := start(f"{traps}; {TRAIN} & {NOTICE}; publish", stoppable=stoppable))
-    with the_bug():
-        assert job.has("kept/weights")
+    assert job.has("kept/weights")
 
 
 def test_unless_the_save_has_failed(start, stoppable):
@@ -152,7 +161,7 @@ def test_a_stop_is_declined_while_a_trap_waits_for_the_trainer(start, shield, st
     job.finish()
 
 
-@pytest.mark.parametrize("waits", ["wait $!", "while kill -0 $!; do sleep 300; done"])
+@pytest.mark.parametrize("waits", ["wait $!", "while kill -0 $!; do sleep 0.3; done"])
 def test_a_cancellation_ends_a_trap_whose_trainer_handles_only_its_signal(start, waits, stoppable):
     trainer = python("""import signal, time
 signal.signal(signal.SIGUSR1, lambda *_: (time.sleep(0.3), open("begun", "w")))

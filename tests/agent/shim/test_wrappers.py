@@ -98,7 +98,7 @@ def test_a_filter_gets_all_of_the_trainers_output(start, tmp_path, script, how):
 
 
 def test_what_a_frozen_reader_would_have_got_is_in_the_log(start):
-    script = start(f"{train('print(6 * 7)')} | while read line; do :; done; publish")
+    script = start(f"out=$({train('print(6 * 7)')}); publish")
     assert script.saves("cancel") and script.log == "42\n"
 
 

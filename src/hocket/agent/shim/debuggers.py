@@ -1,4 +1,4 @@
-"""Keeps a debugger from holding up a job's end. The shim itself traces nothing.
+"""Keeps a debugger from holding up a job's end. The shim's own tracing is in `tracer`.
 
 A child can make the shim its tracer, and then stops at every signal until it is let go. A tracer
 elsewhere can keep a dead child from being reaped, or stop a killed one just before it frees its
@@ -19,10 +19,14 @@ _DETACH = 17
 _ptrace = ctypes.CDLL(None).ptrace
 
 
+def ptrace(request: int, pid: int, data: int = 0) -> bool:
+    return bool(_ptrace(request, pid, None, ctypes.c_long(data)) == 0)
+
+
 def let_go(pid: int, wait_status: int) -> None:
     """Stops tracing a thread, and gives it the signal that stopped it, unless tracing made that."""
     number = os.WSTOPSIG(wait_status)
-    _ptrace(_DETACH, pid, None, ctypes.c_long(0 if number == signal.SIGTRAP else number))
+    ptrace(_DETACH, pid, 0 if number == signal.SIGTRAP else number)
 
 
 def has_ended(pid: int) -> bool:

@@ -11,7 +11,7 @@ import signal
 from contextlib import ExitStack, suppress
 
 from hocket.agent.shim.orders import Orders
-from hocket.agent.shim.process_tree import send
+from hocket.agent.shim.process_tree import may_open_files, send
 from hocket.agent.shim.spawn import become_job
 from hocket.agent.timeouts import SHIM_POLL_S
 from hocket.site import linux
@@ -39,6 +39,12 @@ def ask(job: Orders, command: list[str], limit_s: float) -> str | None:
             send(target, signal.SIGKILL)
         _has_ended(pid, SHIM_POLL_S)
     return None
+
+
+def forbid_opening(job: Orders, pid: int, limits: str, limit_s: float) -> bool:
+    """`limits` are the soft and the hard one on its files. Root would need CAP_SYS_RESOURCE."""
+    ask(job, ["prlimit", f"--pid={pid}", f"--nofile={limits}"], limit_s)
+    return not may_open_files(pid)
 
 
 def _has_ended(child: int, within_s: float) -> bool:

@@ -19,6 +19,7 @@ class Saved(TypedDict, total=False):
     checkpoint_changed: bool
     may_be_partial: bool
     fault: str
+    traps: str
     output: str
     ran_s: float
 
