@@ -162,7 +162,6 @@ class Launch(Struct, frozen=True, gc=False):
     spread: Spread = Spread()
     unless_begun: bool = False  # with `stop`: a task that has begun runs on
     detours: tuple[Link, ...] = ()  # bad cables, which none of its flows should cross
-    false_starts: int = 0  # attempts in a row that hung before they looped
     first_loops_within_s: float = (
         0.0  # with no progress for so long before it loops, it has stalled
     )
@@ -192,18 +191,13 @@ class Launch(Struct, frozen=True, gc=False):
         )
 
     def planned_paths(self) -> dict[int, tuple[int, ...]]:
-        """By destination server, the plan's pins, with others in place of those that are closed.
-
-        After a false start all are shifted, since some fault that probes miss may lie on them.
-        """
+        """By destination server, the plan's pins, with others in place of those that are closed."""
         here = self.peers[self.node_rank]
         pins = {pin.destination: pin.spines for pin in self.plan.pins if pin.source == here.server}
-        for peer in self.peers if self.detours or self.false_starts else ():
-            count = self.spines if peer.pod == here.pod else self.core_switches
-            if peer.server in pins and count:
-                left = self.open_paths(peer) or range(count)
-                shifted = ((path + self.false_starts) % count for path in pins[peer.server])
-                pins[peer.server] = tuple(n if n in left else left[n % len(left)] for n in shifted)
+        for peer in self.peers if self.detours else ():
+            if peer.server in pins and (left := self.open_paths(peer)):
+                paths = pins[peer.server]
+                pins[peer.server] = tuple(n if n in left else left[n % len(left)] for n in paths)
         return pins
 
     @property
