@@ -92,6 +92,7 @@ class Checks:
         self._restarts: dict[tuple[str, int], int] = {}  # that each attempt's job was allowed
         self._outlives_faults: dict[tuple[str, int], bool] = {}  # likewise
         self._specs = defaultdict(list)  # by attempt of a range, as updates have changed them
+        self._told_in_vain: set[tuple[str, int]] = set()  # to save, by a log that was forgotten
         self._forgotten: set[tuple[str, int]] = set()  # attempts, placed after a backup
         self._started: dict[tuple[str, int, int], str] = {}
         self._placements: dict[tuple[str, int], object] = {}
@@ -134,7 +135,8 @@ class Checks:
         self.acknowledged = {key: it for key, it in self.acknowledged.items() if it in truth.jobs}
         self.cancelled, self.progress = set(), {}
         self._requeued, self._attempts, self._released = backup.of_the_log
-        self._stopped -= {(it.id, it.attempt) for it in truth.placed() if not it.stop_cause}
+        unstopped = {(it.id, it.attempt) for it in truth.placed() if not it.stop_cause}
+        self._told_in_vain |= unstopped & self._stopped
         self._forgotten |= self._earlier.keys() - {(it.id, it.attempt) for it in truth.placed()}
 
     def written(self, put: Put) -> None:
@@ -201,7 +203,6 @@ class Checks:
                 if is_moved or (is_requeued and not proposals[job_id]):
                     self._requeued.add(job_id)
                 is_allowed = self.truth.ledger.stops or job_id in self._requeued
-                is_allowed |= job.restored and not proposal  # the order came back with its ticket
                 assert is_allowed, "P13: stops were switched off"
             if not proposal:
                 self._requeued.discard(job_id)
@@ -211,6 +212,7 @@ class Checks:
                 self._stopped.add((job_id, attempt))
             saving = (job_id, attempt) in self._stopped
             is_spared = saving and (job_id, attempt) not in self.out_of_time
+            is_spared &= (job_id, attempt) not in self._told_in_vain
             is_spared &= not job.recovered.from_ticket  # which cannot run again
             assert not is_spared or job.state != "failed", "P13: a stop failed a job"
             if is_withdrawn := job.stop_cause == "withdrawal" and job.state in ("queued", "held"):

@@ -1,0 +1,66 @@
+# A stream in which features meet
+
+**The problem.** Most bugs of the last three releases lay where two features meet, and the random tests seldom got there. Of 1,033 generated attempts, 4 were in a reservation,
+and 11 of 25 pairs of features met twice at most. The simulated replicas had no restores and no calendar. Five `Meddler`s each had their own makers and a few of the checks.
+
+## What was built
+
+A feature is one file in `tests/scheduler/simulation/features`. There are 13, and a seed chooses 3 to 6. Two streams use that choice:
+
+| stream | drives | agents | checks after each entry |
+| --- | --- | --- | --- |
+| `simulation/stream.py` | three real replicas, each with its `Planning`, under faults and restores | real state machines | the promises; no job waits beside room; the leader's planner knows what a new one would |
+| `generated` | the bare state machine, with a real planner or random decisions | report anything | twins and digests agree; servers hear of changes; stops lapse; logins; the planner knows what a new one would |
+
+One stream for both was considered. Agents that lie break every promise that the first checks, and the second jumps over days, which costs the replicas 13 ms for each simulated second.
+
+**A meeting** is an attempt on which both features took effect. To ask for one is not enough: a range counts only if the attempt was smaller than its full size, a quota only if it held the job back,
+and a stop only if one was proposed. No CPU job can have a range, a segment, kept servers or a quota. Those four pairs meet when a CPU task shares a server with such a training. So all 78 pairs are counted.
+
+**The referee of idle room** shares no code with the planner. It allows three waits beside room: a rival of the same queue may want those servers, the job would be spread while a better place may come,
+or only part of its range fits while more may come. The first excuse is wide, since the planner's choice of a head is a heuristic. So the referee is strong on short queues, reservations and pools, and weak on a long common queue.
+
+## Getting pairs to meet
+
+| design | result |
+| --- | --- |
+| 100 seeds, each choosing its own features | 32 of 78 pairs met under 50 times; links with ranges, twice |
+| each test adds the partners that it has met least; faults and stops prefer jobs that other features bear on | all pairs, in about 300 seeds |
+| also small racks for links, a standing reservation, and waiting jobs counted at a restore | all pairs, in about 230 seeds, or 1,300 s of a busy core |
+
+A seed takes about 5 s of a busy machine's core. Comparing every follower's planner at every round doubled the cost, so a follower's is compared at one position in 16 here, and at every round in `generated`.
+
+## What it found
+
+| bug | how it showed |
+| --- | --- |
+| A reservation that was added again took its jobs back (known) | P18, in 5 of the first 80 seeds |
+| A job waited for a better place though every server that it may use was idle | idle room, 1 of 100 |
+| A new leader gave up the kept servers of every job in a reservation, since its planner had no clock yet | drift, about 1 in 30 |
+| The CPU planner kept a wrong end for a resumed job that had shrunk | drift, about 1 in 30; no decision read it |
+| Replicas visited placed jobs in different orders when pods changed, so their notes differed | twins, 5 of 100 generated seeds |
+
+**Wrong guesses.** Most early failures were the referees'. They knew nothing of releases, of drains that move jobs while stops are off, or of a limit that is set on a job which had none.
+The comparison of planners had a hole of its own: `if rooms` was false for an empty collection, and one unsettled job hid every other job's room.
+
+**Not covered.** Servers are not added or removed on the simulated replicas, the same backup is not restored twice, and no job leaves for the history. `generated` sends those commands, but judges no promise.
+While a quota, fair share, the calendar or a bad link is in force, the stream does not judge latest starts. The referees of `tests/scheduler/queueing` do.
+
+## Checks that changed
+
+| check | change | as strict? |
+| --- | --- | --- |
+| The calendar's referee in `queueing/test_calendar.py` | An entry that is added again has none of the older jobs. | Stricter |
+| `test_a_job_that_joins_a_reservation_gives_up_the_first_place` | The job leaves and joins by a change of the entry's tenants, not by its removal. | Same assertion |
+| P2's count of restarts | It counts the attempts that were placed, since numbers jump at a release. A released job has none. | Same without restores |
+| P3, slots under a live process | A forgotten attempt may run on a server that is not usable. | Same without restores |
+| P13, a stop fails no job | Not if the attempt ran to its time limit. | New excuse; no older world had both |
+| P13, a stop fails no job, after a restore | Not if the order to save was in the forgotten log. | New with restores |
+| P13, stops that are switched off | A drain's move, or a training that needs a CPU job's cores, may still ask. | New excuses, both documented |
+| A CPU job that a training ends | Judged once for each command, as before, by a referee in place of a subclass. | Same |
+| Kept servers | A CPU job may start on them. In the mixed stream alone, they may give way as `broken-servers.md` says. | Same in the older worlds |
+| A range's time limit | It may be any that the job has had during the attempt. | Same without updates |
+| P14 | For 2 s after a higher priority has started, the first job is not judged. An infinite bound no longer fails. | Slightly weaker, by a documented exception |
+| A job's age | A limit for a job that had none does not ask for more. | Stricter |
+| The `Meddler`s' tests | Their checks are in `generated/checks.py`, on every seed. | The same checks, on other workloads |
+| No job is stranded | At the end, queued jobs are cancelled as well as run, since some can no longer fit. | Weaker for queued jobs, which the simulation's P11 covers |
