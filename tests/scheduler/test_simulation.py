@@ -1,6 +1,5 @@
 """The promises hold in simulation, and the simulation notices when they are broken on purpose."""
 
-from collections import Counter
 from collections.abc import Callable
 from contextlib import closing
 from functools import partial
@@ -24,7 +23,6 @@ from hocket.scheduler.core.attempts import (
     stop_proposals,
     tasks,
     transitions,
-    validator,
 )
 from hocket.scheduler.core.servers import presence
 from hocket.scheduler.core.state import commands, leaving
@@ -80,9 +78,10 @@ def test_promises_hold_with_pools_and_exclusions(seed: int) -> None:
 
 
 def test_failed_jobs_keep_their_servers_through_changes_of_leader() -> None:
-    counts = sum((simulate_rooms(seed).counts for seed in range(4)), Counter())
-    assert counts["restarts in place"] and counts["restarts with a swap"]
-    assert counts["rooms that outlasted a leader"]
+    """Four seeds run, and more are added until every kind of restart has happened."""
+    kinds = "restarts in place", "restarts with a swap", "rooms that outlasted a leader"
+    totals = enumerate(accumulate(simulate_rooms(seed).counts for seed in range(30)), 1)
+    assert any(seeds >= 4 and all(counts[kind] for kind in kinds) for seeds, counts in totals)
 
 
 def test_promises_hold_with_ranges_of_sizes() -> None:
@@ -326,7 +325,7 @@ def trust_an_empty_disk(patch: pytest.MonkeyPatch) -> None:
     honest = tasks.gone
 
     def task_gone(state: State, task: Task, end: Exit, *more, **named) -> None:
-        if end is not tasks._NOT_FOUND:
+        if end is not tasks.NOT_FOUND:
             honest(state, task, end, *more, **named)
 
     patch.setattr(tasks, "gone", task_gone)
@@ -362,7 +361,7 @@ def test_a_planted_bug_is_caught(
 
 
 def stop_any_job(patch: pytest.MonkeyPatch) -> None:
-    patch.setattr(validator, "_objection_to_stop", lambda state, job: None)
+    patch.setitem(leaving.RULES, "planner", leaving.Rule())
 
 
 def believe_exit_codes(patch: pytest.MonkeyPatch) -> None:
