@@ -16,7 +16,7 @@ blamed only for what began before the first failure. A property test draws exits
 | A held connection with keepalives | Not built. A keepalive cannot be sent at the moment of a failure, and the connection keeps one path, which may die alone. |
 | Begin a connection each second, and reset it | Built. It needs no code at the other end, so it works with a shim that is paused or of 0.4. |
 
-A probe that goes unanswered is followed by two rounds of four, on new ports and so on other paths. With one of two spines dead, all nine fail
+Probing both neighbours took 26 to 27 µs of a core, in three runs on loopback. A probe that goes unanswered is followed by two rounds of four, on new ports and so on other paths. With one of two spines dead, all nine fail
 in 0.2% of seconds. A failure triggers a probe at once, and another 0.3 s later shows who outlived it. That can add 0.3 s to the end of a gang that fails or is cancelled.
 
 Without cgroups, steering hands every SYN to the agent, so a paused agent would have looked like a cut. The rule now spares the shims' ports.
@@ -43,7 +43,7 @@ The table counts the free restarts.
 | its own crash, and a power loss 2 s later | 0 | 4 | 0 |
 
 In an earlier pass, which a fault of the harness cut short, 0.4 missed all three cuts. Three servers did not show its race after a restart of agents.
-With six, on busy cores, the race now shows in none of 50 tries, in two runs.
+With six, on busy cores, the race now shows in none of 75 tries, in three runs.
 
 ## What the design lacked at first
 

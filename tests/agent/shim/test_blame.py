@@ -7,6 +7,7 @@ import pytest
 
 from hocket.agent.shim.unread_output import has_only_lost_a_peer
 from tests.agent.launches import launch
+from tests.known_bugs import known_bug, the_bug
 
 RANKS = """
 import os, socket, sys, time
@@ -41,11 +42,15 @@ def test_a_victim_is_never_named(servers, cgroups, tmp_path, lingers_s):
     assert is_unknown or (lingers_s < 1 and (end.rank, end.code) == (1, 7))
 
 
-def test_one_that_does_not_say_so_is_not_named_alone(scheduler, agent, tmp_path):
-    command = sys.executable, "-c", re.sub(r"os\.write.*", "", RANKS), "0.3"
+@pytest.mark.parametrize(
+    "lingers_s", ["0.3", pytest.param("600", marks=known_bug("no wait is long enough"))]
+)
+def test_one_that_does_not_say_so_is_not_named_alone(scheduler, agent, tmp_path, lingers_s):
+    command = sys.executable, "-c", re.sub(r"os\.write.*", "", RANKS), lingers_s
     scheduler.desire(launch("1", command=command, slots=(0, 1), workdir=str(tmp_path)))
     end = scheduler.exit_of("1")
-    assert {end.rank, *end.also_failed} == {0, 1}
+    with the_bug():
+        assert {end.rank, *end.also_failed} == {0, 1}
 
 
 @pytest.mark.parametrize(
