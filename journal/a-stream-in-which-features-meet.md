@@ -38,6 +38,7 @@ A seed takes about 5 s of a busy machine's core. Comparing every follower's plan
 | A job waited for a better place though every server that it may use was idle | idle room, 1 of 100 |
 | A new leader gave up the kept servers of every job in a reservation, since its planner had no clock yet | drift, about 1 in 30 |
 | The CPU planner kept a wrong end for a resumed job that had shrunk | drift, about 1 in 30; no decision read it |
+| A CPU job that was adopted after a restore forgot whether it borrows, so a training got its memory too | P3, 1 of 120 |
 | Replicas visited placed jobs in different orders when pods changed, so their notes differed | twins, 5 of 100 generated seeds |
 
 **Wrong guesses.** Most early failures were the referees'. They knew nothing of releases, of drains that move jobs while stops are off, or of a limit that is set on a job which had none.

@@ -15,7 +15,7 @@ from hocket.agent.core.events import TaskId
 from hocket.agent.core.kept_ends import PAGE_ENDS
 from hocket.cli import job_control
 from hocket.client import Client
-from hocket.model.api import JobQuery, NewServer
+from hocket.model.api import JobQuery, NewServer, PoolSettings
 from hocket.model.batch import Batch
 from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.spec import JobSpec, new_key
@@ -455,3 +455,26 @@ def test_every_job_that_began_after_a_backup_comes_back_as_it_was(site, seed):
             assert (found.state, found.finished_s) == (job.state, job.finished_s)
         else:
             assert found.state in ("held", "failed")
+
+
+def test_a_released_cpu_job_still_gives_way_to_a_training(site):
+    site.do(commands.SetPool("default", PoolSettings(cores_per_server=64, memory_gib=512.0)))
+    job = site.submit(JobSpec(("prepare",), 0, memory_gib=300.0, restarts=1))
+    site.restore(site.back_up())
+    backup = site.back_up()
+    site.do(commands.Release(job, "admin"))
+    site.launch(job, 0, slots=())
+    site.restore(backup)
+    assert site.state_of(job) == "running"
+    site.place(site.submit(ONE, new_key(site.state.ledger.restored_s)), 0)
+    assert site.state_of(job) == "stopping"
+
+
+def test_a_cpu_job_that_kept_to_the_margin_still_does(site):
+    site.do(commands.SetPool("default", PoolSettings(cores_per_server=64, memory_gib=512.0)))
+    backup = site.back_up()
+    saves = JobSpec(("prepare",), 0, cores=40, stoppable=True, checkpoint="/run")
+    job = site.start(saves, 0, slots=())
+    site.restore(backup)
+    training = site.start(ONE, 0)
+    assert (site.state_of(job), site.state_of(training)) == ("running", "running")

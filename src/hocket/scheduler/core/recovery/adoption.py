@@ -25,6 +25,7 @@ from hocket.scheduler.core.attempts import (
     lifecycle,
     measuring,
     orders,
+    resources,
     tasks,
     validator,
 )
@@ -198,6 +199,10 @@ def _as_it_was_placed(state: State, job: Job, ticket: Ticket) -> Job:
         job = replace(job, stored_spec=updated, as_submitted=job.as_submitted or job.terms)
     if ticket.attempt > RELEASED_ATTEMPTS:
         job = job.with_recovered(released_to=ticket.server)
+        must_borrow = spec.may_run_again and resources.exceeds_margin(state, spec)
+        job = job.with_backoff(must_borrow=must_borrow)
+    if job.recovered.from_ticket:
+        job = job.with_backoff(keeps_to_margin=resources.keeps_to_margin(state, spec))
     return replace(
         job.with_totals(withdrawn=ticket.withdrawn),
         attempt=ticket.attempt - 1,
