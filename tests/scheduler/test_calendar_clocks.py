@@ -3,18 +3,14 @@
 from contextlib import closing
 
 import pytest
-from msgspec.structs import replace
 
 from hocket.model.calendar_api import NewReservation
 from hocket.model.job import LOAN_S
 from hocket.model.spec import JobSpec
-from hocket.scheduler.agents.sessions import Sessions
-from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state import commands, places
 from hocket.scheduler.replication import clocks
-from hocket.scheduler.timeouts import now_s
 from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.planning.test_warm_followers import Site
-from tests.scheduler.simulation.nodes import START_S
 from tests.scheduler.simulation.world import World
 
 
@@ -44,15 +40,7 @@ def test_a_job_is_ended_only_once_most_clocks_say_that_it_is_time(jumping, down,
 
 
 @pytest.fixture
-def site(monkeypatch):
-    """Its servers' clocks are right, and their pings say how far they are from a replica's."""
-
-    def pinged(sessions, session, ping):
-        error_ms = 1000 * (START_S + now_s() - sessions._clock())
-        real(sessions, session, replace(ping, clock_error_ms=error_ms))
-
-    real = Sessions._pinged
-    monkeypatch.setattr(Sessions, "_pinged", pinged)
+def site():
     with closing(World(seed=0)) as world:
         yield Site(world)
 
@@ -110,27 +98,32 @@ def test_a_leader_whose_clock_is_wrong_places_no_job_into_a_maintenance(site, er
     assert site.state.jobs["1"].state == "queued"
 
 
-@known_bug("its agents have not noticed the step")
-def test_not_even_in_the_first_seconds():
-    with closing(World(seed=0)) as world:
-        maintain(site := Site(world), in_s=0)
-        site.nodes[site.state.ledger.leader - 1].crash()
+@pytest.mark.parametrize("error_s", [-3600, 7200])
+@pytest.mark.parametrize(("wrong", "down"), [(1, 1), (2, 0)])
+def test_nor_in_the_first_seconds_nor_if_most_are_wrong(site, error_s, wrong, down):
+    maintain(site, in_s=0)
+    leader = site.state.ledger.leader
+    if down:
+        site.nodes[leader - 1].crash()
         site.wait(10.0)
-        site.nodes[site.state.ledger.leader].clock_error_s = -3600
-        site.write(commands.Submit("alice", "key", JobSpec(("sleep", "1000"), 8, time_limit_s=600)))
-        site.wait(5.0)
-        with the_bug():
-            assert site.state.jobs["1"].state == "queued"
+    for number in range(wrong):
+        site.nodes[leader - number].clock_error_s = error_s
+    site.write(commands.Submit("alice", "key", JobSpec(("sleep", "1000"), 8, time_limit_s=600)))
+    site.wait(20.0)
+    assert site.state.jobs["1"].state == "queued"
 
 
-@pytest.mark.parametrize("error_s", [-3600, 3600])
-def test_the_servers_alone_move_no_date(site, monkeypatch, error_s):
-    monkeypatch.setattr(Sessions, "usual_date_s", lambda self: self._clock() + error_s)
-    site.nodes[site.state.ledger.leader - 1].crash()
-    before_s = site.state.ledger.date_s
+def test_a_job_that_one_clock_kept_out_starts_once_that_is_set_right(site):
+    maintain(site, in_s=3600)
+    (wrong := site.nodes[site.state.ledger.leader - 1]).clock_error_s = 3600
+    site.wait(5.0)
+    site.write(commands.Submit("alice", "key", JobSpec(("sleep", "1000"), 8, time_limit_s=600)))
     site.wait(10.0)
-    maintain(site, in_s=7200)
-    assert 0 < site.state.ledger.date_s - before_s < 60
+    assert "clocks" in next(places.reasons(site.state, site.state.jobs["1"]))
+    assert site.state.jobs["1"].state == "queued"
+    wrong.clock_error_s = 0
+    site.wait(20.0)
+    assert site.state.jobs["1"].state == "running"
 
 
 def test_nor_does_it_ask_a_job_too_late(site):

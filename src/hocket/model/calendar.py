@@ -35,6 +35,8 @@ class Reservation(Struct, frozen=True, omit_defaults=True, gc=False):
     pod: int | None = None  # it takes in any server that joins this pod,
     pod_pool: str | None = None  # if that is of this pool; none: of any
     end_was_given: bool = False  # and not its duration
+    # How far ahead of the date each clock is that must allow a start. It is never stored.
+    clocks_s: tuple[float, ...] = (0.0,)
     first_job: int = 0  # an earlier job that names it meant another of that name
 
     @property

@@ -74,7 +74,8 @@ def _lack(asked: str, servers: Servers, given: str) -> str:
 
 def _outside_its_reservation(job: Request, scene: Scene) -> Iterator[Bar]:
     if own := own_of(job, scene.calendar, scene.now_s):
-        inside = scene.servers_of(own) if own.start_s <= scene.now_s else NO_SERVERS
+        is_on = all(own.start_s <= scene.now_s + it < own.end_s for it in own.clocks_s)
+        inside = scene.servers_of(own) if is_on else NO_SERVERS
         yield Bar(
             scene.fleet.all_but(inside), lambda: f"It runs only in {own.title}, {own.period}."
         )
@@ -82,7 +83,8 @@ def _outside_its_reservation(job: Request, scene: Scene) -> Iterator[Bar]:
 
 def _in_the_way(job: Request, scene: Scene, maintenance: bool) -> Iterator[Bar]:
     for entry in binding(own_of(job, scene.calendar, scene.now_s), scene.calendar):
-        is_near = entry.start_s - scene.stay_s <= scene.now_s < entry.end_s
+        closes_s = entry.start_s - scene.stay_s
+        is_near = any(closes_s <= scene.now_s + it < entry.end_s for it in entry.clocks_s)
         if is_near and entry.maintenance == maintenance:
             yield Bar(scene.servers_of(entry), partial(_why_closed, job, scene, entry), entry)
 
@@ -90,6 +92,8 @@ def _in_the_way(job: Request, scene: Scene, maintenance: bool) -> Iterator[Bar]:
 def _why_closed(job: Request, scene: Scene, entry: Reservation) -> str:
     size = len(scene.fleet) if entry.servers is None else entry.sizes.get(scene.pool.name, 0)
     where = f"the {words.count(size, 'server')} of {entry.title}, {entry.period}"
+    if not entry.start_s - scene.stay_s <= scene.now_s < entry.end_s:
+        return f"Job {job.name} may not start on {where}, by one of the replicas' clocks."
     if (left_s := entry.start_s - scene.now_s) <= 0:
         return f"Job {job.name} may not start on {where}."
     cure = "a shorter time limit" if job.time_limit_s else "a time limit"

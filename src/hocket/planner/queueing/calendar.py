@@ -89,7 +89,7 @@ class Calendar:
     def phases(self, request: Request, now_s: float) -> Iterator[Phase]:
         """From the present one on."""
         lead_s = self.lead_s(request)
-        closings_s = [each.start_s - lead_s for each in self.entries]
+        closings_s = [it.start_s - lead_s - ahead for it in self.entries for ahead in it.clocks_s]
         turns_s = sorted({at_s for at_s in self._turns_s(request) if at_s > now_s})
         for since_s, until_s in pairwise([now_s, *turns_s, math.inf]):
             closes_s = min((at_s for at_s in closings_s if at_s > since_s), default=math.inf)
@@ -102,9 +102,10 @@ class Calendar:
     def _turns_s(self, request: Request) -> Iterator[float]:
         lead_s = self.lead_s(request)
         for each in self.entries:
-            yield from (each.start_s - lead_s, each.end_s)
-            if each.name == request.reservation:
-                yield each.start_s
+            for ahead_s in each.clocks_s:
+                yield from (each.start_s - lead_s - ahead_s, each.end_s - ahead_s)
+                if each.name == request.reservation:
+                    yield each.start_s - ahead_s
 
     def closed_to(self, request: Request, at_s: float) -> frozenset[int]:
         scene = self._scene._replace(calendar=self.entries, now_s=at_s, stay_s=self.lead_s(request))

@@ -160,7 +160,7 @@ def apply(state: State, entry: Entry) -> Changes:
         ledger.origin_s = entry.at_s - entry.uptime_s
     if has_clock_moved or passed_s >= history.OUTAGE_S:
         history.put_off_reading(state)
-    upkeep.advance(state, has_clock_moved)
+    upkeep.advance(state, has_clock_moved, entry.other_clocks_s)
     ledger.fair_share.count(ledger.uptime_s)
     history.read_usage(state)
     _ring_alarms(state)

@@ -156,7 +156,7 @@ class _ToldSite:
     def take(self, state: State) -> SiteView:
         ledger, share = state.ledger, state.ledger.fair_share
         link_gbps, quotas = ledger.changed_gbps(), views.quotas(state)
-        calendar = ledger.calendar, ledger.origin_s * bool(ledger.calendar)
+        calendar = ledger.calendar_by_every_clock, ledger.origin_s * bool(ledger.calendar)
         settings = share.half_life_s, share.max_wait_s
         counted = (share.counted_s, settings, dict(share.shares)) if share.on else ()
         view = SiteView(

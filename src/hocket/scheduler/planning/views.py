@@ -84,7 +84,7 @@ def calendar(ledger: Ledger) -> tuple[Reservation, ...]:
     shift_s = ledger.origin_s
     return tuple(
         replace(each, start_s=each.start_s - shift_s, end_s=each.end_s - shift_s)
-        for each in ledger.calendar
+        for each in ledger.calendar_by_every_clock
     )
 
 

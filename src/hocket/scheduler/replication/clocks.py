@@ -4,15 +4,20 @@ A greeting that was delayed makes its sender's clock look slow, and never fast. 
 taken at the most that it has lately shown. The last greeting before that time counts too, since a
 replica that was paused reads only old ones at first.
 
-While a bare majority is in reach, none of them could be outvoted. Then the leader's agents have one
-vote, which can only move its date towards the others'. For a few pings after its clock has stepped
-they seem to agree with it, so they have no vote on whether a job must leave.
+Nothing shows which clocks are right. So each entry also says how far the others are from its date,
+and a job is placed only where the calendar allows it by every one of them.
 """
 
 from collections import defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
+from typing import NamedTuple
 
 from hocket.scheduler.timeouts import CLOCKS_AGREE_S, CLOCKS_KEPT_S
+
+
+class Dating(NamedTuple):
+    date_s: float
+    other_clocks_s: tuple[float, ...]  # as in `Entry`
 
 
 class Clocks:
@@ -27,12 +32,17 @@ class Clocks:
         while len(heard) > 1 and heard[1][0] < at_s - CLOCKS_KEPT_S:
             heard.popleft()
 
-    def corrected_s(
-        self, own_s: float, peers: Iterable[int], at_s: float, *votes_s: float
-    ) -> float:
+    def readings_s(self, peers: Iterable[int], at_s: float) -> list[float]:
+        return [at_s + max(ahead_s for _, ahead_s in self._heard[peer]) for peer in peers]
+
+    def corrected_s(self, own_s: float, peers: Iterable[int], at_s: float) -> float:
         """This replica's date, unless most replicas say that it is later, or most earlier."""
-        told_s = (at_s + max(ahead_s for _, ahead_s in self._heard[peer]) for peer in peers)
-        if len(dates_s := sorted((own_s, *told_s, *votes_s))) <= self._majority:
+        if len(dates_s := sorted((own_s, *self.readings_s(peers, at_s)))) <= self._majority:
             return own_s
         nearest_s = min(max(own_s, dates_s[-self._majority]), dates_s[self._majority - 1])
         return own_s if abs(nearest_s - own_s) <= CLOCKS_AGREE_S else nearest_s
+
+    def dating(self, own_s: float, peers: Collection[int], at_s: float) -> Dating:
+        date_s = self.corrected_s(own_s, peers, at_s)
+        ahead_s = (each - date_s for each in (own_s, *self.readings_s(peers, at_s)))
+        return Dating(date_s, tuple(sorted(it for it in ahead_s if abs(it) > CLOCKS_AGREE_S)))

@@ -89,9 +89,10 @@ def encode_entry(
     at_s: float,
     uptime_s: float,
     batch: list[Raw],
+    other_clocks_s: tuple[float, ...] = (),
 ) -> bytes:
     """An `Entry`, from proposals that are already encoded."""
-    return STATE.encode((epoch, position, leader, at_s, batch, uptime_s))
+    return STATE.encode((epoch, position, leader, at_s, batch, uptime_s, other_clocks_s))
 
 
 def position_of(data: bytes) -> int:

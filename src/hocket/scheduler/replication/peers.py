@@ -13,7 +13,7 @@ from hocket.model.messages import AskStep, Flows, LogChunk, Measurement, ReadLog
 from hocket.model.planning import PlannerAnswer
 from hocket.model.use import UseReport
 from hocket.scheduler.core.state.history_marks import Link
-from hocket.scheduler.replication.clocks import Clocks
+from hocket.scheduler.replication.clocks import Clocks, Dating
 from hocket.scheduler.timeouts import HEARTBEAT_S, PEER_SILENT_S, now_s
 
 ENTRIES_IN_STEP = 500
@@ -170,7 +170,6 @@ class Peers:
         self.digests: dict[tuple[int, int], int] = {}  # this one's latest
         self.relays: tuple[int, ...] = ()  # whose home this one is, as holders
         self.date_s = 0.0  # by this one's clock, at its last greeting
-        self.agents_date_s: float | None = None  # by the median of its agents' clocks
         self.greetings: dict[int, Greeting] = {}
         self._clocks = Clocks(replicas)
         self._heard_s: dict[int, float] = {}
@@ -250,14 +249,8 @@ class Peers:
         told = (self.greetings[peer].date_s for peer in self.others if self.reaches(peer))
         return sorted((self.date_s, *told), reverse=True)[: self.replicas // 2 + 1][-1]
 
-    def corrected_s(self, date_s: float) -> float:
-        reached = filter(self.reaches, self.others)
-        return self._clocks.corrected_s(date_s, reached, now_s(), *self._casting_vote_s())
-
-    def _casting_vote_s(self) -> list[float]:
-        """The servers' date, if they have a vote. See `clocks`."""
-        is_bare = 0 < sum(map(self.reaches, self.others)) == self.replicas // 2
-        return [self.agents_date_s] if self.agents_date_s and is_bare else []
+    def dating(self, own_s: float) -> Dating:
+        return self._clocks.dating(own_s, list(filter(self.reaches, self.others)), now_s())
 
     def listening(self) -> set[int]:
         """The others that would now hear a report, and know what it is about."""

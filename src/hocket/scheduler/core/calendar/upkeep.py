@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator
+from itertools import zip_longest
 
 from hocket.model import words
 from hocket.model.calendar import MOST_RESERVATIONS, Reservation, numbers_in
@@ -17,11 +18,16 @@ LOOK_S = 5.0
 SILENCE_S = 30.0  # a server that is silent for less may only be reconnecting
 
 
-def advance(state: State, has_clock_moved: bool) -> None:
-    """A planner counts in uptime, so it must hear when the dates have moved against that."""
-    ledger, now_s = state.ledger, state.ledger.date_s
-    entries = ledger.past_calendar + ledger.calendar
-    if entries and (has_clock_moved or any(each.end_s <= now_s for each in ledger.calendar)):
+def advance(state: State, has_clock_moved: bool, other_clocks_s: tuple[float, ...]) -> None:
+    """An entry stays until it has ended by every clock, and comes back if one is set back."""
+    ledger = state.ledger
+    if not (entries := ledger.past_calendar + ledger.calendar):
+        return
+    pairs = zip_longest(other_clocks_s, ledger.other_clocks_s, fillvalue=0.0)
+    if have_others_moved := any(abs(new - old) > LOOK_S for new, old in pairs):
+        ledger.other_clocks_s = other_clocks_s
+    now_s = ledger.date_s + min((0.0, *ledger.other_clocks_s))
+    if has_clock_moved or have_others_moved or any(it.end_s <= now_s for it in ledger.calendar):
         ledger.past_calendar = tuple(it for it in entries if it.end_s <= now_s)[-MOST_RESERVATIONS:]
         changes.put(state, (each for each in entries if now_s < each.end_s))
     if has_clock_moved and ledger.calendar:

@@ -125,7 +125,7 @@ def notice(state: State, job: Job) -> str:
     entry = awaited(state, job)
     if not entry or entry.is_meant_by(job.request):
         return ""
-    return next(bar.reason() for bar in places.bars(state, job, "calendar") if bar.entry is entry)
+    return next(bar.reason() for bar in places.bars(state, job, "calendar") if bar.entry == entry)
 
 
 def awaited(state: State, job: Job) -> Reservation | None:

@@ -563,6 +563,7 @@ class Entry(Struct, frozen=True, array_like=True):
     at_s: float  # the date, by the leader's wall clock
     proposals: tuple[Proposal, ...] = ()
     counted_s: float | None = None  # see `Leadership.uptime_s`; older entries have only a date
+    other_clocks_s: tuple[float, ...] = ()  # how far ahead of `at_s` each is that disagrees
 
     @property
     def uptime_s(self) -> float:

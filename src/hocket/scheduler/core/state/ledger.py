@@ -1,6 +1,7 @@
 """What is known of the site: the log's position, its settings, and its users' accounts."""
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from hocket.model.calendar import Reservation
 from hocket.model.cluster import Cluster
@@ -89,8 +90,8 @@ class Ledger(Struct):
     # By role and person, and then by request, recent answers for retries, oldest first.
     answers: dict[str, dict[bytes, str]] = {}
     calendar: tuple[Reservation, ...] = ()  # by their starts, until they have ended
+    other_clocks_s: tuple[float, ...] = ()  # as in `Entry`, while there is a calendar
     past_calendar: tuple[Reservation, ...] = ()  # the last to end, in case the clock was wrong
-    removed_calendar: tuple[Reservation, ...] = ()  # the last to be removed, in case they return
     former_sizes: FormerSizes | None = None
     unanswered: tuple[Unanswered, ...] = ()
 
@@ -114,6 +115,13 @@ class Ledger(Struct):
 
     def date_of(self, uptime_s: float) -> float:
         return self.origin_s + uptime_s
+
+    @property
+    def calendar_by_every_clock(self) -> tuple[Reservation, ...]:
+        """For placing a job."""
+        if not self.other_clocks_s:
+            return self.calendar
+        return tuple(replace(it, clocks_s=(0.0, *self.other_clocks_s)) for it in self.calendar)
 
     @property
     def date_s(self) -> float:

@@ -19,7 +19,8 @@ def bars(
     ledger, pool = state.ledger, state.ledger.cluster.pool(job.spec.pool)
     request = _request(state, job).at_size(accelerators or job.most_accelerators)
     stay_s = after_s + request.stay_s(ledger.cluster.min_run_s)
-    scene = fit.Scene(pool, state.fleets[pool.name], ledger.calendar, ledger.date_s, stay_s)
+    calendar = ledger.calendar_by_every_clock
+    scene = fit.Scene(pool, state.fleets[pool.name], calendar, ledger.date_s, stay_s)
     return fit.bars(request, scene, *bases)
 
 

@@ -1,10 +1,11 @@
 """How `Ledger` has changed since format 7."""
 
-from hocket.scheduler.upgrade.records import Record, Snapshot, times
+from hocket.scheduler.upgrade.records import Record, Snapshot, drop, times
 
 
 def migrate(whole: Snapshot) -> None:
     _gather_recovery(whole.ledger)
+    drop(whole.ledger, "removed_calendar")  # by which a new reservation took a removed one's jobs
     times.migrate(whole)
     for reading in whole.ledger["history"]["readings"].values():
         migrate_reading(reading)
