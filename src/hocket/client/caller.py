@@ -75,13 +75,16 @@ class Caller:
         key = secrets.token_hex(16)
         once = route is routes.HANDOVER  # a second one would move the lead on again
         problems: dict[str, Problem] = {}
-        in_doubt = False
-        for replica, patience_s in self._tries(left_s, once):
+        in_doubt, deadline_s = False, time.monotonic() + left_s
+        for replica, patience_s in self._tries(deadline_s, once):
             answer = replica.ask(route.method, target, body, patience_s, key)
             if isinstance(answer, bytes):
                 self._prefer(replica)
                 return _decode(route, answer)
-            problems[replica.address] = answer
+            # A try that the deadline cut short says less than that replica's earlier answer.
+            if time.monotonic() < deadline_s or answer.code not in WORTH_ANOTHER_TRY:
+                problems[replica.address] = answer
+            problems.setdefault(replica.address, answer)
             in_doubt |= answer.code == "unknown" and route.method != "GET"
             if answer.code not in WORTH_ANOTHER_TRY and not in_doubt:
                 raise Refused(answer.code, answer.message)
@@ -100,9 +103,8 @@ class Caller:
         for replica in self._replicas:
             replica.close()
 
-    def _tries(self, within_s: float, once: bool) -> Iterator[tuple[Endpoint, float]]:
+    def _tries(self, deadline_s: float, once: bool) -> Iterator[tuple[Endpoint, float]]:
         """Each replica in turn with how long to wait for it, round after round."""
-        deadline_s = time.monotonic() + within_s
         patience_s = LONGEST_TRY_S if once else FIRST_TRY_S
         pause_s = FIRST_PAUSE_S
         replicas = self._replicas

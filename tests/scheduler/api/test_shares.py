@@ -78,6 +78,30 @@ def test_processor_time_is_charged_to_its_caller_and_waiting_is_not(
     asyncio.run(play())
 
 
+@pytest.mark.parametrize(("kind", "room"), [("survey", 1), ("bulky", 2), ("plain", 64)])
+@pytest.mark.parametrize("store_answers", [True, False])
+def test_a_caller_is_not_blamed_for_requests_that_the_replica_is_slow_with(
+    monkeypatch: pytest.MonkeyPatch, kind: shares.Kind, room: int, store_answers: bool
+) -> None:
+    monkeypatch.setattr(shares, "OVER_LIMIT_WAIT_S", 0.001)
+    monkeypatch.setattr(shares._Share, "charge", lambda *_: None)
+
+    def check_store() -> None:
+        if not store_answers:
+            raise Refused("unavailable", "no quorum")
+
+    async def play() -> None:
+        limit, done = shares.Shares(check_store), asyncio.Event()
+        earlier = asyncio.gather(*(limit.serve("alice", kind, done.wait) for _ in range(room)))
+        await asyncio.sleep(0)
+        with pytest.raises(Refused, match="busy with alice's" if store_answers else "no quorum"):
+            await limit.serve("alice", kind, done.wait)
+        done.set()
+        await earlier
+
+    asyncio.run(play())
+
+
 @pytest.mark.parametrize(("preempted_s", "charged_s"), [(0.05, 0.05), (60.0, shares.BURST_S)])
 def test_time_without_a_processor_is_charged_too_but_not_a_long_pause(
     monkeypatch: pytest.MonkeyPatch, preempted_s: float, charged_s: float

@@ -37,7 +37,7 @@ from hocket.scheduler.api.shares import Kind, Shares
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.history import copying
 from hocket.scheduler.replication.proposals import UNKNOWN
-from hocket.scheduler.timeouts import LAST_WORD_S, REQUEST_S, SENDING_S, now_s
+from hocket.scheduler.timeouts import LAST_WORD_S, REQUEST_S, SENDING_S, STORE_SILENT_S, now_s
 from hocket.site.identity import Credential
 
 STRANGERS = "a caller without valid credentials"  # they all share one limit
@@ -139,7 +139,7 @@ class _Server:
     def __init__(self, services: Services) -> None:
         self._services = services
         self._metrics = Metrics(services)
-        self._shares = Shares()
+        self._shares = Shares(self._check_store)
         self._description = msgspec.Raw(_encoder.encode(openapi.document(HANDLERS)))
 
     @web.middleware
@@ -177,6 +177,10 @@ class _Server:
             raise Refused(UNKNOWN.code, UNKNOWN.message) from None
         finally:  # no answer that was made from half an entry may leave
             self._check_not_halted("unavailable" if route.method == "GET" else "unknown")
+
+    def _check_store(self) -> None:
+        if now_s() - self._services.replica.log_follower.unanswered_s > STORE_SILENT_S:
+            raise Refused("unavailable", "this replica cannot reach the store's quorum")
 
     def _check_not_halted(self, code: ProblemCode) -> None:
         if failure := self._services.replica.failure:

@@ -8,7 +8,8 @@ callers together use too much, each is charged more, so that the log and the age
 Only so many of a caller's requests are in service at once, which bounds their memory.
 
 Requests over the limit are delayed, not refused. A delay costs nothing and slows the sender down,
-while a refusal costs nearly as much as an answer and brings the next request.
+while a refusal costs nearly as much as an answer and brings the next request. One that has waited
+for a second is refused after all, with the reason for the wait, which need not be its caller's.
 
 A *survey* is a request that reads the whole cluster. A caller gets one at a time, and it is made in
 slices. A *bulky* request may put many bytes into the log, whose pace is limited. A caller gets two
@@ -76,7 +77,9 @@ class _Share:
 
 
 class Shares:
-    def __init__(self) -> None:
+    def __init__(self, check_store: Callable[[], None] = lambda: None) -> None:
+        """`check_store` refuses if the requests in service are waiting for the store."""
+        self._check_store = check_store
         self._of = defaultdict[str, _Share](_Share)
         self._in_service = asyncio.Semaphore(MOST_IN_SERVICE)
         self._all_paid_s = -math.inf  # as a caller's, for all of them together
@@ -101,8 +104,11 @@ class Shares:
         except TimeoutError:
             if not waiting.expired():
                 raise
-        who = "this replica has" if self._in_service.locked() else f"{caller} has sent"
-        raise Refused("retry_later", f"{who} too many requests")
+        if share.overdrawn_s > 0:
+            raise Refused("retry_later", f"{caller} has sent too many requests")
+        self._check_store()
+        whose = "too many" if self._in_service.locked() else f"{caller}'s earlier"
+        raise Refused("retry_later", f"this replica is still busy with {whose} requests")
 
     def _price(self, used_s: float) -> float:
         """By what factor the thread's time is dearer. It rises while all together use too much."""

@@ -67,6 +67,7 @@ class LogFollower:
         self.applied_s = now_s()  # when it applied the last entry or snapshot
         self.advanced_s = now_s()  # the same, unless that was no sign of a live leader
         self.current_s = -math.inf  # when it last had all of the log, as far as it knew
+        self.unanswered_s = math.inf  # since when callers of `barrier` have waited in vain
         self.absorbed_s = -math.inf  # when it last had an entry straight from a live leader
         self.snapshot = Manifest()  # the latest that it knows of
         self.log_bytes = 0  # applied since then
@@ -108,6 +109,7 @@ class LogFollower:
         """Return once the state holds everything that was committed before this call."""
         reader = asyncio.get_running_loop().create_future()
         self._readers[reader] = None
+        self.unanswered_s = min(self.unanswered_s, now_s())
         self._wanted.set()
         try:
             await reader
@@ -130,6 +132,7 @@ class LogFollower:
             for reader in readers:
                 if not reader.done():
                     reader.set_result(None)
+            self.unanswered_s = now_s() if self._wanted.is_set() else math.inf
 
     async def replay(self, until: int) -> State | None:
         """A second state, from the store alone. It is later than `until` if the snapshot is."""

@@ -72,10 +72,11 @@ async function load(address) {
   return { address, caller, page, tookMs, loadedS: nowS(), restsUntilMs: performance.now() + RESTS * costMs };
 }
 
-function failed(address, problem) {
+async function failed(address, problem) {
   if (!(problem instanceof Problem)) reportError(problem);
   if (problem.code === "unauthenticated") return { address, page: signIn(problem) };
-  return { address, caller: shown.caller, page: address === shown.address ? shown.page : null, problem };
+  const caller = shown.caller ?? await get("whoami").catch(() => undefined);
+  return { address, caller, page: address === shown.address ? shown.page : null, problem };
 }
 
 function topBar({ address, caller }) {
