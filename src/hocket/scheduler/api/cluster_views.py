@@ -29,8 +29,7 @@ from hocket.site.identity import Identity
 async def servers(replica: Replica) -> api.ServerList:
     state = replica.state
     cluster, names = state.ledger.cluster, cache(holder_name)
-    now_s = state.ledger.date_s
-    repairs = [it for it in state.ledger.calendar if it.maintenance and it.start_s <= now_s]
+    repairs = _maintenance_now(state)
     views = [
         api.ServerView(
             server=number,
@@ -56,6 +55,11 @@ async def servers(replica: Replica) -> api.ServerList:
         if not server.removed and (busy := _given_out(state, number))
     ]
     return api.ServerList(views)
+
+
+def _maintenance_now(state: State) -> list[Reservation]:
+    ledger = state.ledger
+    return [it for it in ledger.calendar if it.maintenance and it.start_s <= ledger.date_s]
 
 
 def _first_with(entries: list[Reservation], number: int, pool: str) -> str:
@@ -248,9 +252,31 @@ def _racks(state: State) -> list[api.RackView]:
     )
     cluster = state.ledger.cluster
     pods: Sequence[int | None] = cluster.pod_of or [None] * cluster.racks
+    in_maintenance, up_in_maintenance = Counter[int](), Counter[int]()
+    for number in _servers_in_maintenance(state):
+        in_maintenance[cluster.rack_of[number]] += 1
+        up_in_maintenance[cluster.rack_of[number]] += state.servers[number].state == "up"
     return [
-        api.RackView(rack, servers[rack], up[rack], busy_slots[rack], slots[rack], pod)
+        api.RackView(
+            rack,
+            servers[rack],
+            up[rack],
+            busy_slots[rack],
+            slots[rack],
+            pod,
+            in_maintenance[rack],
+            up_in_maintenance[rack],
+        )
         for rack, pod in enumerate(pods)
+    ]
+
+
+def _servers_in_maintenance(state: State) -> list[int]:
+    repairs, pool_of = _maintenance_now(state), state.ledger.cluster.pool_of
+    return [
+        number
+        for number, server in enumerate(state.servers if repairs else ())
+        if not server.removed and _first_with(repairs, number, pool_of(number).name)
     ]
 
 

@@ -34,7 +34,7 @@ from hocket.scheduler.core.attempts import (
     rooms,
     stop_proposals,
 )
-from hocket.scheduler.core.attempts.earlier_servers import servers_of
+from hocket.scheduler.core.attempts.earlier_servers import known_runs, servers_of
 from hocket.scheduler.core.state import commands, pools, scripts
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
@@ -296,6 +296,13 @@ async def flows(call: Call[api.Input]) -> api.JobFlows:
     spans_pods = len(cluster.pods_of(servers)) > 1
     pods = {server: cluster.place_of(server)[1] for server in servers if spans_pods}
     return api.JobFlows(outflows, traffic, pods)
+
+
+@handlers.of(routes.ATTEMPTS)
+async def attempts(call: Call[api.Input]) -> api.Attempts:
+    job, name = await call.job(), call.replica.state.server_name
+    runs = () if job.array else known_runs(job)
+    return api.Attempts([api.AttemptRange(a, b, list(map(name, ran))) for a, b, ran in runs])
 
 
 @handlers.of(routes.LOG)

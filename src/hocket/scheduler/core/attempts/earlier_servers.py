@@ -4,6 +4,8 @@ Attempts that follow each other on the same servers share a record. The records 
 towards the job's size, and are bounded: the oldest go first.
 """
 
+from collections.abc import Iterator
+
 from msgspec import msgpack
 from msgspec.structs import replace
 
@@ -31,11 +33,18 @@ def with_oldest_noted(state: State, job: Job) -> Job:
 
 
 def servers_of(job: Job, attempt: int) -> tuple[int, ...] | None:
-    if attempt and attempt == job.latest.number:
-        return job.placement.servers
-    if placement := dict(job.earlier).get(attempt):
-        return placement.servers
-    return next((servers for first, last, servers in _runs(job) if first <= attempt <= last), None)
+    return next((ran for first, last, ran in _newest_first(job) if first <= attempt <= last), None)
+
+
+def known_runs(job: Job) -> list[_Run]:
+    return sorted(set(_newest_first(job)))
+
+
+def _newest_first(job: Job) -> Iterator[_Run]:
+    for attempt, placement in (job.latest.number, job.placement), *reversed(job.earlier):
+        if attempt:
+            yield attempt, attempt, placement.servers
+    yield from reversed(_runs(job))
 
 
 def _runs(job: Job) -> list[_Run]:
