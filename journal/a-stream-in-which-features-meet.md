@@ -57,6 +57,7 @@ While a quota, fair share, the calendar or a bad link is in force, the stream do
 | P3, slots under a live process | A forgotten attempt may run on a server that is not usable. | Same without restores |
 | P13, a stop fails no job | Not if the attempt ran to its time limit. | New excuse; no older world had both |
 | P13, a stop fails no job, after a restore | Not if the order to save was in the forgotten log. | New with restores |
+| A sound attempt outlives a restore | Not one that the log had told to stop, though its agent had yet to hear. | New with restores |
 | P13, stops that are switched off | A drain's move, or a training that needs a CPU job's cores, may still ask. | New excuses, both documented |
 | A CPU job that a training ends | Judged once for each command, as before, by a referee in place of a subclass. | Same |
 | Kept servers | A CPU job may start on them. In the mixed stream alone, they may give way as `broken-servers.md` says. | Same in the older worlds |

@@ -40,6 +40,7 @@ class Restores(Feature):
         for job in (*self.state.placed(), *self.state.by_state["queued"].values()):
             stream.meetings.note(self.name, job)
         self._cancelled |= {job.id for job in self.state.placed() if job.cancelled}
+        told = {(job.id, job.attempt) for job in self.state.by_state["stopping"].values()}
         stream.restore(*backup)
         self.checks.counts["restores"] += 1
         self._unreleased = {job.id for job in self.state.jobs.values() if not job.is_finished}
@@ -52,6 +53,7 @@ class Restores(Feature):
             name: own
             for name, own in alive.items()
             if len(own) == len(own[0].launch.peers) and not any(it.ending for it in own)
+            if name not in told  # its order may be on its way
         }
         self._sound += (process.launch for own in sound.values() for process in own)
         for job in self.state.placed():
