@@ -118,7 +118,7 @@ class Calendar(Feature):
     def after(self, command, result):
         state = self.state
         if isinstance(result, Acknowledgement) and (name := command.spec.reservation):
-            entry = next((it for it in self._entries() if it.name == name), None)
+            entry = next((it for it in state.ledger.calendar if it.name == name), None)
             if result.job not in self._meant:
                 assert command.user in entry.users, "P18: another's job was let into a reservation"
                 self._meant[result.job] = entry.reason
