@@ -7,7 +7,7 @@ had gone. To hide that, its prelude wrapped 18 commands by name (`kill`, `pkill`
 an `rm`, and guessed from a failed `cp` whether a copy was whole. Each rule had a script that it broke. A stop that Hocket itself chose ran all this too.
 
 `bench/run stops --only shapes` has the measure: 128 scripts, each with a handler and with the library, so 256 runs. A save takes 0.5 s and the grace is 6 s.
-The 30 scripts of the group `fresh` were written after the rules, by the model that wrote the rules, so they are no blind test.
+The 50 further scripts of the group `fresh` were written after the rules, by the model that wrote the rules, so they are no blind test.
 
 ## Three decisions
 
@@ -19,24 +19,24 @@ The 30 scripts of the group `fresh` were written after the rules, by the model t
 
 ## Cancellations
 
-| design | right, of 256 | published | of the 60 fresh runs |
+| design | right, of 256 | published | of the 100 fresh runs |
 | --- | --- | --- | --- |
-| 0.4 | 220 | 0 | 47 right, 2 published |
+| 0.4 | 220 | 0 | 73 right, 2 published |
 | plain signals, with exits held (a prototype) | 158 | 45 | not run |
 | held exits and a small prelude, with nothing frozen (a prototype) | 222 | 2 | not run |
-| **held exits, with the rest frozen as before** | 228 | 0 | 60 right |
+| **held exits, with the rest frozen as before** | 228 | 0 | 96 right at first, and then 100 |
 
 The same in the other settings, without the scripts that have no trainer where the setting needs one, or torchrun where it lacks that. None published. Each was run once.
 
 | setting | runs | right in 0.4 | right now |
 | --- | --- | --- | --- |
-| a job that is not stoppable | 256 | 220 | 227 |
+| a job that is not stoppable | 256 | 220 | 228 |
 | a time limit | 240 | 204 | 212 |
 | `srun` | 240 | 202 | 210 |
 | two servers | 240 | 203 | 211 |
 | `srun` on two servers | 240 | 202 | 210 |
 | Apptainer, under another account | 254 | 218 | 226 |
-| an agent that is not root | 254 | not run | 226 |
+| an agent that is not root | 254 | 218 | 226 |
 
 The 16 runs that 0.4 got right and that now lose their copy all show it, since the status lists each program that a trap ran, with its code.
 They are 8 scripts: `pkill` of a trainer in the foreground under `set -e` (3), `kill $! || cp` (2), `kill 0` after `cp &`, `wait -n` with nothing left,
@@ -77,6 +77,8 @@ The last column is real. With nothing frozen, a trainer can come up after the la
 The other is that a watcher of the checkpoint would publish.
 
 None of 2,000 fresh random scripts published (`bench/run stops --only scripts --scripts 2000 --first-seed 7000000`): 1,540 saved, 399 declined a stop, and 61 had not begun to train.
+Another 2,000 were all cancelled, a third of them in jobs that were not stoppable, and **4 published**. Each was still starting, and had a trap in a subshell.
+As in 0.4, a shell with nothing that could save was left to its own trap, and then went on. A subshell of bash no longer is, at the price of that trap. Of 2,000 more, none published, and all 1,902 that had begun to train saved.
 
 ## Wrong guesses, and misses
 
@@ -84,5 +86,7 @@ None of 2,000 fresh random scripts published (`bench/run stops --only scripts --
 - A reminder to a shell that slept was first sent in the same look in which a child was ended. It cut the trap's `wait` short, and 4 runs published.
 - A scan of `/proc` alone missed a trap's `&` job while its shell was exiting, in 5 of about 1,500 runs. The tracer's own list has no such gap.
 - That list first kept a child that had come and gone before its parent told of the fork. The shim then waited out its time, in 8 of 60 runs on a busy machine.
+- Of the fresh runs, 2 lost their copy because the reader of a script's output was killed before a trap's `&` job had printed, which is mended.
+  The other 2 ran out of time in a begun trap that starts 300 programs, and passed later on a less busy machine. Such a trap stops at each of its shell's system calls, which cost over 10 ms a program there.
 - Sending the fatal signal to every shell would spare the guess about `$(...)`, but bash then keeps neither the exit code nor the trap on `EXIT` after an `exit`.
 - A trap in a subshell or in `sh` could be begun by a plain signal, but it would see a `$?` of 0, or its script would go on. It is still left out, and the status says so.

@@ -115,6 +115,11 @@ def test_traps_run_under_sigint(start, first):
     assert job.saves("force") and job.has("kept/weights")
 
 
+def test_a_subshell_does_not_go_on_though_nothing_could_save(start):
+    job = start("(trap : TERM; sh -c ': >ready; sleep 600'; publish); :", stoppable=False)
+    assert "in a subshell" in job.cancel().fault
+
+
 def test_a_login_scripts_trap_runs(start, tmp_path):
     text = f"#!/bin/bash -l\ntrap 'touch kept; exit' TERM\nexec 200>lock; {TRAIN}\ntouch published"
     (tmp_path / SCRIPT_FILE).write_text(text)

@@ -67,6 +67,7 @@ def written_out(script):
         "trap 'COPY' TERM; echo \"$(TRAIN)\" >published",
         "trap 'COPY; exit' TERM; trap '[ $? = 0 ] && publish' EXIT; TRAIN",
         "trap '(sleep 0.3; COPY) &' EXIT; TRAIN",
+        "exec > >(awk 1); trap '(sleep 0.3; seq 50000 && COPY) &' EXIT; TRAIN",
         "cp() { command cp -r \"$@\"; }; trap 'cp saves kept' EXIT; TRAIN",
     ],
 )
