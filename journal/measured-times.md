@@ -82,6 +82,7 @@ The promise changed from "usage never falls" to "what is booked never falls", so
 | Fault run: CPU jobs | Exact again. Each has both bounds, and the books must be their sum. |
 | The planted double charge | It now doubles what follows a job's end, since the function that it patched is gone. Alone it gave 9 violations, and the planted loss of usage 2,078. |
 | Simulation: `charges.py` | New. Each booking is compared with the tasks' true lives, and no end may be dated early. |
+| Simulation: the planted trust in an empty disk | It now also keeps the task's times open, as that bug would. Otherwise the check of charges spoke before P2. |
 | Simulation: a late launch needs a fault | It reads `launched_uptime_s`, so it passes a launch that is late by 2 s at most. |
 | The views' test | It sums the tasks' records in place of what was held between entries. Periods may exceed the total by what was taken back from estimates. |
 | The views of 0.4's states | Compared as before, with a silent server's tasks counted until now, as 0.4 did. `shares` no longer counts a gone task as in use. |

@@ -19,6 +19,7 @@ from hocket.scheduler.core.attempts import (
     backoff,
     checkpoints,
     hardware,
+    measuring,
     rooms,
     stop_proposals,
     tasks,
@@ -322,13 +323,12 @@ def register_any_boot(patch: pytest.MonkeyPatch) -> None:
 
 
 def trust_an_empty_disk(patch: pytest.MonkeyPatch) -> None:
-    honest = tasks.gone
-
-    def task_gone(state: State, task: Task, end: Exit, *more, **named) -> None:
+    def unless_not_found(honest, state: State, task: Task, end: Exit, *more, **named) -> None:
         if end is not tasks.NOT_FOUND:
             honest(state, task, end, *more, **named)
 
-    patch.setattr(tasks, "gone", task_gone)
+    for module, name in (tasks, "gone"), (measuring, "note_unmeasured_end"):
+        patch.setattr(module, name, partial(unless_not_found, getattr(module, name)))
 
 
 def send_only_outgoing_pins(patch: pytest.MonkeyPatch) -> None:
