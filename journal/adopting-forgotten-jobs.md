@@ -51,7 +51,7 @@ ahead of any submission. So a replica has only four pages on their way at a time
 
 - The reserve of ports is gone. A gang's first server has reported before anything is placed on it, and its ticket has the port.
 - A removal leaves a mark among the revocations. So a server that was moved since the backup can be added again, which also removes its old number. Matching machines by their launch tables would fail at any reboot.
-- After a give-up, older records of the history count only if one of the state's marks is among them or just before them. A site from 0.3 that loses its first mark's neighbours gives up at most a day more.
+- After a give-up, older records of the history count only if one of the state's marks is among them or just before them. That alone gave up a young site's own first records when one after them was damaged, so a run also counts if it led up to a record that this disk set aside. Otherwise up to a day more is given up.
 
 ## What is left
 

@@ -41,6 +41,7 @@ def check_amounts(state):
             if stays := not (task.slots or borrows) and own_memory <= margin:
                 in_margin.append((min(own_cores, margin) / margin, own_memory / margin))
             is_overtaken = any(it.slots for it in server.tasks[server.tasks.index(task) :])
+            is_overtaken |= job.restored and bool(trainings)  # adopted in any order
             if task.slots or not (is_overtaken and (stays or job.state == "stopping")):
                 cores += own_cores
                 memory += own_memory

@@ -170,8 +170,9 @@ class Database:
     def rest_before(self, serial: int, known: Sequence[Link], forks: Sequence[int] = ()) -> Link:
         """The latest older record that is surely of the history which has the `known` links.
 
-        A run of records counts only if one of those links is in it, or just before it. Beyond one
-        of its `forks`, only a further link tells its records from those that it forgot.
+        A run of records counts only if one of those links is in it or just before it, or if it led
+        up to a record that was then damaged here. Beyond one of its `forks`, only a further link
+        tells its records from those that it forgot.
         """
         while rest := self._links_from(serial - 1):
             serial = (before := self._before_the_run_of(rest[0])).serial + 1
@@ -179,11 +180,17 @@ class Database:
             last = next(filter(self.has, reversed(within)), Link())
             if passed := [fork for fork in forks if last.serial <= fork < rest[0].serial]:
                 serial = max(serial, passed[0] + 1)
-            elif self.has(within[-1]) if within else before.serial and before in known:
+            elif self.has(within[-1]) if within else self._is_own(before, rest[0], known):
                 return rest[0]
             elif last.serial:
                 return last
         return Link()
+
+    def _is_own(self, before: Link, last: Link, known: Sequence[Link]) -> bool:
+        query = "SELECT min(serial) FROM damaged WHERE serial > ?"
+        (next_damaged,) = self.sql.execute(query, [before.serial]).fetchone()
+        was_cut_off = next_damaged == last.serial + 1 and not self.sealed(before.serial)
+        return was_cut_off or bool(before.serial and before in known)
 
     def _before_the_run_of(self, link: Link) -> Link:
         """A run's records each follow from the one before."""
