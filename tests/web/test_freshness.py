@@ -126,8 +126,15 @@ def test_servers_under_maintenance_are_marked(page: Page, lab: Lab, capsys) -> N
     rows = capsys.readouterr().out.splitlines()[1:]
     assert ["in the maintenance fans" in row for row in rows] == [False, True, True]
 
+    visit(page, lab, "admin")
+    expect(page.locator(".rack")).to_have_text("rack0" + "2 out" + "2 in maintenance")
+    assert run(["drain", "server1", *site]) == run(["drain", "server0", *site]) == 0
+    expect(page.locator(".rack")).to_have_text("rack0" + "3 out" + "2 in maintenance")
+    page.get_by_role("link", name="2 servers in maintenance").click()
+
     assert run([*add, "power", "--start=now"]) == 0
     expect(page.locator("tbody tr").first).to_contain_text("in the maintenance power")
+    assert run(["undrain", "server1", *site]) == run(["undrain", "server0", *site]) == 0
     for name in "fans", "later", "power":
         assert run(["reservation", "remove", name, *site]) == 0
     expect(page.locator("main")).to_contain_text("no such servers")

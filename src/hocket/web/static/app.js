@@ -40,7 +40,7 @@ async function refresh(viewOf = load) {
   const address = location.hash;
   const view = await viewOf(address).catch((problem) => failed(address, problem));
   if (thisRefresh !== latestRefresh) return;
-  const moved = view.address !== shown.address;
+  const moved = pageAt(view.address) !== pageAt(shown.address ?? "");
   shown = view;
   render(document.getElementById("app"), [topBar(view), warning(view), h("main", view.page)]);
   if (moved) scrollTo(0, 0);
@@ -58,6 +58,9 @@ function parse(address) {
   const [tab, id] = path.split("/");
   return { tab, id, query };
 }
+
+// The query of a job's page only chooses its log.
+const pageAt = (address) => (parse(address).id ? address.split("?")[0] : address);
 
 async function load(address) {
   const { tab, id, query } = parse(address);
@@ -85,7 +88,7 @@ function topBar({ address, caller }) {
     h("a.brand", { href: "#/" }, h("img", { src: "/static/icon.svg", alt: "" }), "Hocket"),
     caller && choices(TABS, parse(address).tab, (name) => `#/${name}`),
     caller && h("div.caller",
-      caller.operator ? `${caller.name} (operator)` : caller.name,
+      h("span", caller.operator ? `${caller.name} (operator)` : caller.name),
       h("button", { onclick: signOut }, "Sign out")));
 }
 

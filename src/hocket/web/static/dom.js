@@ -5,7 +5,8 @@
 const SVG = "http://www.w3.org/2000/svg";
 const drawn = new WeakMap();
 
-// h("a.link.quiet", {href}, ...children), where the attributes may be left out.
+// h("a.link.quiet", {href}, ...children), where the attributes may be left out. An element with
+// the attribute `draw` is passed to that function, which renders its content.
 export function h(selector, ...rest) {
   const [tag, ...classes] = selector.split(".");
   const given = rest[0]?.constructor === Object && !rest[0].tag ? rest.shift() : {};
@@ -25,11 +26,11 @@ export function render(parent, content) {
   nodes.slice(children.length).forEach((node) => node.remove());
 }
 
+// A child that is left out keeps its place as empty text, so that its coming displaces no other.
 function flatten(children) {
   return children
     .flat(Infinity)
-    .filter((child) => child !== null && child !== undefined && child !== false)
-    .map((child) => (child.tag ? child : String(child)));
+    .map((child) => (child?.tag ? child : String(child === false ? "" : (child ?? ""))));
 }
 
 function fits(node, child) {
@@ -43,7 +44,8 @@ function create(parent, child) {
 
 function update(node, child) {
   if (!child.tag) {
-    if (node.data !== child) node.data = child;
+    if (!child.startsWith(node.data)) node.data = child;
+    else if (child.length > node.length) node.appendData(child.slice(node.length));
     return;
   }
   const before = drawn.get(node) ?? {};
@@ -53,10 +55,12 @@ function update(node, child) {
   // Once the reader has chosen, the attribute no longer selects.
   if (child.attributes.selected && !node.selected) node.selected = true;
   drawn.set(node, child.attributes);
-  render(node, child.children);
+  if (child.attributes.draw) child.attributes.draw(node);
+  else render(node, child.children);
 }
 
 function set(node, name, value) {
+  if (name === "draw") return;
   if (name.startsWith("on")) node[name] = value;
   else if (name === "value" && node.localName === "input") node.value = value ?? "";
   else if (name.startsWith("--")) node.style.setProperty(name, value ?? "");

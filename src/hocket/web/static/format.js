@@ -16,12 +16,27 @@ export const ms = (value) => `${number(value, Math.abs(value) < 10 ? 1 : 0)} ms`
 export const rate = (gbps) =>
   gbps > 0 && gbps < 1 ? `${+(gbps * 1000).toPrecision(3)} Mbit/s` : `${+gbps.toFixed(1)} Gbit/s`;
 
-export const clock = (momentS) => new Date(momentS * 1000).toLocaleTimeString("en-GB");
+// Every time is in the reader's zone, and names it.
+const ZONE = new Intl.DateTimeFormat(undefined, { timeZoneName: "short" });
 
-export const dayAndTime = (momentS) => new Date(momentS * 1000)
-  .toLocaleString("en-GB", { weekday: "short", hour: "2-digit", minute: "2-digit" });
+function moment(momentS, locale, fields) {
+  const at = new Date(momentS * 1000);
+  const zone = ZONE.formatToParts(at).find(({ type }) => type === "timeZoneName").value;
+  return `${at.toLocaleString(locale, fields)} ${zone}`;
+}
 
-export const date = (momentS) => new Date(momentS * 1000).toLocaleString("sv");
+export const clock = (momentS) => moment(momentS, "en-GB", { timeStyle: "medium" });
+
+export const dayAndTime = (momentS) =>
+  moment(momentS, "en-GB", { weekday: "short", hour: "2-digit", minute: "2-digit" });
+
+export const date = (momentS) => moment(momentS, "sv");
+
+// The scheduler does not know the reader's zone, so its sentences give times in UTC.
+export const sentence = (text) => text?.replace(/\b(\d{4}-\d\d-\d\d) (\d\d:\d\d) UTC\b/g, (given, day, time) => {
+  const momentS = Date.parse(`${day}T${time}Z`) / 1000;
+  return Number.isNaN(momentS) ? given : moment(momentS, "sv", { dateStyle: "short", timeStyle: "short" });
+});
 
 export const linkName = (name) => name.replace(">", " → ");
 

@@ -7,7 +7,7 @@ import * as format from "./format.js";
 import { cancelButton, elements } from "./jobs.js";
 import { gallery, onePerGroup, RING_LEGEND } from "./link.js";
 import { logCard } from "./log.js";
-import { card, empty, facts, heading, jobBadge, jobLink, jobTime, legend, table, withCode } from "./parts.js";
+import { card, empty, facts, heading, jobBadge, jobLink, jobTime, legend, table, time, withCode } from "./parts.js";
 
 const CIRCLES = 3;
 const HOLDERS = {
@@ -16,23 +16,21 @@ const HOLDERS = {
 };
 const LOOP_PARTS = { compute: "compute", hold: "held for its turn", burst: "burst" };
 
-export async function jobPage({ id, node_rank: nodeRank }) {
-  const [why, { samples }] = await Promise.all([get(`jobs/${id}/why`), get(`jobs/${id}/loops`)]);
+export async function jobPage({ id, attempt, node_rank: nodeRank }) {
+  const [why, { samples }, { ranges }] =
+    await Promise.all(["why", "loops", "attempts"].map((part) => get(`jobs/${id}/${part}`)));
   const { job } = why;
   const links = onePerGroup(why.shared_links).slice(0, CIRCLES).map(({ link }) => link);
-  const [circles, log] = await Promise.all([
-    gallery(links),
-    job.attempt > 0 && logCard(job, nodeRank),
-  ]);
+  const circles = await gallery(links);
   return [
-    heading(`Job ${job.job}`, jobBadge(job), job.name, cancelButton(job)),
+    heading(`Job ${job.job}`, jobBadge(job), h("span.name", job.name), cancelButton(job)),
     h("div", { class: links.length > 0 && "columns" },
-      card("Why", null, why.words.map((paragraph) => h("p", withCode(paragraph)))),
+      card("Why", null, why.words.map((paragraph) => h("p", withCode(format.sentence(paragraph))))),
       links.length > 0 && card("Whom it shares links with", legend(RING_LEGEND), circles)),
     samples.length > 1 && h("div.columns", loopCard(job, samples), driftCard(job, samples)),
     job.stops.length > 0 && stopsCard(job),
     job.outages > 0 && outagesCard(job),
-    log,
+    ranges.length > 0 && logCard(job, ranges, { attempt, nodeRank }),
     h("div.columns", card("Details", null, jobFacts(job, why.explanation)), card("History", null, history(job))),
   ];
 }
@@ -63,10 +61,10 @@ function jobFacts(job, explanation) {
     "Latest start": explanation?.first && (explanation.latest_start_s === null
       ? "none, because it needs servers whose jobs have no time limit"
       : format.date(explanation.latest_start_s)),
-    Warning: job.warning,
+    Warning: format.sentence(job.warning),
     Reservation: spec.reservation,
     "Time limit": spec.time_limit_s && format.duration(spec.time_limit_s * slower),
-    Stoppable: spec.stoppable && (job.objection ? `not now: ${job.objection}` : "yes"),
+    Stoppable: spec.stoppable && (job.objection ? `not now: ${format.sentence(job.objection)}` : "yes"),
     Trainer: spec.trainer && h("code", spec.trainer),
     "After a save": spec.after_save && h("code", spec.after_save),
     Attempt: job.attempt > 1 && `${job.attempt}`,
@@ -81,9 +79,9 @@ function jobFacts(job, explanation) {
 function stopsCard({ stops }) {
   const lasting = (seconds) => (seconds === null ? null : format.duration(seconds));
   return card("Stops", "each time that it was asked to save a checkpoint", table({
-    When: (stop) => format.date(stop.at_s),
-    Because: (stop) => stop.reason,
-    Outcome: (stop) => (stop.took_s === null ? "saving" : stop.outcome),
+    When: (stop) => time(stop.at_s),
+    Because: (stop) => format.sentence(stop.reason),
+    Outcome: (stop) => stop.outcome.replace("_", " "),
     Fault: (stop) => stop.fault || null,
     "Took#": (stop) => lasting(stop.took_s),
     "Accelerator-hours#": (stop) => format.number(stop.accelerator_s / 3600, 2),
@@ -96,7 +94,7 @@ function outagesCard(job) {
   const total = `${job.outages} in all, for ${format.duration(job.outage_s)} `
     + `(${cost(job.outage_s)} accelerator-hours)`;
   return card("Outages", total, table({
-    When: (outage) => format.date(outage.at_s),
+    When: (outage) => time(outage.at_s),
     "Attempt#": (outage) => outage.attempt,
     Because: (outage) => (outage.server_name ? `it lost ${outage.server_name}` : "it failed"),
     "Lasted#": (outage) => format.duration(outage.lasted_s) + (outage.is_over ? "" : " so far"),
@@ -106,7 +104,7 @@ function outagesCard(job) {
 
 function history(job) {
   return h("ol.history", job.history.map((event) =>
-    h("li", h("time", format.date(event.at_s)), event.what)));
+    h("li", time(event.at_s), h("span", format.sentence(event.what)))));
 }
 
 function overTime(label, samples, kinds, rule) {

@@ -30,7 +30,7 @@ export async function jobsPage({ state = "active", search, user, tenant, array, 
         ...(jobs.some(timeLeft) && { "Time left#": timeLeft }),
         ...estimates,
         Note: (job) => note(job, waits),
-        "#": (job) => cancelButton(job) || "",
+        "": (job) => cancelButton(job) || "",
       }),
     more && h("a.more", { href: hrefOf({ before: jobs.at(-1).job }) }, "Older jobs"));
 }
@@ -98,7 +98,7 @@ async function estimateColumn(jobs) {
 }
 
 function note(job, waits) {
-  const remark = [job.reason || waits[job.job], unused(job)].filter(Boolean).join("; ");
+  const remark = [format.sentence(job.reason || waits[job.job]), unused(job)].filter(Boolean).join("; ");
   if (job.array) return [elements(job), remark && `; ${remark}`];
   return remark || (job.timed && job.state === "running" ? "takes turns" : null);
 }

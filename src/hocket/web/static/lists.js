@@ -38,7 +38,7 @@ export async function serversPage({ rack, pod, show = "all", from = 0 }) {
 }
 
 function note({ reason, maintenance, orphans }) {
-  return [reason, maintenance && `in the maintenance ${maintenance}`, orphans && ORPHANS]
+  return [format.sentence(reason), maintenance && `in the maintenance ${maintenance}`, orphans && ORPHANS]
     .filter(Boolean).join("; ") || null;
 }
 

@@ -5,7 +5,7 @@ import { h } from "./dom.js";
 import * as format from "./format.js";
 import { jobTable } from "./jobs.js";
 import { gallery, onePerGroup, RING_LEGEND } from "./link.js";
-import { badge, card, empty, facts, legend, swatch, table } from "./parts.js";
+import { badge, card, empty, facts, legend, swatch, table, time } from "./parts.js";
 import { contention, rackMap } from "./racks.js";
 import { trendCards } from "./trends.js";
 
@@ -54,6 +54,7 @@ function goodputCard(goodput) {
 
 function clusterCard(cluster) {
   const servers = cluster.racks.reduce((sum, rack) => sum + rack.servers, 0);
+  const inMaintenance = cluster.racks.reduce((sum, rack) => sum + rack.servers_in_maintenance, 0);
   const outOf = (part, whole) => [format.number(part), h("small", ` of ${format.number(whole)}`)];
   return card("Cluster", `${cluster.policy} policy, ${cluster.routing} routing`,
     h("div.figures", facts({
@@ -62,6 +63,8 @@ function clusterCard(cluster) {
       "Accelerators held": outOf(cluster.busy_accelerators, cluster.accelerators),
       "Servers up": outOf(cluster.servers.up ?? 0, servers),
     })),
+    inMaintenance > 0 && h("p.warning", h("a", { href: "#/servers?show=out" },
+      `${format.count(inMaintenance, "server")} in maintenance`)),
     cluster.hung_jobs > 0 && h("p.warning", h("a", { href: "#/jobs?state=running" },
       `Hung: ${format.count(cluster.hung_jobs, "running job")}`)),
     cluster.idle_jobs > 0 && h("p.warning", h("a", { href: "#/jobs?state=idle" },
@@ -76,8 +79,8 @@ function calendarCard(reservations) {
   return card("Calendar", null, table({
     Name: ({ name, active }) => (active ? `${name} (now)` : name),
     For: whose,
-    From: (entry) => format.date(entry.start_s),
-    Until: (entry) => format.date(entry.end_s),
+    From: (entry) => time(entry.start_s),
+    Until: (entry) => time(entry.end_s),
     "Servers#": ({ sizes }) => format.number(Object.values(sizes).reduce((a, b) => a + b, 0)),
     "Jobs in the way#": (entry) => format.number(entry.jobs_in_the_way),
     Reason: (entry) => entry.reason,

@@ -21,6 +21,8 @@ export const jobBadge = (job) => [
   job.unused_accelerators > 0 && [" ", h("span.badge.held_unused", "idle")],
 ];
 
+export const time = (momentS) => h("time", format.date(momentS));
+
 export const swatch = (kind) => h("span.swatch", { class: kind });
 
 export const jobLink = (job) => h("a", { href: `#/jobs/${job}` }, job);
@@ -37,15 +39,22 @@ export const choices = (labels, chosen, hrefOf) =>
   h("nav.choices", Object.entries(labels).map(([value, label]) =>
     h("a", { href: hrefOf(value), "aria-current": value === chosen && "page" }, label)));
 
-// `columns` maps each title to a function of the row. A title that ends in # is of numbers.
+// `columns` maps each title to a function of the row. A title that ends in # is of numbers, and an
+// empty one is of buttons, which stay in view while a wide table is scrolled.
 export function table(columns, rows) {
+  const cell = (tag, title, content) => h(tag, {
+    class: (title === "" && "buttons") || (title.endsWith("#") && "number") || (hasLongWord(content) && "long"),
+  }, content);
   const cells = (tag, contentOf) =>
-    h("tr", Object.entries(columns).map(([title, cellOf]) =>
-      h(tag, { class: title.endsWith("#") && "number" }, contentOf(title, cellOf))));
+    h("tr", Object.entries(columns).map(([title, cellOf]) => cell(tag, title, contentOf(title, cellOf))));
   return h("div.table", h("table",
     h("thead", cells("th", (title) => title.replace("#", ""))),
     h("tbody", rows.map((row, index) => cells("td", (_, cellOf) => cellOf(row, index) ?? "–")))));
 }
+
+// Only such a cell may break within a word, or a narrow table would break every word.
+const hasLongWord = (content) => [content].flat(Infinity)
+  .some((each) => (each?.tag ? hasLongWord(each.children) : /\S{17}/.test(each)));
 
 // For a table of jobs or servers, if the site has more than its default pool.
 export const poolColumn = (rows) =>

@@ -57,12 +57,14 @@ function podHead(pod, links) {
 
 function tile(rack, links) {
   const busy = rack.busy_slots / (rack.slots || 1);
-  const out = rack.servers - rack.servers_up;
+  const out = rack.servers - rack.servers_up + rack.servers_up_in_maintenance;
   return h("div.rack",
     h("a.name", { href: `#/servers?rack=${rack.rack}` },
       `rack${rack.rack}`, out > 0 && h("span.out", `${out} out`)),
     h("div.fill", { "--share": busy, title: `${format.percent(busy, 0)} held` }),
-    h("div.links", links.map(cell)));
+    h("div.links", links.map(cell)),
+    rack.servers_in_maintenance > 0 && h("a.in-maintenance", { href: `#/servers?show=out&rack=${rack.rack}` },
+      `${rack.servers_in_maintenance} in maintenance`));
 }
 
 function cell(link) {
