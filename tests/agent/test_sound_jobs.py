@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from hocket.agent.agent import Agent
 from hocket.agent.core.events import HealthChecked, Survivor, TaskGone, TaskId
 from hocket.agent.core.state import AgentState
-from hocket.agent.executor import inventory, lent_memory
+from hocket.agent.executor import inventory
 from hocket.agent.executor.ports import ports_of_others
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launcher import through_launcher
@@ -142,20 +142,6 @@ def test_an_agent_says_why_it_waits_for_an_earlier_one_s_shim(monkeypatch, caplo
 
 def test_an_agent_says_when_its_credentials_expire(agent, scheduler):
     assert time.time() < scheduler.machine.credentials_end_s
-
-
-@known_bug("the training was promised that memory, and may not be kept waiting")
-def test_a_training_that_names_all_memory_leaves_a_cpu_job_its_own():
-    [limit_gib] = lent_memory.limits_gib([lent_memory.Training(8, 0, 8, 0)], room_gib=7)
-    with the_bug():
-        assert limit_gib <= 7
-
-
-@known_bug("a CPU job that cannot run again had the margin first")
-def test_a_training_that_names_none_may_use_all_of_its_share_beside_a_cpu_job():
-    [limit_gib] = lent_memory.limits_gib([lent_memory.Training(8, 1, 0, 0)], room_gib=7)
-    with the_bug():
-        assert limit_gib == 8
 
 
 @known_bug("the others may only be evaluating or uploading")

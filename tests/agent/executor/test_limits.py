@@ -13,8 +13,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from hocket.agent.executor import lent_memory
-from hocket.agent.executor.limits import Limits
+from hocket.agent.executor.limits import Limits, give_whole_share
 from hocket.agent.executor.spare_cores import shared_out
 from hocket.agent.shim.cgroups import Cgroup, own_cgroup
 from hocket.model.errors import HocketError
@@ -24,7 +23,6 @@ from hocket.site.config import Site
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler, has_cgroups
 from tests.agent.shared_server import devices_option, shared_server
-from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 CORES = sorted(os.sched_getaffinity(0))
@@ -243,7 +241,9 @@ def training(number, script, **changes):
     return job(number, script, slots=(0, 1), process_per="server", **changes)
 
 
-@pytest.mark.parametrize(("restarts", "own_gib", "named_gib"), [(1, 0.4, None), (0, 1 / 16, 0.5)])
+@pytest.mark.parametrize(
+    ("restarts", "own_gib", "named_gib"), [(1, 0.4, None), (0, 1 / 16, None), (0, 1 / 16, 0.5)]
+)
 def test_a_cpu_job_gives_up_its_shared_memory_before_a_training_lacks_it(
     alone, scheduler, restarts, own_gib, named_gib
 ):
@@ -257,6 +257,7 @@ def test_a_cpu_job_gives_up_its_shared_memory_before_a_training_lacks_it(
     scheduler.desire(loader, training("2", FILLS, memory_gib=named_gib))
     assert scheduler.exit_of("1").out_of_memory_gib == 0
     eventually(lambda: not batches.exists())
+    assert eventually(lambda: scheduler.log("2")) == "1\n"
     assert [task.job for task in scheduler.status.tasks if not task.exit] == ["2"]
 
 
@@ -282,50 +283,27 @@ def test_a_cgroup_around_the_tasks_bounds_the_machine_s_memory(tmp_path, monkeyp
     assert Cgroup(jobs / "hocket-task").memory_around_gib() == 2
 
 
-def test_otherwise_a_new_training_gets_all_but_what_that_job_uses(alone, scheduler):
+@pytest.mark.parametrize("slots", [[(0, 1)], [(0,), (1,)]])
+def test_a_training_s_limit_is_its_whole_share_beside_a_cpu_job(alone, scheduler, slots):
     need(scheduler, "memory")
-    scheduler.desire(loader := cpu_job("1", LOADS, memory_gib=1 / 16))
+    scheduler.desire(*(launches := [cpu_job("1", LOADS, memory_gib=1 / 16)]))
     eventually(lambda: scheduler.log("1"))
-    [cgroup] = alone.job_cgroups()
-    eventually(lambda: cgroup.memory_bytes()[1] >= 49 << 20)  # the kernel's counts lag
-    scheduler.desire(loader, training("2", hog(480)))
-    assert 1024 * scheduler.exit_of("2").out_of_memory_gib == pytest.approx(512 - 50, abs=8)
-    scheduler.desire(loader, training("3", hog(420)))
-    assert scheduler.exit_of("3").is_success
-    assert not scheduler.task("1").exit
-
-
-def test_it_gets_all_while_another_training_leaves_that_much_unused(alone, scheduler):
-    need(scheduler, "memory")
-    scheduler.desire(loader := cpu_job("1", LOADS, memory_gib=1 / 16))
-    eventually(lambda: scheduler.log("1"))
-    [cgroup] = alone.job_cgroups()
-    eventually(lambda: cgroup.memory_bytes()[1] >= 49 << 20)
-    launches = [loader]
-    for slot, number in enumerate("23"):
-        launches.append(job(number, "echo; exec sleep 600", slots=(slot,)))
+    [loader] = alone.job_cgroups()
+    eventually(lambda: loader.memory_bytes()[1] >= 49 << 20)  # the kernel's counts lag
+    for number, own in zip("23", slots, strict=False):
+        launches.append(job(number, "echo; exec sleep 600", slots=own))
         scheduler.desire(*launches)
         eventually(partial(scheduler.log, number))
-    assert sorted(it.memory_limit_gib() for it in alone.job_cgroups()) == [1 / 16, 1 / 4, 1 / 4]
+    limits_gib = sorted(it.memory_limit_gib() for it in alone.job_cgroups())
+    assert limits_gib == [1 / 16, *(len(own) / 4 for own in slots)]
 
 
-def test_a_running_training_s_limit_only_rises_also_across_agents(alone, scheduler):
+def test_a_training_whose_limit_0_4_lowered_gets_its_whole_share(alone, scheduler):
     need(scheduler, "memory")
-    scheduler.desire(loader := cpu_job("1", LOADS, memory_gib=1 / 16))
-    shim = psutil.Process(int(eventually(lambda: scheduler.log("1"))))
-    scheduler.desire(loader, trains := training("2", "echo; exec sleep 600"))
+    scheduler.desire(training("2", "echo; exec sleep 600", memory_gib=7 / 16))
     eventually(lambda: scheduler.log("2"))
-    [cgroup] = [it for it in alone.job_cgroups() if it.folder.name.endswith("job-2.1")]
-    assert cgroup.memory_limit_gib() < 1 / 2
-    alone.kill()
-    shim.children()[0].kill()
-    eventually(lambda: len(alone.job_cgroups()) == 1)
-    alone.start()
-    eventually(lambda: cgroup.memory_limit_gib() == 1 / 2)
-    scheduler.desire(trains, later := cpu_job("3", LOADS, memory_gib=1 / 16))
-    eventually(lambda: scheduler.log("3"))
-    scheduler.desire(trains, later, cpu_job("4", "true", memory_gib=1 / 32, borrows=True))
-    scheduler.exit_of("4")  # by when the limits have been set anew
+    [cgroup] = alone.job_cgroups()
+    give_whole_share(cgroup, {"memory_gib": 1 / 2, "lent_memory_gib": 1 / 16})
     assert cgroup.memory_limit_gib() == 1 / 2
 
 
@@ -336,31 +314,3 @@ def test_a_training_that_uses_the_margin_keeps_it_and_the_cpu_job_is_handed_back
     scheduler.desire(trains, cpu_job("1", LOADS, memory_gib=1 / 16))
     assert ((end := scheduler.exit_of("1")).cause, end.crowded) == ("unstarted", True)
     assert not scheduler.task("2").exit
-
-
-@pytest.mark.parametrize(
-    ("limit", "used", "room", "new_limit", "is_refused"),
-    [
-        pytest.param(64, 63, 120, 64, False, id="idle slots have the memory"),
-        pytest.param(64, 58, 63, 64, False, id="a small job fits beside a nearly full training"),
-        pytest.param(64, 52, 56, 64, False, id="a job fits the margin while that is unused"),
-        pytest.param(64, 60, 56, 64, True, id="but not once it is in use"),
-        pytest.param(56, 55, 56, 56, False, id="what it has given up stays so"),
-        pytest.param(0, 0, 60, 60, False, id="a new one goes without what is in use"),
-        pytest.param(0, 0, 50, 56, False, id="but has what it holds"),
-        pytest.param(56, 55, 62, 62, False, id="and gets what is freed"),
-    ],
-)
-def test_what_a_training_gives_back(limit, used, room, new_limit, is_refused):
-    trainings = [lent_memory.Training(64, 8, limit, used)]
-    assert lent_memory.limits_gib(trainings, room) == [new_limit]
-    assert lent_memory.use_too_much(trainings, room) == is_refused
-
-
-@known_bug("each is offered all that is unused as it starts")
-def test_two_new_trainings_leave_a_cpu_job_its_memory():
-    new = lent_memory.Training(32, 4, 0, 0)
-    [first_gib] = lent_memory.limits_gib([new], 60)
-    limits_gib = lent_memory.limits_gib([new._replace(limit_gib=first_gib), new], 60)
-    with the_bug():
-        assert sum(limits_gib) <= 60

@@ -3,8 +3,8 @@
 They follow from the task's slots alone. So no two trainings' limits overlap, and a new agent needs
 to know nothing of what an earlier one gave out. A CPU job has no slots, and gets `spare_cores`. On
 a server with accelerators it *gives way*: it runs only on a core that no training wants just then,
-and is the first that the kernel kills if the whole machine lacks memory. One that cannot run again
-has what it uses taken off later trainings' limits if the machine cannot hold both: `lent_memory`.
+and is the first that the kernel kills if the whole machine lacks memory. So a training's memory
+limit is its whole share from start to end, whatever runs beside it.
 
 A task's shim works for its job, so it runs on the job's cores, though outside its cgroup. With the
 cpu controller the whole job counts there as one rival, so no number of threads can starve the shim.
@@ -22,7 +22,6 @@ from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from hocket.agent.executor import lent_memory
 from hocket.agent.executor.device_filter import deny
 from hocket.agent.executor.ports import deny_ports
 from hocket.agent.executor.spare_cores import shared_out
@@ -35,6 +34,7 @@ from hocket.model.resources import Limit
 
 JOBS_SHARE_OF_MEMORY = 0.95  # the rest is for the system, the agent and the shims
 GIB = 1 << 30
+_ROUNDING_GIB = 1 / 64  # the scheduler counts each job in whole MiB
 
 log = logging.getLogger(__name__)
 
@@ -71,36 +71,12 @@ class Limits:
             limits["lent_cores"] = cores[held : len(limits["cores"])]
         if "memory" not in self.unenforced:
             limits["memory_gib"] = size.memory_of(spec, len(launch.slots))
-            amount = size.held(spec.cores or 0, spec.memory_gib or 0.0, len(launch.slots))
             if launch.is_beside_trainings:
+                amount = size.held(spec.cores or 0, spec.memory_gib or 0.0, 0)
                 limits["in_margin"] = not launch.borrows and size.fits_margin(amount)
                 real_gib = min(self.memory_gib, self.around_gib() * JOBS_SHARE_OF_MEMORY)
                 limits["server_memory_gib"] = max(size.memory_gib, real_gib * limits["in_margin"])
-            elif launch.slots and not spec.memory_gib:
-                limits["lent_memory_gib"] = limits["memory_gib"] - amount.memory_mib / 1024
         return limits
-
-    def arrange_memory(self, tasks: Mapping[str, TaskLimits], new: TaskLimits | None) -> None:
-        """A running training's limit only rises. `new` is about to start, and may be `Crowded`."""
-        trainings = {
-            Cgroup(folder): its
-            for folder, its in tasks.items()
-            if "memory_gib" in its and not its.get("gives_way")
-        }
-        if not any("lent_memory_gib" in its for its in trainings.values()):
-            return
-        in_margin = {Cgroup(folder): its for folder, its in tasks.items() if its.get("in_margin")}
-        whole_gib = max((its["server_memory_gib"] for its in in_margin.values()), default=math.inf)
-        held_gib = sum(its["memory_gib"] for its in in_margin.values())
-        used_gib = sum(sum(cgroup.memory_bytes()) for cgroup in in_margin) / GIB
-        seen = [_as_training(cgroup, its, its is new) for cgroup, its in trainings.items()]
-        if new and new.get("in_margin") and lent_memory.use_too_much(seen, whole_gib - held_gib):
-            raise Crowded("trainings there use the memory that it needs")
-        limits_gib = lent_memory.limits_gib(seen, whole_gib - used_gib)
-        for cgroup, it, gib in zip(trainings, seen, limits_gib, strict=True):
-            if it.lent_gib and cgroup.folder.exists():
-                with suppress(OSError):  # it may be ending
-                    _limit_memory(cgroup, gib)
 
     def arrange_cores(self, tasks: Mapping[str, TaskLimits]) -> None:
         """Gives each CPU job its cores anew. `tasks` has all the server's, by cgroup."""
@@ -146,11 +122,32 @@ def enforce(cgroup: Cgroup, limits: TaskLimits) -> None:
     if limits.get("idle_weight"):
         _make_idle(_holder_of("cpu", cgroup))
     if "memory_gib" in limits:
-        _limit_memory(cgroup, min(limits["memory_gib"], cgroup.memory_limit_gib()))
+        _limit_memory(cgroup, limits["memory_gib"])
     if "hidden" in limits:
         deny(cgroup.folder, limits["hidden"])
     if limits.get("closed_ports"):
         deny_ports(cgroup.folder, limits["closed_ports"])
+
+
+def check_memory_is_free(new: TaskLimits, tasks: Mapping[str, TaskLimits]) -> None:
+    """Turns away a CPU job that cannot run again, if it could be killed as soon as it grew.
+
+    `tasks` has all the server's, by cgroup, with the new one.
+    """
+    if not new.get("in_margin"):
+        return
+    margin_gib = sum(its["memory_gib"] for its in tasks.values() if its.get("in_margin"))
+    trainings = [Cgroup(folder) for folder, its in tasks.items() if not its.get("gives_way")]
+    used_gib = sum(sum(cgroup.memory_bytes()) for cgroup in trainings) / GIB
+    if used_gib and used_gib + margin_gib > new["server_memory_gib"] + _ROUNDING_GIB:
+        raise Crowded("trainings there use the memory that it needs")
+
+
+def give_whole_share(cgroup: Cgroup, limits: TaskLimits) -> None:
+    """To a training that release 0.4 started with less, beside a CPU job."""
+    if "lent_memory_gib" in dict(limits):
+        with suppress(OSError):  # it may have ended
+            _limit_memory(cgroup, limits["memory_gib"])
 
 
 def vacate(parent: Cgroup) -> None:
@@ -231,12 +228,6 @@ def _make_idle(holder: Cgroup) -> None:
     least = {"cpu.idle": "1", "cpu.weight": "1", "cpu.shares": "2"}
     for name in itertools.islice((it for it in least if (holder.folder / it).exists()), 1):
         holder.write(name, least[name])
-
-
-def _as_training(cgroup: Cgroup, limits: TaskLimits, is_new: bool) -> lent_memory.Training:
-    given = limits["memory_gib"], limits.get("lent_memory_gib", 0.0)
-    limit_gib = 0.0 if is_new else cgroup.memory_limit_gib()
-    return lent_memory.Training(*given, limit_gib, sum(cgroup.memory_bytes()) / GIB)
 
 
 def _limit_memory(cgroup: Cgroup, memory_gib: float) -> None:

@@ -47,7 +47,7 @@ from hocket.agent.executor import lifetimes
 from hocket.agent.executor.channels import Channel
 from hocket.agent.executor.disk_calls import in_own_thread
 from hocket.agent.executor.inventory import FoundTask, take_inventory, unaccounted_for
-from hocket.agent.executor.limits import Crowded
+from hocket.agent.executor.limits import Crowded, check_memory_is_free, give_whole_share
 from hocket.agent.executor.orders import Host
 from hocket.agent.executor.ports import (
     clear_port,
@@ -70,7 +70,7 @@ from hocket.agent.shim.stop_orders import NEWS
 from hocket.agent.shim.tags import remove_channel, remove_channels
 from hocket.agent.telemetry.loops import LoopReader, summarise, timing_of
 from hocket.agent.telemetry.processes import cpu_of_children_s
-from hocket.agent.timeouts import ACCOUNT_AGAIN_S, MEMORY_LOOK_S, PRUNE_LOGS_EVERY_S, PUT_OFF_S
+from hocket.agent.timeouts import ACCOUNT_AGAIN_S, PRUNE_LOGS_EVERY_S, PUT_OFF_S
 from hocket.model.errors import HocketError
 from hocket.model.messages import (
     MAX_LOG_CHUNK_BYTES,
@@ -163,7 +163,8 @@ class ProcessRunner:
             log.info("Adopted %s, which %s.", name, "has ended" if found.exit else "still runs")
         self._group.create_task(asyncio.to_thread(remove_channels, self._host.tags, self._is_live))
         self._group.create_task(self._prune_logs())
-        self._group.create_task(self._follow_the_margin())
+        for folder, limits in self._live_limits().items():
+            await asyncio.to_thread(give_whole_share, Cgroup(folder), limits)
         self._group.create_task(self._readiness.run())
         return survivors
 
@@ -411,7 +412,8 @@ class ProcessRunner:
             Cgroup(task.entry.cgroup).create()
         if self._host.limits and task.entry.cgroup:
             task.limits = orders["limits"]
-            self._arrange_limits(task.limits)
+            check_memory_is_free(task.limits, self._live_limits())
+            self._arrange_cores()
         if "closed_ports" in orders["limits"]:
             self._guard_port(launch)
         return spawn_shim(
@@ -433,22 +435,15 @@ class ProcessRunner:
             if launch.seat and launch.gang_port and is_taken(launch.gang_port):
                 raise Crowded(f"its port {launch.gang_port} is in use there")
 
-    def _arrange_limits(self, new: TaskLimits | None = None, cores_too: bool = True) -> None:
-        with self._arranging:
-            live = [it for it in [*self._tasks.values()] if not it.ended]
-            tasks = {it.entry.cgroup: it.limits for it in live if it.entry.cgroup and it.limits}
-            if self._host.limits:
-                self._host.limits.arrange_memory(tasks, new)
-            if self._host.limits and cores_too:
-                self._host.limits.arrange_cores(tasks)
+    def _arrange_cores(self) -> None:
+        if self._host.limits:
+            with self._arranging:
+                self._host.limits.arrange_cores(self._live_limits())
 
-    async def _follow_the_margin(self) -> NoReturn:
-        """Gives trainings what CPU jobs free, or freed while no agent ran."""
-        await asyncio.to_thread(self._arrange_limits, cores_too=False)
-        while True:
-            await asyncio.sleep(MEMORY_LOOK_S)
-            if any(it.limits and it.limits.get("in_margin") for it in self._tasks.values()):
-                await asyncio.to_thread(self._arrange_limits, cores_too=False)
+    def _live_limits(self) -> dict[str, TaskLimits]:
+        """By cgroup."""
+        live = [it for it in [*self._tasks.values()] if not it.ended]
+        return {it.entry.cgroup: it.limits for it in live if it.entry.cgroup and it.limits}
 
     async def _put_off(self, task: _Task, error: OSError) -> None:
         """Postpones a task that the server cannot start just now.
@@ -486,7 +481,7 @@ class ProcessRunner:
         await asyncio.to_thread(remove_channel, task.entry.tag)
         if task.limits:
             with suppress(OSError):  # CPU jobs then stay where they are
-                await asyncio.to_thread(self._arrange_limits)
+                await asyncio.to_thread(self._arrange_cores)
         self._readiness.update()  # before its slots are offered again
         self._tell(TaskGone(task.name, exit, task.lifetime))
         await self._retire(task)

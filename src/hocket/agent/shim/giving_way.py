@@ -20,6 +20,7 @@ _GIB = 1 << 30
 # Of its limit. So much of the whole margin, and of all that can be lent, fits in the system's part.
 _HARMLESS_IN_MARGIN, _HARMLESS_IF_LENT = 1 / 4, 1 / 64
 _FASTEST_BYTES_A_SECOND = 50 * _GIB  # at which trainings grow
+_SYSTEM_PART = 0.05  # of the memory, which no job is given
 _FIRST_TO_GO = 1000  # in thousandths of the machine, which the kernel adds to a process's size
 _NEXT_TO_GO = 950  # no training is larger
 
@@ -52,9 +53,11 @@ class GivingWay:
 
     def _watch(self, own: Cgroup) -> None:
         harmless = _HARMLESS_IN_MARGIN if self._limits.get("in_margin") else _HARMLESS_IF_LENT
-        pause_s = MEMORY_LOOK_S
+        # The server may be full already, so its system's part must last from one look to the next.
+        usual_s = _SYSTEM_PART * self._limits["server_memory_gib"] * _GIB / _FASTEST_BYTES_A_SECOND
+        pause_s = usual_s
         while not self._is_over.wait(min(max(pause_s, FULL_MEMORY_LOOK_S), MEMORY_LOOK_S)):
-            pause_s = MEMORY_LOOK_S
+            pause_s = usual_s
             if own.memory_bytes()[1] > harmless * self._limits["memory_gib"] * _GIB:
                 if (free_bytes := self._free_bytes(own)) < 0:
                     self.has_killed = True

@@ -29,8 +29,7 @@ class TaskLimits(TypedDict, total=False):
     idle_weight: bool  # and its cgroup is weighed against theirs
     memory_gib: float
     server_memory_gib: float  # if it gives way: what all tasks together may use
-    lent_memory_gib: float  # of its limit, what a training does not hold
-    in_margin: bool  # it cannot run again, so trainings leave it its memory
+    in_margin: bool  # it cannot run again, so CPU jobs that can are killed before it
     hidden: list[int]  # the numbers of devices that it may not open
     closed_ports: list[int]  # that it may not bind
 
