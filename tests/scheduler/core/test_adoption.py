@@ -338,6 +338,20 @@ def test_a_job_that_waited_for_it_goes_by_its_real_end(site):
     assert site.state_of(second) == "queued"
 
 
+def test_it_keeps_no_age_from_before_its_dependency_ended(site):
+    first = site.start(ONE, 0)
+    second = site.submit(replace(ONE, dependency=f"afterok:{first}", restarts=1))
+    backup = site.back_up()
+    site.end(first)
+    site.launch(second, 1)
+    site.restore(backup, away=[0])
+    site.end(second, CRASH)
+    site.wait(10)
+    site.hear(0)
+    site.do(commands.Release(second, "admin"))
+    assert site.state.jobs[second].queued_uptime_s >= site.state.jobs[first].finished_uptime_s
+
+
 @pytest.mark.parametrize("is_sent_first", [False, True])
 def test_its_key_runs_nothing_beside_it(site, is_sent_first):
     backup = site.back_up()

@@ -19,7 +19,7 @@ These modules decide when an event happens:
     place                       `validator`, on the planner's decision
     run, resume and `ENDINGS`   `tasks` and `lifecycle`, on agents' reports
     stop                        `tasks`, `hangs`, `stop_proposals`, `lifecycle`
-    cancel, hold, release       `job_control` (a person), `dependencies`, `arrays`, `restore`
+    cancel, hold, release       `job_control` (a person), `dependencies`, `arrays`, `recovery`
 """
 
 from collections.abc import Callable

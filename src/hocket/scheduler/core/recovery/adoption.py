@@ -203,6 +203,8 @@ def _as_it_was_placed(state: State, job: Job, ticket: Ticket) -> Job:
         job = job.with_backoff(must_borrow=must_borrow)
     if job.recovered.from_ticket:
         job = job.with_backoff(keeps_to_margin=resources.keeps_to_margin(state, spec))
+    if job.holds != ("restore",):  # it has earned no age in the queue
+        job = replace(job, queued_uptime_s=state.ledger.uptime_s)
     return replace(
         job.with_totals(withdrawn=ticket.withdrawn),
         attempt=ticket.attempt - 1,

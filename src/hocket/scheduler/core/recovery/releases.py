@@ -76,6 +76,8 @@ def _end_hold(state: State, job: Job, command: commands.Release) -> None:
     job = _with_size(job, command.accelerators)
     if job.spec.may_run_again and resources.exceeds_margin(state, job.spec):
         job = job.with_backoff(must_borrow=True)
+    if job.restored and job.spec.dependency:  # the log may lack when that was met
+        job = replace(job, queued_uptime_s=state.ledger.uptime_s)
     beyond_any_that_ran = max(job.attempt, RELEASED_ATTEMPTS, 1000 * state.ledger.restored_s)
     job = replace(job, restored=False, attempt=beyond_any_that_ran, restarts_used=job.spec.restarts)
     job = job.with_attempt(held_end_s=0.0).with_recovered(found=None)
