@@ -54,6 +54,16 @@ def test_a_running_job_is_shown_charged_and_ended_as_any_other(site):
     assert site.state_of(job) == "succeeded" and site.charged_s() == 16 * 102
 
 
+def test_its_history_tells_a_forgotten_placement_from_one_since_the_restore(site):
+    backup = site.back_up()
+    job = site.start(ONE, 0)
+    placed = next(it for it in site.state.jobs[job].history if it.what.startswith("was placed"))
+    site.wait(100)
+    site.restore(backup)
+    (found,) = (it for it in site.state.jobs[job].history if "placed" in it.what)
+    assert (found.at_s, found.what) == (placed.at_s, "had been placed on server0 before a restore")
+
+
 def test_the_free_slots_of_its_server_are_used(site):
     backup = site.back_up()
     site.start(half := replace(ONE, accelerators=4), 0, slots=(0, 1, 2, 3))
