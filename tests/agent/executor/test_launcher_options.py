@@ -46,13 +46,6 @@ def test_c10d_gets_the_job_s_port_by_an_option_which_no_worker_inherits(servers,
     assert "PET_RDZV_ENDPOINT" not in default_variables(one)
 
 
-@known_bug("it meets at 29500, and a variable would beat every other port")
-def test_accelerate_in_a_script_gets_that_port_too():
-    one = launched("sh -c 'accelerate launch train.py'")
-    with the_bug():
-        assert "29504" in str([job_command(one), default_variables(one)])
-
-
 @pytest.mark.parametrize(
     "start",
     [

@@ -10,13 +10,14 @@ import platform
 import struct
 from pathlib import Path
 
-READ, AND, SKIP_UNLESS_EQUAL = 0x61, 0x57, 0x55
+READ, WRITE, SET, AND = 0x61, 0x63, 0xB7, 0x57
+SKIP_UNLESS_EQUAL, SKIP_UNLESS_WORD_EQUALS = 0x55, 0x56  # of 64 bits, and of 32
 ANSWER, QUESTION = 0, 1  # registers
 
 _BPF_SYSCALL = {"x86_64": 321, "aarch64": 280, "riscv64": 280, "ppc64le": 361}
 _LOAD_PROGRAM, _ATTACH_PROGRAM = 5, 8
 _ALLOW_OTHER_PROGRAMS = 2
-_SET, _RETURN = 0xB7, 0x95
+_RETURN = 0x95
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -29,7 +30,7 @@ def instruction(
 
 def answer(value: int) -> bytes:
     """Two instructions that end the program, with 1 to allow and 0 to deny."""
-    return instruction(_SET, ANSWER, value=value) + instruction(_RETURN)
+    return instruction(SET, ANSWER, value=value) + instruction(_RETURN)
 
 
 def attach(cgroup: Path, kind: int, hook: int, instructions: bytes) -> None:

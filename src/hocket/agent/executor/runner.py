@@ -61,6 +61,7 @@ from hocket.agent.executor.routes import Routes
 from hocket.agent.executor.shims import ShimHandle, Submission, end_processes, make_exit, spawn_shim
 from hocket.agent.executor.steps import OpenSocket, ask_shim, listen_for_steps, tell_of_lost_peers
 from hocket.agent.executor.stop_link import StopLink
+from hocket.agent.executor.usual_ports import own_networks, own_ports, translate_ports
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, StallNote
 from hocket.agent.shim.logs import SEAL, Log
@@ -416,6 +417,9 @@ class ProcessRunner:
             self._arrange_cores()
         if "closed_ports" in orders["limits"]:
             self._guard_port(launch)
+            if task.entry.cgroup and (ports := own_ports(launch)):
+                here = own_networks(launch.peers[0].address)
+                translate_ports(Cgroup(task.entry.cgroup).folder, ports, here)
         return spawn_shim(
             tag, orders, timing_of(launch), errors_file, table.descriptor, listener, task.kept
         )

@@ -19,6 +19,7 @@ from hocket.model.arrays import parse_array
 from hocket.model.batch import KILL_WAIT_S
 from hocket.model.job_control import JobUpdate
 from hocket.model.launchers import READ_VARIABLE, STARTS_VARIABLE
+from hocket.model.other_jobs import MEETS_VARIABLE
 from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s, key_restored_s
 from hocket.scheduler.core.attempts import holds, resources
 from hocket.scheduler.core.jobs import dependencies, forgotten_keys, pacing
@@ -159,7 +160,8 @@ def _duplicate_of_a_ticket(job: Job, spec: JobSpec) -> Acknowledgement:
 
 def _without_guesses(spec: JobSpec) -> JobSpec:
     """A client takes these from its environment and from files, which may differ between tries."""
-    env = {name: spec.env[name] for name in spec.env.keys() - {READ_VARIABLE, STARTS_VARIABLE}}
+    guessed = {READ_VARIABLE, STARTS_VARIABLE, MEETS_VARIABLE}
+    env = {name: spec.env[name] for name in spec.env.keys() - guessed}
     return replace(spec, env=env, flow_factor=0, sorted_ranks=False)
 
 

@@ -1,0 +1,41 @@
+"""Whether a job of one server may meet other jobs, by the number of nodes that its launcher wants.
+
+Such a job needs the real ports; see `agent.executor.usual_ports`. A wrong yes only leaves it those.
+"""
+
+import re
+from collections.abc import Iterable
+
+from hocket.model.spec import JobSpec
+
+MEETS_VARIABLE = "HOCKET_MEETS_OTHER_JOBS"
+
+_NODES = re.compile(r"""(?:--nnodes|--num[-_]machines|PET_NNODES(?==))[=\s]+["']?([^\s"';)]+)""")
+_ASSIGNMENT = re.compile(r"""\b(\w+)=["']?([^\s"';]*)""")
+_VARIABLE = re.compile(r"\$\{?(\w+)(?::?[-=]([^}]*))?\}?")  # with its default
+_OWN_COUNT = re.compile(
+    r"1(:1)?|\$\{?(SLURM_(NNODES|JOB_NUM_NODES)|GROUP_WORLD_SIZE|PET_NNODES)\b.*"
+)
+
+
+def may_meet_other_jobs(spec: JobSpec, scripts: Iterable[str] = ()) -> bool:
+    """`scripts` has the text of those that it runs, which only its submitter can read."""
+    env = spec.whole_env
+    text = "\n".join([spec.code, *scripts])
+    counts = {*_NODES.findall(text), env.get("PET_NNODES", "1")}
+    values: dict[str, set[str]] = {}
+    for name, value in *env.items(), *_ASSIGNMENT.findall(text):
+        values.setdefault(name, set()).add(value)
+    followed: set[str] = set()
+    while counts:
+        if _OWN_COUNT.fullmatch(count := counts.pop()):
+            continue
+        if not (variable := _VARIABLE.fullmatch(count)):
+            return True
+        name, default = variable.groups()
+        if name not in values and not default:
+            return True
+        counts |= {default} if default else set()
+        counts |= set() if name in followed else values.get(name, set())
+        followed.add(name)
+    return "1" in values.get(MEETS_VARIABLE, ())
