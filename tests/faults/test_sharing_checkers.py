@@ -94,6 +94,7 @@ CPU_DONE = shown("2", 5.5, "succeeded", attempt=1, core_s=6.0)
 OUTAGE = Fault("kill", 2.5, 4.5, replicas=(0, 1, 2))
 CUT, FENCE = Fault("partition", 3.5, 6.0, servers=(0,)), Fenced(0, 5.5)
 OLD_DISK = Fault("old disk", 4.0, 6.0, servers=(0,))
+CLOCK_STEP = Fault("clock step", 3.0, 6.0, replicas=(0, 1))
 ORDERED = Verdict(0, 1.9, "accept", "boot", 1, 1, (AuditedLaunch("1", 1, 1, None, False),))
 BOOKS = [Charged("default", at_s, at_s, at_s, booked_s=9.0) for at_s in (9.0, 10.0)]
 REBOOT = Fault("power cut", 4.0, 6.0, servers=(0,))
@@ -166,6 +167,8 @@ CASES: list[tuple[str, str, Sequence[Record]]] = [
     ("shares", "was charged 1.8", [*costing(1.8), OUTAGE, REBOOT]),
     ("shares", "", [*costing(2.0), OUTAGE, REBOOT]),
     ("shares", "", [*costing(0.0), REBOOT, OLD_DISK]),
+    ("shares", "was charged 99", [*costing(99.0), ORDERED, REBOOT, CLOCK_STEP]),
+    ("shares", "", [*costing(99.0), ORDERED, REBOOT, CLOCK_STEP, OUTAGE]),
     ("shares", "was charged 2.8", [*costing(2.8), OLD_DISK]),
     ("shares", "was charged 2.8", [*costing(2.8), CUT]),
     ("shares", "", [*costing(0.5), CUT, FENCE]),

@@ -102,6 +102,13 @@ def _was_fenced(history: History, server: int, from_s: float, to_s: float) -> bo
     return any(each.server == server and from_s <= each.at_s <= to_s for each in fences)
 
 
+def _met_a_restart(history: History, from_s: float, to_s: float) -> bool:
+    """Whether a replica may have started in that time. Any fault of its disk comes with a start."""
+    lived_through = "clock step", "pause", "stutter", "partition"
+    faults = (it for it in history.faults if it.replicas and it.kind not in lived_through)
+    return any(it.began_s < to_s and it.ended_s + CLOCKS_KEPT_S > from_s for it in faults)
+
+
 def _least_s(history: History, key: str) -> float:
     """Its processes' lives, as far as a record of them reached the scheduler."""
     return sum(
@@ -156,8 +163,8 @@ def _most_s(history: History, key: str) -> float:
     may_be_lost = bool(history.struck(servers, sent_s, to_s, _ENDS_A_SHIM)) or any(
         _was_fenced(history, server, sent_s, to_s) for server in servers
     )
-    if may_be_lost and not _has_true_dates(history, key):
-        held_s = math.inf  # with no record, only the dates can measure an outage
+    if may_be_lost and not _has_true_dates(history, key) and _met_a_restart(history, sent_s, to_s):
+        held_s = math.inf  # with no record, only the dates can measure that outage
     elif may_be_lost:
         held_s = to_s - _last_wait_s(history, key, LOG_LAG_S)  # it may count from its placement
     else:

@@ -17,12 +17,14 @@ from hocket.model.resources import Machine
 from hocket.scheduler.api import jobs
 from hocket.scheduler.api.jobs import cancel, detail
 from hocket.scheduler.core.jobs import job_control
+from hocket.scheduler.core.jobs.history import KEPT_S
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import (
     AddServer,
     Cancel,
     Drain,
     MoveJobs,
+    Recounted,
     Requeue,
     Reserve,
     Submit,
@@ -30,7 +32,7 @@ from hocket.scheduler.core.state.commands import (
 )
 from hocket.scheduler.history import recall
 from tests.scheduler.core import driver
-from tests.scheduler.core.storing import store
+from tests.scheduler.core.storing import store, store_as_0_3_did
 from tests.scheduler.core.test_resources import declare, refusal, reserved, restart_agent, spec
 
 CRASH = Exit("exited", 3, rank=0)
@@ -91,6 +93,22 @@ def test_a_job_keeps_its_size_when_its_pool_changes(site, end):
     shown = status(site, job)
     assert (shown.cores, shown.memory_gib) == (128, 1024)
     assert shown.allocated_cores == (0 if end == "cancellation" else 128)
+
+
+def test_the_elements_that_were_cancelled_under_0_3_are_counted(site, monkeypatch):
+    with monkeypatch.context() as old:
+        store_as_0_3_did(old)
+        site.do(Cancel(site.submit(spec(array="1-500")), "alice"))
+        store(site)
+    last = site.state.ledger.history.last_uncounted
+    site.do(Cancel(site.submit(spec(array="1-300")), "alice"))
+    store(site)
+    assert not site.state.jobs and site.state.count("cancelled") == 400
+    for _ in range(2):
+        site.do(Recounted(1, last, {last: 400}))
+        assert site.state.count("cancelled") == 800
+    site.wait(2 * KEPT_S)
+    assert site.state.count("cancelled") == 0
 
 
 def test_a_cpu_gang_pays_for_a_server_only_until_its_task_there_has_ended(site):

@@ -89,6 +89,14 @@ class GeneratedSite(Driver):
                 self._plan()
         return self
 
+    def hand_over_to_the_planner(self):
+        self.leads, self._briefed_for = True, None
+
+    def plan_and_decide(self):
+        self._plan()
+        while self._decided:
+            self.do(self._decided.pop(0))
+
     def _plan(self):
         state, random = self.state, self._random
         for _ in range(ROUNDS):

@@ -20,8 +20,10 @@ from hocket.model.messages import Desired, Exit, TaskStatus
 from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler import timeouts
 from hocket.scheduler.core.jobs import history
-from hocket.scheduler.history import backup_file, copying, disk, keeper
+from hocket.scheduler.core.state.history_marks import HistoryMarks
+from hocket.scheduler.history import backup_file, copying, disk, keeper, queries
 from hocket.scheduler.history.records import Span
+from tests.scheduler.core.storing import store_as_0_3_did
 from tests.scheduler.served import LEAST_BODIES, Served, request
 from tests.waiting import eventually
 
@@ -209,3 +211,20 @@ def test_a_script_that_could_pass_for_the_name_of_another_is_refused(site):
     submission = api.Submission(new_key(), JobSpec(("x",), batch=Batch("#" + "0a" * 16), **HELD))
     with pytest.raises(Refused, match="only a comment"):
         site.client("alice").call(routes.SUBMIT, submission)
+
+
+@pytest.mark.parametrize("site", [1], indirect=True)
+def test_a_replica_finds_the_elements_that_0_3_did_not_count(site, monkeypatch):
+    monkeypatch.setattr(queries, "RECOUNTED", 70)
+    alice = site.client("alice")
+    with monkeypatch.context() as patch:
+        store_as_0_3_did(patch)
+        patch.setattr(HistoryMarks, "last_uncounted", 0)
+        for _ in range(2):
+            submission = api.Submission(new_key(), JobSpec(("x",), array="1-500"))
+            alice.cancel(alice.call(routes.SUBMIT, submission).job)
+        store_all(site, monkeypatch)
+        alice.status("1")  # so the replica has applied all that
+        assert site.store.truth.count("cancelled") == 200
+    eventually(lambda: not site.store.truth.ledger.history.last_uncounted)
+    assert site.store.truth.count("cancelled") == 1000
