@@ -238,6 +238,7 @@ def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
     servers = job.placement.servers if with_nodes and job.state not in api.PENDING else ()
     names = [state.servers[number].address or state.server_name(number) for number in servers]
     whole = state.jobs.get(split_id(job.id)[0], job) if job.state == "held" else job  # its array
+    is_in_line = job.state == "queued" or (job.is_ready and not (whole.holds or whole.awaits))
     is_open = job.state in api.PENDING and not job.keeps_until_s
     sizes = job.sizes(state.ledger.cluster) if is_open else ()
     return replace(
@@ -251,7 +252,7 @@ def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
         awaited=len(whole.awaits),
         at_array_limit=elements.awaits_the_limit(state, job),
         awaits_reservation=entry.name if (entry := calendar.awaited(state, job)) else None,
-        waits_for=_waits_for(state, job) if job.state == "queued" or job.is_ready else None,
+        waits_for=_waits_for(state, job) if is_in_line else None,
         nodes=hostlist.compress(names) if names else "",
     )
 
