@@ -18,7 +18,7 @@ Answer = TypeVar("Answer")
 
 
 def cancel_each(
-    client: Client, jobs: Sequence[str], state: StateFilter | None = None
+    client: Client, jobs: Sequence[str], state: StateFilter | None = None, missing_ok: bool = False
 ) -> Iterator[JobSummary]:
     """As `for_each`, but many go in one request. One that is refused there is then sent alone.
 
@@ -29,7 +29,7 @@ def cancel_each(
     sent: dict[str, JobSummary | None] = {}
     places = itertools.count()
 
-    def cancel(job: str) -> JobSummary:
+    def cancel(job: str) -> JobSummary | None:
         if (place := next(places)) % MOST_CANCELLATIONS == 0 and len(jobs) > MOST_NAMED:
             some = Cancellations(state, tuple(jobs[place : place + MOST_CANCELLATIONS]))
             try:
@@ -40,9 +40,15 @@ def cancel_each(
             except OutcomeUnknown as error:
                 sent.update(dict.fromkeys(some.jobs))
                 raise OutcomeUnknown(f"{error}, nor for those up to {some.jobs[-1]}") from None
-        return sent.pop(job, None) or client.cancel(job, state)
+        try:
+            return sent.pop(job, None) or client.cancel(job, state)
+        except Refused as refusal:
+            if missing_ok and refusal.code == "not_found":
+                return None
+            raise
 
-    return for_each(jobs, cancel, sent_ahead=sent)
+    answers: Iterator[JobSummary | None] = for_each(jobs, cancel, sent_ahead=sent)
+    return filter(None, answers)
 
 
 def for_each(

@@ -95,6 +95,8 @@ def variables_of(options: Options, allocation: Allocation) -> dict[str, str]:
         "SLURM_JOB_CPUS_PER_NODE": cpus[0] and in_short(cpus),
         "SLURM_CPUS_ON_NODE": cpus[0],
         "SLURM_OVERCOMMIT": int("overcommit" in options),
+        "SLURM_JOB_EXCLUSIVE": "NODE" if "exclusive" in options else "NO",
+        "SLURM_JOB_OVERSUBSCRIBE": "NO",  # as in a partition that does not allow it
         "SLURM_DISTRIBUTION": distribution,
         "SLURM_DIST_PLANESIZE": plane,
         "SLURM_JOB_QOS": options.get("qos"),

@@ -1,5 +1,6 @@
 """`scontrol create`, `update` and `delete`, for reservations and jobs."""
 
+import re
 import sys
 from collections.abc import Callable, Mapping, Sequence
 from itertools import count
@@ -39,7 +40,7 @@ Pairs = dict[str, str]
 _Readers = Mapping[str, tuple[str, Callable[[str], Any]]]  # by key: a field, and how it is read
 
 
-def change(verb: str, arguments: Sequence[str]) -> None:
+def change(verb: str, arguments: Sequence[str], is_quiet: bool) -> None:
     pairs = _pairs(arguments)
     with Client.for_site() as client:
         if verb == "update" and "jobid" in pairs:
@@ -54,10 +55,11 @@ def change(verb: str, arguments: Sequence[str]) -> None:
             fields = _fields(client, pairs, _named(client, name))
             fields["keep_given_end"] = "start_s" in fields
             answers = [client.change_reservation(name, checked(ReservationChange, fields))]
+            print("Reservation updated.")
         else:
             _read(pairs, {})
             answers = [client.unreserve(name)]
-    for done in answers:
+    for done in () if is_quiet else answers:
         print(f"scontrol: {done.message}", file=sys.stderr)
 
 
@@ -141,6 +143,8 @@ def _fields(client: Client, pairs: Pairs, old: ReservationView | None) -> dict[s
         "comment": ("reason", str),
     }
     fields = _read(pairs, readers)
+    if re.fullmatch(r"0[0:-]*", pairs.get("duration", "")):  # only a job's limit of 0 means none
+        raise HocketError(f"Duration={pairs['duration']} is no time; for a year, say UNLIMITED")
     for key in pairs.keys() & {"nodes", "nodecnt", *(() if old else _TAKE_A_SIGN)}:
         if _sign(pairs[key]):
             raise cannot_honour(f"{key}={pairs[key]}", "give the whole value")

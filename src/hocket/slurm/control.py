@@ -46,7 +46,7 @@ def scancel(arguments: Sequence[str]) -> int:
         )
         is_filtered = not options.keys().isdisjoint([*FILTERS, "me"])
         jobs = _chosen(client, options, words, only) if is_filtered else _named(client, words)
-        list(cancel_each(client, jobs, None if only == "active" else only))
+        list(cancel_each(client, jobs, None if only == "active" else only, "quiet" in options))
     return 0
 
 
@@ -95,7 +95,7 @@ def scontrol(arguments: Sequence[str]) -> int:
     check_cluster({"clusters": os.environ.get("SLURM_CLUSTERS") or "all"})
     match _scontrol_words(arguments):
         case ["show", what, *name] if (kind := _kind(what)) and len(name) < 2:
-            show(kind, name[0] if name else None, "oneliner" in options)
+            show(kind, name[0] if name else None, options)
         case ["show", "hostname" | "hostnames", *lists]:
             print("".join(f"{host}\n" for host in _hosts(lists)), end="")
         case ["show", "config"]:
@@ -118,7 +118,7 @@ def scontrol(arguments: Sequence[str]) -> int:
             with Client.for_site() as client:
                 list(for_each(job_ids(words), getattr(client, verb)))
         case ["create" | "update" | "delete" as verb, *_]:
-            change(verb, arguments[1:])
+            change(verb, arguments[1:], "quiet" in options)
         case _:
             can = "show config, job, node, partition, reservation and hostnames; "
             can += "requeue, hold, release, create, update and delete"

@@ -12,7 +12,7 @@ import os
 from pathlib import Path
 from typing import NamedTuple
 
-from hocket.agent.shim.launcher import apply_umask
+from hocket.agent.shim.launcher import PID_VARIABLE, apply_umask
 from hocket.agent.shim.ulimits import apply_limits, limit_variables
 from hocket.client.logins import (
     NOT_TEXT,
@@ -28,6 +28,7 @@ from hocket.slurm.options import Options
 from hocket.slurm.task_input import passes_input
 
 OF_A_NODE = {"SLURM_PROCID", "SLURM_LOCALID", "SLURM_GTIDS", "SLURM_NODEID", "SLURM_JOB_GPUS"}
+OF_A_NODE |= {PID_VARIABLE}
 
 _LENGTH_BYTES = 4
 

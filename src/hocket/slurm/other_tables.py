@@ -1,4 +1,4 @@
-"""Every option and input variable of Slurm 22.05's commands other than `sbatch` and `srun`.
+"""Every option and input variable of Slurm's commands but `sbatch` and `srun`, up to 26.05.
 
 Each is honoured, harmless or refused by name. A command's fields are listed in its own module, and
 any other field is refused. `job_words.date` honours SLURM_TIME_FORMAT, and `main` SLURM_EXIT_ERROR.
@@ -9,7 +9,8 @@ These variables are harmless, since Hocket has one cluster, hides no pool, puts 
 and refuses what they would tune: SLURM_CONF, SLURM_CONF_OUT, SLURM_DEBUG_FLAGS, SLURM_BITSTR_LEN,
 SLURM_TOPO_LEN, SLURM_EXIT_IMMEDIATE, SQUEUE_PRIORITY, SQUEUE_SIBLING, SCONTROL_FUTURE,
 SCONTROL_SIBLING, and those that end in _ALL, _LOCAL or _FEDERATION. So are SALLOC_BELL,
-SALLOC_NO_BELL, SCANCEL_VERBOSE, SCANCEL_FULL, SCANCEL_CTLD and SCANCEL_HURRY.
+SALLOC_NO_BELL, SCANCEL_VERBOSE, SCANCEL_FULL, SCANCEL_CTLD, SCANCEL_HURRY, SLURM_JSON and
+SLURM_YAML.
 """
 
 import os
@@ -60,7 +61,7 @@ class Table(NamedTuple):
 SACCT = Table(
     honoured="j,jobs= u,user= name= r,partition= A,account= s,states= S,starttime= E,endtime= "
     "o,format= b,brief P,parsable2 p,parsable delimiter= n,noheader M,clusters=",
-    harmless="a,allusers X,allocations L,allclusters noconvert",
+    harmless="a,allusers X,allocations L,allclusters noconvert array expand-patterns",
     refused="x,associations= B,batch-script c,completion C,constraints= D,duplicates env-vars "
     "federation f,file= F,flags= g,gid= group= h,help e,helpformat json local l,long i,nnodes= "
     "I,ncpus= N,nodelist= q,qos= R,reason= K,timelimit-max= k,timelimit-min= T,truncate uid= "
@@ -72,9 +73,9 @@ SACCT = Table(
 SQUEUE = Table(
     honoured="j,jobs[=] u,user= me n,name= p,partition= A,account= t,states= w,nodelist= "
     "o,format= O,Format= S,sort= h,noheader l,long r,array R,reservation= start",
-    harmless="a,all local noconvert",
+    harmless="a,all local noconvert expand-patterns only-job-state",
     refused="array-unique M,clusters= federation help hide i,iterate= json L,licenses= P,priority "
-    "q,qos= sibling s,steps[=] usage v,verbose V,version yaml",
+    "notme q,qos= running-over= running-under= sibling s,steps[=] usage v,verbose V,version yaml",
     variables={
         "SLURM_CLUSTERS": "clusters",
         "SQUEUE_ACCOUNT": "account",
@@ -102,7 +103,7 @@ SINFO = Table(
     "l,long R,list-reasons r,responding d,dead",
     harmless="e,exact a,all local noconvert",
     refused="M,clusters= federation help hide i,iterate= json T,reservation S,sort= usage "
-    "v,verbose V,version yaml",
+    "F,future v,verbose V,version yaml",
     variables={
         "SINFO_FORMAT": "format",
         "SINFO_PARTITION": "partition",
@@ -112,10 +113,10 @@ SINFO = Table(
     repeatable=["partition", "nodes", "states"],
 )
 SCANCEL = Table(
-    honoured="me u,user= n,name= p,partition= A,account= t,states= M,clusters=",
-    harmless="Q,quiet v,verbose f,full",
-    refused="b,batch cron ctld help H,hurry i,interactive w,nodelist= q,qos= R,reservation= "
-    "sibling= s,signal= usage V,version wckey=",
+    honoured="me u,user= n,name= p,partition= A,account= t,states= M,clusters= Q,quiet",
+    harmless="v,verbose f,full",
+    refused="b,batch c,cron ctld help H,hurry i,interactive w,nodelist= q,qos= R,reservation= "
+    "admin-comment= sibling= s,signal= usage V,version wckey=",
     variables={
         "SCANCEL_ACCOUNT": "account",
         "SCANCEL_BATCH": "batch",
@@ -133,9 +134,10 @@ SCANCEL = Table(
     reads_empty_variables=True,
 )
 SCONTROL = Table(
-    honoured="o,oneliner",
-    harmless="d,details a,all Q,quiet v,verbose",
-    refused="M,clusters= federation F,future h,help hide local sibling u,uid= V,version",
+    honoured="o,oneliner Q,quiet",
+    harmless="d,details a,all v,verbose",
+    refused="M,clusters= federation F,future h,help hide local sibling u,uid= V,version "
+    "json[=] yaml[=]",
     variables={},
 )
 REFUSED_BY_SALLOC = "SALLOC_IMMEDIATE", "SALLOC_KILL_CMD", "SLURM_CLUSTERS"

@@ -15,6 +15,7 @@ from hocket.model.words import printable
 from hocket.slurm import job_words as words
 from hocket.slurm.binding import hosts_in
 from hocket.slurm.nodes import Node, nodes_in, nodes_of
+from hocket.slurm.options import Options
 from hocket.slurm.selection import RECENT_S, job_ids, selected, with_waiting_elements_joined
 
 REQUESTS_AT_ONCE = 8
@@ -27,14 +28,15 @@ CONFIG = {
 Record = Sequence[dict[str, object]]
 
 
-def show(kind: str, name: str | None, on_one_line: bool) -> None:
+def show(kind: str, name: str | None, options: Options) -> None:
+    on_one_line = "oneliner" in options
     if name == "":  # as from a variable that is not set
         raise HocketError(f"the name of that {kind} is empty")
     with Client.for_site() as client:
         records = list(RECORDS[kind](client, name))
     if name and not records:
         raise HocketError(f"there is no {kind} {name}")
-    if kind == "reservation" and not records:
+    if kind == "reservation" and not records and "quiet" not in options:
         print("No reservations in the system")
     for record in records:
         lines = (" ".join(f"{key}={it}" for key, it in line.items()) for line in record if line)

@@ -1,7 +1,7 @@
 """Every option and input variable of Slurm's `sbatch` and `srun`, and what Hocket does with it.
 
-The list is that of Slurm 22.05, of its development branch for 27.05, and of the Pyxis plugin.
-`--after-save` is Hocket's own.
+The list is that of Slurm 22.05 and 26.05, of its development branch for 27.05, and of the Pyxis
+plugin. `--after-save` is Hocket's own.
 """
 
 from typing import Literal, NamedTuple
@@ -83,7 +83,7 @@ TABLE = (
     Row("mem-per-gpu=", HONOURED, HARMLESS, "SBATCH_MEM_PER_GPU SLURM_MEM_PER_GPU"),
     Row("mem-update=", REFUSED, REFUSED),
     Row("max-pids=", REFUSED, REFUSED),
-    Row("oom-kill-step[=]", _only("0"), _only("0"), "SLURM_OOM_KILL_STEP"),
+    Row("oom-kill-step[=]", _only("0"), _only("0"), "SLURM_OOMKILLSTEP SLURM_OOM_KILL_STEP"),
     Row("exclusive[=]", _only("|exclusive"), HONOURED, "SBATCH_EXCLUSIVE SLURM_EXCLUSIVE"),
     Row("O,overcommit", HONOURED, HARMLESS, "SBATCH_OVERCOMMIT SLURM_OVERCOMMIT"),
     Row("s,oversubscribe", HARMLESS, HARMLESS),
@@ -252,6 +252,7 @@ TABLE = (
     # Containers
     Row("container=", REFUSED, REFUSED, "SBATCH_CONTAINER SRUN_CONTAINER"),
     Row("container-id=", REFUSED, REFUSED, "SBATCH_CONTAINER_ID SRUN_CONTAINER_ID"),
+    Row("container-type=", REFUSED, REFUSED, "SBATCH_CONTAINER_TYPE SRUN_CONTAINER_TYPE"),
     Row("runtime=", REFUSED, REFUSED, "SBATCH_RUNTIME SRUN_RUNTIME"),
     _pyxis("container-image=", HONOURED),
     _pyxis("container-mounts=", HONOURED),

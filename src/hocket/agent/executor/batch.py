@@ -3,11 +3,13 @@
 An interactive job gets the same variables and commands, as it would from `salloc`.
 """
 
+import grp
 import os
 import re
 import shlex
 import signal
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 from hocket.agent.executor.environment import default_variables
@@ -109,7 +111,10 @@ def shell_variables(launch: Launch, usual: dict[str, str], folder: Path) -> dict
 
 def account_variables(account: UnixAccount | None) -> dict[str, str]:
     uid, gid = (account["uid"], account["gid"]) if account else (os.getuid(), os.getgid())
-    return {"SLURM_JOB_UID": str(uid), "SLURM_JOB_GID": str(gid)}
+    variables = {"SLURM_JOB_UID": str(uid), "SLURM_JOB_GID": str(gid)}
+    with suppress(KeyError):
+        variables["SLURM_JOB_GROUP"] = grp.getgrgid(gid).gr_name
+    return variables
 
 
 def torchrun_names(launch: Launch, usual: dict[str, str]) -> dict[str, str]:
@@ -134,6 +139,7 @@ def batch_variables(
     nodes = f"(x{len(launch.peers)})" if len(launch.peers) > 1 else ""
     defaults = {
         "TMPDIR": "/tmp",
+        "ENVIRONMENT": None if batch is SHELL_BATCH else "BATCH",
         "SLURM_CPUS_ON_NODE": cores,
         "SLURM_JOB_CPUS_PER_NODE": f"{cores}{nodes}",
     }

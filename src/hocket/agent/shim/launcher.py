@@ -21,11 +21,14 @@ PREFIX = "HOCKET_ENV_"
 STEP_PREFIX = f"{PREFIX}1_"  # no name of the job's can begin with a digit
 UMASK_VARIABLE = "SLURM_UMASK"  # in which `sbatch` and `srun` pass on theirs
 OWN_UMASK_VARIABLE = "HOCKET_UMASK"  # and any other submitter
+PID_VARIABLE = "SLURM_TASK_PID"  # a script or a task has its own
 
 is_shell_name = re.compile(r"[A-Za-z_][A-Za-z0-9_]*").fullmatch
 
 _UMASK = re.compile(r"0?[0-7]{1,3}")
 _RESTORE = '[ "${{{held}+set}}" ] && command export "{name}=${held}"; unset {held}\n'
+# A launcher may fork, or enter a container.
+_OWN_PID = f'[ -z "${{{PID_VARIABLE}-}}" ] || {PID_VARIABLE}=$$\n'
 _RUN = 'cd -- "$1" && shift && exec "$@"'
 
 # No shell can set the name of an exported bash function, or one with a dot. But `env -S` can.
@@ -48,7 +51,7 @@ def through_launcher(
     """The command line, and what to add to the launcher's environment."""
     names = list(filter(is_shell_name, variables))
     script = "".join(_RESTORE.format(name=name, held=prefix + name) for name in names)
-    script += umask_command(variables) + ulimit_commands(variables)
+    script += _OWN_PID + umask_command(variables) + ulimit_commands(variables)
     held = {prefix + name: variables[name] for name in names}
     others = (name for name in variables if _FOR_ENV.fullmatch(name) and not is_shell_name(name))
     if odd := dict(enumerate(others)):
