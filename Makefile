@@ -63,15 +63,24 @@ unpack = rm -rf $@.new && mkdir $@.new && cd $@.new && { apt-cache show slurmd |
 	apt-get download -qq $$(apt-get install --simulate --reinstall --no-install-recommends $1 | awk '/^Inst/ {print $$2}') && \
 	for package in *.deb; do dpkg --extract $$package . && rm $$package || exit; done
 
+# Debian's installer would make these links.
+link_daemons = for name in slurmctld slurmd slurmstepd; do [ -e usr/sbin/$$name ] || ln -s $$name-wlm usr/sbin/$$name; done
+
 # Slurm's commands are compared with a real Slurm. It is only unpacked, so no sbatch gets on the PATH.
 .venv/slurm: | .venv/ready
-	@( $(call unpack,slurmctld slurmd slurm-client munge) && \
-		for name in slurmctld slurmd slurmstepd; do [ -e usr/sbin/$$name ] || ln -s $$name-wlm usr/sbin/$$name; done \
-	) >/dev/null 2>&1 && mv $@.new $@ || echo "apt-get has no Slurm, so the comparison with it is skipped"
+	@( $(call unpack,slurmctld slurmd slurm-client munge) && $(link_daemons) ) >/dev/null 2>&1 && mv $@.new $@ || \
+		echo "apt-get has no Slurm, so the comparison with it is skipped"
 
 .venv/slurmdbd: | .venv/slurm
 	@( $(call unpack,slurmdbd mariadb-server-core) ) >/dev/null 2>&1 && mv $@.new $@ || \
 		echo "apt-get has no database for Slurm, so the comparison of its commands is skipped"
+
+# The newest Slurm that Debian has, in the release that it is preparing. It uses the older MariaDB,
+# since that release's client library refuses every answer to slurmdbd.
+.venv/newest-slurm: | .venv/ready
+	@( rm -rf $@.new && tools/unpack_debian.sh forky $@.new slurmctld slurmd slurm-client munge slurmdbd && \
+		cd $@.new && rm usr/lib/*/libmariadb.so.* && $(link_daemons) ) >/dev/null && mv $@.new $@ || \
+		echo "apt-get has no newer Slurm, so the comparison with it is skipped"
 
 # Debian has no Apptainer, and conda-forge has.
 .venv/apptainer: | .venv/ready
@@ -84,7 +93,7 @@ unpack = rm -rf $@.new && mkdir $@.new && cd $@.new && { apt-cache show slurmd |
 		$@/bin/pip install --quiet --constraint requirements.lock msgspec pyyaml typer cryptography uvloop psutil || \
 		{ rm -rf $@; echo "micromamba could not install a Python, so its tests are skipped"; }
 
-test-tools: setup .venv/torch .venv/submitit .venv/slurm .venv/slurmdbd .venv/apptainer .venv/conda-python browser network-tools fence-agents podman openmpi
+test-tools: setup .venv/torch .venv/submitit .venv/slurm .venv/slurmdbd .venv/newest-slurm .venv/apptainer .venv/conda-python browser network-tools fence-agents podman openmpi
 
 # Many tests start a cluster or a training framework, so there are three workers to four cores.
 MARKS := not slow

@@ -5,6 +5,7 @@
 
 import os
 import random
+import re
 import shlex
 import sys
 import tempfile
@@ -20,7 +21,7 @@ from hocket.slurm.commands import SRUN
 from hocket.slurm.layout import lay_out, with_variables
 from hocket.slurm.script import options_of
 from hocket.slurm.shape import in_full
-from tests.slurm.real_slurm import outputs
+from tests.slurm.real_slurm import NEWEST
 
 POOL = Pool("gpu", 8, 400, cores_per_server=96, memory_gib=960)
 CHOICES = (
@@ -66,27 +67,29 @@ def job_variables(line):
     }
 
 
-def _allocation(line, variables):
+def _allocation(slurm, line, variables):
     """Cores and GPUs are summed, since Slurm's split depends on what is free."""
     if variables is None:
         return None
     found = {name: variables.get(f"SLURM_{name}") for name in COMPARED}
     if found["MEM_PER_CPU"] == "1":  # the real Slurm's default
         del found["MEM_PER_CPU"]
+    if slurm == NEWEST:  # it has SLURM_TRES_PER_TASK and SLURM_TRES_BIND for these
+        del found["GPUS_PER_TASK"], found["GPU_BIND"]
     found["cores"] = sum(in_full(variables["SLURM_JOB_CPUS_PER_NODE"]))
     if any(word in line for word in ("--gres", "--gpus", "-G", "--exclusive", "tasks-per-gpu")):
         found["gpus"] = sum(in_full(variables[GPUS_VARIABLE]))
     return {name: value for name, value in found.items() if value}
 
 
-def allocations_that_differ(lines, folder):
+def allocations_that_differ(slurm, lines, folder):
     """From each such line to what Slurm and Hocket give."""
     body = f"env; echo {GPUS_VARIABLE}=$({COUNT_GPUS})"
-    printed = outputs([f"#SBATCH -J job\n#SBATCH {line}\n{body}" for line in lines], folder)
+    printed = slurm.outputs([f"#SBATCH -J job\n#SBATCH {line}\n{body}" for line in lines], folder)
     pairs = {}
     for line, text in zip(lines, printed, strict=True):
         real = text and dict(each.split("=", 1) for each in text.splitlines())
-        pairs[line] = _allocation(line, real), _allocation(line, job_variables(line))
+        pairs[line] = _allocation(slurm, line, real), _allocation(slurm, line, job_variables(line))
     return {line: pair for line, pair in pairs.items() if pair[0] != pair[1]}
 
 
@@ -94,7 +97,15 @@ def allocations_that_differ(lines, folder):
 SETTLE = "while squeue --noheader --steps --format=%i | grep -q '[.][0-9]'; do sleep 0.05; done"
 
 
-def steps_that_differ(jobs, folder):
+def _with_any_nodes(step, tasks):
+    """Numbers the nodes as they appear, unless the step names them."""
+    if "-w " in step or "HOSTFILE" in step:
+        return tasks
+    nodes = {}
+    return re.sub(r":n\d:", lambda it: f":n{nodes.setdefault(it[0], len(nodes) + 1)}:", tasks)
+
+
+def steps_that_differ(slurm, jobs, folder):
     """`jobs` has the srun commands for each #SBATCH line."""
     scripts = [
         f"#SBATCH {line}\n"
@@ -103,9 +114,13 @@ def steps_that_differ(jobs, folder):
     ]
     pairs = {
         (line, step): (real, _tasks(line, step))
-        for (line, steps), text in zip(jobs.items(), outputs(scripts, folder), strict=True)
+        for (line, steps), text in zip(jobs.items(), slurm.outputs(scripts, folder), strict=True)
         for step, real in zip(steps, text.splitlines(), strict=True)
     }
+    if slurm == NEWEST:  # it gives each step the nodes after those of the last
+        pairs = {
+            case: (_with_any_nodes(case[1], real), ours) for case, (real, ours) in pairs.items()
+        }
     return {case: pair for case, pair in pairs.items() if pair[0] != pair[1]}
 
 
@@ -127,7 +142,9 @@ def _tasks(line, step):
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as folder:
-        differences = allocations_that_differ(generated(*map(int, sys.argv[1:])), Path(folder))
+        differences = allocations_that_differ(
+            NEWEST, generated(*map(int, sys.argv[1:])), Path(folder)
+        )
     for line, (real, ours) in differences.items():
         print(f"{line}\n  Slurm:  {real}\n  Hocket: {ours}")
     sys.exit(bool(differences))

@@ -9,7 +9,15 @@ from hocket.cli.main import run
 from hocket.client import Client
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.model.api import JobQuery
+from tests.slurm.real_slurm import NEWEST, OLDEST, RealSlurm
 from tests.waiting import eventually
+
+
+@pytest.fixture(params=[OLDEST, NEWEST], ids=lambda it: it.name)
+def slurm(request: pytest.FixtureRequest) -> RealSlurm:
+    if not all(each.exists() for each in request.param.packages):
+        pytest.skip("no Slurm: run `make test-tools`")
+    return request.param
 
 
 @pytest.fixture(scope="module")

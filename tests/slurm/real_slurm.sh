@@ -1,20 +1,22 @@
 #!/bin/bash
-# real_slurm.sh PACKAGES [DATABASE]: runs every *.sbatch of this folder under a real Slurm, whose Debian packages
-# are unpacked in PACKAGES. NAME.sbatch leaves NAME.out, or else NAME.refused. With the packages of a
-# DATABASE it keeps accounts, and runs only login.sh, as on a login node.
+# real_slurm.sh LAYERS [SCRIPT]: runs every *.sbatch of this folder under a real Slurm, whose folders
+# LAYERS, joined by colons, are laid over /usr. NAME.sbatch leaves NAME.out, or else NAME.refused.
+# With a SCRIPT it keeps accounts, and runs only that, as on a login node.
 # `real_slurm.py` starts this in new namespaces, so it changes nothing on the machine.
 set -eu
 [ $$ = 1 ] || { echo "this must run in namespaces of its own" >&2; exit 1; }
 ip link set lo up
 ip address add 127.0.0.2/8 dev lo # Slurm resolves no name while 127.0.0.1 is the only address
 hostname login
-mount -t overlay overlay -o "lowerdir=$1/usr:${2:+$2/usr:}/usr" /usr
+mount -t overlay overlay -o "lowerdir=$1:/usr" /usr
 mount -t tmpfs tmpfs /run
 mkdir /run/{munge,slurm} /run/slurm/{state,n1,n2,n3,n4}
 echo 127.0.0.1 localhost login >/run/hosts
 mount --bind /run/hosts /etc/hosts
 for gpu in {0..7}; do mknod /run/slurm/gpu$gpu c 1 3; done
 echo "Name=gpu File=/run/slurm/gpu[0-7] Flags=nvidia_gpu_env" >/run/slurm/gres.conf
+# Newer daemons would look for systemd. 22.05 lacks this setting.
+[[ $(slurmd -V) = *" 22.05"* ]] || echo CgroupPlugin=disabled >/run/slurm/cgroup.conf
 export SLURM_CONF=/run/slurm/slurm.conf
 cat >$SLURM_CONF <<END
 ClusterName=real
@@ -64,7 +66,7 @@ fi
 slurmctld
 for node in n{1..4}; do slurmd -N $node; done
 await all_are_idle
-[ $# = 1 ] || { bash login.sh; exit; }
+[ $# = 1 ] || { bash "$2"; exit; }
 
 for script in *.sbatch; do # one at a time, so that each finds the nodes empty
     name=${script%.sbatch}

@@ -1,7 +1,5 @@
 """`sacct`, `squeue` and `sinfo`, beside a real Slurm."""
 
-from tests.slurm.real_slurm import outputs
-from tests.slurm.test_real_slurm import as_root, pytestmark  # noqa: F401
 from tests.slurm.test_scripts import output, submit
 
 LINES = """
@@ -24,7 +22,6 @@ scontrol show job $SLURM_JOB_ID | grep -Eo '(JobState|Restarts|ExitCode|TimeLimi
 """
 
 
-@as_root
-def test_the_same_lines_print_the_same(client, tmp_path):
-    [theirs] = outputs([LINES], tmp_path / "slurm")
+def test_the_same_lines_print_the_same(slurm, client, tmp_path):
+    [theirs] = slurm.outputs([LINES], tmp_path / "slurm")
     assert output(client, submit(LINES)) == theirs.splitlines()

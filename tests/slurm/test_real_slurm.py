@@ -1,17 +1,12 @@
 """The table of options, beside a real Slurm."""
 
-import gzip
-import os
 import re
 
 import pytest
 
 from hocket.slurm.commands import SBATCH, SRUN
-from tests.installed import SLURM
 from tests.slurm.comparison import allocations_that_differ, steps_that_differ
-
-pytestmark = pytest.mark.skipif(not SLURM.exists(), reason="no Slurm: run `make test-tools`")
-as_root = pytest.mark.skipif(os.geteuid() != 0, reason="Slurm's daemons need root")
+from tests.slurm.real_slurm import NEWEST
 
 # They stand for no option: they tune Slurm's own programs, or are read apart from the table.
 NOT_OPTIONS = re.compile(
@@ -69,15 +64,23 @@ srun -N1 -n2 --gpu-bind=mask_gpu:0x3,0x2
 SLURM_MPI_TYPE=pmi2 srun --mpi=none
 srun -N4
 """
+# Here Hocket does as 22.05. The newest Slurm gives the first 96 cores for 72, and the second half
+# of its GPUs. It refuses the steps, for want of cores and for counting GPUs in two ways.
+CHANGED_LINES = {"-n12 --gpus-per-task=1 --cpus-per-gpu=6", "-G16 -n1"}
+CHANGED_STEPS = {
+    ("-N2 --ntasks-per-node=2 --gpus-per-node=4 -c4", step)
+    for step in ("srun -n7 -m plane=2", "SLURM_GRES=gpu:2 srun -N1 -n1")
+}
 
 
 @pytest.mark.parametrize(("name", "command"), [("sbatch", SBATCH), ("srun", SRUN)])
-def test_the_table_has_every_option_and_variable_of_the_manual(name, command) -> None:
-    manual = gzip.decompress((SLURM / f"usr/share/man/man1/{name}.1.gz").read_bytes()).decode()
-    sections = re.split(r'^\.SH "?([A-Z ]+)"?$', re.sub(r"\\f.|\\", "", manual), flags=re.M)
-    text = dict(zip(sections[1::2], sections[2::2], strict=True))
-    options = re.findall(r"^\.TP.*\n(?:-(\w), )?--([\w-]+)(\[?=?)", text["OPTIONS"], re.M)
-    variables = re.findall(r"^\.TP.*\n([A-Z_0-9]+)", text["INPUT ENVIRONMENT VARIABLES"], re.M)
+def test_the_table_has_every_option_and_variable_of_the_manual(slurm, name, command) -> None:
+    options = re.findall(
+        r"^\.TP.*\n(?:-(\w), )?--([\w-]+)(\[?=?)", slurm.manual(name, "OPTIONS"), re.M
+    )
+    variables = re.findall(
+        r"^\.TP.*\n([A-Z_0-9]+)", slurm.manual(name, "INPUT ENVIRONMENT VARIABLES"), re.M
+    )
     assert len(options) > 90 and len(variables) > 50
     assert {long for _, long, _ in options} - command.syntax.by_name.keys() == set()
     for letter, long, value in options:
@@ -86,13 +89,12 @@ def test_the_table_has_every_option_and_variable_of_the_manual(name, command) ->
     assert {it for it in variables if not NOT_OPTIONS.fullmatch(it)} - {*command.variables} == set()
 
 
-@as_root
-def test_a_script_gets_what_slurm_gives(tmp_path) -> None:
-    assert allocations_that_differ(LINES.strip().split("\n"), tmp_path) == {}
+def test_a_script_gets_what_slurm_gives(slurm, tmp_path) -> None:
+    found = allocations_that_differ(slurm, LINES.strip().split("\n"), tmp_path)
+    assert found.keys() == (CHANGED_LINES if slurm == NEWEST else set()), found
 
 
-@as_root
-def test_a_step_s_tasks_are_where_slurm_puts_them(tmp_path, monkeypatch) -> None:
+def test_a_step_s_tasks_are_where_slurm_puts_them(slurm, tmp_path, monkeypatch) -> None:
     monkeypatch.chdir(tmp_path)
     (tmp_path / "hosts").write_text("n2\nn1\nn2\n")
     steps = STEPS.strip().split("\n")
@@ -107,4 +109,5 @@ def test_a_step_s_tasks_are_where_slurm_puts_them(tmp_path, monkeypatch) -> None
         "-G12": ["srun"],
         "-G2 --ntasks-per-gpu=2": ["srun"],
     }
-    assert steps_that_differ(jobs, tmp_path) == {}
+    found = steps_that_differ(slurm, jobs, tmp_path)
+    assert found.keys() == (CHANGED_STEPS if slurm == NEWEST else set()), found

@@ -1,37 +1,37 @@
 """Gives the lines in `lines/` to Debian's Slurm and to Hocket.
 
 Each must have the same exit code and output, unless its comment says otherwise. `refused` gives
-words of Hocket's error, and `differs` words of the manual's account of that difference.
+words of Hocket's error, and `differs` words of the manual's account of that difference. So does
+`older`, for a line that does as under 22.05, and no longer so under the newest Slurm.
 """
 
 import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from itertools import product
 from pathlib import Path
 
 import pytest
 
-from tests.installed import SLURM_DATABASE
-from tests.slurm.real_slurm import on_login_node
-from tests.slurm.test_real_slurm import as_root
+from tests.slurm.real_slurm import NEWEST
 
 LINES = Path(__file__).with_name("lines")
 MANUAL = Path(__file__).parents[2] / "docs/slurm.md"
 PLACES = {"login": "bash run.sh", "job": "sbatch --wait -N1 -n2 --wrap 'bash run.sh'"}
 
 
-@as_root
-@pytest.mark.skipif(not SLURM_DATABASE.exists(), reason="no Slurm: run `make test-tools`")
-@pytest.mark.parametrize("place", PLACES)
-@pytest.mark.parametrize("topic", ["listings", "changes", "starts"])
-def test_a_line_does_as_under_slurm_or_as_the_manual_says(commands, tmp_path, topic, place):
+@pytest.mark.parametrize(
+    ("topic", "place"),
+    [*product(["listings", "changes", "starts"], PLACES), ("reservations", "login")],
+)
+def test_a_line_does_as_under_slurm_or_as_the_manual_says(slurm, commands, tmp_path, topic, place):
     text, script = (LINES / f"{topic}.txt").read_text(), f"place={place} {PLACES[place]}"
     for folder in (folders := [tmp_path / "slurm", tmp_path / "hocket"]):
         folder.mkdir()
         (folder / "lines").write_text(text)
         (folder / "run.sh").symlink_to(LINES / "run.sh")
     with ThreadPoolExecutor() as pool:
-        under_slurm = pool.submit(on_login_node, script, folders[0])
+        under_slurm = pool.submit(slurm.on_login_node, script, folders[0])
         subprocess.run(script, shell=True, cwd=folders[1], check=True)
         under_slurm.result()
     wrong = []
@@ -40,15 +40,17 @@ def test_a_line_does_as_under_slurm_or_as_the_manual_says(commands, tmp_path, to
             [(folder / f"{number}.{kind}").read_text() for kind in ("code", "out", "err")]
             for folder in folders
         )
-        if not is_as_meant(line, theirs, ours):
+        if not is_as_meant(slurm, line, theirs, ours):
             wrong.append(f"{line}\n  Slurm:  {theirs}\n  Hocket: {ours}")
     assert not wrong, "\n".join(wrong)
 
 
-def is_as_meant(line, theirs, ours):
+def is_as_meant(slurm, line, theirs, ours):
     match re.findall(r"  # (\w+): (.*)", line):
         case [("refused", words)]:
             return (int(theirs[0]), int(ours[0]), ours[1]) == (0, 1, "") and words in ours[2]
         case [("differs", words)]:
+            return theirs[:2] != ours[:2] and words in MANUAL.read_text()
+        case [("older", words)] if slurm == NEWEST:
             return theirs[:2] != ours[:2] and words in MANUAL.read_text()
     return theirs[:2] == ours[:2]

@@ -13,7 +13,6 @@ import pytest
 from hocket.agent.shim.steps import MOST_STEPS
 from hocket.client.steps import StepSpec
 from hocket.model.api import JobQuery
-from tests.slurm import real_slurm, test_real_slurm
 from tests.slurm.test_scripts import printed, shell
 from tests.waiting import DEADLINE_S, eventually
 
@@ -67,14 +66,12 @@ def test_input_that_is_not_wanted_is_left_alone(run):
     assert run(INPUT.script) == INPUT.lines
 
 
-@test_real_slurm.pytestmark
-@test_real_slurm.as_root
-def test_a_real_slurm_does_the_same(tmp_path):
+def test_a_real_slurm_does_the_same(slurm, tmp_path):
     cases = VARIABLES, INPUT, FOLDER
     (job := tmp_path / "job.sh").write_text("\n".join(case.script for case in cases))
     outside = "unset $(env | grep -o '^SLURM_[A-Z_]*' | grep -v CONF); GONE=back"
     ways = "#SBATCH -G2 -n1 -c2\nbash", f"{outside} salloc -G2 -n1 -c2 bash", f"{outside} bash"
-    seen = real_slurm.outputs([f"{way} {job}" for way in ways], tmp_path)
+    seen = slurm.outputs([f"{way} {job}" for way in ways], tmp_path)
     assert [it.splitlines() for it in seen] == [[line for it in cases for line in it.lines]] * 3
 
 
