@@ -38,3 +38,12 @@ def test_a_signal_passes_the_launcher_by(client: Client, notice: str, command: s
         echo went on
         """)
     assert output(client, job) == ["told", "went on"]
+
+
+def test_a_script_and_a_task_are_told_their_own_process(client: Client) -> None:
+    job = submit("""
+        #SBATCH -n1
+        echo $((SLURM_TASK_PID - $$))
+        srun bash -c 'echo $((SLURM_TASK_PID - $$))'
+        """)
+    assert output(client, job) == ["0", "0"]
