@@ -28,6 +28,10 @@ said = "rank {RANK} of {WORLD_SIZE} on {HOCKET_SERVER}\\n".format(**os.environ)
 os.write(1, said.encode())
 time.sleep(1)
 """
+STRICT = """import ipaddress, os, socket
+master = ipaddress.IPv4Address(os.environ["MASTER_ADDR"])
+socket.create_connection((str(master), int(os.environ["MASTER_PORT"])))
+"""
 SHARD = """import os, socket, urllib.parse
 store = urllib.parse.urlsplit("tcp://{MASTER_ADDR}:{MASTER_PORT}".format(**os.environ))
 socket.socket().connect((store.hostname, store.port))
@@ -65,7 +69,8 @@ def real_order(log):
 @pytest.mark.parametrize("batch", [True, False], ids=["under srun", "on each server"])
 def test_the_c10d_rendezvous_keeps_an_order_that_is_not_ascending(hocket, batch):
     head = "$(scontrol show hostnames | head -n 1)" if batch else "$MASTER_ADDR"
-    script = f"{'srun ' * batch}{C10D} --nnodes 3 --rdzv-endpoint {head}:29400 worker.py"
+    script = f"{'srun ' * batch}{C10D} --nnodes 3 --rdzv-endpoint {head}:29400 strict.py"
+    (hocket.folder / "strict.py").write_text(STRICT + WORKER)
     hocket.run("drain server0")  # so the larger piece, which comes first, is in the second rack
     status, log = run(hocket, script, servers=3, batch=batch)
     hocket.run("undrain server0")

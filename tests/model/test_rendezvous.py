@@ -1,7 +1,6 @@
 import random
 import socket
-from ipaddress import AddressValueError, IPv4Address
-from urllib.parse import urlsplit
+from ipaddress import IPv4Address, ip_address
 
 import pytest
 
@@ -14,27 +13,44 @@ def spelled(hosts):
 
 
 def meant(text):
-    return socket.getaddrinfo(text, 0, socket.AF_INET, flags=socket.AI_NUMERICHOST)[0][4][0]
+    """By a strict parser, with which the C library must agree."""
+    address = ip_address(text)
+    assert ip_address(socket.getaddrinfo(text, 0, flags=socket.AI_NUMERICHOST)[0][4][0]) == address
+    return str(getattr(address, "ipv4_mapped", address))
 
 
-@pytest.mark.parametrize("servers", [3, 17, 120, 121, 16_384, 19_800])
-def test_addresses_sort_in_the_planned_order_and_name_their_own_servers(servers):
-    first, last = (1, 224) if servers <= 120 else (172, 173)
-    numbers = random.Random(servers).sample(range((first << 24) + 1, last << 24), servers)
+@pytest.mark.parametrize(
+    ("servers", "first_bytes"),
+    [
+        (3, (1, 224)),
+        (5_457, (1, 224)),
+        (5_458, (100, 101)),
+        (16_384, (10, 11)),
+        (27_281, (172, 173)),
+    ],
+)
+def test_addresses_sort_in_the_planned_order_and_name_their_own_servers(servers, first_bytes):
+    numbers = random.Random(servers).sample(range(*(it << 24 for it in first_bytes)), servers)
     hosts = [str(IPv4Address(number)) for number in numbers]
     addresses = spelled(hosts)
     assert addresses == sorted(addresses)
     assert list(map(meant, addresses)) == hosts
-    assert {urlsplit(f"tcp://{it}:29500").port for it in addresses} == {29500}
+    assert addresses[0] == hosts[0]  # which becomes MASTER_ADDR
 
 
 def test_servers_that_sort_as_planned_keep_their_names():
     assert spelled(["gpu1", "gpu10", "gpu9"]) == ["gpu1", "gpu10", "gpu9"]
 
 
-def test_grpc_is_told_to_use_the_c_library_only_if_addresses_are_spelled():
-    assert Rendezvous(["192.0.2.2", "192.0.2.1"]).variables(1)["GRPC_DNS_RESOLVER"] == "native"
-    assert "GRPC_DNS_RESOLVER" not in Rendezvous(["192.0.2.1", "192.0.2.2"]).variables(1)
+@pytest.mark.parametrize(
+    ("command", "address"),
+    [
+        ("torchrun --standalone a.py", "192.0.2.1"),
+        ("torchrun --standalone a.py; torchrun --rdzv-backend c10d b.py", "::ffff:192.0.2.1"),
+    ],
+)
+def test_a_server_that_meets_no_others_keeps_its_plain_address(command, address):
+    assert Rendezvous(["192.0.2.2", "192.0.2.1"], ["sh", "-c", command]).local_address(1) == address
 
 
 def test_names_are_looked_up(monkeypatch):
@@ -60,11 +76,3 @@ def test_servers_without_ipv4_sort_in_the_planned_order():
     addresses = spelled(["2001:db8::2", "2001:db8::1"])
     with the_bug():
         assert addresses == sorted(addresses)
-
-
-@known_bug("it must sort first, and the other spellings sort before a plain one")
-def test_the_address_that_becomes_master_addr_is_one_that_any_resolver_reads():
-    first = min(spelled(["192.0.2.2", "192.0.2.1"]))
-    assert meant(first) == "192.0.2.2"
-    with the_bug(AddressValueError):
-        IPv4Address(first)

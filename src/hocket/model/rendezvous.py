@@ -1,29 +1,32 @@
 """Makes torchrun's c10d rendezvous number servers in the planned order.
 
 It ignores `--node-rank`. It sorts servers by the text of their `--local-addr`, and gives the first
-one's to the workers as `MASTER_ADDR`. POSIX lets the parts of an IPv4 address be hexadecimal, with
-any number of leading zeros: `0x00a.0.0.7` is 10.0.0.7. So each server gets a spelling of its own
-address that sorts at its place, and that works wherever a host name does.
+one's to the workers as `MASTER_ADDR`. So the first server gets its plain IPv4 address. RFC 4291
+also writes 10.0.0.7 as `::ffff:10.0.0.7`, in either case and with optional zeros, and a colon sorts
+after any digit. Each other server gets the spelling of its own address that sorts at its place.
 See journal/rank-order.md.
 """
 
 import socket
-from collections.abc import Sequence
-from itertools import pairwise
+from collections.abc import Iterable, Sequence
+from functools import cache
+from itertools import pairwise, product
 from math import ceil
 
 from hocket.model.job_hosts import for_the_agent
 
-_FIRST_BASES = "0X", "0x"  # not octal, which some libraries would read as decimal
-_REST_BASES = "0", "0X", "0x"
-_MOST_FIRST_PARTS = 120  # since Python allows 63 letters in a part of a host name
+_ZERO_GROUPS = "0:", "00:", "000:", "0000:"
+_MOST_ZERO_GROUPS = 4  # of five, since `::` stands for one at least
 _ANY_PORT = 9
 
 
 class Rendezvous:
-    def __init__(self, hosts: Sequence[str]) -> None:
+    def __init__(self, hosts: Sequence[str], command: Sequence[str] = ()) -> None:
+        """A server that meets no others is its own first, and so keeps its plain address."""
+        text = " ".join(command)
+        is_alone = "--standalone" in text and "c10d" not in text
         self._hosts = hosts
-        self._is_sorted = all(one <= other for one, other in pairwise(hosts))
+        self._is_plain = is_alone or all(one <= other for one, other in pairwise(hosts))
 
     def variables(self, place: int) -> dict[str, str]:
         """Defaults for torchrun on one of the servers.
@@ -33,20 +36,20 @@ class Rendezvous:
         variables, first = {"PET_LOCAL_ADDR": self.local_address(place)}, self._hosts[0]
         if place == 0 and first != socket.gethostname() and not first.startswith("127."):
             variables["PET_RDZV_CONF"] = "is_host=1"
-        if variables["PET_LOCAL_ADDR"] != self._hosts[place]:
-            variables["GRPC_DNS_RESOLVER"] = "native"  # its own reads only decimal addresses
         return variables
 
     def local_address(self, place: int) -> str:
         """It may look up a name. A server with no IPv4 address keeps its plain name or address."""
         host = self._hosts[place]
-        if self._is_sorted:
+        if self._is_plain:
             return host
         try:
             address = _ipv4_address(host, neighbour=self._hosts[place - 1])
         except (OSError, UnicodeError):
             return host
-        return _spelled(address, place, len(self._hosts))
+        return (
+            _spelled(address, len(self._hosts) - 1 - place, len(self._hosts)) if place else address
+        )
 
 
 def _ipv4_address(host: str, neighbour: str) -> str:
@@ -59,20 +62,31 @@ def _ipv4_address(host: str, neighbour: str) -> str:
         return str(route.getsockname()[0])
 
 
-def _spelled(address: str, place: int, servers: int) -> str:
-    """In a wide job, neighbours share the spelling of their first byte, which must then be equal.
+def _spelled(address: str, later: int, servers: int) -> str:
+    """The spelling that leaves room for so many later servers.
 
-    The other three bytes, written as one number, order them.
+    In a wide job, neighbours share a prefix. The spelling of their first byte, which must then be
+    equal, orders them.
     """
-    first, _, rest = address.partition(".")
-    if (sharing := ceil(servers / _MOST_FIRST_PARTS)) > 1:
-        number = int.from_bytes(socket.inet_aton(address)[1:])
-        rest = _part(number, _REST_BASES, place % sharing, sharing)
-    return f"{_part(int(first), _FIRST_BASES, place // sharing, ceil(servers / sharing))}.{rest}"
+    sharing = ceil((servers - 1) / len(prefixes := _prefixes()))
+    endings = _endings(address) if sharing > 1 else [address]
+    return prefixes[later // sharing] + endings[min(later % sharing, len(endings) - 1)]
 
 
-def _part(number: int, bases: Sequence[str], place: int, places: int) -> str:
-    """More leading zeros sort earlier, whatever number above 0 follows them."""
-    in_a_base = ceil(places / len(bases))
-    base, zeros = bases[place // in_a_base], in_a_base - 1 - place % in_a_base
-    return base + "0" * zeros + format(number, "o" if base == "0" else "x")
+@cache
+def _prefixes() -> list[str]:
+    """Those that map an IPv4 address, from the last in order to the first."""
+    counts = range(_MOST_ZERO_GROUPS + 1)
+    zeros = ("".join(groups) for count in counts for groups in product(_ZERO_GROUPS, repeat=count))
+    return sorted((f"::{it}{mark}:" for it in zeros for mark in _cases("ffff")), reverse=True)
+
+
+def _endings(address: str) -> list[str]:
+    """The last two groups, from the last in order to the first."""
+    digits = socket.inet_aton(address).hex()
+    firsts = {*_cases(digits[:2]), *_cases(digits[:2].removeprefix("0"))}
+    return sorted([address, *(f"{it}{digits[2:4]}:{digits[4:]}" for it in firsts)], reverse=True)
+
+
+def _cases(text: str) -> Iterable[str]:
+    return map("".join, product(*({letter, letter.upper()} for letter in text)))

@@ -2,6 +2,7 @@
 
 import os
 from collections import ChainMap, Counter
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import BinaryIO, NamedTuple
 
@@ -72,7 +73,11 @@ def with_variables(given: Options) -> Options:
 
 
 def lay_out(
-    options: Options, shared: BinaryIO, has_input: bool, only_first: bool = False
+    options: Options,
+    shared: BinaryIO,
+    has_input: bool,
+    only_first: bool = False,
+    command: Sequence[str] = (),
 ) -> list[Task]:
     """The step's tasks, node by node. `shared` is the file that the job's sruns all open.
 
@@ -108,7 +113,7 @@ def lay_out(
         ranks[node_id].append(rank)
     shared.write(b".")  # so its size counts the steps
     common = _variables(options, shape, step_hosts, shared.tell() - 1)
-    widths, rendezvous = _widths(), Rendezvous(step_hosts)
+    widths, rendezvous = _widths(), Rendezvous(step_hosts, command)
     tasks: list[Task] = []
     for node_id, node in enumerate(taken):
         most = 0 if wants_no_gpus(asked) else shape.gpus or widths[node]

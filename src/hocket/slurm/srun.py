@@ -67,7 +67,8 @@ def srun(arguments: Sequence[str]) -> int:
             wanted = StepSpec(tuple(command), variables, container=_container(options))
             has_input = caller.has_input if caller else passes_input(options)
             has_terminal = bool(caller and caller.has_terminal)
-            tasks, streams = lay_out(options, shared, has_input, has_terminal), Streams(options)
+            tasks = lay_out(options, shared, has_input, has_terminal, command)
+            streams = Streams(options)
             for task in tasks:
                 streams.open(task.rank, task.pattern_values())
             wanted = replace(wanted, env=_flows(tasks) | wanted.env | streams.variables())
