@@ -12,7 +12,6 @@ import pytest
 from hocket.agent.shim.steps import ROOM_AT_END_BYTES
 from hocket.client.steps import StepSpec
 from tests.end_to_end.test_peers import TRAIN, Pair, client, lab, paused
-from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 __all__ = ["client", "lab"]
@@ -76,6 +75,20 @@ def test_what_a_save_prints_while_srun_is_away_arrives_or_is_shown_as_lost(
     assert bool(end.lost_output) == ("were lost" in (tmp_path / "errors").read_text()) != fits
 
 
+def test_a_step_s_own_file_gets_what_a_paused_server_had(lab, client, tmp_path):
+    script = "srun -o own " + task("wait_for('go'); print(6 * 7)")
+    (job := Pair(lab, client, tmp_path, script, grace_s=5.0)).await_training()
+    client.cancel(job.id)
+    await_told(job)
+    with paused(shim := job.shim(1)):
+        eventually(lambda: has_stopped(shim))
+        (tmp_path / "go").touch()
+        eventually((tmp_path / "run/1").exists)
+        job.await_no_processes(0)
+    job.end()
+    assert "42" in (tmp_path / "own").read_text().splitlines()
+
+
 def test_output_that_srun_never_gets_is_in_the_log_and_its_file_says_so(lab, client, tmp_path):
     script = "srun " + task("wait_for('go'); print(6 * 7)")
     (job := Pair(lab, client, tmp_path, script, grace_s=5.0)).await_training()
@@ -95,7 +108,8 @@ def test_output_that_srun_never_gets_is_in_the_log_and_its_file_says_so(lab, cli
     ("options", "file"),
     [
         ("", "slurm-*.out"),
-        pytest.param("-o task%t", "task1", marks=known_bug("a step's own file is left as it is")),
+        ("-o 'logs é/%x-%J-%N-%n-%2t'", "logs é/*-1-01"),
+        ("-o both -e errors", "both"),
     ],
 )
 def test_its_own_server_adds_that_output_to_the_file(lab, client, tmp_path, options, file):
@@ -108,8 +122,7 @@ def test_its_own_server_adds_that_output_to_the_file(lab, client, tmp_path, opti
     (tmp_path / "go").touch()
     job.end()
     lines = next(tmp_path.glob(file)).read_text().splitlines()
-    with the_bug():
-        assert lines.count("last words") == 1
+    assert lines.count("last words") == 1
 
 
 def test_srun_kills_no_task_within_its_grace(lab, client, tmp_path):

@@ -198,16 +198,25 @@ hostname --version"""
     assert output(client, submit(script))[0].startswith("hostname")
 
 
-def test_a_killed_step_adds_nothing_to_the_file_of_a_later_one(client):
-    script = """
+@pytest.mark.parametrize(
+    ("later", "rows"),
+    [
+        ("srun -o rows echo fresh", ["fresh"]),
+        ("ln -s rows link; srun -o link echo fresh", ["fresh"]),
+        ("echo fresh >new; mv new rows", ["fresh"]),
+        ("srun --open-mode=append -o rows echo fresh", ["fresh", "stale"]),
+    ],
+)
+def test_a_killed_step_adds_to_its_file_unless_that_was_written_anew(client, later, rows):
+    script = f"""
 #SBATCH -N1 -n1
 srun -o rows sh -c ': >began; until [ -e go ]; do sleep 0.1; done; echo stale; : >printed' &
 until [ -e began ]; do sleep 0.1; done
 kill -KILL $!; wait; : >go
 until [ -e printed ]; do sleep 0.1; done
-srun -o rows echo fresh"""
+{later}"""
     output(client, submit(script))
-    assert Path("rows").read_text() == "fresh\n"
+    assert Path("rows").read_text().splitlines()[::2] == rows  # a heading stands between them
 
 
 def test_long_names_of_its_tasks_files_do_not_make_a_step_too_large(client):

@@ -60,7 +60,7 @@ def srun(arguments: Sequence[str]) -> int:
     caller = None
     if DEPUTY_OPTION in arguments[:1]:
         caller = become_caller(SRUN.parse(arguments := arguments[1:])[0])
-    with Path(os.environ[STEPS_VARIABLE]).open("ab", buffering=0) as shared:
+    with Path(os.environ[STEPS_VARIABLE]).open("ab", buffering=0) as shared, ExitStack() as tidying:
         with failing_the_job():
             options, command = _read(arguments)
             variables = _step_variables(options)  # before `Streams` raises its limits
@@ -68,14 +68,18 @@ def srun(arguments: Sequence[str]) -> int:
             has_input = caller.has_input if caller else passes_input(options)
             has_terminal = bool(caller and caller.has_terminal)
             tasks = lay_out(options, shared, has_input, has_terminal, command)
-            streams = Streams(options)
+            tidying.callback((streams := Streams(options)).remove_marks)
             for task in tasks:
                 streams.open(task.rank, task.pattern_values())
-            wanted = replace(wanted, env=_flows(tasks) | wanted.env | streams.variables())
+            files = streams.variables(tasks[0].pattern_values())
+            wanted = replace(wanted, env=_flows(tasks) | wanted.env | files)
         if has_terminal:
             return _leave_to_caller(options, wanted, min(tasks, key=lambda task: task.rank))
         try:
             exit_code = _run(options, replace(wanted, input=has_input), tasks, streams)
+        except StepLost:  # its shim will add what it still has
+            tidying.pop_all()
+            raise
         finally:
             for task in tasks:
                 streams.finish(task.rank)

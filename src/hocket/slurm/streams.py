@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from hocket.agent.shim import step_files
 from hocket.agent.shim.output_files import TASK_FILES_VARIABLE, file_behind, packed
 from hocket.agent.shim.process_tree import read_process
 from hocket.model import file_patterns
@@ -118,6 +119,7 @@ class Streams:
         self._has_complained = False
         self.has_lost_stdout = False  # its own, which a script may take for a result
         self._by_path: dict[Path, int] = {}
+        self._mark, self._marks = os.urandom(8).hex(), list[Path]()
         self._targets: dict[tuple[int, str], int] = {}
         self._unfinished: dict[tuple[int, str], bytearray] = {}
         most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -128,14 +130,15 @@ class Streams:
         for own, (stream, pattern) in enumerate(self._patterns.items(), start=1):
             self._targets[task, stream] = self._open(pattern, values) if pattern else own
 
-    def variables(self) -> dict[str, str]:
-        """Tell the tasks' shims which of the job's files get any output that they cannot hand over.
+    def variables(self, values: Mapping[str, object]) -> dict[str, str]:
+        """Tell the tasks' shims which files get any output that they cannot hand over.
 
-        The step's own files are left out, since a later step may have written those anew.
+        `values` are those of any one task's file patterns.
         """
         streams = enumerate(self._patterns.items(), start=1)
         paths = {stream: file_behind(own) for own, (stream, pattern) in streams if not pattern}
-        return {TASK_FILES_VARIABLE: packed(paths)}
+        own = step_files.described(self._patterns, values, self._mark) if self._marks else ""
+        return {TASK_FILES_VARIABLE: packed(paths), step_files.STEP_FILES_VARIABLE: own}
 
     def write(self, task: int, stream: str, data: bytes) -> None:
         """No data ends the stream."""
@@ -167,6 +170,11 @@ class Streams:
             except OSError as error:
                 say(f"srun: error: output may be lost: {error.strerror}")
 
+    def remove_marks(self) -> None:
+        """For once no shim has anything more for the files."""
+        for mark in self._marks:
+            step_files.remove_mark(mark)
+
     def _goes_straight(self, task: int, stream: str) -> bool:
         """A lone task on a terminal may be showing a prompt."""
         is_alone = len(self._targets) == len(self._patterns)
@@ -182,5 +190,8 @@ class Streams:
         if path not in self._by_path:
             path.parent.mkdir(parents=True, exist_ok=True)
             flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND | (0 if self._appends else os.O_TRUNC)
+            is_new = not (self._appends and path.exists())
             self._by_path[path] = os.open(path, flags, 0o666)
+            if stat.S_ISREG((status := os.fstat(self._by_path[path])).st_mode):
+                self._marks.append(step_files.leave_mark(path, status.st_ino, self._mark, is_new))
         return self._by_path[path]
