@@ -19,7 +19,7 @@ rank 0 is ever connected to: it becomes `MASTER_ADDR`. The last two options were
 | Spellings of the IPv4-mapped IPv6 address, such as `::FFfF:10.0.0.7` | There are 41,872, and up to 5,457 servers the first keeps its plain address. Any other rank 0 gets colons in `MASTER_ADDR`, and an independent check saw `tcp://$MASTER_ADDR:$MASTER_PORT` fail so. That would hit every job of 16,384 servers. It also needs IPv6 sockets. |
 | **Hexadecimal IPv4, such as `0X00a.0.0.7`** | POSIX defines it for `inet_addr`, and so for `getaddrinfo`. It needs no resolver and no IPv6, fits in a URL, and cannot be misread as decimal. |
 
-The first byte has 120 spellings within the 63 letters that Python allows, and the other three, as one number,
+Hexadecimal has since [given way to the mapped spellings](bugs/master-addr-in-hexadecimal.md). Its first byte has 120 spellings within the 63 letters that Python allows, and the other three, as one number,
 have 165. That orders 19,800 servers. Above 120, their first bytes must be equal. Servers whose names
 already sort as planned keep those.
 

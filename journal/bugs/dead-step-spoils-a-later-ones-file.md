@@ -7,8 +7,9 @@ Also, `srun -n192 -o FOLDER/%t.out` with a long folder was refused as too large.
 
 **The fix.** That fix is undone for `srun`'s own `--output` and `--error`. The job's files are named once for the step.
 
-**Still open.** As in 0.3, such a file lacks what `srun` never took. The server's log has it, and the status says `Lost output`, so a spoilt file was worse.
-The inode cannot tell the steps apart, since emptying a file keeps it.
+**The later fix.** That left such a file without what `srun` never took. Now `srun` leaves a mark beside the file, and a later one that empties it removes the mark.
+The shim adds only to a marked file, and expands one pattern for all tasks. The inode alone cannot tell steps apart, since emptying keeps it. Nor can the file's date,
+since other tasks write too, and NFS 3 has no extended attributes. A file that the shell empties keeps its mark, and is added to as by any writer that has it open.
 
-**The tests.** `test_a_killed_step_adds_nothing_to_the_file_of_a_later_one` and the next in `tests/slurm/test_running_scripts.py`.
-The second case of `test_its_own_server_adds_that_output_to_the_file` in `tests/end_to_end/test_ending_steps.py` is expected to fail.
+**The tests.** `test_a_killed_step_adds_to_its_file_unless_that_was_written_anew` and the next in `tests/slurm/test_running_scripts.py`,
+and `test_its_own_server_adds_that_output_to_the_file` in `tests/end_to_end/test_ending_steps.py`.

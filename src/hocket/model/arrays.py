@@ -13,12 +13,13 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from hocket.model.job_ids import split_id as split_id
+
 MOST_ELEMENTS = 10_000
 HIGHEST_INDEX = 9_999_999
 
 _SPAN = re.compile(r"([0-9]{1,9})(?:-([0-9]{1,9})(?::([0-9]{1,9}))?)?")
 _LIMIT = re.compile(r"[0-9]{1,9}")
-_ELEMENT = re.compile(r"([0-9]+)_(0|[1-9][0-9]{0,8})")
 
 
 class Indices(Struct, frozen=True, array_like=True, gc=False):
@@ -92,12 +93,6 @@ def _span(text: str) -> tuple[int, int, int]:
 
 def element_id(array: str, index: int) -> str:
     return f"{array}_{index}"
-
-
-def split_id(job: str) -> tuple[str, int | None]:
-    """An element's array and index. Any other job has itself and none."""
-    found = _ELEMENT.fullmatch(job) if "_" in job else None
-    return (found[1], int(found[2])) if found else (job, None)
 
 
 def id_order(job: str) -> tuple[int, str, int]:

@@ -3,6 +3,8 @@
 import re
 from collections.abc import Mapping
 
+from hocket.model.job_ids import split_id
+
 LETTERS = "jJxuAaNnts%"
 NO_INDEX = 4294967294  # what Slurm gives for %a outside an array
 
@@ -19,8 +21,6 @@ def check(pattern: str) -> None:
 def values_of(
     job: str, name: str, user: str, host: str, node_rank: int, rank: int
 ) -> dict[str, object]:
-    from hocket.model.arrays import split_id  # shims import the rest, and have no msgspec
-
     array, index = split_id(job)
     return {
         "j": job,

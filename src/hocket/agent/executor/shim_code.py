@@ -18,7 +18,7 @@ from hocket.site import linux
 
 _FILES = (
     *("__init__.py", "agent/__init__.py", "agent/timeouts.py", "agent/shim/*.py"),
-    *("model/__init__.py", "model/file_patterns.py", "model/hostlist.py"),
+    *("model/__init__.py", "model/file_patterns.py", "model/hostlist.py", "model/job_ids.py"),
     *("site/__init__.py", "site/linux.py", "site/prctl.py", "site/signal_wait.py"),
 )
 _NEVER_STALE = MAGIC_NUMBER + (1).to_bytes(4, "little") + bytes(8)  # a header, as in PEP 552
