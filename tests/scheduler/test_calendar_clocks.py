@@ -126,6 +126,18 @@ def test_a_job_that_one_clock_kept_out_starts_once_that_is_set_right(site):
     assert site.state.jobs["1"].state == "running"
 
 
+def test_a_job_that_one_clock_keeps_out_of_its_own_reservation_is_told_so(site):
+    site.write(commands.Reserve(NewReservation("ours", duration_s=3600, users=("alice",))))
+    (wrong := site.nodes[site.state.ledger.leader - 1]).clock_error_s = 7200
+    site.wait(5.0)
+    site.write(commands.Submit("alice", "key", JobSpec(("sleep", "1000"), 8, reservation="ours")))
+    site.wait(10.0)
+    assert "clocks" in next(places.reasons(site.state, site.state.jobs["1"]))
+    wrong.clock_error_s = 0
+    site.wait(20.0)
+    assert site.state.jobs["1"].state == "running"
+
+
 def test_nor_does_it_ask_a_job_too_late(site):
     run_a_job_that_can_save(site)
     assert not is_asked_to_leave(site, in_s=400)

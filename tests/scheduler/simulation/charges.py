@@ -34,6 +34,7 @@ class Charges:
         self._timeline, self._counts = timeline, counts
         self._lives: dict[tuple[int, str, int], _Life] = {}  # by server, job and attempt
         self._placed_s: dict[tuple[str, int], float] = {}  # at the earliest
+        self._guessed: set[tuple[str, int]] = set()  # booked with no record, after a restore
         self._entries_s = 0.0, 0.0  # when the last two were written
         self._has_true_dates = True
 
@@ -89,6 +90,8 @@ class Charges:
         attempts = range(_unbooked(old) if old else 1, _unbooked(job))
         own = [(n, it) for (_, name, n), it in self._lives.items() if name == job.id and it.size]
         lives = [(attempt, life) for attempt, life in own if attempt in attempts]
+        if old and (old.id, old.attempt) in self._guessed:
+            return  # the forgotten log may have guessed more, and the ticket has that
         recorded = Counter(attempt for attempt, life in lives if life.has_record)
         if len(recorded) < len(attempts) or any(recorded[n] < it.width for n, it in lives):
             return  # a task with no record has no bound that a restore keeps
@@ -126,6 +129,8 @@ class Charges:
         assert least_s - ROUNDING_S <= charged_s <= most_s + ROUNDING_S, (
             f"usage: job {job.id} is charged {charged_s:.2f} s for {least_s:.2f} to {most_s:.2f}"
         )
+        if job.restored and not all(life.has_record for life in lives):
+            self._guessed.add((old.id, old.attempt))
         self._counts["tasks with no record"] += sum(
             life.began_s < math.inf and not life.has_record for life in lives
         )

@@ -106,7 +106,20 @@ class Calendar(Feature):
         least = spec.min_accelerators or spec.accelerators
         smallest = Placement((0,), tuple(range(least)))
         may_save = not self.state.ledger.failed_save(job)
-        return self._closed(job, SLACK_S + self._stay_s(job, smallest, ASKING_S, may_save))
+        stay_s = SLACK_S + self._stay_s(job, smallest, ASKING_S, may_save)
+        others = (self._closed_by(it, job, stay_s) for it in self.state.ledger.other_clocks_s)
+        return self._closed(job, stay_s).union(*others)
+
+    def _closed_by(self, ahead_s, job, stay_s):
+        """A clock that disagrees with the date. A job waits until it allows the start too."""
+        ledger, meant = self.state.ledger, self._meant.get(job.id.partition("_")[0])
+        now_s, closed = ledger.date_s + ahead_s, set()
+        for it in ledger.calendar:
+            if it.reason != meant and it.start_s - stay_s < now_s < it.end_s:
+                closed.update(numbers_in(it.servers))
+            elif it.reason == meant and not it.start_s <= now_s < it.end_s:
+                closed.update(range(len(self.state.servers)))
+        return closed
 
     def before(self, command):
         state, self._start = self.state, start_in(command)
