@@ -1,6 +1,7 @@
 """A segment lies in one rack, wherever the planner counts servers."""
 
 import random
+from itertools import combinations
 
 import pytest
 from msgspec.structs import replace
@@ -9,7 +10,6 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.mesh import Dimension
 from hocket.model.planning import Waiting
-from tests.known_bugs import known_bug, the_bug
 from tests.planner.driver import Driver, loop, with_pods
 from tests.planner.views import (
     gone,
@@ -88,12 +88,17 @@ def test_a_stream_of_other_jobs_does_not_put_off_the_latest_start(seed):
     assert len(promised_s) > 5
 
 
-@known_bug("only the order that Hocket gives keeps segments whole")
-def test_segments_are_whole_in_the_order_of_a_job_that_sorts_its_servers():
-    names = "n8", "n9", "n10", "n11", "n1", "n2"
-    cluster = replace(Cluster.regular(3, 2), server_names=names)
+def is_whole_by_name(cluster, servers, segment):
+    return cluster.keeps_segments(sorted(servers, key=cluster.server_name), segment)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_segments_are_whole_in_the_order_of_a_job_that_sorts_wherever_they_can_be(seed):
+    draw = random.Random(seed)
+    names = [f"n{n}" for n in range(1, 13)]
+    names = draw.sample(names, 12) if seed else names
+    cluster = replace(Cluster.regular(4, 3), server_names=tuple(names))
     driver = Driver(cluster)
     driver.tell(queued(wide(6, 2, sorted_ranks=True)))
-    by_name = sorted(driver.placements["wide"].servers, key=names.__getitem__)
-    with the_bug():
-        assert cluster.keeps_segments(by_name, 2)
+    can_be = any(is_whole_by_name(cluster, some, 2) for some in combinations(range(12), 6))
+    assert is_whole_by_name(cluster, driver.placements["wide"].servers, 2) == can_be
