@@ -87,6 +87,5 @@ whose bursts take three times its own record for a minute, for the same bytes, s
 one try, 75 s from the fault. That was partly luck: with two flows and four spines a try works about half the time, and with many flows
 hardly ever. Hence three tries at most. A known hash and spraying give the same paths again, so nothing is tried there.
 
-**Still open.** Traffic that is no job's looks like a fault if it slows jobs' bursts. Telling them apart needs the counters of every
-server in the rack. A link that is slow from a job's start is learned until it is found, and
+**Still open.** Traffic that [no agent counts](bugs/other-traffic-gets-a-link-blamed.md) looks like a fault if it slows jobs' bursts. A link that is slow from a job's start is learned until it is found, and
 unlearned after the move. Random loss of less than about 30% is not found, nor a link at much more than half its rate.

@@ -62,6 +62,7 @@ from hocket.model.messages import (
     LogChunk,
     Measurement,
     NewEpoch,
+    OtherTraffic,
     Ping,
     Pong,
     RackChecked,
@@ -114,7 +115,7 @@ class NetworkMonitor(Protocol):
     def flows(self) -> Sequence[Flows]:
         """The latest flows of each job that spans servers."""
 
-    def take_link_checks(self) -> Sequence[LinksChecked]: ...
+    def take_link_checks(self) -> Sequence[LinksChecked | OtherTraffic]: ...
 
     async def check_rack(self, request: CheckRack) -> RackChecked: ...
 

@@ -489,6 +489,13 @@ class LinksChecked(Struct, frozen=True, tag=True):
     sightings: Annotated[tuple[Sighting, ...], Meta(max_length=MOST_SIGHTINGS)]
 
 
+class OtherTraffic(Struct, frozen=True, tag=True, gc=False):
+    """The most that the server has lately carried beside its jobs' flows. Unsent while little."""
+
+    sent_gbps: Annotated[float, Meta(ge=0, le=1e15)]
+    received_gbps: Annotated[float, Meta(ge=0, le=1e15)]
+
+
 class RackChecked(Struct, frozen=True, tag=True):
     server: Natural  # the other one
     crosses_spine: bool | None  # none: the probe was not answered
@@ -515,7 +522,16 @@ ToAgent = (
     Desired | PeerList | BulkySpec | Pong | NewEpoch | RelayPass | ReadLog | AskStep | CheckRack
 )
 FromAgent = (
-    Status | Ping | Telemetry | Flows | Uses | LinksChecked | RackChecked | LogChunk | StepReply
+    Status
+    | Ping
+    | Telemetry
+    | Flows
+    | Uses
+    | LinksChecked
+    | OtherTraffic
+    | RackChecked
+    | LogChunk
+    | StepReply
 )
 
 TO_AGENT = Decoder[ToAgent](AGENT_PROTOCOL, "the replica's message", ToAgent)

@@ -1,13 +1,20 @@
 """One lab on the kernel's ECMP, with a job that has no gate and declares nothing."""
 
+import asyncio
+import socket
+import subprocess
+import sys
 from collections.abc import Iterator
 
 import pytest
 
 from bench.ecmp.seeing import reported_spines
 from bench.ecmp.switches import Flow, SpineCounters
+from hocket.agent.network.namespace import Namespace
+from hocket.agent.network.other_traffic import OtherTrafficMeter
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.lab.trial import Emulation, Trial
+from hocket.lab.wiring import address
 from hocket.model.job import Profile, Report
 from hocket.model.mesh import mesh_of
 from tests.lab.planner import await_planner
@@ -84,3 +91,41 @@ def test_probes_confirm_the_racks(lab: Lab) -> None:
     with lab.client() as client:
         eventually(lambda: client.cluster().racks_confirmed == CLUSTER.servers)
         assert not client.cluster().rack_mismatches
+
+
+UDP = """import socket, sys, time
+out = socket.socket(type=socket.SOCK_DGRAM)
+while True:
+    for _ in range(30): out.sendto(bytes(1400), (sys.argv[1], 9))
+    time.sleep(0.01)"""
+
+
+def other_gbps(lab: Lab) -> tuple[float, float]:
+    """One sample of the first server."""
+
+    async def sample() -> tuple[float, float]:
+        assert lab.fabric
+        meter, rates = OtherTrafficMeter(), asyncio.Queue[tuple[float, ...]]()
+        meter.note = lambda *noted: rates.put_nowait(noted)
+        peers = {socket.inet_aton(address(server)) for server in range(1, CLUSTER.servers)}
+        running = meter.run(Namespace(lab.fabric.launcher(0)), lambda: peers, frozenset, bool)
+        task = asyncio.create_task(running)
+        async with asyncio.timeout(60):
+            sent, received, _ = await rates.get()
+        task.cancel()
+        return sent, received
+
+    return asyncio.run(sample())
+
+
+def test_udp_counts_as_other_traffic_and_a_job_s_own_flows_do_not(lab: Lab, trial: Trial) -> None:
+    assert lab.fabric
+    await_bursts_of(300_000, trial, JOB)  # 0.012 Gb/s
+    assert max(other_gbps(lab)) < 0.004
+    with subprocess.Popen(
+        [*lab.fabric.launcher(0), sys.executable, "-c", UDP, address(1)]
+    ) as flood:
+        try:
+            assert other_gbps(lab)[0] > 0.004
+        finally:
+            flood.kill()

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.detours import Sighting
 from hocket.model.job import Outflows, Report
-from hocket.model.messages import Exit, Flows, LinksChecked, Measurement
+from hocket.model.messages import Exit, Flows, LinksChecked, Measurement, OtherTraffic
 from hocket.model.plan import Pin, Plan
 from hocket.model.planning import Replan
 from hocket.model.spec import JobSpec
@@ -45,7 +45,8 @@ class Site(Driver):
         follower, self.measured, self._checks = Mock(state=self.state), Mock(), 0
         self.flows = MeasuredFlows(follower, Mock())
         self.loops = LoopTelemetry(follower, Mock(), self.measured)
-        self.links = LinkWatch(follower, self.flows, self.loops)
+        self.peers = Mock()
+        self.links = LinkWatch(follower, self.peers, self.flows, self.loops)
 
     def pair(self, first, spine=2, spec=PAIR):
         job = self.run(spec, first, first + 4)
@@ -146,13 +147,30 @@ def test_a_slow_link_is_found_though_one_server_leaves_each_burst_early():
     assert list(site.found) == [CABLE]
 
 
-@known_bug("nothing counts the traffic that is no job's")
-def test_other_traffic_that_slows_a_job_is_no_fault_of_the_link():
+@pytest.mark.parametrize("lost", [0.0, 0.3])
+@pytest.mark.parametrize("is_core", [False, True])
+@pytest.mark.parametrize("other", [OtherTraffic(GBPS / 2, 0), OtherTraffic(0, GBPS / 2)])
+def test_other_traffic_that_slows_a_job_is_no_fault_of_the_link(other, is_core, lost):
+    site, elsewhere = Site(pods=is_core), Site(pods=is_core)
+    site.loop(site.pair(0), 4000)
+    site.links.from_agent(1, other)
+    elsewhere.links.from_agent(3, other)
+    elsewhere.sweep()
+    site.links.other.from_peer(elsewhere.peers.broadcast.call_args.args[0].reports)
+    site.check(0.9, lost, is_core=is_core)
+    assert not site.found and not site.state.asked_to_stop
+    site.wait(60)  # and the traffic has ended
+    site.check(0.9, lost, is_core=is_core)
+    assert site.found
+
+
+@pytest.mark.parametrize(("server", "gbps", "lost"), [(5, GBPS, 0), (1, 5, 0), (1, 3 * GBPS, 1.0)])
+def test_a_bad_link_is_found_beside_traffic_that_cannot_explain_it(server, gbps, lost):
     site = Site()
     site.loop(site.pair(0), 4000)
-    site.check(0.9)
-    with the_bug():
-        assert not site.found
+    site.links.from_agent(server, OtherTraffic(gbps, gbps))
+    site.check(max(0.9, lost), lost)
+    assert list(site.found) == [CABLE]
 
 
 def test_links_that_an_operator_took_out_count_towards_half_of_a_racks():

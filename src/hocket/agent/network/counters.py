@@ -26,12 +26,14 @@ _ANY_COOKIE = b"\xff" * 8
 _BYTES_ACKED_AT, _BYTES_RECEIVED_AT = 120, 128
 _MAPPED_IPV4 = bytes(10) + b"\xff\xff"
 
-_GET_ROUTE, _GET_STATISTICS = 26, 94
+_GET_ADDRESSES, _GET_ROUTE, _GET_STATISTICS = 22, 26, 94
+_ADDRESS_OF = struct.Struct("=4xI")  # an interface
+_LOOPBACK = 1
 _ROUTE_TO_ONE_HOST = struct.pack("=BB10x", socket.AF_INET, 32)
 _DESTINATION, _INTERFACE = 1, 4  # attributes of a route
 _STATISTICS_OF = struct.Struct("=4xII")  # an interface, and which statistics
 _LINK_STATISTICS = 1
-_BYTES_SENT_AT = 24
+_RECEIVED_AND_SENT = struct.Struct("=16xQQ")
 
 log = logging.getLogger(__name__)
 
@@ -64,13 +66,18 @@ class TcpCounters:
         self._channel, self._for_surveys, self._destinations = sock_diag, for_surveys, destinations
 
     async def survey(self) -> dict[TcpConnection, int]:
-        """All connections' counts.
+        return {connection: sent for connection, (sent, _) in (await self.both_ways()).items()}
+
+    async def both_ways(self) -> dict[TcpConnection, tuple[int, int]]:
+        """The bytes that each connection has sent and received.
 
         This walks the kernel's whole table of sockets, which jobs can make very long.
         """
+        if not self._destinations:
+            return {}
         everything = _request(socket.AF_INET, bytes(48))
         answers = netlink.answers(self._for_surveys, _GET_TCP_SOCKETS, everything, netlink.DUMP)
-        sent: dict[TcpConnection, int] = {}
+        sent: dict[TcpConnection, tuple[int, int]] = {}
         strangers = self._strangers()
         for count, answer in enumerate(answers, 1):
             family, identity = answer[0], answer[_IDENTITY]
@@ -79,7 +86,8 @@ class TcpCounters:
                 strangers and _cgroup(answer) in strangers
             )
             if ends and ends.destination in self._destinations and counts:
-                sent[TcpConnection(ends, _request(family, identity))] = _bytes_acked(answer)
+                both = _bytes_acked(answer), _count(answer, _BYTES_RECEIVED_AT)
+                sent[TcpConnection(ends, _request(family, identity))] = both
             if count % SOCKETS_A_TURN == 0:
                 await asyncio.sleep(0)
         return sent
@@ -184,7 +192,22 @@ class InterfaceCounter:
             return {}
 
     def read(self, interface: int) -> int:
-        request = _STATISTICS_OF.pack(interface, 1 << (_LINK_STATISTICS - 1))
-        (answer,) = netlink.ask(self._channel, _GET_STATISTICS, request)
-        statistics = netlink.attributes(answer, _STATISTICS_OF.size)[_LINK_STATISTICS]
-        return int(struct.unpack_from("=Q", statistics, _BYTES_SENT_AT)[0])
+        return _sent_and_received(self._channel, interface)[0]
+
+
+def interface_bytes(routes: socket.socket) -> dict[int, tuple[int, int]]:
+    """Sent and received, by each interface that has an address, and so not by a bond's members."""
+    addresses = netlink.ask(routes, _GET_ADDRESSES, bytes(_ADDRESS_OF.size), netlink.DUMP)
+    counts = {}
+    for interface in {_ADDRESS_OF.unpack_from(it)[0] for it in addresses} - {_LOOPBACK}:
+        with suppress(OSError):  # it has just gone
+            counts[interface] = _sent_and_received(routes, interface)
+    return counts
+
+
+def _sent_and_received(routes: socket.socket, interface: int) -> tuple[int, int]:
+    request = _STATISTICS_OF.pack(interface, 1 << (_LINK_STATISTICS - 1))
+    (answer,) = netlink.ask(routes, _GET_STATISTICS, request)
+    statistics = netlink.attributes(answer, _STATISTICS_OF.size)[_LINK_STATISTICS]
+    received, sent = _RECEIVED_AND_SENT.unpack_from(statistics)
+    return sent, received

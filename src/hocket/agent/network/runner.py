@@ -31,6 +31,7 @@ from hocket.agent.network.link_checks import LinkChecks, is_checker
 from hocket.agent.network.meter import Meter
 from hocket.agent.network.namespace import Namespace
 from hocket.agent.network.nat_anchor import anchor_nat
+from hocket.agent.network.other_traffic import OtherTrafficMeter
 from hocket.agent.network.owners import OpenFiles
 from hocket.agent.network.paths import SpineFinder
 from hocket.agent.network.probes import Prober
@@ -48,6 +49,7 @@ from hocket.model.messages import (
     LinksChecked,
     LogChunk,
     Measurement,
+    OtherTraffic,
     Peer,
     RackChecked,
     ReadLog,
@@ -69,6 +71,7 @@ class _Watched:
     task: asyncio.Task[None]
     meter: Meter | None = None
     checks: LinkChecks | None = None
+    peers: Collection[bytes] = ()
 
 
 class NetworkRunner:
@@ -92,6 +95,7 @@ class NetworkRunner:
         self._switches: Switches | None = None
         self._sock_diag: socket.socket | None = None
         self._steering: Steering | None = None
+        self._other = OtherTrafficMeter()
 
     async def adopt(self, tell: Callable[[Event], None]) -> Sequence[Survivor]:
         def hear(event: Event) -> None:
@@ -104,7 +108,17 @@ class NetworkRunner:
         survivors = await self._inner.adopt(hear)
         self._using_rules = {survivor.task for survivor in survivors if not survivor.exit}
         self._group.create_task(self._remove_unused_rules())
+        strangers = self._inner.cpu_cgroups
+        self._group.create_task(
+            self._other.run(self._namespace, self._peers, strangers, self._is_traffic_reported)
+        )
         return survivors
+
+    def _peers(self) -> set[bytes]:
+        return {peer for watched in self._watched.values() for peer in watched.peers}
+
+    def _is_traffic_reported(self) -> bool:
+        return any(it.meter and it.meter.reports.is_given for it in self._watched.values())
 
     def obey(self, instruction: TaskInstruction) -> None:
         match instruction:
@@ -145,8 +159,11 @@ class NetworkRunner:
             if watched.meter and watched.meter.outflows
         ]
 
-    def take_link_checks(self) -> list[LinksChecked]:
-        taken = []
+    def take_link_checks(self) -> list[LinksChecked | OtherTraffic]:
+        taken: list[LinksChecked | OtherTraffic] = (
+            [self._other.unsent] if self._other.unsent else []
+        )
+        self._other.unsent = None
         for checks in (watched.checks for watched in self._watched.values()):
             if checks and checks.unsent:
                 taken.append(checks.unsent)
@@ -242,7 +259,7 @@ class NetworkRunner:
             with ExitStack() as sockets:
                 counters = await self._open_counters(launch, peers, sockets) if peers else []
                 meter = Meter(launch.peers[launch.node_rank].server, reports, counters, spines)
-                self._watched[name].meter = meter
+                self._watched[name].meter, self._watched[name].peers = meter, peers
                 async with asyncio.TaskGroup() as group:
                     if switches and is_checker(launch):
                         checks = LinkChecks(launch, peers, switches, meter)

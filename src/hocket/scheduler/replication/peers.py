@@ -9,7 +9,15 @@ from typing import Generic, TypeVar
 from msgspec import Raw, Struct
 
 from hocket.model.formats import STATE, Decoder
-from hocket.model.messages import AskStep, Flows, LogChunk, Measurement, ReadLog, StepReply
+from hocket.model.messages import (
+    AskStep,
+    Flows,
+    LogChunk,
+    Measurement,
+    OtherTraffic,
+    ReadLog,
+    StepReply,
+)
 from hocket.model.planning import PlannerAnswer
 from hocket.model.use import UseReport
 from hocket.scheduler.core.state.history_marks import Link
@@ -59,6 +67,10 @@ class LoopsSeen(Struct, frozen=True, tag=True):
 
 class FlowsSeen(Struct, frozen=True, tag=True):
     flows: list[Flows]
+
+
+class OtherTrafficSeen(Struct, frozen=True, tag=True):
+    reports: list[tuple[int, OtherTraffic]]  # with their servers
 
 
 class UsesSeen(Struct, frozen=True, tag=True):
@@ -140,6 +152,7 @@ PeerMessage = (
     | Committed
     | LoopsSeen
     | FlowsSeen
+    | OtherTrafficSeen
     | UsesSeen
     | TrendsSeen
     | Explain

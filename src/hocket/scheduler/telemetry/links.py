@@ -4,8 +4,9 @@ A sound link has a queue only while it sends at its full rate. So the share of t
 probes wait there is at most the share of its capacity that jobs use. A link on which they wait much
 more than that is slow, and the ratio gives its rate. `agent.network.link_checks` sends the probes.
 
-But the queue must be the jobs' own, and so ends with their bursts. One that outlasts them comes
-from other traffic, as when a checkpoint is written, or from a switch that is slow to answer.
+Other traffic, as when a checkpoint is written, counts as use of every link above its server. What
+no agent counts can still be told by its queue, which outlasts the jobs' bursts. So does that of a
+switch that is slow to answer.
 """
 
 import math
@@ -14,16 +15,18 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from hocket.model.detours import CHECK_S, LEAST_LOST, Sighting, links_of
-from hocket.model.messages import LinksChecked
+from hocket.model.messages import LinksChecked, OtherTraffic
 from hocket.model.topology import UP, Link
 from hocket.scheduler.core.attempts import bad_links, detours
 from hocket.scheduler.core.state.commands import Command, LeaveLinks, LinkFound
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import Changes, State
 from hocket.scheduler.replication.log_follower import LogFollower
+from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.telemetry.crossings import Crossings
 from hocket.scheduler.telemetry.flows import MeasuredFlows
 from hocket.scheduler.telemetry.loops import LoopTelemetry
+from hocket.scheduler.telemetry.other_traffic import OtherLoads
 from hocket.scheduler.telemetry.slow_bursts import SlowBursts
 
 SLOW = 0.6  # a link's use, over the time in which it is blocked
@@ -50,9 +53,9 @@ class LinkWatch:
     """Its times are uptimes."""
 
     def __init__(
-        self, log_follower: LogFollower, flows: MeasuredFlows, loops: LoopTelemetry
+        self, log_follower: LogFollower, peers: Peers, flows: MeasuredFlows, loops: LoopTelemetry
     ) -> None:
-        self.hindering = loops.hindering
+        self.hindering, self.other = loops.hindering, OtherLoads(log_follower, peers)
         self._log_follower, self._flows, self._loops = log_follower, flows, loops
         self._checks = deque[tuple[int, LinksChecked]](maxlen=MOST_WAITING)
         self._suspected: dict[_Suspicion, tuple[int, float]] = {}  # in which check, and when
@@ -67,8 +70,11 @@ class LinkWatch:
     def _state(self) -> State:
         return self._log_follower.state
 
-    def from_agent(self, server: int, check: LinksChecked) -> None:
-        self._checks.append((server, check))
+    def from_agent(self, server: int, news: LinksChecked | OtherTraffic) -> None:
+        if isinstance(news, OtherTraffic):
+            self.other.from_agent(server, news)
+        else:
+            self._checks.append((server, news))
 
     def changed(self, changes: Changes | None) -> None:
         for job in changes.ended if changes else [*self._crossings, *self._near]:
@@ -78,6 +84,7 @@ class LinkWatch:
     def sweep(self, is_leader: bool) -> list[Command]:
         """What to propose. Each replica judges its own agents' checks."""
         now_s, commands = self._state.ledger.uptime_s, list[Command]()
+        self.other.share()
         for _ in range(min(CHECKS_A_SWEEP, len(self._checks))):
             commands += self._judge(*self._checks.popleft())
         if abs(now_s - self._looked_s) >= LOOK_S:
@@ -107,7 +114,10 @@ class LinkWatch:
         rates = [ledger.link_gbps.get(link, ledger.cluster.link_gbps[link]) for link in links]
         if not (rates and all(rates) and seen.blocked):
             return None
-        if seen.lost >= LEAST_LOST:
+        others = self.other.gbps(self._servers_below(cable))
+        other_use = sum(load / rate for load, rate in zip(others, rates, strict=False))
+        # A full queue drops no greater share of the packets than other traffic has of the load.
+        if seen.lost >= max(LEAST_LOST, other_use / (SLOW + other_use)):
             return LinkFound(cable, LOSSY_RATE * min(rates), seen.lost)
         jobs = ((job, self._most_gbps(job, cable)) for job in self._jobs_below(cable))
         loads = [(job, each_way) for job, each_way in jobs if any(each_way)]
@@ -116,7 +126,7 @@ class LinkWatch:
         use = sum(uses)
         if len(loads) == 1:  # it may well send both ways at once
             use = max(*uses, min(use, self._least_burst_share(loads[0][0])))
-        if not LEAST_USE <= use < SLOW * seen.blocked:
+        if not LEAST_USE <= use < SLOW * seen.blocked - other_use:
             return None
         in_bursts = sum(self._burst_share(job) for job, _ in loads)
         if seen.blocked > TIMES_BURSTS * in_bursts + BEYOND_BURSTS:
@@ -134,14 +144,18 @@ class LinkWatch:
             return math.inf
         return slowed_ms[1] * (1 / track.latest.report.loop_ms + 1 / (1000 * CHECK_S))
 
-    def _jobs_below(self, cable: Link) -> list[Job]:
-        state, cluster = self._state, self._state.ledger.cluster
+    def _servers_below(self, cable: Link) -> Iterator[int]:
+        cluster = self._state.ledger.cluster
         if self._racks[0] is not cluster.rack_of:
             self._racks = cluster.rack_of, cluster.servers_by_rack()
         racks = [cable.lower]
         if cable.is_core:
             racks = [rack for rack, pod in enumerate(cluster.pod_of) if pod == cable.lower]
-        servers = (state.servers[number] for rack in racks for number in self._racks[1][rack])
+        return (number for rack in racks for number in self._racks[1][rack])
+
+    def _jobs_below(self, cable: Link) -> list[Job]:
+        state = self._state
+        servers = (state.servers[number] for number in self._servers_below(cable))
         jobs = {task.job for server in servers for task in server.tasks}
         return [job for name in sorted(jobs) if (job := state.jobs[name]).latest.width > 1]
 
