@@ -301,10 +301,11 @@ def test_no_job_can_take_the_port_of_one_that_lives_on_elsewhere(
     assert "PermissionError" in scheduler.log("1")
 
 
-def test_a_new_agent_shows_the_ticket_of_a_task_that_the_log_lacks(
-    agent: AgentProcess, scheduler: Scheduler, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize("first", [b"sealed", b"outdated", b""])
+def test_a_new_agent_shows_the_latest_ticket_of_a_task_that_the_log_lacks(
+    agent: AgentProcess, scheduler: Scheduler, monkeypatch: pytest.MonkeyPatch, first: bytes
 ) -> None:
-    """A restored scheduler may not know."""
+    """A restored scheduler may not know. A task of release 0.4 began with none."""
     heard, hear = list[FromAgent](), scheduler._hear
 
     def note(message: FromAgent) -> None:
@@ -314,8 +315,10 @@ def test_a_new_agent_shows_the_ticket_of_a_task_that_the_log_lacks(
     monkeypatch.setattr(scheduler, "_hear", note)
     peers = Peer(7, "127.0.0.1", 9000), Peer(0, "127.0.0.2", 9000)
     job = launch("1", "echo ready; exec sleep 600", peers=peers)
-    scheduler.desire(replace(job, node_rank=1, gang_port=9300, ticket=b"sealed"))
+    scheduler.desire(job := replace(job, node_rank=1, gang_port=9300, ticket=first))
     eventually(lambda: scheduler.log("1"))
+    scheduler.desire(replace(job, ticket=b"sealed"))
+    eventually(lambda: first == b"sealed" or any((agent.data / "held").glob("ticket-*")))
     agent.kill()
     scheduler._commit("void", ())  # as a restore does
     agent.start(scheduler)

@@ -197,6 +197,13 @@ class SetTimeLimit(Struct, frozen=True):
     time_limit_s: float | None
 
 
+class KeepTicket(Struct, frozen=True):
+    """A task's ticket has changed since it began, and the next agent is to have the new one."""
+
+    task: TaskId
+    ticket: bytes
+
+
 class NameTrainer(Struct, frozen=True):
     """The job's `--trainer` has changed, or may have while no agent ran."""
 
@@ -273,6 +280,7 @@ TaskInstruction = (
     | GiveUpOnPeers
     | PassOverPeers
     | ApplyPlan
+    | KeepTicket
     | NameTrainer
     | SetTimeLimit
     | PrepareStop

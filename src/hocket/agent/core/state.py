@@ -33,6 +33,7 @@ from hocket.agent.core.events import (
     ForgetTask,
     GiveUpOnPeers,
     Instruction,
+    KeepTicket,
     KeptEnd,
     Leave,
     LetBegin,
@@ -355,7 +356,10 @@ class AgentState:
         launches = {TaskId(launch.job, launch.attempt): launch for launch in desired.launches}
         for name, task in list(self._tasks.items()):
             task.is_known |= (is_wanted := name in launches or name.job in desired.spared)
-            task.ticket = launches[name].ticket if name in launches else task.ticket
+            ticket = launches[name].ticket if name in launches else task.ticket
+            if ticket != task.ticket and (task.exit or not task.starting):
+                task.ticket = ticket
+                yield KeepTicket(name, ticket)
             if task.exit and not (is_wanted or self._health.holds_back(name)):
                 yield self._forget(name, task, task.exit)
             elif not task.exit and not task.starting:

@@ -3,6 +3,7 @@
 format-N            an empty file, whose name has the version of all this
 held/TAG            a task's record, from before it starts until it is forgotten
 held/ran-TAG        how long it has run so far; see `shim.stopwatch`
+held/ticket-TAG     its latest ticket, if that is not the one in its record
 logs/JOB.ATTEMPT/   its output, kept until newer logs push it out, and a mark of its submission;
                     and how it ended, with its ticket
 released/JOB.ATTEMPT  an empty file in place of that, if the job was released after a restore
@@ -76,6 +77,9 @@ class AgentDisk:
 
     def stopwatch_file(self, tag: int) -> Path:
         return self.folder / "held" / f"ran-{tag}"
+
+    def _ticket_file(self, tag: int) -> Path:
+        return self.folder / "held" / f"ticket-{tag}"
 
     def log_folder(self, task: TaskId) -> Path:
         return self.folder / "logs" / _name(task)
@@ -155,11 +159,24 @@ class AgentDisk:
         check_format(self.folder)
         for path in (self.folder / "held").glob("[0-9]*"):
             try:
-                yield int(path.name), *parse_record(path.read_bytes())
+                tag, (orders, exit) = int(path.name), parse_record(path.read_bytes())
+                with suppress(OSError):
+                    orders["ticket"] = self._ticket_file(tag).read_bytes().hex()
+                yield tag, orders, exit
             except (OSError, ValueError):  # cut short by a crash
                 with suppress(OSError):
-                    path.with_name(f"ran-{path.name}").unlink(missing_ok=True)
+                    for kind in "ran", "ticket":
+                        path.with_name(f"{kind}-{path.name}").unlink(missing_ok=True)
                     path.unlink()
+
+    def keep_ticket(self, tag: int, ticket: bytes) -> None:
+        draft = self._ticket_file(tag).with_name(f"draft-{tag}")
+        with suppress(OSError):
+            draft.write_bytes(ticket)
+            _sync(draft)
+            draft.rename(self._ticket_file(tag))
+        with suppress(OSError):
+            draft.unlink()
 
     def success_of(self, tag: int) -> Exit | None:
         """What a shim had recorded if its job ended well, and it died before that was all gone."""
@@ -217,7 +234,7 @@ class AgentDisk:
 
     def forget(self, task: TaskId, tag: int) -> None:
         self.remove_container(task)
-        for file in self.stopwatch_file(tag), self.record_file(tag):
+        for file in self._ticket_file(tag), self.stopwatch_file(tag), self.record_file(tag):
             with suppress(OSError):
                 file.unlink()
         with suppress(OSError):

@@ -53,7 +53,7 @@ async def take_inventory(host: Host) -> dict[TaskId, FoundTask]:
     for found in await asyncio.to_thread(_sightings, host, await _records(host)):
         known = tasks.setdefault(TaskId(found.entry.job, found.entry.attempt), found)
         if known.entry.tag == found.entry.tag:
-            known.exit, known.ticket = known.exit or found.exit, known.ticket or found.ticket
+            known.exit, known.ticket = known.exit or found.exit, found.ticket or known.ticket
     for found in tasks.values():
         if not found.shim:
             found.lifetime = await in_own_thread(partial(host.disk.lifetime_of, found.entry.tag))

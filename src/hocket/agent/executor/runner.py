@@ -26,6 +26,7 @@ from hocket.agent.core.events import (
     Event,
     ForgetTask,
     GiveUpOnPeers,
+    KeepTicket,
     KeptEnd,
     LetBegin,
     Lifetime,
@@ -108,6 +109,7 @@ class _Task:
     lifetime: Lifetime | None = None
     success: Exit | None = None  # as a shim that died before this agent had recorded it
     kept_end: KeptEnd | None = None  # once it is forgotten
+    writing: asyncio.Lock = field(default_factory=asyncio.Lock)  # its ticket
     forgotten: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -155,17 +157,18 @@ class ProcessRunner:
                 ended=bool(found.exit),
                 success=found.success,
             )
+        for folder, limits in self._live_limits().items():
+            await asyncio.to_thread(give_whole_share, Cgroup(folder), limits)
         survivors = await asyncio.gather(
             *(self._survivor(name, found) for name, found in inventory.items())
         )
+        # Nothing below may wait, or the core would hear of tasks before it has the survivors.
         for name, found in inventory.items():
             (task := self._tasks[name]).stops.exchange()
             self._group.create_task(self._retire(task) if found.exit else self._watch(task))
             log.info("Adopted %s, which %s.", name, "has ended" if found.exit else "still runs")
         self._group.create_task(asyncio.to_thread(remove_channels, self._host.tags, self._is_live))
         self._group.create_task(self._prune_logs())
-        for folder, limits in self._live_limits().items():
-            await asyncio.to_thread(give_whole_share, Cgroup(folder), limits)
         self._group.create_task(self._readiness.run())
         return survivors
 
@@ -180,11 +183,9 @@ class ProcessRunner:
             case PassOverPeers(launch):
                 self._group.create_task(tell_of_lost_peers(self._task_of(launch).shim, launch))
             case ApplyPlan(launch):
-                task = self._tasks[TaskId(launch.job, launch.attempt)]
-                if task.channel and not task.ended:
-                    self._routes.follow(launch)
-                    self._group.create_task(self._give_plan(task.channel, launch))
-                log.info("Gave %s version %d of its plan.", task.name, launch.version)
+                self._apply_plan(self._tasks[TaskId(launch.job, launch.attempt)], launch)
+            case KeepTicket(name, ticket) if name in self._tasks and self._tasks[name].shim:
+                self._group.create_task(self._keep_ticket(self._tasks[name], ticket))
             case NameTrainer(name, trainer):
                 self._tasks[name].stops.exchange(trainer=trainer or "")
             case SetTimeLimit(name, version, time_limit_s):
@@ -327,9 +328,19 @@ class ProcessRunner:
             pass
         return tag
 
+    def _apply_plan(self, task: _Task, launch: Launch) -> None:
+        if task.channel and not task.ended:
+            self._routes.follow(launch)
+            self._group.create_task(self._give_plan(task.channel, launch))
+        log.info("Gave %s version %d of its plan.", task.name, launch.version)
+
     async def _give_plan(self, channel: Channel, launch: Launch) -> None:
         await self._audited()
         channel.give(timing_of(launch))
+
+    async def _keep_ticket(self, task: _Task, ticket: bytes) -> None:
+        async with task.writing:
+            await in_own_thread(partial(self._host.disk.keep_ticket, task.entry.tag, ticket))
 
     async def _stop(self, task: _Task, order: int) -> None:
         await self._audited()
@@ -499,7 +510,8 @@ class ProcessRunner:
             await _dismiss(shim)
         if task.channel:
             task.channel.close()
-        await self._forget_on_disk(task)
+        async with task.writing:
+            await self._forget_on_disk(task)
 
     async def _prune_logs(self) -> NoReturn:
         while True:
