@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from hocket.agent.core import events
-from hocket.agent.core.events import Lifetime, TaskId
+from hocket.agent.core.events import Lifetime, Survivor, TaskId
 from hocket.agent.core.state import AgentState
 from hocket.agent.core.status_size import fitted
 from hocket.model.formats import AGENT_PROTOCOL
@@ -39,8 +39,19 @@ class Site(Driver):
     def boot(self, number):
         """On a machine with an empty disk."""
         self.alive = {each: at_s for each, at_s in self.alive.items() if each[0] != number}
-        self.agents[number] = AgentState(f"at{len(self.entries)}", f"host{number}", 9000)
+        boot = f"at{len(self.entries)}"
+        self.agents[number] = AgentState(boot, f"host{number}", 9000, launch_table=boot)
         self.statuses.pop(number, None)
+
+    def reboot(self, number):
+        """With its disk. Its tasks must have ended."""
+        old = self.agents[number]
+        self.boot(number)
+        self.agents[number].kept_ends = old.kept_ends
+        self.agents[number].adopt(
+            Survivor(name, it.slots, exit=it.exit, ticket=it.ticket, lifetime=it.lifetime)
+            for name, it in old._tasks.items()
+        )
 
     def settle(self):
         position = None

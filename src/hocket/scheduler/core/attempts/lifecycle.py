@@ -126,11 +126,12 @@ def end_attempt(state: State, job: Job) -> None:
 def _go_on(state: State, job: Job, end: Ending, ended_s: float, keeps_servers: bool) -> None:
     if job.restored and end not in _OUTCOMES:
         job = job.with_attempt(held_end_s=ended_s)
+        job = job.with_recovered(fails_if_last=end == "hold_failed")
         state.changes.doubted.append(job.id)
     match end:
         case "succeed" | "fail" | "cancel":
             finish(state, job, end, ended_s)
-        case "hold":
+        case "hold" | "hold_failed":
             holds.hold(state, job, "restore")
         case "hold_cancelled":
             holds.hold_cancelled(state, job)

@@ -28,4 +28,5 @@ def ticket_of(job: Job, task: Task) -> Ticket:
         job.restarts_used,
         job.limit_used_s,
         totals.accelerator_s + totals.core_s,
+        job.backoff.is_owed_time,
     )

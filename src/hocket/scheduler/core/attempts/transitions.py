@@ -22,7 +22,7 @@ These modules decide when an event happens:
     cancel, hold, release       `job_control` (a person), `dependencies`, `arrays`, `recovery`
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Literal, get_args
 
 from msgspec.structs import replace
@@ -37,7 +37,7 @@ from hocket.scheduler.core.attempts import (
 from hocket.scheduler.core.attempts.outcome import evidence_of
 from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.scheduler.core.state import elements
-from hocket.scheduler.core.state.attempt import Outcome, StopCause, StopOrder
+from hocket.scheduler.core.state.attempt import Outcome, Row, StopCause, StopOrder
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
@@ -97,6 +97,7 @@ Ending = Literal[
     "cancel",
     "hold",
     "hold_cancelled",  # it becomes `cancelled` once it is known to run nowhere
+    "hold_failed",  # it fails once no later attempt can be found
     "recover",  # from a fault of the hardware, after a backoff
     "restart",  # uses one of its restarts, after a backoff
     "renew",  # with a new time limit
@@ -164,8 +165,27 @@ def _may_have_been_requeued(state: State, job: Job) -> bool:
     """A script that ended well may have been, just then, and run again on an unheard server."""
     if not (job.restored and job.may_requeue):
         return False
-    script = job.latest.rows[0]
-    was_away = script.gone_s <= state.servers[script.server].connected_s
+    return _may_have_a_successor(state, job, [job.latest.rows[0]])
+
+
+def _may_have_been_fenced(state: State, job: Job) -> bool:
+    """A success that nobody heard before a fence counted as a loss, and the job ran again."""
+    is_in_doubt = job.recovered.has_rebooted and _may_have_run_again(state, job)
+    return is_in_doubt and _may_have_a_successor(state, job, job.latest.rows)
+
+
+def _may_have_been_extended(state: State, job: Job) -> bool:
+    """It ran again if its limit had been raised, and its servers had not heard in time."""
+    is_in_doubt = job.restored and (job.spec.stoppable or job.may_run_again)
+    return is_in_doubt and _may_have_a_successor(state, job, job.latest.rows)
+
+
+def _may_have_a_successor(state: State, job: Job, rows: Iterable[Row]) -> bool:
+    """Whether a later attempt may run, as when one of these tasks had ended before the restore."""
+    was_away = any(
+        row.times and row.times.ended_uptime_s <= state.servers[row.server].connected_s
+        for row in rows
+    )
     return state.is_spared(job.id) or bool(state.unheard and was_away)
 
 
@@ -185,6 +205,7 @@ _AFTER_FAILURE: list[tuple[Condition, Ending]] = [
 ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
     None: [
         (_may_have_been_requeued, "hold"),
+        (_may_have_been_fenced, "hold"),
         (_always, "succeed"),
     ],
     "cancellation": [(_may_still_be_running, "hold_cancelled"), (_always, "cancel")],
@@ -193,6 +214,7 @@ ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
         (was_asked_to_go_on, "renew"),
         (_had_little_time, "renew"),
         (_may_have_been_renewed, "hold"),
+        (_may_have_been_extended, "hold_failed"),
         (_always, "fail"),
     ],
     "failure": _AFTER_FAILURE,

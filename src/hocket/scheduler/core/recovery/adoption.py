@@ -93,9 +93,10 @@ def _end_held(state: State, job_ids: Iterable[str]) -> None:
                 lifecycle.finish(state, job, "cancel", job.latest.held_end_s * was_ended_so)
         elif job.recovered.found:
             continue
-        elif job.latest.held_end_s and not job.stop_cause:
+        elif job.latest.held_end_s and (job.recovered.fails_if_last or not job.stop_cause):
             if not state.is_spared(job.id):
-                lifecycle.finish(state, replace(job, reason=""), "succeed", job.latest.held_end_s)
+                job, ended_s = replace(job, reason=job.latest.outcome.reason), job.latest.held_end_s
+                lifecycle.finish(state, job, "fail" if job.stop_cause else "succeed", ended_s)
             else:  # a later attempt, with no ticket
                 state.put_job(job.with_attempt(held_end_s=0.0))
         elif job.recovered.from_ticket and not state.why_it_may_run(job.id):
@@ -172,6 +173,7 @@ def _adopt(state: State, job: Job, found: Found, placement: Placement) -> None:
     seats = dict.fromkeys(placement.servers, SEATS[0])  # for those whose task is at once gone
     seats |= {number: each.seat for number, each in found.sightings.items()}
     job = _as_it_was_placed(state, validator.with_latest_kept(state, job), ticket)
+    job = job.with_recovered(has_rebooted=any(it.has_rebooted for it in found.sightings.values()))
     attempt = validator.new_attempt(state, job, placement, seats=seats)
     attempt = replace(attempt, standby=False, gang_port=ticket.gang_port, placed_s=ticket.placed_s)
     age_s = max(0.0, ledger.at_s - ticket.placed_s)
@@ -207,7 +209,7 @@ def _as_it_was_placed(state: State, job: Job, ticket: Ticket) -> Job:
     if job.holds != ("restore",):  # it has earned no age in the queue
         job = replace(job, queued_uptime_s=state.ledger.uptime_s)
     return replace(
-        job.with_totals(withdrawn=ticket.withdrawn),
+        job.with_totals(withdrawn=ticket.withdrawn).with_backoff(is_owed_time=ticket.is_owed_time),
         attempt=ticket.attempt - 1,
         spare_slots=ticket.spare_slots,
         restarts_used=ticket.restarts_used,

@@ -77,10 +77,14 @@ def _note_ticket(state: State, ticket: Ticket, sighting: Sighting, gap: Gap) -> 
     if job is None or job.is_finished or (job.user, job.key) != (ticket.user, ticket.key):
         return
     if job.is_placed and job.attempt == ticket.attempt:
+        if sighting.has_rebooted:
+            job = state.put_job(job.with_recovered(has_rebooted=True))
         adoption.give_orders(state, job, ticket)
     elif (job.restored or job.may_have_run) and job.attempt < ticket.attempt:
         adoption.note_found(state, job, ticket, sighting)
 
 
 def _sighting(state: State, command: Reported, task: TaskStatus) -> Sighting:
-    return Sighting(task, state.ledger.uptime_s - command.status.age_s)
+    status, server = command.status, state.servers[command.server]
+    has_rebooted = server.unheard and server.backup_table != status.launch_table
+    return Sighting(task, state.ledger.uptime_s - status.age_s, has_rebooted=has_rebooted)

@@ -45,7 +45,9 @@ def begin_again(state: State, command: Restored) -> None:
     forgotten = (PowerOrder(FORGOTTEN_REPLICA, ledger.position),) * command.switches_off
     state.changes.notes.append("The store was restored, so every agent must register again.")
     for number, server in enumerate(state.servers):
-        silent = replace(disowned(state, server), silent_since_s=ledger.uptime_s)
+        silent = disowned(state, server)
+        if server.replica is not None or not server.tasks:  # or they would pay for its silence
+            silent = replace(silent, silent_since_s=ledger.uptime_s)
         silent = replace(silent, backup_table=table_to_compare(state, server))
         orders = server.power_orders + forgotten
         state.put_server(number, replace(silent, gap=server.gap or gap, power_orders=orders))

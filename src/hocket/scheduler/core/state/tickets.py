@@ -47,12 +47,14 @@ class Ticket(Struct, frozen=True, omit_defaults=True, gc=False):
     restarts_used: int = 0
     limit_used_s: float = 0.0
     charged_s: float = 0.0
+    is_owed_time: bool = False
 
 
 class Sighting(Struct, frozen=True, array_like=True, gc=False):
     task: TaskStatus
     uptime_s: float  # when that was true
     seat: int = 0
+    has_rebooted: bool = False  # its server, since the backup
 
 
 class Found(Struct, frozen=True, gc=False):

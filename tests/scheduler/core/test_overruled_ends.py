@@ -1,0 +1,124 @@
+"""After a restore, the end of one attempt does not finish a job whose next may still run."""
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.agent.core.events import TaskId
+from hocket.model.batch import Batch
+from hocket.model.job_control import JobUpdate
+from hocket.model.messages import Exit
+from hocket.model.spec import JobSpec, new_key
+from hocket.scheduler.core.state import commands
+from tests.scheduler.core.real_agents import Site
+
+RESTARTS = JobSpec(("train",), 8, restarts=1, time_limit_s=20_000.0)
+AT_LIMIT = Exit("time_limit", ran_s=20_000.0)
+
+
+@pytest.fixture
+def site():
+    return Site()
+
+
+def begin(site, spec, backed_up, *servers):
+    backups = {"absent": site.back_up()}
+    job = site.submit(spec, new_key(0))
+    backups["waiting"] = site.back_up()
+    site.launch(job, *servers)
+    backups["running"] = site.back_up()
+    return job, backups[backed_up]
+
+
+def run_again(site, job, *servers):
+    site.wait(3600)
+    site.launch(job, *servers)
+    assert site.state_of(job) == "running"
+
+
+def assert_the_last_attempt_comes_back(site, job, backup, away):
+    attempt = site.state.jobs[job].attempt
+    for _ in range(2):
+        site.restore(backup, away)
+        assert site.state_of(job) == "held"
+        site.hear(*away)
+        assert (site.state_of(job), site.state.jobs[job].attempt) == ("running", attempt)
+
+
+@pytest.mark.parametrize("backed_up", ["absent", "waiting", "running"])
+def test_a_success_that_nobody_heard_before_its_server_was_fenced(site, backed_up):
+    job, backup = begin(site, RESTARTS, backed_up, 0)
+    site.away.add(0)
+    site.end(job)
+    site.reboot(0)
+    site.fence(0)
+    run_again(site, job, 1)
+    assert_the_last_attempt_comes_back(site, job, backup, away=[1])
+
+
+@pytest.mark.parametrize("backed_up", ["absent", "waiting", "running"])
+def test_a_time_limit_whose_extension_came_too_late(site, backed_up):
+    job, backup = begin(site, RESTARTS, backed_up, 0)
+    site.away.add(0)
+    site.do(commands.Update(job, "admin", JobUpdate(time_limit_s=50_000.0)))
+    site.wait(20_000)
+    site.end(job, AT_LIMIT)
+    site.hear(0)
+    run_again(site, job, 1)
+    assert_the_last_attempt_comes_back(site, job, backup, away=[1])
+
+
+@pytest.mark.parametrize("backed_up", ["absent", "waiting"])
+def test_a_script_that_was_requeued_as_it_ended_and_is_adopted_late(site, backed_up):
+    job, backup = begin(site, JobSpec(("a.sh",), 16, batch=Batch("#!/bin/sh")), backed_up, 0, 1)
+    site.away |= {0, 1}
+    site.do(commands.Requeue(job, "alice"))
+    site.end(job)
+    for number in 0, 1:  # their reports cross the order
+        site.do(commands.Reported(number, 0, site.statuses[number]))
+    site.hear(0, 1)
+    run_again(site, job, 2, 3)
+    site.restore(backup, away=[1, 2, 3])
+    site.wait(5)
+    site.hear(1)
+    assert site.state_of(job) == "held"
+    site.hear(2, 3)
+    assert site.state_of(job) == "running" and (2, TaskId(job, 2)) in site.alive
+
+
+def test_a_time_limit_that_a_job_was_owed_more_of_since_it_lost_a_server(site):
+    job, backup = begin(site, replace(RESTARTS, stoppable=True, checkpoint="/run"), "waiting", 0)
+    site.wait(5000)
+    site.fence(0)
+    site.boot(0)
+    run_again(site, job, 1)
+    site.wait(site.state.jobs[job].time_left_s)
+    site.end(job, Exit("time_limit", save="in_time", checkpoint_changed=True))
+    assert site.state_of(job) == "queued"
+    site.restore(backup)
+    assert site.state_of(job) == "held"
+
+
+@pytest.mark.parametrize("is_fenced", [False, True])
+@pytest.mark.parametrize("backed_up", ["absent", "waiting"])
+@pytest.mark.parametrize("end", [Exit("exited", 0), AT_LIMIT], ids=["success", "limit"])
+def test_an_end_stands_once_no_later_attempt_can_be_found(site, end, backed_up, is_fenced):
+    job, backup = begin(site, RESTARTS, backed_up, 0)
+    site.wait(20_000)
+    site.end(job, end)
+    before = site.state.jobs[job]
+    site.reboot(0)
+    site.restore(backup, away=[1])
+    (site.fence if is_fenced else site.hear)(1)
+    after = site.state.jobs[job]
+    assert (after.state, after.reason) == (before.state, before.reason)
+    assert (after.exit_code, after.finished_s) == (before.exit_code, before.finished_s)
+
+
+def test_a_restore_does_not_charge_for_the_time_that_a_server_had_been_silent(site):
+    site.start(replace(RESTARTS, time_limit_s=None), 0)
+    site.wait(100)
+    site.do(commands.Detached(0, (0,)))
+    site.wait(200_000)
+    site.restore(site.back_up(), away=[0])
+    site.fence(0)
+    assert site.charged_s() == 8 * 100
