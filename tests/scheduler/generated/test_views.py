@@ -92,21 +92,21 @@ def check_entry(state, entry):
                 assert is_asked or MakeWay(job.id, job.attempt) in upkeep.due(state)
 
 
-def ran_so_far_s(state, job, row):
-    server, times = state.servers[row.server], row.times
+def ran_so_far_s(job, times, server, uptime_s):
     if times.has_ended or server.replica is not None:
-        return times.ran_s if times.has_ended else state.ledger.uptime_s - times.began_uptime_s
+        return times.ran_s if times.has_ended else uptime_s - times.began_uptime_s
     heard_s = max(0.0, server.silent_since_s - times.began_uptime_s)
     limit_s = (job.time_left_s or math.inf) + job.leaving_s
     return min(heard_s + server.found_silent_after.missed_s, limit_s)
 
 
-def totals_of(reading):
+def running_s(jobs, servers, uptime_s):
     totals = Counter()
-    for user, by_tenant in reading.spent.items():
-        for tenant, spent in by_tenant.items():
-            totals[user, tenant, "accelerators"] = spent.accelerator_s
-            totals[user, tenant, "cores"] = spent.core_s
+    for job in jobs:
+        key = job.user, job.spec.tenant, "accelerators" if job.accelerators else "cores"
+        rows = (row for row in job.latest.rows if row.times)
+        ran_s = sum(ran_so_far_s(job, row.times, servers[row.server], uptime_s) for row in rows)
+        totals[key] += ran_s * (job.accelerators or job.cores) / job.latest.width
     return totals
 
 
@@ -117,23 +117,22 @@ def assert_same(found, expected):
 
 @pytest.mark.parametrize("seed", range(12))
 def test_the_views_agree(seed):
-    random, at_readings, booked = Random(seed), {}, Counter()
+    random, at_readings, booked, before = Random(seed), {}, Counter(), [[], []]
 
     def check_usage(state):
         """It is what has been booked, which never falls, and the time of each task since."""
         expected = views.usage_s(booked=True)
         assert all(expected[key] >= was for key, was in booked.items())
+        for reading in views.readings.values():
+            if reading.at_s not in at_readings:  # it was taken before its entry did anything
+                at_readings[reading.at_s] = booked + running_s(*before, reading.uptime_s)
         booked.update(expected - booked)
-        for job in state.placed():
-            key = job.user, job.spec.tenant, "accelerators" if job.accelerators else "cores"
-            ran_s = sum(ran_so_far_s(state, job, row) for row in job.latest.rows if row.times)
-            expected[key] += ran_s * (job.accelerators or job.cores) / job.latest.width
+        before[:] = list(state.placed()), list(state.servers)
+        expected.update(running_s(*before, state.ledger.uptime_s))
         assert_same(views.usage_s(), expected)
         cuts_s, parts = sorted(random.uniform(START_S, state.ledger.at_s) for _ in "ab"), Counter()
         for period in pairwise([None, *cuts_s, None]):
             parts.update(views.usage_s(*period))
-        for reading in views.readings.values():
-            at_readings.setdefault(reading.at_s, totals_of(reading))
         steps = pairwise([*at_readings.values(), expected])
         taken_back = sum((earlier - later for earlier, later in steps), Counter())  # of estimates
         for key in parts.keys() | expected.keys():
