@@ -1,7 +1,11 @@
 """Long texts and times on every page, in a real browser that is far from Greenwich."""
 
+import os
 import re
+import subprocess
+import sys
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from playwright.sync_api import Browser, Page, expect
@@ -72,3 +76,10 @@ def test_every_time_is_in_the_readers_zone_and_says_so(page: Page, lab: Lab) -> 
         zones = re.findall(r"\d\d:\d\d(?::\d\d)?(.{0,6})", text)
         assert set(zones) <= {" GMT+9"}, address
         assert address not in ("", "jobs/3") or "2099-03-03 05:00" in text
+
+
+@pytest.mark.parametrize("words", [["calendar"], ["status", "3"]])
+def test_the_command_line_names_its_zone_too(lab: Lab, words: list[str]) -> None:
+    command = [Path(sys.executable).with_name("hocket"), *words, "--site", lab.folder]
+    text = subprocess.check_output(command, env=os.environ | {"TZ": "JST-9"}, text=True)
+    assert set(re.findall(r"\d\d:\d\d(?::\d\d)?(.{0,4})", text)) - {" UTC"} == {" JST"}

@@ -50,7 +50,7 @@ def calendar(site: SiteFolder = None, as_json: AsJson = False) -> None:
 
 
 def _row(entry: ReservationView) -> list[object]:
-    dates = (time.strftime("%F %H:%M", time.localtime(s)) for s in (entry.start_s, entry.end_s))
+    dates = (time.strftime("%F %H:%M %Z", time.localtime(s)) for s in (entry.start_s, entry.end_s))
     return [
         entry.name,
         "active" if entry.active else "planned",

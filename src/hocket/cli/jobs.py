@@ -259,7 +259,7 @@ def _queue_fields(waiting: Explanation | None) -> dict[str, object]:
 
 
 def _moment(at_s: float) -> str:
-    return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(at_s))
+    return time.strftime("%Y-%m-%d %H:%M:%S %Z", time.localtime(at_s))
 
 
 def _outage_fields(job: JobDetail) -> dict[str, object]:
