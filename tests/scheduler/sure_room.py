@@ -94,7 +94,8 @@ def sure_room_s(state: State, job: Job, claims: Claims) -> float:
     if job.spec.min_accelerators:
         needed = pool.servers_for(job.sizes(cluster)[-1])
     segment = job.spec.segment
-    if len(rest := [number for number in usable if number not in job.backoff.avoid]) >= needed:
+    rest = [number for number in usable if number not in job.backoff.avoid]
+    if job.backoff.avoid and most_together(state, rest, segment) >= needed:
         usable = rest
 
     def has_room(tasks: Iterable[tuple[float, int]], at_s: float) -> bool:
