@@ -11,6 +11,7 @@ from hocket.model.topology import UP, Link
 from hocket.scheduler.api import calendar
 from hocket.scheduler.core.attempts import bad_links
 from hocket.scheduler.core.state import commands
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.core.test_sick_servers import PAIR, check, is_asked, lag
 
@@ -111,6 +112,17 @@ def test_and_only_if_they_reach_each_other(is_cut_off):
     cut_off(site, *(0, 1) * is_cut_off)
     check(site, 0)
     assert is_asked(site, job) != is_cut_off
+
+
+@known_bug("only the planner works out which racks have a live spine in common")
+def test_racks_whose_live_cables_lead_to_different_spines_do_not_reach_each_other():
+    site = Driver(CLUSTER)
+    job = site.run(PAIR, 0, 1)
+    site.do(*(commands.Drain(server, "fan") for server in (2, 4, 5)))
+    site.do(*(commands.SetLink(CLUSTER.uplink(rack, rack), 0.0) for rack in (0, 1)))
+    check(site, 0)
+    with the_bug():
+        assert not is_asked(site, job)
 
 
 def test_a_job_that_is_evicted_keeps_its_age():

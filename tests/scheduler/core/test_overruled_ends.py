@@ -4,11 +4,13 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.agent.core.events import TaskId
+from hocket.model.api import NewServer
 from hocket.model.batch import Batch
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler.core.state import commands
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.real_agents import Site
 
 RESTARTS = JobSpec(("train",), 8, restarts=1, time_limit_s=20_000.0)
@@ -112,6 +114,21 @@ def test_an_end_stands_once_no_later_attempt_can_be_found(site, end, backed_up, 
     after = site.state.jobs[job]
     assert (after.state, after.reason) == (before.state, before.reason)
     assert (after.exit_code, after.finished_s) == (before.exit_code, before.finished_s)
+
+
+@known_bug("nothing tells of a server that the backup lacks until its agent calls")
+def test_a_restart_on_a_server_that_the_backup_lacks_and_that_calls_last(site):
+    job, backup = begin(site, RESTARTS, "absent", 0)
+    site.do(add := commands.AddServer(NewServer("fresh", rack=1)))
+    site.boot(4)
+    site.end(job, Exit("exited", 3, rank=0))
+    run_again(site, job, 4)
+    site.restore(backup)
+    site.do(commands.Unlisted((4,)), add)
+    site.settle()
+    assert site.alive
+    with the_bug():
+        assert site.state_of(job) == "running"
 
 
 def test_a_restore_does_not_charge_for_the_time_that_a_server_had_been_silent(site):
