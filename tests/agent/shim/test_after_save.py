@@ -4,6 +4,7 @@ import pytest
 
 from tests.agent.shim.ends import COPY, FULL_DISK, TRAIN, train
 from tests.agent.shim.test_wrappers import in_each_way
+from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 COUNTED = f"echo >>runs; {COPY}"
@@ -66,6 +67,14 @@ def test_what_it_starts_in_the_background_is_awaited(start):
 def test_its_failure_fails_the_save(start, command, fault):
     end = (job := start(TRAIN, after_save=command, save_limit_s=3)).stop()
     assert end.save == "failed" and fault in end.fault and job.has("saves/weights")
+
+
+@known_bug("`sh -e` heeds only the end of a pipe, and nothing in the background")
+@pytest.mark.parametrize("copy", ["tar c saves missing | gzip >kept", "cp -r saves no/such/kept &"])
+def test_so_does_a_copy_that_fails_in_a_pipe_or_in_the_background(start, copy):
+    end = start(TRAIN, after_save=copy).stop()
+    with the_bug():
+        assert end.save == "failed"
 
 
 @pytest.mark.parametrize("parks", [True])
