@@ -94,7 +94,7 @@ def test_no_job_can_take_a_lock_that_the_next_agent_needs(
             ( (: <$file) || (: >>$file) || echo refused) 2>/dev/null; done"""
         scheduler.desire(launch("1", script, workdir="/"))
         assert scheduler.exit_of("1").code == 0
-        assert scheduler.log("1").split() == ["refused"] * 4
+        assert scheduler.log("1").split() == ["refused"] * 5
 
 
 def test_a_runtime_folder_that_a_job_could_write_to_is_refused(unstarted: AgentProcess) -> None:

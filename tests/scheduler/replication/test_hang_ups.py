@@ -6,7 +6,7 @@ import pytest
 
 from tests.scheduler.planning.test_warm_followers import Site
 from tests.scheduler.simulation import nodes, world
-from tests.scheduler.simulation.world import LimitedWorld, LoopingWorld, World
+from tests.scheduler.simulation.world import FAULTS_S, LimitedWorld, LoopingWorld, World
 
 
 @pytest.fixture(params=[3, 5])
@@ -97,6 +97,13 @@ def test_a_leader_whose_election_is_all_that_a_replica_has_read_is_not_taken_for
 
 class HangingUp(World):
     """A replica that crashes hangs up, and connections are reset at random too."""
+
+    def run(self):
+        self.loop.call_at(FAULTS_S / 2, self._crash_the_leader)  # chance alone may spare it
+        super().run()
+
+    def _crash_the_leader(self):
+        self.loop.call_later(5.0, self._crash_replica(self.checks.truth.ledger.leader))
 
     def _crash_replica(self, number=None):
         number = self._some_replica() if number is None else number

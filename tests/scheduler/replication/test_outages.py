@@ -29,7 +29,7 @@ def end_outage(site: Driver, *waiting: Command) -> None:
         leadership._claimed_epoch = site.epoch
         proposals = [Raw(msgpack.encode(Proposal(1, command))) for command in waiting]
         leadership.receive(Forward(site.epoch, proposals))
-        leadership._mark_all_servers_silent()
+        leadership._mark_all_servers_silent(commands.NO_DOWNTIME)
         return leadership._take_batch()
 
     site.do(*(msgpack.decode(raw, type=Proposal).command for raw in asyncio.run(first_entry())))

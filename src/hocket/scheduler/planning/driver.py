@@ -216,7 +216,8 @@ class Planning:
         """A follower adopts a job afresh whenever its plan changes."""
         for fact in facts:
             if isinstance(fact, JobView) and fact.placed:
-                self._flows.tell_again(fact.job)
+                with contained("tell the planner of flows"):
+                    self._flows.tell_again(fact.job)
             yield fact
 
     async def _tell(self, facts: Iterator[Fact | None]) -> None:
