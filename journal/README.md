@@ -63,3 +63,23 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [what-stays-open-on-servers](what-stays-open-on-servers.md) | Fixes that seemed likelier to hurt than their bugs. |
 | [what-a-restore-forgets](what-a-restore-forgets.md) | A release names a forgotten size, and no job leaves for the calendar by one replica's clock. |
 | [the-calendar](the-calendar.md) | A job starts on reserved servers only if it can be gone in time, and nothing that runs is killed for them. |
+| [what-condemns-a-disk](what-condemns-a-disk.md) | Only Hocket's own reading of a disk can call it damaged, and never a program's failure. |
+| [old-logs-by-the-old-release](old-logs-by-the-old-release.md) | An old log is replayed by the packed release that wrote it, and records have one migration. |
+| [measured-times](measured-times.md) | Dates and charges are what each task's server measured. |
+| [witnesses-of-a-fault](witnesses-of-a-fault.md) | Only a job's own servers can blame the hardware. |
+| [reporting-a-shutdown](reporting-a-shutdown.md) | A server that shuts down reports its jobs' ends first. |
+| [doing-nothing-without-evidence](doing-nothing-without-evidence.md) | A guess is shown as one, and ends no job. |
+| [adopting-forgotten-jobs](adopting-forgotten-jobs.md) | A job that a restore forgot comes back from its sealed ticket, as an ordinary job. |
+| [sealing-environments](sealing-environments.md) | Environments are sealed by a key that no backup holds. |
+| [a-trainings-memory-is-fixed](a-trainings-memory-is-fixed.md) | A CPU job never lowers a training's limit. |
+| [each-job-has-its-own-29500](each-job-has-its-own-29500.md) | The kernel gives a job on part of a server its own 29500 and 29400. |
+| [every-clock-must-allow-it](every-clock-must-allow-it.md) | While clocks disagree, the calendar must allow a start by every one. |
+| [the-planner-follows-records](the-planner-follows-records.md) | The planner is told changed records, on the leader as on followers. |
+| [where-to-run-and-when-to-leave](where-to-run-and-when-to-leave.md) | One list of filters says where a job may run, and one table who must leave. |
+| [a-stream-in-which-features-meet](a-stream-in-which-features-meet.md) | Each seed uses a few features heavily, and every pair must meet. |
+| [holding-the-exit](holding-the-exit.md) | A stop runs no trap, and at a forced end the trainer is held at its exit. |
+| [each-rank-loads-its-own](each-rank-loads-its-own.md) | Each rank's load gets what its own save gave. |
+| [doubts-about-launchers](doubts-about-launchers.md) | Where a script's launcher is in doubt, submission asks. |
+| [one-reader-of-tables](one-reader-of-tables.md) | An import gives jobs their real sizes and pools. |
+| [comparing-with-the-newest-slurm](comparing-with-the-newest-slurm.md) | The tests compare with two releases of Slurm. |
+| [dashboard-logs-and-outages](dashboard-logs-and-outages.md) | What the dashboard shows of long logs, silent servers and a lost quorum. |

@@ -48,5 +48,5 @@ def test_any_other_image_is_as_it_was_given(image):
 
 
 def test_a_bad_field_is_refused_in_words(sent):
-    with pytest.raises(BadFile, match="the name of an image, in .*, or its absolute path"):
+    with pytest.raises(BadFile, match=r"the name of an image, in .*, or its absolute path"):
         sent('image = "./toy.sif"')
