@@ -11,7 +11,7 @@ fixed in advance, was to delete the replay if it caught nothing there that the w
 | Lightning | 3 | 12 | 0 | 0 |
 | Trainer | 3 | 12 | 0 | 0 |
 
-With `--no-replay`, the 20 that had ended when this was written have the same verdicts.
+With `--no-replay`, all 30 have the same verdicts.
 The walk names state in globals, closures, default arguments, generators, hooks, a memory map, an open file and a data frame.
 
 ## What this does not show
