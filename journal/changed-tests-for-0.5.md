@@ -43,3 +43,14 @@ Both causes were in its referees, which are new in this release. These two chang
   The referee already gave no bound for such a task if it was adopted, and now gives none if the restored log booked it first.
 
 After those, 100 new seeds from 7000 had no violation.
+
+## Changed after that reading
+
+Nobody else has read these yet.
+
+| test | change |
+| --- | --- |
+| `test_hang_ups.py` | It always crashes the leader once. One seed no longer reached an election, which the test demands. |
+| `test_maintenance.py` | Two tests expected a restore to hold or forget jobs that had run. They now demand each job's true end, and that none runs again. No end-to-end test is left for `release --accelerators`, or for a release that a second restore forgets. |
+| `test_accounts.py` | The runtime folder has one more file, and every one is still refused. |
+| `test_same_lines.py` | Each comparison names its failed job anew, since one site now meets two Slurms. |

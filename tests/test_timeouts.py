@@ -13,6 +13,7 @@ RULES = (
     "agent/core/",
     "agent/network/link_checks.py",
     "agent/network/meter.py",
+    "agent/network/other_traffic.py",
     "agent/network/outflows.py",
     "agent/network/probes.py",
     "agent/network/rhythm.py",

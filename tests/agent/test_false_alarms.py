@@ -114,7 +114,8 @@ def test_tcp_has_time_to_try_again_after_a_cut(watched, error, spared_s):
         agent = Agent([], None, "here", 29_500, Mock(), Mock(), stalls=watched._stalls)
         agent._note_contact(4.0)
         with patch.object(Connection, "open", side_effect=error):
-            await agent._visit(Door("nowhere", 0, None))
+            async with agent._group:
+                await agent._visit(Door("nowhere", 0, None))
 
     assert watched.loop() + watched.loop() == []
     asyncio.run(call())
@@ -126,7 +127,7 @@ def test_tcp_has_time_to_try_again_after_a_cut(watched, error, spared_s):
 def test_a_rendezvous_has_its_full_time_after_a_cut():
     with patch("time.monotonic", return_value=1.0):
         shim = Worlds({"peers": [None] * 2, "node_rank": 0}, lambda _: False)
-        launcher = shim._watch.launchers[0, 0] = Launcher(read_process(os.getpid()))
+        launcher = shim._watch.launchers[0, 0] = Launcher(read_process(os.getpid()), "torchrun")
         waits = {1: Report(rank_zeros=[], waits=True, alone=[], is_idle=True)}
 
         def fault_after(passed_s, answers):

@@ -65,7 +65,7 @@ def test_store_stop_says_so_if_it_finds_no_member(hocket: Terminal, tmp_path: Pa
     assert "nothing was stopped" in hocket.attempt("store", "stop", "--data", str(tmp_path)).stderr
 
 
-def test_a_restore_raises_the_epoch_and_holds_what_may_have_run(
+def test_a_restore_raises_the_epoch_and_runs_nothing_again(
     lab: Lab, hocket: Terminal, tmp_path: Path
 ) -> None:
     runs, backup = tmp_path / "runs", tmp_path / "backup"
@@ -80,20 +80,19 @@ def test_a_restore_raises_the_epoch_and_holds_what_may_have_run(
         client.wait(forgotten)
         epoch = client.cluster().epoch
 
+        def await_true_ends() -> None:
+            eventually(lambda: hocket.attempt(f"status {forgotten}").returncode == 0)
+            jobs, ends = (blocker, ran, forgotten), ["cancelled", "succeeded", "succeeded"]
+            eventually(lambda: [client.status(job).state for job in jobs] == ends)
+
         assert "--yes" in hocket.attempt(f"store restore {backup}").stderr
         hocket.run(f"store restore {backup} --yes")
-        assert client.status(ran).state == "held"
         assert client.cluster().epoch > epoch
-        assert hocket.attempt(f"status {forgotten}").returncode != 0
-        assert client.wait(blocker).state == "failed"
+        await_true_ends()
 
         fresh = client.submit(note_run(runs, "fresh", 16)).job
         assert int(fresh) > int(forgotten)
         assert client.wait(fresh).state == "succeeded"
-        assert runs.read_text().split()[::2].count("ran") == 1
-        hocket.run(f"release {ran}")
-        assert client.wait(ran).state == "succeeded"
-        assert not any(page.data for page in client.follow_log(ran, attempt=1))
 
         for agents_restart in False, True:
             for agent in lab.agents if agents_restart else ():
@@ -101,11 +100,14 @@ def test_a_restore_raises_the_epoch_and_holds_what_may_have_run(
                 agent.start()
             hocket.run(f"store restore {backup} --yes")
             eventually(lambda: set(client.cluster().servers) == {"up"})
-            assert "released after an earlier restore" in hocket.attempt(f"release {ran}").stderr
-        assert runs.read_text().split()[::2].count("ran") == 2
+            await_true_ends()
+            hocket.attempt(f"release {ran}")
+            assert client.status(ran).state == "succeeded"
+        names = runs.read_text().split()[::2]
+        assert (names.count("ran"), names.count("forgotten")) == (1, 1)
 
 
-def test_a_job_resumes_at_the_size_that_a_restore_forgot(
+def test_a_job_comes_back_with_the_size_that_a_restore_forgot(
     lab: Lab, hocket: Terminal, tmp_path: Path
 ) -> None:
     backup = tmp_path / "backup"
@@ -119,11 +121,8 @@ def test_a_job_resumes_at_the_size_that_a_restore_forgot(
         client.cancel(blocker)
         client.wait(blocker)
         hocket.run(f"store restore {backup} --yes")
-        eventually(lambda: "--accelerators N" in hocket.attempt(f"release {job}").stderr)
-        hocket.run(f"release {job} --accelerators 8")
-        client.release(job)  # from the hold of its submission
-        ended = client.wait(job)
-        assert (ended.state, ended.accelerators) == ("succeeded", 8)
+        eventually(lambda: client.status(job).state == "succeeded")
+        assert client.status(job).accelerators == 8
 
 
 def test_the_example_alerts_use_metrics_that_exist(lab: Lab) -> None:

@@ -2,7 +2,7 @@
 
 import pytest
 
-from bench.framework_scripts.__main__ import outcome
+from bench.framework_scripts.__main__ import outcome, scripts
 from tests.installed import needs
 
 pytestmark = [needs("lightning", "transformers", "peft"), pytest.mark.slow]
@@ -19,5 +19,5 @@ pytestmark = [needs("lightning", "transformers", "peft"), pytest.mark.slow]
     ],
 )
 def test_a_find_stays_mended(tmp_path, name, verdict, cause):
-    found, why = outcome(name, tmp_path)
+    found, why = outcome(name, scripts()[name], tmp_path)
     assert found == verdict and cause in why, why

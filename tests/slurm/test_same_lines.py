@@ -10,6 +10,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from itertools import product
 from pathlib import Path
+from uuid import uuid4
 
 import pytest
 
@@ -25,7 +26,8 @@ PLACES = {"login": "bash run.sh", "job": "sbatch --wait -N1 -n2 --wrap 'bash run
     [*product(["listings", "changes", "starts"], PLACES), ("reservations", "login")],
 )
 def test_a_line_does_as_under_slurm_or_as_the_manual_says(slurm, commands, tmp_path, topic, place):
-    text, script = (LINES / f"{topic}.txt").read_text(), f"place={place} {PLACES[place]}"
+    own_name = f"{place}-{uuid4().hex[:8]}"  # one site of Hocket's is compared with each Slurm
+    text, script = (LINES / f"{topic}.txt").read_text(), f"place={own_name} {PLACES[place]}"
     for folder in (folders := [tmp_path / "slurm", tmp_path / "hocket"]):
         folder.mkdir()
         (folder / "lines").write_text(text)
