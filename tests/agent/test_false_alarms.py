@@ -113,9 +113,9 @@ def test_tcp_has_time_to_try_again_after_a_cut(watched, error, spared_s):
     async def call():
         agent = Agent([], None, "here", 29_500, Mock(), Mock(), stalls=watched._stalls)
         agent._note_contact(4.0)
+        agent._own_cuts = Mock()
         with patch.object(Connection, "open", side_effect=error):
-            async with agent._group:
-                await agent._visit(Door("nowhere", 0, None))
+            await agent._visit(Door("nowhere", 0, None))
 
     assert watched.loop() + watched.loop() == []
     asyncio.run(call())
