@@ -1,5 +1,7 @@
 """Saves on Hocket's advice, by the library and by both callbacks."""
 
+import gc
+
 import pytest
 
 from hocket.gate import save_timer
@@ -21,6 +23,7 @@ class Clock:
 
 @pytest.fixture
 def clock(monkeypatch):
+    gc.collect()  # an earlier test's data loader would wait for ever on a clock that stands still
     monkeypatch.setattr(save_timer.time, "monotonic", lambda: clock.now_s)
     monkeypatch.setenv("HOCKET_SAVE_EVERY_S", "400")
     monkeypatch.setenv("HOCKET_FAULT_EVERY_S", "8000")
