@@ -66,3 +66,15 @@ While a quota, fair share, the calendar or a bad link is in force, the stream do
 | A job's age | A limit for a job that had none does not ask for more. | Stricter |
 | The `Meddler`s' tests | Their checks are in `generated/checks.py`, on every seed. | The same checks, on other workloads |
 | No job is stranded | At the end, queued jobs are cancelled as well as run, since some can no longer fit. | Weaker for queued jobs, which the simulation's P11 covers |
+
+## A long run of fresh seeds
+
+`bench/run simulation --stream --fresh --seeds 2000` was cut off after 11 minutes, some 1,300 seeds in. Ten had failed. None is traced yet, so each may be the product's error or a referee's.
+
+| what failed | seeds |
+| --- | --- |
+| P7: a sound job was stopped, since a task was not started | 454826732, 454826970, 454828015 |
+| A job waits beside room that it may use | 454827001, 454827306, 454827498, 454827869 |
+| A job ran on after the date of its end | 454826936 |
+| P14: a promise is later than limits give | 454827405 |
+| P14: a job gathered age outside the queue | 454827615 |
