@@ -194,6 +194,19 @@ def test_where_flows_cannot_be_seen_hosts_report_only_their_mean_bytes() -> None
         assert fact.report.sent_bytes == pytest.approx(400e9 / 8 * 0.5 * 3 / 4)
 
 
+def test_a_job_that_reports_its_traffic_shows_its_peers_and_no_spine() -> None:
+    job = replace(JOB, accelerators=32, mesh=mesh_of("chain", 4))
+    told = {}
+    for is_seen in False, True:
+        planner, cluster = Script({0: [start(0, 2, 1, 3)]}), replace(CLUSTER, flows_seen=is_seen)
+        simulate(Workload(cluster, (job,), 0, 900, traffic_reported=True), planner)
+        (fact,) = (each for each in planner.facts if isinstance(each, FlowsMeasured))
+        told[is_seen] = fact.outflows
+    assert {spine for each in told[False] for spine in each.spines} == {-1}
+    assert {spine for each in told[True] for spine in each.spines} != {-1}
+    assert told[False] == tuple(replace(o, spines=(-1,) * len(o.spines)) for o in told[True])
+
+
 def test_a_new_leader_is_told_what_the_log_holds_and_no_more() -> None:
     jobs = (JOB, replace(JOB, name="b"), replace(JOB, name="c"))
     learned = [RecipeLearned("ann", "r", RecipeStats(save_s=s)) for s in (1, 2)]

@@ -10,6 +10,7 @@ from hocket.model.job import Profile
 from hocket.sim.generator import generate
 from hocket.sim.presets import PRESETS
 from hocket.sim.workload import load_workload, save_workload
+from hocket.site.cluster_file import load_cluster
 from hocket.site.files import BadFile
 
 CLUSTER = "[cluster]\nracks = 2\nservers_per_rack = 4\nspines = 1\noversubscription = 4\n"
@@ -135,3 +136,12 @@ def test_the_usual_preset_declares_nothing_and_its_recipes_mostly_tell_the_truth
 def test_arrivals_follow_the_daily_rhythm() -> None:
     hours = [job.submit_s // 3600 for job in generate(PRESETS["daily"]).jobs]
     assert sum(3 <= hour < 9 for hour in hours) > 2 * sum(15 <= hour < 21 for hour in hours)
+
+
+def test_reported_traffic_is_the_simulators_and_is_saved_with_a_workload(tmp_path: Path) -> None:
+    workload = load_workload(write(tmp_path, {}, f"{CLUSTER}traffic_reported = true\n"))
+    save_workload(workload, tmp_path / "copy")
+    assert load_workload(tmp_path / "copy").traffic_reported
+    assert not workload.blind().traffic_reported
+    with pytest.raises(BadFile, match="hocket doctor --nccl"):
+        load_cluster(tmp_path / "cluster.toml")
