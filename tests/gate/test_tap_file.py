@@ -3,8 +3,8 @@ import os
 import pytest
 
 from hocket.gate import tap_file
-from hocket.gate.tap_file import RECORDS, Communicator, TapReader, Transfer
-from hocket.gate.tap_writer import TapWriter
+from hocket.gate.tap_file import RECORDS, Communicator, Order, TapReader, Transfer
+from hocket.gate.tap_writer import TapWriter, now_us
 
 
 @pytest.fixture
@@ -79,3 +79,20 @@ def test_only_the_job_s_own_tap_file_is_opened(path, tmp_path):
     for name in "link", "other", "pipe", "second name":
         with pytest.raises((OSError, ValueError)):
             TapReader(tmp_path / name, os.getuid())
+
+
+def test_it_knows_when_the_tap_s_process_has_gone(tmp_path):
+    writer = TapWriter(str(tmp_path))
+    with TapReader(next(tmp_path.iterdir()), os.getuid()) as reader:
+        assert not reader.has_ended()
+        del writer
+        assert reader.has_ended()
+
+
+def test_only_a_marker_within_a_window_is_held(writer, reader):
+    ready_us = now_us()
+    reader.give(Order(7, 10**8, ((ready_us, until_us := ready_us + 60_000),)))
+    assert writer.hold(9, ready_us) == 0
+    assert ready_us + writer.hold(7, ready_us) >= until_us
+    assert writer.hold(7, ready_us + 1) == 0  # it follows no silence
+    assert writer.hold(7, ready_us + 10**9) == 0

@@ -7,18 +7,19 @@ each record and the order end in a checksum, and a reader that falls behind lose
 Times are microseconds since the Unix epoch.
 """
 
+import fcntl
 import os
 import stat
 import struct
 from pathlib import Path
-from typing import NamedTuple, Self
+from typing import NamedTuple
 
 FOLDER_VARIABLE = "HOCKET_TAP"
 LIBRARIES_VARIABLE = "HOCKET_TAP_FOR"  # the words for those that the site has proved
-FILE_PREFIX = "tap-"
+FILE_PREFIX = "hocket-tap-"  # its process keeps it open, and locked
 GLOO, ANY_NCCL = "gloo", "any"  # a version of NCCL is a word such as 2.28.9
 
-LEASE_US = 3_000_000  # a tap ignores an order that expires later than this from now
+WINDOWS = 8  # in one order
 MOST_HOLD_US = 10_000_000  # whatever the order says
 
 
@@ -31,21 +32,18 @@ class Header(NamedTuple):
 
 
 class Order(NamedTuple):
-    """Hold the *marker*, a transfer of this key after that long a silence of the key, for its turn.
+    """The *marker* is a transfer of this key, after that long a silence of the key.
 
-    The turn is the first of the grid that is at most `slip_us` ago, later than the last one taken,
-    and no earlier than `first_turn_us`. If that is over `most_hold_us` away, the marker goes free.
-    A hold ends at once if the order expires, or if another key or a period of 0 replaces it.
+    One that is ready within a window is held until the window's end. So an order runs out by
+    itself, and the tap knows no rule. A new order also applies to a hold that is under way.
     """
 
     key: int = 0
     quiet_us: int = 0
-    period_us: int = 0  # 0 holds nothing
-    shift_us: int = 0  # any turn; give a recent one, since the period is rounded
-    slip_us: int = 0
-    first_turn_us: int = 0
-    most_hold_us: int = 0
-    expires_us: int = 0
+    windows: tuple[tuple[int, int], ...] = ()  # each from a time, and until a later one
+
+    def release_us(self, ready_us: int) -> int:
+        return next((end for start, end in self.windows if start <= ready_us < end), ready_us)
 
 
 class Communicator(NamedTuple):
@@ -61,7 +59,7 @@ class Communicator(NamedTuple):
 class Transfer(NamedTuple):
     """What one collective, send or receive moved to or from one peer. It may come in parts."""
 
-    key: int  # from its kind and size, so the same in every loop and on every server; never 0
+    key: int  # from its kind, size and number of ranks, so the same in every loop; never 0
     number: int  # a collective's place in `issued`; sends and receives have a count of their own
     communicator: int
     rank: int
@@ -76,7 +74,7 @@ MAGIC = 0x3170_6174_6B63_6F68  # "hocktap1"
 COMMUNICATORS, RECORDS = 512, 16384
 
 HEADER = struct.Struct(f"{len(Header._fields)}q")
-ORDER = struct.Struct(f"{len(Order._fields) + 1}q")  # and a checksum
+ORDER = struct.Struct(f"{2 + 2 * WINDOWS + 1}q")  # and a checksum
 COMMUNICATOR = struct.Struct(f"{len(Communicator._fields)}q")
 RECORD = struct.Struct(f"{len(Transfer._fields) + 1}q")  # and a checksum
 ORDER_OFFSET = HEADER.size
@@ -112,7 +110,7 @@ class TapReader:
         self.lost = 0  # transfers that were overwritten before they were read
         self._next = 0
 
-    def __enter__(self) -> Self:
+    def __enter__(self) -> "TapReader":
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -144,7 +142,17 @@ class TapReader:
         return transfers
 
     def give(self, order: Order) -> None:
-        os.pwrite(self._descriptor, ORDER.pack(*order, checksum(order)), ORDER_OFFSET)
+        times = [time_us for window in order.windows[:WINDOWS] for time_us in window]
+        words = order.key, order.quiet_us, *times, *[0] * (2 * WINDOWS - len(times))
+        os.pwrite(self._descriptor, ORDER.pack(*words, checksum(words)), ORDER_OFFSET)
+
+    def has_ended(self) -> bool:
+        """Whether its process is gone, with any that it forked."""
+        try:
+            fcntl.flock(self._descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return False
+        return True
 
     def _header(self) -> Header:
         return Header._make(HEADER.unpack(self._read(0, HEADER.size)))
