@@ -112,7 +112,7 @@ FILTERS = (
     Filter("equipment", lambda job: job.needs_runtime, _without_runtime),
     Filter("calendar", lambda job: job.reservation, _outside_its_reservation),
     Filter("calendar", lambda job: True, partial(_in_the_way, maintenance=True)),
-    Filter("calendar", lambda job: True, partial(_in_the_way, maintenance=False)),
+    Filter("calendar", lambda job: not job.borrow, partial(_in_the_way, maintenance=False)),
 )
 
 

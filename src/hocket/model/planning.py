@@ -28,7 +28,10 @@ class Standing(Struct, frozen=True, tag=True):
 
 
 class Placed(Struct, frozen=True, omit_defaults=True, gc=False):
-    """An attempt that holds servers."""
+    """An attempt that holds servers, or a job that claims them while borrowers are evicted.
+
+    So an owner and the borrowers that are leaving for it may have the same slots.
+    """
 
     placement: Placement
     started_s: float  # from when its time limit counts
@@ -37,12 +40,13 @@ class Placed(Struct, frozen=True, omit_defaults=True, gc=False):
     stopping_s: float | None = None  # since when it has been asked or told to end
     saving: bool = False  # it saves a checkpoint for that, and will be queued again
     still_on: tuple[int, ...] = ()  # the servers of its last tasks, once it has given back the rest
+    saved_s: float | None = None  # when a borrower is last known to have written a checkpoint
 
 
 class Ended(Struct, frozen=True, gc=False):
     """How an attempt ended. Only one that finished or failed shows how long its job runs."""
 
-    how: Literal["finished", "saved", "failed", "broken"]  # the last: by a fault of its hardware
+    how: Literal["finished", "saved", "evicted", "failed", "broken"]  # the last: its hardware did
     at_s: float
     stopping_s: float = 0.0  # when it was told to, unless it finished
 
@@ -101,6 +105,7 @@ class SiteView(Struct, frozen=True, tag=True, omit_defaults=True):
     cluster: Cluster | None = None  # it has more servers; its links are as they are now
     link_gbps: dict[int, float] = {}  # 0 when one is down
     quotas: dict[str, int | None] = {}  # by tenant, the most accelerators; none lifts a quota
+    borrow_limits: dict[str, int | None] = {}  # likewise, the most that its jobs may borrow
     calendar: tuple[Reservation, ...] | None = None
     usage: UsageCounted | None = None
     timing: bool | None = None
@@ -132,6 +137,8 @@ Fact = JobView | ServerView | SiteView | RecipeLearned | JobMeasured | FlowsMeas
 
 
 class Start(Struct, frozen=True, tag=True):
+    """Any borrowers on those slots are evicted first, unless the job is a borrower itself."""
+
     job: str
     placement: Placement
     plan: Plan
@@ -187,6 +194,8 @@ class Waiting(Struct, frozen=True, tag=True):
         "size",  # a smaller size of its range would fit, but is expected to end later
         "stops",  # other jobs are saving checkpoints, to leave it their servers
         "quota",  # its tenant holds all that it may, counting its jobs that go first
+        "loan",  # it borrows, and too little is idle that no other job is about to use
+        "loan limit",  # it borrows, and its tenant has borrowed all that it may
         "cores",  # it has no accelerators, and other such jobs hold the cores or memory
         "margin",  # likewise, but it would start if it could run again; see `resources`
         "trainings",  # likewise, but trainings leave too little on the servers that it may use

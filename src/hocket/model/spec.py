@@ -162,6 +162,10 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     resizable: bool = False  # or else it keeps the size at which it first ran
     # A line for `sh -eu`, which each server runs after the save at every end, in place of traps.
     after_save: Annotated[str, Meta(pattern=_TEXT, min_length=1, max_length=4096)] | None = None
+    # With this a job runs on idle accelerators beyond its tenant's quota. It is off because an
+    # eviction ends the job within its grace, and runs its command again. Turn it on for work that
+    # can wait and begin again, such as a sweep. See journal/loans.md.
+    borrow: bool = False  # it counts against no quota, goes last, and is evicted for any other job
 
     def __post_init__(self) -> None:
         """Only what is quick, since it runs whenever a spec is decoded or changed."""
@@ -169,6 +173,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
             raise ValueError("the command is empty")
         self._check_interactive()
         self._check_servers()
+        self._check_borrower()
         if self.restart_if_hung and not self.restarts:
             raise ValueError("to be restarted if it hangs, a job must allow some restarts")
         if (self.checkpoint or self.requeue_at_limit) and not self.stoppable:
@@ -213,8 +218,18 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
         elif self.mesh is not None or self.pattern or self.stages > 1 or self.segment > 1:
             raise ValueError("a job with no accelerators has no mesh, pattern or segment")
 
+    def _check_borrower(self) -> None:
+        if not self.borrow:
+            return
+        if not self.accelerators:
+            raise ValueError("a job with no accelerators cannot borrow, and needs no quota")
+        if self.reservation:
+            raise ValueError("a job that borrows names no reservation, and may use any idle one")
+        if self.batch and not self.batch.requeue:
+            raise ValueError("a job that borrows runs again if evicted, which --no-requeue forbids")
+
     def _check_interactive(self) -> None:
-        fields = "restarts", "stoppable", "after_save", "output", "error", "array"
+        fields = "restarts", "stoppable", "after_save", "output", "error", "array", "borrow"
         for field in fields if self.interactive else ():
             if getattr(self, field):
                 raise ValueError(f"an interactive job cannot set `{field}`")
@@ -281,7 +296,13 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     @property
     def may_run_again(self) -> bool:
         """Whether its user has said that it safely can. `--no-requeue` allows only its restarts."""
-        return bool(self.checkpoint or self.restarts) and (not self.batch or self.batch.requeue)
+        is_allowed = bool(self.checkpoint or self.restarts or self.borrow)
+        return is_allowed and (not self.batch or self.batch.requeue)
+
+    @property
+    def time_to_save_s(self) -> float:
+        """At any stop. A borrower has only its grace, since an eviction may come while it saves."""
+        return min(self.save_limit_s, self.grace_s) if self.borrow else self.save_limit_s
 
     @property
     def runs_once(self) -> bool:

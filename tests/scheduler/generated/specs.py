@@ -63,6 +63,7 @@ RARE = {
     "servers": [1, 2],
     "reservation": [None, "first"],
     "resizable": [False, True],
+    "borrow": [False, True],
 }
 TOGETHER = [  # what would seldom meet by chance
     *[{}] * 8,

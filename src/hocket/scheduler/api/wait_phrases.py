@@ -21,6 +21,8 @@ _PHRASES = {
     "size": "for a larger size",
     "stops": "for other jobs to save and leave",
     "quota": "for its tenant's quota",
+    "loan": "for idle accelerators to borrow",
+    "loan limit": "since its tenant has borrowed all that it may",
     "cores": "for cores or memory",
     "margin": "for cores or memory",
     "trainings": "for cores or memory that trainings hold",

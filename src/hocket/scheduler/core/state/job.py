@@ -321,7 +321,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     def leaving_s(self) -> float:
         """The longest that it may take to go, once it is told to or reaches its time limit."""
         spec = self.spec
-        return max(spec.grace_s, spec.save_limit_s * spec.stoppable)
+        return max(spec.grace_s, spec.time_to_save_s * spec.stoppable)
 
     @property
     def keeps_until_s(self) -> float:
@@ -402,7 +402,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             stops=self.next_stop - 1 - self.declined_stops if self.ran_s else 0,
             avoid=self.backoff.avoid,
             grace_s=spec.grace_s,
-            save_limit_s=spec.save_limit_s if spec.stoppable else 0.0,
+            save_limit_s=spec.time_to_save_s if spec.stoppable else 0.0,
             number=int(split_id(self.id)[0]),
             pool=spec.pool,
             exclude=spec.exclude,
@@ -419,4 +419,5 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             has_restarts=spec.restarts > 0 and self.may_run_again,
             flow_factor=spec.flow_factor,
             needs_runtime=spec.needs_runtime,
+            borrow=spec.borrow,
         )
