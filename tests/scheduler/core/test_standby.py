@@ -214,3 +214,12 @@ def test_each_server_has_its_own_time_to_come_back(site: Driver) -> None:
         site.do(*watchdog.overdue(site.state, (), second))
         given_up_s = given_up_s or (site.state_of(job) == "queued" and second)
     assert given_up_s == 35
+
+
+@pytest.mark.parametrize("fault", [reboot, be_fenced])
+def test_a_server_that_dies_under_it_is_called_lost_as_under_a_running_job(
+    site: Driver, fault: Callable[[Driver], None]
+) -> None:
+    site.place(job := site.submit(PAIR), 0, 1)
+    fault(site)
+    assert any("server1 was lost before" in it.what for it in site.state.jobs[job].history)

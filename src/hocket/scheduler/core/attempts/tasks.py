@@ -107,7 +107,8 @@ def lost(state: State, task: Task, end: Exit) -> None:
     """Its server has been rebooted or fenced, which harms no job that was still on standby."""
     job = state.jobs[task.job]
     if job.latest.standby:
-        withdraw(state, job, f"{state.server_name(state.row_of(task).server)} went down")
+        name = state.server_name(state.row_of(task).server)
+        withdraw(state, job, f"{name} was lost before any task had started")
         return
     if success := state.row_of(task).success:
         gone(state, task, success)
