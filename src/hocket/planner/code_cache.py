@@ -27,6 +27,8 @@ class CodeCache(caching.NullCache):
     Code can be compiled again, so a damaged file or a full disk costs only that time.
     """
 
+    has_missed = False  # some function of this process's
+
     def __init__(self, function: Callable[..., Any]) -> None:
         self._own = self._installed = caching.NullCache()
         with suppress(RuntimeError):  # there is nowhere to write
@@ -39,6 +41,7 @@ class CodeCache(caching.NullCache):
             with suppress(Exception):  # a damaged pickle can raise any
                 if (code := cache.load_overload(signature, context)) is not None:
                     return code
+        CodeCache.has_missed = True
         return None
 
     def save_overload(self, signature: object, code: object) -> None:

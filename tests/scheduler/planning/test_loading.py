@@ -32,8 +32,10 @@ SLOW_HOST = """
 import pathlib, runpy, time
 from numba.core.compiler_lock import global_compiler_lock
 from hocket.planner import warm
+from hocket.planner.code_cache import CodeCache
 
 def warm_up():
+    CodeCache(warm_up).load_overload((), None)
     with global_compiler_lock:
         while not pathlib.Path(__file__).with_name("compiled").exists():
             time.sleep(0.05)
@@ -99,9 +101,10 @@ def impatient(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 @pytest.mark.timeout(300)
-def test_a_job_is_placed_even_while_the_planner_loads(
+def test_no_job_waits_for_a_planner_that_has_to_compile(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    monkeypatch.setattr(driver, "LOADING_BORNE_S", 2 * PATIENCE_S)
     (tmp_path / "slow_host.py").write_text(SLOW_HOST)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
     monkeypatch.setattr(planner_process, "HOST", "slow_host")

@@ -12,7 +12,8 @@ The planner runs in another process, where `planner_host` calls its `decide`. Al
 uptimes, so no wall clock can mislead it.
 
 Best-fit stands in, in that same process, for a planner that keeps dying or is slow to load. An
-ordinary load is waited for, so that where a job goes does not depend on who won a race.
+ordinary load is waited for, so that where a job goes does not depend on who won a race. A load that
+has to compile is never waited for.
 """
 
 import asyncio
@@ -92,7 +93,7 @@ class Planning:
         self._tick_s = -math.inf  # when it is to decide even with no news
         self._failed_s: deque[float] = deque([-math.inf] * FAILURES_BORNE, FAILURES_BORNE)
         self.plainly = False
-        self._is_loading = True
+        self._is_loading, self._has_compiled = True, False
         self._answered_s = -math.inf
         self._awaited_s = math.inf  # since when a job may have waited only for that
         self._measured: dict[str, Measurement] = {}
@@ -150,6 +151,7 @@ class Planning:
     async def _play(self, round_: Round) -> PlannerReply:
         reply = await self._exchange(round_)
         self._is_loading, self._answered_s = reply.is_loading, timeouts.now_s()
+        self._has_compiled = reply.has_compiled
         return reply
 
     def _settings(self) -> tuple[int, int]:
@@ -184,7 +186,8 @@ class Planning:
             self._awaited_s = min(self._awaited_s, timeouts.now_s())
 
     def _loads_slowly(self) -> bool:
-        return self._is_loading and self._awaited_s <= timeouts.now_s() - LOADING_BORNE_S
+        borne_s = 0.0 if self._has_compiled else LOADING_BORNE_S
+        return self._is_loading and self._awaited_s <= timeouts.now_s() - borne_s
 
     async def _brief(self, plainly: bool) -> None:
         state = self._log_follower.state

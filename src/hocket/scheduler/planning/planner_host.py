@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.frames import frame
 from hocket.model.planning import AND, WHOLE_QUEUE, JobView, Policy, Reasons, SiteView, Waiting
+from hocket.planner.code_cache import CodeCache
 from hocket.planner.cpu.planner import WithCpuJobs
 from hocket.planner.warm import warm_up, warm_up_the_stand_in
 from hocket.scheduler.core.state.interning import interned_request
@@ -95,7 +96,8 @@ def serve(policy: Policy, requests: BinaryIO, replies: BinaryIO) -> None:
         loaded.set()
     while header := requests.read(4):
         round_ = msgpack.decode(requests.read(int.from_bytes(header)), type=Round)
-        replies.write(frame(replace(host.play(round_), is_loading=not loaded.is_set())))
+        reply = replace(host.play(round_), has_compiled=CodeCache.has_missed)
+        replies.write(frame(replace(reply, is_loading=not loaded.is_set())))
         replies.flush()
 
 

@@ -28,6 +28,7 @@ class PlannerReply(Struct, frozen=True):
     busy: bool
     explanation: PlannerAnswer = None
     is_loading: bool = False  # so it can plan only `plainly`
+    has_compiled: bool = False  # some code was in no cache, so loading may take a minute
 
 
 class PlannerFailed(Exception):
