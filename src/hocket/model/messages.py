@@ -406,6 +406,7 @@ class TaskStatus(Struct, frozen=True, omit_defaults=True, gc=False):
     save_stall_s: Annotated[float, Meta(ge=0, le=1e6)] = 0.0  # for each save; 0: not measured
     limit_version: Natural = 0  # of the time limit that its shim has taken, unless it is the first
     ran_s: Duration | None = None  # from its start until now, or its end; none: not measured
+    starting: bool = False  # it is listed for a registration, and may be yet to begin
     ended_ago_s: Duration = 0.0  # 0 while it runs
     ended_unseen: bool = False  # those two go by its last sign of life, as after a power cut
     ungated: bool = False  # only its traffic shows that it has looped

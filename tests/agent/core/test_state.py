@@ -150,7 +150,7 @@ def test_a_survivor_takes_its_own_version_again_and_never_an_older(state: AgentS
 
 def test_once_fenced_it_registers_anew_with_all_that_may_run(state: AgentState) -> None:
     feed(state, desired(1, launch("1"), launch("2")))
-    listed = status(TaskStatus("1", 1), incarnation="boot.1", replaces="")
+    listed = status(TaskStatus("1", 1, starting=True), incarnation="boot.1", replaces="")
     assert feed(state, desired(2, to="")) == [listed]
     assert StartTask(launch("2")) not in feed(state, TaskGone(ONE, DONE))
 

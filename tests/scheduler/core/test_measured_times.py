@@ -229,3 +229,12 @@ def test_an_hourly_reading_waits_for_what_ran_in_an_outage(site):
         site.wait(5)
     *_, reading = site.state.ledger.history.readings.values()
     assert reading.spent["alice"]["default"].accelerator_s == 8 * 10
+
+
+def test_a_task_that_was_listed_before_it_began_has_the_true_date_of_its_end(site):
+    """An agent that registers lists the tasks that it is still starting, as behind an image."""
+    site.place(job := site.submit(TRAIN), 0)
+    site.say(0, job, starting=True)
+    site.wait(100)
+    site.say(0, job, exit=OK, ran_s=10)
+    assert site.state.jobs[job].finished_s == START_S + 100 and charged_s(site, job) == 10

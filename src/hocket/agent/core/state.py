@@ -126,6 +126,7 @@ class _Task:
         return TaskStatus(
             name.job,
             name.attempt,
+            starting=self.starting,
             stalled_s=self.stalled_s,
             looped=self.looped,
             ungated=self.ungated,

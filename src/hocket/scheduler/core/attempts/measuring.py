@@ -42,6 +42,8 @@ def note_report(state: State, task: Task, seen: TaskStatus, held_s: float, serve
     if seen.ran_s is None:
         if seen.exit:
             note_unmeasured_end(state, task, seen.exit, server)
+        elif seen.starting and not known:
+            _put(state, task, Times(state.ledger.at_s, state.ledger.uptime_s, is_early=True))
     elif seen.exit or seen.success:
         ran_s = _believed_s(state, task, seen.ran_s)
         ago_s = _since_its_end_s(state, task, ran_s, seen.ended_ago_s + held_s)
@@ -89,8 +91,9 @@ def _believed_s(state: State, task: Task, ran_s: float) -> float:
 
 def _since_its_end_s(state: State, task: Task, ran_s: float, told_s: float) -> float:
     """After a reboot `told_s` goes by the server's date, which may be far ahead."""
-    known = state.row_of(task).times
-    by_its_start_s = known.ran_by_s(state.ledger.uptime_s) - ran_s * (1 + DRIFT) if known else 0.0
+    known, by_its_start_s = state.row_of(task).times, 0.0
+    if known and not known.is_early:
+        by_its_start_s = known.ran_by_s(state.ledger.uptime_s) - ran_s * (1 + DRIFT)
     return max(0.0, by_its_start_s, min(told_s, _since_placement_s(state, task) - ran_s))
 
 
