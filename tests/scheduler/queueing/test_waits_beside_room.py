@@ -234,3 +234,28 @@ def test_a_job_waits_for_no_better_place_if_all_that_it_may_use_is_idle(why):
     job = site.submit(JobSpec(("train",), 24, pattern="all_to_all", **terms), Conduct(DAY_S))
     site.run(1)
     assert job in site.started_s
+
+
+@pytest.mark.parametrize("is_reserved", ["the first", "the second"])
+def test_best_fit_starts_a_job_on_servers_that_the_first_may_not_use(is_reserved):
+    site = with_a_true_clock(Site(Cluster.regular(1, 4), "best-fit"))
+    reserve(site, servers="server[0-1]")
+    ours, common = JobSpec(("train",), 16, reservation="paper"), JobSpec(("train",), 16)
+    first, second = (ours, common) if is_reserved == "the first" else (common, ours)
+    site.submit(first, Conduct(DAY_S))
+    site.submit(replace(second, accelerators=8), Conduct(DAY_S))
+    site.submit(first, Conduct(DAY_S))
+    job = site.submit(replace(second, accelerators=8), Conduct(DAY_S))
+    site.run(1)
+    assert job in site.started_s and len(site.started_s) == 3
+
+
+def test_a_range_shrinks_to_the_servers_that_are_not_kept_for_the_first_job():
+    site = with_a_true_clock(Site(replace(Cluster.regular(1, 6), max_delay_s=0.0)))
+    entry = NewReservation("paper", duration_s=HOUR_S, users=("bob",), servers="server[0-1]")
+    site.do(commands.Reserve(entry))
+    site.submit(JobSpec(("train",), 24, exclude="server[3-5]"), Conduct(10))
+    ranged = JobSpec(("train",), 16, min_accelerators=8, exclude="server[0-1],server[4-5]")
+    job = site.submit(ranged, Conduct(10))
+    site.run(1)
+    assert site.state.jobs[job].placement.servers == (3,)

@@ -15,8 +15,13 @@ def shrunk(entry: Entry, window: Window, loans: Loans, promise: Promise) -> Entr
     request, slots = entry.request, promise.slots
     if not 0 < request.min_accelerators <= slots.room * slots.width:
         return entry
-    if (fitted := slots.fitted(request)) is request or not slots.has_wanted_room(fitted):
+    offered = slots.most_for(request, window.offered(entry)) * slots.width
+    fitted = slots.fitted(request).up_to(offered or request.accelerators)
+    if fitted is request or not slots.has_wanted_room(fitted):
         return entry
+    barred = slots.barred(request)
+    if (slots.usable_counts_but(barred) == slots.idle_counts_but(barred)).all():  # no end can help
+        return window.up_to(entry, slots.servers_for(fitted.accelerators))
     is_overdue = promise.is_overdue and promise.first.name == request.name
     longer_s = window.run_s(entry) * (request.accelerators / fitted.accelerators - 1)
     if is_overdue or window.is_deep_without(request) or longer_s < loans.until_room_s(entry):
