@@ -168,6 +168,10 @@ class LatestStarts:
     def _bound_s(self, state: State, job: Job, *news: list[_Recent]) -> float:
         """The latest that may be promised, by a planner that lacks the last of this news."""
         claims, lately_s = claims_in(state), state.ledger.uptime_s - UNHEARD_S
+        for other in state.by_state["queued"].values():  # see the first of P14's exceptions
+            if other is not job and other.keeps_until_s and not other.spec.time_limit_s:
+                for server in other.room:
+                    claims[server].append((math.inf, len(other.placement.slots)))
         for some in news:
             some[:] = [each for each in some if each[0] > lately_s]
             for _, until_s, placement in some:
