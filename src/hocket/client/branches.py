@@ -2,6 +2,9 @@
 
 Any test may go either way. A way that ends in an error does not count, and nor does a program that
 runs unconditionally before the first launcher is named, which only prepares for it.
+
+Nor does a program count that every way comes to afterwards, since it is written to follow a
+launcher, unless its name says that it trains. The job's status says if no launcher then runs.
 """
 
 import re
@@ -26,6 +29,7 @@ _PROGRAM = re.compile(
     r"|python[\d.]*( -[^c\s]\S*)* \$"
 )
 _MAY_LAUNCH = re.compile(r"(\btorchrun|torch\.distributed\.\w+) ")  # behind an unknown wrapper
+_TRAINS = re.compile(r"(train|tune)[^\s/]*\.py\b|-m \S*(train|tune)|^(exec )?\./\S*(train|tune)")
 _LAUNCHER, _PLAIN = "a launcher", "a program"
 
 _Token = str | Command
@@ -143,7 +147,10 @@ class _Follower:
         if command.inner:
             ways = self.script(command.inner, ways)
         if first not in _RUNS_NOTHING:
-            ways = {self._after(command, it) for it in ways}
+            is_for_all = (
+                not self._conditions and _has_launched(ways) and not _has_launched(self._ended)
+            )
+            ways = {self._after(command, it, is_for_all) for it in ways}
             for name in [it for it in words if it in self._functions]:
                 body = self._functions.pop(name)  # which may call itself
                 ways, self._functions[name] = self._call(body, ways), body
@@ -152,7 +159,7 @@ class _Follower:
             return set()
         return ways
 
-    def _after(self, command: Command, way: _Way) -> _Way:
+    def _after(self, command: Command, way: _Way, is_for_all: bool) -> _Way:
         text = " ".join(command.words)
         held = _held_by(text, way)
         if _LAUNCHER in (way.has_run, held) or (command.launchers and not command.inner):
@@ -160,7 +167,8 @@ class _Follower:
         is_plain = held or (
             _PROGRAM.search(text) and not (command.inner or _MAY_LAUNCH.search(text))
         )
-        counts = self._conditions or self._has_met_a_launcher
+        only_follows = is_for_all and not (held or _TRAINS.search(text))
+        counts = (self._conditions or self._has_met_a_launcher) and not only_follows
         return way._replace(has_run=_PLAIN) if is_plain and counts else way
 
 
@@ -177,6 +185,10 @@ def _tokens(commands: Sequence[Command]) -> Iterator[_Token]:
             yield from _tokens([command._replace(before="", words=words[3:])])
         elif words:
             yield command._replace(words=words)
+
+
+def _has_launched(ways: _Ways) -> bool:
+    return any(it.has_run == _LAUNCHER for it in ways)
 
 
 def _is_a_test(words: Sequence[str]) -> bool:
