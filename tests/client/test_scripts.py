@@ -6,7 +6,6 @@ import pytest
 
 from hocket.client import JobSpec, Refused
 from hocket.client.scripts import fit_to_launchers, launcher_notice
-from hocket.model.batch import Batch
 
 FILES = {
     "run.sh": """#!/bin/bash
@@ -117,17 +116,6 @@ def test_a_lone_process_gets_a_local_rank_only_if_it_needs_one(folder: Path) -> 
 def test_a_job_that_sorts_its_servers_says_so(tmp_path, script, sorts):
     (tmp_path / "run.sh").write_text(script)
     assert fitted(tmp_path, "bash run.sh").sorted_ranks == sorts
-
-
-def test_the_shim_is_told_if_a_launcher_may_be_only_a_check(folder: Path) -> None:
-    def starts(script: str) -> str | None:
-        return fitted(folder, "job", process_per="job", batch=Batch(script)).env.get(
-            "HOCKET_STARTS"
-        )
-
-    assert starts("# srun torchrun check.py\nsrun bash run.sh") is None
-    assert starts("srun torchrun check.py\nsrun python lit.py") == "1,2"
-    assert starts("srun bash -c 'torchrun check.py && bash run.sh'") == "2,1"
 
 
 @pytest.mark.parametrize(
@@ -258,6 +246,8 @@ def test_a_launcher_is_found_behind_variables_and_switches(tmp_path, script):
         "many() { torchrun a.py; }; function one { python a.py; }; [ $N ] && many || one",
         "if [ $N ]; then sh inner.sh; else python train.py; fi",
         "sh doubtful.sh",
+        "if [ $N ]; then torchrun a.py; fi; if [ ! $N ]; then python a.py; fi",
+        "if [ $N ]; then torchrun a.py; fi; [ $N ] && exit; python a.py",
     ],
 )
 def test_a_launcher_that_may_not_run_is_asked_about(tmp_path, script):
@@ -290,6 +280,8 @@ def test_a_launcher_that_may_not_run_is_asked_about(tmp_path, script):
         "if ! torchrun train.py; then python report.py; fi",
         'CMD="torchrun a.py"; [ $A ] && CMD="$CMD --fast"; $CMD; python export.py',
         "main() { python prepare.py; torchrun a.py; }; main; python export.py",
+        "[ -e done ] || torchrun train.py; python export.py --from train",
+        "if [ ! -e done ]; then torchrun train.py; fi\npython -m evaluate; ./upload",
         "again() { again; }; exec >log; again; torchrun a.py",
     ],
 )

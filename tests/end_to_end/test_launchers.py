@@ -1,4 +1,4 @@
-"""Real launchers in a lab of two racks: one world, in the planned order, or a failure."""
+"""Real launchers in a lab of two racks: one world, in the planned order, or a warning."""
 
 import re
 import shutil
@@ -110,10 +110,10 @@ def test_a_job_with_its_own_local_address_is_planned_as_it_will_run(hocket):
 
 
 @pytest.mark.parametrize("batch", [True, False], ids=["under srun", "on each server"])
-def test_a_script_that_says_one_node_in_a_variable_fails(hocket, batch):
+def test_a_script_that_says_one_node_in_a_variable_is_warned(hocket, batch):
     options = "--nnodes $NODES --node_rank 0 --master_addr localhost --master_port 6000"
     status, log = run(hocket, f"NODES=1\n{'srun ' * batch}torchrun {options} worker.py", 2, batch)
-    assert status.state == "failed" and "separate copies" in status.reason, log
+    assert status.state == "succeeded" and "separate copies" in status.warning, log
 
 
 def test_a_shard_on_each_server_can_meet_at_the_address_that_it_is_given(hocket):
@@ -126,7 +126,8 @@ def test_a_shard_on_each_server_can_meet_at_the_address_that_it_is_given(hocket)
 
 def test_a_batch_script_can_export_that_copies_are_meant(hocket):
     script = "export HOCKET_SEPARATE_WORLDS=1\nsrun torchrun --standalone worker.py"
-    assert run(hocket, script, batch=True)[0].state == "succeeded"
+    status, _ = run(hocket, script, batch=True)
+    assert (status.state, status.warning) == ("succeeded", "")
 
 
 def test_copies_that_are_meant_succeed(hocket):
@@ -137,7 +138,7 @@ def test_copies_that_are_meant_succeed(hocket):
 
 
 @known_bug("a sweep over seeds would look the same")
-def test_copies_that_differ_by_a_random_number_fail_too(hocket):
+def test_copies_that_differ_by_a_random_number_fail(hocket):
     status, _ = run(hocket, "torchrun --standalone --nnodes 1 worker.py --save run-$(date +%N)")
     assert "separate worlds" in status.warning
     with the_bug():
@@ -165,9 +166,14 @@ def test_and_while_accelerate_runs_another_number_of_processes_than_the_job_has(
 
 
 @pytest.mark.slow
-def test_a_script_that_meets_at_localhost_fails(hocket):
-    status, log = run(hocket, f"{C10D} --rdzv-endpoint localhost:0 worker.py")
-    assert status.state == "failed" and "not localhost" in status.reason, log
+def test_a_script_that_meets_at_localhost_is_warned_and_waits_on(hocket):
+    script = f"{sysconfig.get_path('scripts')}/{C10D} --rdzv-endpoint localhost:0 worker.py"
+    (hocket.folder / "apart.sh").write_text(script)
+    job = hocket.run("submit -n 4 -- bash apart.sh")
+    with Client.for_site(hocket.site) as client:
+        eventually(lambda: "not localhost" in client.status(job).warning, 180)
+        client.cancel(job)
+        assert client.wait(job).state == "cancelled"
 
 
 @pytest.mark.skipif(not shutil.which("mpirun.openmpi"), reason="Open MPI is not installed")

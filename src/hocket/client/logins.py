@@ -19,7 +19,7 @@ from hocket.model.flow_settings import (
     in_file,
     job_factor,
 )
-from hocket.model.launchers import SEPARATE_VARIABLE, SORTED_VARIABLE, STARTS_VARIABLE
+from hocket.model.launchers import SEPARATE_VARIABLE, SORTED_VARIABLE
 from hocket.model.spec import JobSpec
 
 SITE_VARIABLES = "HOCKET_SITE", "HOCKET_USER"  # with these, a job can submit others
@@ -27,7 +27,7 @@ OWN_UMASK_VARIABLE = "HOCKET_UMASK"  # as in the shim, which cannot import this
 NOT_TEXT = re.compile("[\ud800-\udfff]")  # as Python holds bytes that are not UTF-8
 
 # And of its steps.
-_OF_A_JOB = SEPARATE_VARIABLE, SORTED_VARIABLE, STARTS_VARIABLE, "HOCKET_SAVE_EVERY_S"
+_OF_A_JOB = SEPARATE_VARIABLE, SORTED_VARIABLE, "HOCKET_SAVE_EVERY_S"
 _OF_THIS_PROCESS = re.compile(
     r"(HOCKET|SLURMD)_.*|(CUDA|NVIDIA|ROCR|HIP)_VISIBLE_DEVICES|GPU_DEVICE_ORDINAL|HOSTNAME|_"
 )

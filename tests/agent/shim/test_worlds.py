@@ -12,7 +12,6 @@ import pytest
 from hocket.agent.shim import worlds
 from hocket.agent.shim.work import program_source, work_digest
 from hocket.agent.shim.worlds import Worlds, cannot_meet
-from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 # It waits in its rendezvous until it reads a worker's variables. Its input's end ends them both.
@@ -65,15 +64,14 @@ class Job:
     def verdicts(self):
         self.watch()
         eventually(lambda: len(self._worlds()) == len(self._pids))
-        return [shim.verdict() for shim in self.shims]
+        for shim in self.shims:
+            shim.note_success()
+        warnings = (shim.last_warning(has_succeeded=True) for shim in self.shims)
+        return [it * ("separate copies" in it) for it in warnings]
 
     def warning(self):
         self.watch()
         return eventually(lambda: max(shim.warning or "" for shim in self.shims))
-
-    def fault(self):
-        self.watch()
-        return eventually(lambda: max(shim.fault for shim in self.shims))
 
 
 @pytest.fixture
@@ -82,12 +80,12 @@ def job():
     with ExitStack() as stack:
         yield (job := Job(stack, servers=2))
     for shim in job.shims:
-        shim.fault = "the test has ended"
+        shim.is_over = True
     for thread in set(threading.enumerate()) - threads:
         thread.join()
 
 
-def test_a_job_that_only_ran_copies_has_failed(job):
+def test_a_job_that_only_ran_copies_is_warned(job):
     job.run(0, rank=0, NODE_RANK="0")
     job.run(1, rank=0, NODE_RANK="1")
     assert all("separate copies" in verdict for verdict in job.verdicts())
@@ -100,11 +98,12 @@ def test_a_launcher_for_each_task_of_one_server_makes_copies_too(job):
 
 
 @pytest.mark.parametrize("size", [1, 2], ids=["worlds of one server", "node rank 0 twice"])
-def test_copies_that_last_end_the_job(job, monkeypatch, size):
+def test_copies_that_last_are_warned_of_while_they_run(job, monkeypatch, size):
     monkeypatch.setattr(worlds, "COPIES_S", 0.1)
     job.run(0, rank=0, size=size)
     job.run(1, rank=0, size=size)
-    assert "separate copies" in job.fault()
+    job.watch()
+    eventually(lambda: any("separate copies" in (it.warning or "") for it in job.shims))
 
 
 def test_accelerate_s_lone_workers_are_copies_too(job):
@@ -128,25 +127,10 @@ def test_a_time_stamp_of_now_makes_no_other_work(form):
     "values",
     [("1337", "2718"), ("9e107d9d", "3f2a9c1e"), ("/tmp/tmp.qKzAbcdWxy", "/tmp/tmp.0Ab3dE9fGh")],
 )
-def test_a_sweep_is_not_failed_though_its_values_look_random(job, values):
+def test_a_sweep_is_not_taken_for_copies_though_its_values_look_random(job, values):
     for server, value in enumerate(values):
         job.run(server, value, rank=0)
     assert job.verdicts() == ["", ""]
-
-
-@known_bug("a sweep would look the same")
-def test_a_random_number_makes_no_other_work():
-    with the_bug():
-        assert work_digest(["--name", "17321"], {}) == work_digest(["--name", "845"], {})
-
-
-@known_bug("copies would look the same")
-def test_a_program_may_take_its_shard_from_a_queue(job, tmp_path):
-    (program := tmp_path / "main.py").write_text("evaluate(queue.get())")
-    for server in range(2):
-        job.run(server, str(program), rank=0)
-    with the_bug():
-        assert job.verdicts() == ["", ""]
 
 
 def test_a_cache_for_each_server_makes_no_other_work():
@@ -175,25 +159,16 @@ def test_a_program_that_is_a_pipe_is_not_read(tmp_path):
     assert program_source(os.getpid(), [str(tmp_path / "main.py")]) == ""
 
 
-@pytest.mark.parametrize("starts", ["2,0", "1,2"], ids=["a later launcher", "a later step"])
-def test_a_long_check_runs_on_but_needs_other_work_to_follow(job, monkeypatch, starts):
+def test_the_warning_of_a_long_check_goes_once_the_training_has_begun(job, monkeypatch):
     for server in range(2):
-        job.run(server, os.devnull, rank=0, HOCKET_STARTS=starts, SLURM_STEP_ID="0")
-    job.shims[0]._watch.has_other_work = True  # before the check
-    job.verdicts()  # each shim asks only once, so both must have seen their worlds
+        job.run(server, os.devnull, rank=0)
+    job.watch()
+    eventually(lambda: len(job._worlds()) == 2)  # each shim asks only once
     monkeypatch.setattr(worlds, "COPIES_S", 0.1)
-    eventually(lambda: "separate copies" in job.shims[0].verdict())
+    eventually(lambda: all("separate copies" in (it.warning or "") for it in job.shims))
     for server in range(2):
         job.run(server, rank=server, size=2)
-    eventually(lambda: [shim.verdict() for shim in job.shims] == ["", ""])
-
-
-def test_a_check_does_not_run_for_ever(job, monkeypatch):
-    monkeypatch.setattr(worlds, "COPIES_S", 0.1)
-    monkeypatch.setattr(worlds, "CHECK_COPIES_S", 0.5)
-    for server in range(2):
-        job.run(server, rank=0, HOCKET_STARTS="2,0")
-    assert "separate copies" in job.fault()
+    eventually(lambda: [shim.warning for shim in job.shims] == ["", ""])
 
 
 SOUND = {
@@ -218,31 +193,21 @@ def test_a_sound_job_is_left_alone(job, case):
 
 
 @pytest.mark.parametrize("other", ["waits", "trains alone", "runs nothing"])
-def test_a_rendezvous_that_nobody_can_join_ends_the_job(job, monkeypatch, other):
+def test_a_rendezvous_that_nobody_can_join_is_warned_of(job, monkeypatch, other):
     monkeypatch.setattr(worlds, "RENDEZVOUS_S", 0.0)
     monkeypatch.setattr(worlds, "ASK_WORLDS_S", 0.0)
     job.run(1)
     if other != "runs nothing":
         job.run(0, rank=0 if other == "trains alone" else None)
-    assert "--nnodes=2" in job.fault()
+    assert "--nnodes=2" in job.warning()
 
 
-@pytest.mark.parametrize(
-    "options",
-    [
-        ["--nnodes=3"],
-        ["--nnodes", "3:8", "--rdzv-endpoint", "localhost:29400"],
-        ["--nnodes=1:2", "--rdzv_endpoint=server-of-another-job:29400"],
-        ["--nnodes=2", "--master-addr", "server-of-another-job"],
-    ],
-)
-def test_one_that_another_job_may_join_only_warns_until_it_has_met(job, monkeypatch, options):
+def test_until_another_job_has_joined_it(job, monkeypatch):
     monkeypatch.setattr(worlds, "RENDEZVOUS_S", 0.0)
     monkeypatch.setattr(worlds, "ASK_WORLDS_S", 0.0)
-    first = job.run(0, *options, PET_NNODES="2", PET_MASTER_ADDR="localhost")
-    job.run(1, *options)
+    first = job.run(0, "--nnodes=3")
+    job.run(1, "--nnodes=3")
     assert "unless it waits for another job" in job.warning()
-    assert [shim.fault for shim in job.shims] == ["", ""]
     eventually(lambda: job.shims[0].warning)
     assert "another job" in job.shims[0].last_warning(has_succeeded=False)
     print(WORKER.format(rank=1, size=3), file=first.stdin, flush=True)
@@ -293,7 +258,7 @@ def test_an_old_torchrun_s_rendezvous_is_known_by_its_socket(job, monkeypatch, t
     monkeypatch.setattr(worlds, "ASK_WORLDS_S", 0.0)
     (tmp_path / "torchrun").write_text(TORCHRUN)
     job.run(1, file=tmp_path / "torchrun")
-    assert "--nnodes=2" in job.fault()
+    assert "--nnodes=2" in job.warning()
 
 
 def test_a_rendezvous_may_wait_for_a_server_that_is_busy_or_silent():

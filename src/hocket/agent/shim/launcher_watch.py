@@ -6,10 +6,9 @@ scripts and settings files led to that. `worlds` judges them.
 
 import os
 import re
-import socket
 import time
 from collections import deque
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from contextlib import suppress
 from itertools import islice
 from pathlib import Path
@@ -21,7 +20,6 @@ from hocket.agent.shim.work import program_source, work_digest
 from hocket.agent.timeouts import TCP_BACKOFF_S
 
 SEPARATE_VARIABLE = "HOCKET_SEPARATE_WORLDS"  # a launcher that has it set to 1 is not judged
-STARTS_VARIABLE = "HOCKET_STARTS"  # how many launchers, and steps, the job's scripts have
 READ_VARIABLE = (
     "HOCKET_LAUNCHERS"  # the kinds in its scripts, if they chose its number of processes
 )
@@ -31,17 +29,6 @@ _LAUNCHER = re.compile(
     r"|deepspeed\.launcher\.launch|(mpirun|mpiexec)(\.\w+)?|orterun|prterun|prte"
 )
 _KINDS = {"accelerate": "accelerate", "deepspeed": "deepspeed", "mpi|orte|prte": "mpirun"}
-_LEAST_SERVERS = re.compile(r"(?:--nnodes?|--num[-_]machines|PET_NNODES)[= ]([0-9]{1,9})")
-_MEETS_AT = [  # the first that is given counts
-    re.compile(rf"(?:{it})[= ]\[?([^\s\]]+?)\]?(?::[0-9]+)?(?!\S)")
-    for it in (
-        "--rdzv[-_]endpoint",
-        "PET_RDZV_ENDPOINT",
-        "--master[-_]addr|--main[-_]process[-_]ip",
-        "PET_MASTER_ADDR",
-    )
-]
-_LOOPBACK = re.compile(r"localhost|127\.[0-9.]+|::1|0\.0\.0\.0")
 _TORCHRUN_TITLE = "pt_elastic"  # which it takes after its imports, though not in older releases
 _WORKER_VARIABLES = {  # by one that marks a worker: its rank and size, in the world and the server
     "TORCHELASTIC_RESTART_COUNT": ("RANK", "WORLD_SIZE", "LOCAL_RANK", "LOCAL_WORLD_SIZE"),
@@ -75,7 +62,6 @@ class Launcher:
         self.command = work_digest(arguments := process.arguments(), self.variables)
         self.is_judged = self.variables.get(SEPARATE_VARIABLE) != "1"
         self.world: World | None = None
-        self.is_last = True  # the job's scripts have nothing more to start
         self.waited_s = self.ran_s = 0.0  # in its rendezvous, and since that
         self.seen_s = time.monotonic()
         self._has_begun = False  # its rendezvous
@@ -96,27 +82,6 @@ class Launcher:
                 work = work_digest(arguments, self.variables, source)
                 return World(work, size, -(-size // max(here, 1)), rank == local, starter)
         return None
-
-    def meets_within(self, servers: int, addresses: Collection[str]) -> bool:
-        """Whether its options show that it needs only these servers. Else another job may join."""
-        of_torchrun = [f"{it}={self.variables[it]}" for it in self.variables if it[:4] == "PET_"]
-        settings = " ".join([*self.process.arguments(), *of_torchrun * (self.kind == "torchrun")])
-        if "--standalone" in settings:
-            return True
-        least = _LEAST_SERVERS.search(settings)
-        place = next(filter(None, (it.search(settings) for it in _MEETS_AT)), None)
-        if self.kind != "torchrun" and not (least and place):  # they are in a file
-            return False
-        own = {*addresses, name := socket.gethostname(), name.partition(".")[0]}
-        is_here = not place or place[1] in own or _LOOPBACK.fullmatch(place[1])
-        return bool(is_here) and int(least[1] if least else 1) <= servers
-
-    def has_successor(self, launched: int) -> bool:
-        """Whether the scripts have more launchers than those so far, or a later step."""
-        with suppress(KeyError, ValueError):
-            launchers, steps = map(int, self.variables[STARTS_VARIABLE].split(","))
-            return launched < launchers or int(self.variables["SLURM_STEP_ID"]) + 1 < steps
-        return False
 
     def pass_time(self, now: Process, passed_s: float) -> None:
         """A slow name server can hold up a sound rendezvous for minutes, so that is no waiting."""
@@ -156,7 +121,6 @@ class LauncherWatch:
         self.has_other_work = False  # a program has done work, outside any launcher that is judged
         self.idle_s = 0.0  # for how long it has run only shells, srun and launchers that wait
         self._scanned_s = 0.0
-        self._launched = 0
 
     def scan(self, roots: Iterable[Process]) -> None:
         found: dict[tuple[int, int], Launcher] = {}
@@ -199,8 +163,6 @@ class LauncherWatch:
             if not launcher.world and (world := launcher.find_world()):
                 if launcher.is_judged:
                     self.worlds.append(world)
-                self._launched += 1
-                launcher.is_last = not launcher.has_successor(self._launched)
                 launcher.world = world
 
 

@@ -1,12 +1,12 @@
-"""Fails a job whose launchers cannot make one world. See docs/launchers.md.
+"""Warns of launchers that do not make one world. See docs/launchers.md.
 
-    fault             it is found when
+    warning           it is given when
     separate copies   the same work has a rank 0 in two places, and runs for `COPIES_S`, or is all
-                      that the job did. A check that other work follows may run for `CHECK_COPIES_S`
+                      that the job did
     no rendezvous     torchrun has waited for `RENDEZVOUS_S`, and no server can still join it
 
-A rendezvous that another job may join is not failed. That, and what else may be a mistake, is only
-a `warning` in the job's status.
+Neither ends the job. Workers that take their shards from a queue look like copies, and another job
+may yet join a rendezvous.
 
 A shim asks its neighbours only when one of these is due, so a sound job costs one question. In a
 slow rendezvous it asks earlier, and the wait begins anew whenever one of them does not answer.
@@ -29,7 +29,6 @@ from hocket.agent.shim.signals import wake_main_thread
 from hocket.agent.timeouts import (
     ABSENCE_S,
     ASK_WORLDS_S,
-    CHECK_COPIES_S,
     COPIES_S,
     LAUNCHER_SCAN_S,
     NEW_LAUNCHER_S,
@@ -40,10 +39,6 @@ from hocket.agent.timeouts import (
 
 _SCAN_SHARE = 0.005  # of a core, at most
 _AT_ONCE = 32
-_WAITS_FOR_OTHERS = (
-    "torchrun has started no worker, and no server of this job is left to join it; unless it waits "
-    "for another job, check its --nnodes, each server's node rank, and the address to meet at"
-)
 
 
 class Report(TypedDict):
@@ -70,24 +65,23 @@ def cannot_meet(command: str, reports: Collection[Report | None]) -> bool:
 class Worlds:
     def __init__(self, orders: Orders, is_gone: Callable[[int], bool]) -> None:
         """`is_gone` says whether the task of a node rank is known to have ended."""
-        self.fault = ""  # why the task must fail
         self.is_over = False  # the task is gone
         self._orders, self._is_gone = orders, is_gone
         self._node_rank, self._servers = orders["node_rank"], len(orders["peers"]) or 1
         self._watch = LauncherWatch()
         self._others_rank_zeros: dict[int, list[str]] = {}  # by node rank
         self._judged: set[Launcher] = set()
-        self._checks: dict[Launcher, str] = {}  # copies that other work must follow, and the fault
+        self._copied: World | None = None  # the latest that has another rank 0 of the same work
         self._ask_at_s = 0.0
         self._apart: World | None = None  # the latest, if another server has a rank 0 of other work
-        self._long_wait = ""  # why a rendezvous that is not failed may never end
+        self._long_wait = ""  # why a rendezvous may never end
         self.warning: str | None = None  # until it has had one
         self._in_touch_s = time.monotonic()  # when there was last no sign of a cut
 
     def watch(self, strangers: Callable[[], Collection[int]]) -> None:
         """`strangers` gives the ids of the shim's children that are no part of the job.
 
-        A person at a terminal sees what happens, and would lose their shell.
+        A person at a terminal sees what happens.
         """
         if not (self._orders["interactive"] or {}).get("terminal"):
             threading.Thread(target=self._keep_watch, args=[strangers], daemon=True).start()
@@ -98,16 +92,17 @@ class Worlds:
             self._others_rank_zeros[node_rank] = list(body["rank_zeros"])
         return dict(self._report())
 
-    def verdict(self) -> str:
-        """Why a task whose processes have exited with 0 has failed all the same, or else ""."""
+    def note_success(self) -> None:
+        """Copies that ended too soon to be judged count if they were all that the task did."""
         worlds = list(self._watch.worlds)
-        for launcher, fault in list(self._checks.items()):
-            if launcher.world is worlds[-1] and self._orders["processes"]:
-                return self.fault or ("" if self._watch.has_other_work else fault)
         may_be_copies = all(it.has_rank_zero and it.servers == 1 for it in worlds)
-        if worlds and may_be_copies and self._orders["processes"]:
-            return self.fault or ("" if self._watch.has_other_work else self._copies(worlds))
-        return self.fault
+        if (
+            worlds
+            and may_be_copies
+            and self._orders["processes"]
+            and not self._watch.has_other_work
+        ):
+            self._compare(worlds)
 
     def last_warning(self, has_succeeded: bool) -> str:
         """For a task that has ended. If it has failed, it may not have got to its launcher."""
@@ -115,15 +110,24 @@ class Worlds:
         return self._warning(is_launcher_due=has_succeeded or bool(self.warning))
 
     def _warning(self, is_launcher_due: bool) -> str:
+        latest = list(self._watch.worlds)[
+            -1:
+        ]  # an earlier one may have been a check of each server
+        if self._copied and self._copied in latest:
+            return (
+                "its launchers ran separate copies of one command, each with "
+                f"WORLD_SIZE={self._copied.size}; start one on each server, for {self._servers} "
+                f"node{'s' * (self._servers > 1)}, or set {SEPARATE_VARIABLE}=1 if copies are meant"
+            )
         if self._long_wait or self._node_rank or not self._orders["processes"]:
             return self._long_wait
-        apart = self._apart if self._apart in list(self._watch.worlds)[-1:] else None
+        apart = self._apart if self._apart in latest else None
         return misfit(self._orders, self._watch, apart, is_launcher_due)
 
     def _keep_watch(self, strangers: Callable[[], Collection[int]]) -> None:
         children = Path(f"/proc/self/task/{os.getpid()}/children")  # of the main thread
         pause_s, launcher_due_s = WORKER_POLL_S, time.monotonic() + COPIES_S
-        while not (self.fault or self.is_over):
+        while not self.is_over:
             began_s = time.thread_time()
             with suppress(OSError, IndexError, KeyError):  # a process ended as it was read
                 pids = set(map(int, children.read_text().split())).difference(strangers())
@@ -132,13 +136,12 @@ class Worlds:
                 min(1.5 * pause_s, LAUNCHER_SCAN_S), (time.thread_time() - began_s) / _SCAN_SHARE
             )
             self._look_for_workers(time.monotonic() + pause_s)
-            if fault := self._lasting_copies() or self._failed_rendezvous():
-                self.fault = fault
+            self._look_for_copies()
+            self._long_wait = self._failed_rendezvous() or self._long_wait
             warning = self._warning(is_launcher_due=time.monotonic() > launcher_due_s)
             if warning != (self.warning or ""):
                 self.warning = warning
                 wake_main_thread()
-        wake_main_thread()
 
     def _look_for_workers(self, until_s: float) -> None:
         while (now_s := time.monotonic()) < until_s:
@@ -149,19 +152,15 @@ class Worlds:
         if now_s - until_s > ABSENCE_S:  # this server was paused
             self._watch.wait_anew(now_s - until_s)
 
-    def _lasting_copies(self) -> str:
+    def _look_for_copies(self) -> None:
         lasting = {it for it in self._watch.launchers.values() if it.ran_s > COPIES_S}
         due, self._judged = lasting - self._judged, lasting
         for it in due:
-            if it.world and it.world.has_rank_zero and (fault := self._copies([it.world])):
-                if it.is_last:
-                    return fault
-                self._checks[it], self._watch.has_other_work = fault, False
-        overdue = (it for it in lasting & self._checks.keys() if it.ran_s > CHECK_COPIES_S)
-        return next((self._checks[it] for it in overdue), "")
+            if it.world and it.world.has_rank_zero:
+                self._compare([it.world])
 
-    def _copies(self, worlds: list[World]) -> str:
-        """The fault, if each of these has another rank 0: here, or where the next world begins."""
+    def _compare(self, worlds: list[World]) -> None:
+        """They are copies if each has another rank 0: here, or where the next world begins."""
         world, here = worlds[-1], self._node_rank
         self._ask({here - world.servers, here - 1, here + 1, here + world.servers})
         elsewhere = {work for each in list(self._others_rank_zeros.values()) for work in each}
@@ -170,12 +169,8 @@ class Worlds:
             starters = {it.starter for it in local if it.work == each.work}
             if len(starters) < 2 and each.work not in elsewhere:
                 self._apart = world if elsewhere else None
-                return ""
-        return (
-            f"its launchers ran separate copies of one command, each with WORLD_SIZE={world.size} "
-            f"(start one on each server, for {self._servers} node{'s' * (self._servers > 1)}, "
-            f"or set {SEPARATE_VARIABLE}=1 if copies are meant)"
-        )
+                return
+        self._copied = world
 
     def _failed_rendezvous(self) -> str:
         """Of a row of servers that wait, only the first asks all the others."""
@@ -202,16 +197,12 @@ class Worlds:
         self._watch.find_worlds()
         if not (has_failed and self._waiting()):
             return ""
-        addresses = waiting[0].variables.get("HOCKET_ADDRESSES", "").split(",")
-        if self._servers == 1 or not waiting[0].meets_within(self._servers, addresses):
-            self._long_wait = _WAITS_FOR_OTHERS
-            return ""
         if "--standalone" in waiting[0].process.arguments():
-            return "torchrun --standalone waited for other servers (remove it, or add --nnodes=1)"
+            return "torchrun --standalone waits for other servers; remove it, or add --nnodes=1"
         return (
-            f"torchrun started no worker in {waiting[0].waited_s:.0f} s, with no server left to "
-            f"join (it or Accelerate needs --nnodes={self._servers}, each server's own node rank, "
-            "and one --rdzv-id and address to meet at, not localhost)"
+            "torchrun has started no worker, and no server is left to join it; unless it waits for "
+            f"another job, give it --nnodes={self._servers}, each server's own node rank, and one "
+            "--rdzv-id and address to meet at, not localhost"
         )
 
     def _can_none_join(self, command: str, reports: list[Report | None]) -> bool:
