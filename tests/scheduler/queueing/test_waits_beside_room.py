@@ -242,12 +242,14 @@ def test_best_fit_starts_a_job_on_servers_that_the_first_may_not_use(is_reserved
     reserve(site, servers="server[0-1]")
     ours, common = JobSpec(("train",), 16, reservation="paper"), JobSpec(("train",), 16)
     first, second = (ours, common) if is_reserved == "the first" else (common, ours)
-    site.submit(first, Conduct(DAY_S))
+    for limit_s in HOUR_S, 2 * HOUR_S:
+        site.submit(replace(first, accelerators=8, time_limit_s=limit_s), Conduct(DAY_S))
     site.submit(replace(second, accelerators=8), Conduct(DAY_S))
+    site.run(1)
     site.submit(first, Conduct(DAY_S))
     job = site.submit(replace(second, accelerators=8), Conduct(DAY_S))
     site.run(1)
-    assert job in site.started_s and len(site.started_s) == 3
+    assert job in site.started_s and len(site.started_s) == 4
 
 
 def test_a_range_shrinks_to_the_servers_that_are_not_kept_for_the_first_job():
