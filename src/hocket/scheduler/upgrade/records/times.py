@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from msgspec import msgpack
 
 from hocket.model.pool import DEFAULT_POOL
+from hocket.model.usage import cores_of
 from hocket.scheduler.upgrade.records import Record, Snapshot, drop
 
 
@@ -31,7 +32,7 @@ def _time_its_tasks(ledger: Record, job: Record, attempt: Record) -> None:
         gone_ran_s = attempt.get("freed_accelerator_s", 0.0) / (slots * len(gone))
     else:
         gone_ran_s = billed_s
-        _stop_counting(ledger, job, slots * len(gone))
+    _stop_counting(ledger, job, slots, len(gone))
     placed_s = attempt.get("placed_s", 0.0)
     for row in rows:
         row["times"] = [placed_s, now_s - billed_s]
@@ -44,15 +45,18 @@ def _time_its_tasks(ledger: Record, job: Record, attempt: Record) -> None:
         row["times"] = [placed_s, began_uptime_s, gone_ran_s, ended_s]
 
 
-def _stop_counting(ledger: Record, job: Record, accelerators: int) -> None:
-    """Fair share went on counting a task that was gone until its attempt was partly released."""
-    if not accelerators:
+def _stop_counting(ledger: Record, job: Record, slots: int, gone: int) -> None:
+    """Fair share went on counting a task that was gone, until its slots or cores were freed."""
+    attempt = job["latest"]
+    if not gone or (slots and attempt.get("partly_released")):
         return
     spec = msgpack.decode(job["spec"]) if isinstance(job["spec"], bytes) else job["spec"]
+    excess = gone * (slots or spec.get("cores") or 1) - attempt.get("freed_cores", 0)
     fair_share, pool = ledger["fair_share"], spec.get("pool") or _first_pool(ledger)
+    pool = pool if slots else cores_of(pool)
     use = fair_share["uses"][pool, spec.get("tenant", "default"), job["user"]]
-    use[1] -= accelerators
-    use[2] += accelerators * (ledger["uptime_s"] - fair_share["counted_s"])
+    use[1] -= excess
+    use[2] += excess * (ledger["uptime_s"] - fair_share["counted_s"])
 
 
 def _first_pool(ledger: Record) -> str:
