@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from hocket.agent.network.counters import PortCounters
-from hocket.agent.network.rdma import uncounted_ports
+from hocket.agent.network.rdma import RECEIVED, uncounted_ports
 from hocket.cli.doctor import _rdma_counters
 from hocket.model.resources import Machine
 
@@ -39,6 +39,21 @@ def sent_bytes(counters):
 def test_a_thousand_bytes_count_as_a_thousand(tmp_path, driver):
     make_card(tmp_path / "card", CARDS[driver])
     assert sent_bytes(PortCounters(tmp_path)) == 1000
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {"ports/1/counters/port_rcv_data": 250, STANDARD: 9},
+        {OWN + "rx_bytes": 1000, OWN + "tx_bytes": 9},
+        {OWN + "ip4InOctets": 700, OWN + "ip6InOctets": 300, OWN + "ip4OutOctets": 9},
+        {OWN + "rx_rdma_ucast_bytes": 1000},
+        {OWN + "hw_rx_bytes_cnt": 1000},
+    ],
+)
+def test_so_do_a_thousand_that_are_received(tmp_path, files):
+    make_card(tmp_path / "card", files)
+    assert sent_bytes(PortCounters(tmp_path, RECEIVED)) == 1000
 
 
 @pytest.mark.parametrize(

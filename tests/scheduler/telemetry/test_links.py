@@ -164,6 +164,15 @@ def test_other_traffic_that_slows_a_job_is_no_fault_of_the_link(other, is_core, 
     assert site.found
 
 
+@known_bug("probes and bursts are just those of a slow link")
+def test_nor_is_that_of_a_machine_with_no_agent():
+    site = Site()
+    site.loop(site.pair(0), 4000)
+    site.check(0.9)
+    with the_bug():
+        assert not site.found
+
+
 @pytest.mark.parametrize(("server", "gbps", "lost"), [(5, GBPS, 0), (1, 5, 0), (1, 3 * GBPS, 1.0)])
 def test_a_bad_link_is_found_beside_traffic_that_cannot_explain_it(server, gbps, lost):
     site = Site()

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple, Protocol
 
 from hocket.agent.network import netlink
 from hocket.agent.network.packets import Ends
-from hocket.agent.network.rdma import RDMA_DEVICES, PortCounter, find_counters
+from hocket.agent.network.rdma import RDMA_DEVICES, SENT, PortCounter, find_counters
 
 MOST_CONNECTIONS = 65_536  # that are measured
 SOCKETS_A_TURN = 200  # of the event loop
@@ -150,10 +150,10 @@ def _count(answer: bytes, at: int) -> int:
 
 
 class PortCounters:
-    """Bytes sent by RDMA port. RDMA bypasses sockets, so this shows when but not to whom."""
+    """Bytes by RDMA port, one way. RDMA bypasses sockets, so this shows when but not to whom."""
 
-    def __init__(self, devices: Path = RDMA_DEVICES) -> None:
-        self._counters = find_counters(devices)
+    def __init__(self, devices: Path = RDMA_DEVICES, way: int = SENT) -> None:
+        self._counters = find_counters(devices, way)
         self._warned: set[str] = set()
 
     async def survey(self) -> dict[PortCounter, int]:
@@ -168,7 +168,7 @@ class PortCounters:
         return sent
 
     def read(self, counter: PortCounter) -> int:
-        return counter.sent_bytes()
+        return counter.counted_bytes()
 
 
 class InterfaceCounter:

@@ -12,11 +12,14 @@ import time
 from collections import deque
 from collections.abc import Callable, Collection, Mapping
 from contextlib import ExitStack
+from operator import add
+from pathlib import Path
 from typing import Any, NoReturn
 
 from hocket.agent.network import netlink
 from hocket.agent.network.counters import PortCounters, TcpCounters, interface_bytes
 from hocket.agent.network.namespace import Namespace
+from hocket.agent.network.rdma import RDMA_DEVICES, RECEIVED, SENT
 from hocket.model.detours import CHECK_S, OTHER_TRAFFIC_HOLDS_S
 from hocket.model.messages import OtherTraffic
 
@@ -32,6 +35,32 @@ BothWays = Mapping[Any, tuple[int, int]]  # by counter, the bytes sent and recei
 log = logging.getLogger(__name__)
 
 
+class OtherRdma:
+    """What the RDMA ports count, less what jobs report. A job is taken to get as much as it sends.
+
+    A job reports whole collectives, which the end of a sample may cut in two. So what its reports
+    leave unused is carried over, up to one sample's worth.
+    """
+
+    def __init__(self, devices: Path = RDMA_DEVICES) -> None:
+        self._ports = PortCounters(devices, SENT), PortCounters(devices, RECEIVED)
+        self._counted: list[Mapping[Any, float]] = [{}, {}]
+        self._reported: Mapping[Any, float] = {}
+        self._unused = [0.0, 0.0]
+
+    async def since_last_asked(self, reported: Mapping[Any, float], by_tcp: float) -> list[float]:
+        """Bytes sent and received. `by_tcp` is what jobs' sockets have sent in that time."""
+        of_jobs = max(0.0, _growth(self._reported, reported) - by_tcp)
+        self._reported, found = reported, []
+        for way, ports in enumerate(self._ports):
+            before, self._counted[way] = self._counted[way], await ports.survey()
+            allowed = (1 + HEADERS + ACKNOWLEDGEMENTS) * of_jobs + self._unused[way]
+            left = allowed - _growth(before, self._counted[way])
+            self._unused[way] = min(max(0.0, left), max(of_jobs, self._unused[way]))
+            found.append(max(0.0, -left))
+        return found
+
+
 class OtherTrafficMeter:
     def __init__(self) -> None:
         self.unsent: OtherTraffic | None = None
@@ -43,9 +72,12 @@ class OtherTrafficMeter:
         namespace: Namespace,
         peers: Callable[[], Collection[bytes]],
         strangers: Callable[[], Collection[int]],
-        is_rdma_reported: Callable[[], bool],
+        reported: Callable[[], Mapping[Any, float]],
     ) -> None:
-        """`peers` gives the other servers of the jobs here. `strangers` is as in `TcpCounters`."""
+        """`peers` gives the other servers of the jobs here. `strangers` is as in `TcpCounters`.
+
+        `reported` gives the bytes that each job has so far said that it sends.
+        """
         await asyncio.sleep(SAMPLE_S)  # the agent's start comes first
         try:
             with ExitStack() as sockets:
@@ -53,7 +85,7 @@ class OtherTrafficMeter:
                 routes = sockets.enter_context(await namespace.open(*raw, netlink.ROUTE))
                 diag = sockets.enter_context(await namespace.open(*raw, netlink.SOCK_DIAG))
                 await self._keep_sampling(
-                    routes, lambda: TcpCounters(diag, diag, peers(), strangers), is_rdma_reported
+                    routes, lambda: TcpCounters(diag, diag, peers(), strangers), reported
                 )
         except OSError as error:
             log.warning("Cannot measure the traffic that is no job's: %s.", error)
@@ -62,15 +94,15 @@ class OtherTrafficMeter:
         self,
         routes: socket.socket,
         of_jobs: Callable[[], TcpCounters],
-        is_rdma_reported: Callable[[], bool],
+        reported: Callable[[], Mapping[Any, float]],
     ) -> NoReturn:
-        ports, before = PortCounters(), None
+        rdma, before = OtherRdma(), None
         while True:
-            rdma = {port: (sent, 0) for port, sent in (await ports.survey()).items()}
-            now = time.monotonic(), interface_bytes(routes), await of_jobs().both_ways(), rdma
+            now = time.monotonic(), interface_bytes(routes), await of_jobs().both_ways()
+            by_tcp = _since(before[2] if before else now[2], now[2])
+            by_rdma = await rdma.since_last_asked(reported(), by_tcp[0])
             if before:
-                sent, received = _beside(_since(before[1], now[1]), _since(before[2], now[2]))
-                sent += 0 if is_rdma_reported() else _since(before[3], now[3])[0]
+                sent, received = map(add, by_rdma, _beside(_since(before[1], now[1]), by_tcp))
                 gbps_a_byte = 8e-9 / (now[0] - before[0])
                 self.note(sent * gbps_a_byte, received * gbps_a_byte, now[0])
             before = now
@@ -84,6 +116,10 @@ class OtherTrafficMeter:
         if has_risen or ((sent or received) and now_s - self._told_s >= RENEWED_S):
             self.unsent = self._told = OtherTraffic(HEADROOM * sent, HEADROOM * received)
             self._told_s = now_s
+
+
+def _growth(before: Mapping[Any, float], now: Mapping[Any, float]) -> float:
+    return sum(max(0.0, count - before.get(counter, count)) for counter, count in now.items())
 
 
 def _since(before: BothWays, now: BothWays) -> tuple[int, int]:

@@ -23,10 +23,6 @@ class TrafficReports:
         self._seen: dict[int, Sent] = {}  # by local rank
         self._sent: dict[int, float] = defaultdict(float)
 
-    @property
-    def is_given(self) -> bool:
-        return bool(self._seen)
-
     def loop_bytes(self) -> float:
         """What this server sends in a loop. 0 unless the job both reports and has a gate."""
         return sum(sent.loop_bytes for sent in self._read().values())

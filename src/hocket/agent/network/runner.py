@@ -110,15 +110,16 @@ class NetworkRunner:
         self._group.create_task(self._remove_unused_rules())
         strangers = self._inner.cpu_cgroups
         self._group.create_task(
-            self._other.run(self._namespace, self._peers, strangers, self._is_traffic_reported)
+            self._other.run(self._namespace, self._peers, strangers, self._reported_bytes)
         )
         return survivors
 
     def _peers(self) -> set[bytes]:
         return {peer for watched in self._watched.values() for peer in watched.peers}
 
-    def _is_traffic_reported(self) -> bool:
-        return any(it.meter and it.meter.reports.is_given for it in self._watched.values())
+    def _reported_bytes(self) -> dict[Meter, float]:
+        meters = filter(None, (watched.meter for watched in self._watched.values()))
+        return {meter: sum(meter.reports.survey().values()) for meter in meters}
 
     def obey(self, instruction: TaskInstruction) -> None:
         match instruction:
