@@ -9,8 +9,9 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
-from hocket.client import JobSpec, Refused
+from hocket.client import Client, JobSpec, Refused
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.lab.node import Node
 from hocket.model.errors import HocketError
@@ -63,6 +64,14 @@ def restore(lab: Lab, silent: int) -> None:
 
     hocket(lab, "store", "restore", "--yes", "backup")
     eventually(has_settled)
+
+
+def refusal_to_release(client: Client, job: str) -> str:
+    try:
+        client.release(job)
+    except Refused as refusal:
+        return str(refusal)
+    return ""
 
 
 def test_a_save_and_a_later_job_s_steps_outlive_a_restore(lab: Lab) -> None:
@@ -125,3 +134,48 @@ def test_a_job_on_a_machine_with_copied_credentials_is_not_released(lab: Lab) ->
             client.release(job)
         hocket(lab, "trust-machines")
         client.release(job)
+
+
+def test_a_release_names_a_forgotten_size_and_a_second_restore_allows_no_other(lab: Lab) -> None:
+    with lab.client() as client:
+        command = "sh", "-c", "echo $WORLD_SIZE >> runs; until [ -e go ]; do sleep 0.1; done"
+        spec = JobSpec(command, 32, workdir=str(Path.cwd()), process_per="server")
+        job = client.submit(replace(spec, min_accelerators=8, hold=True)).job
+        hocket(lab, "store", "backup", "backup")
+    restore(lab, silent=0)
+    with lab.client() as client:
+        eventually(lambda: "--accelerators N" in refusal_to_release(client, job))
+        hocket(lab, "release", job, "--accelerators", "16")
+        hocket(lab, "release", job)  # its user's own hold
+        eventually(lambda: client.status(job).state == "running")
+        attempt, first_s = client.status(job).attempt, client.cluster().restored_s
+        assert client.status(job).accelerators == 16
+
+    restore(lab, silent=0)
+    with lab.client() as client:
+        eventually(lambda: client.cluster().restored_s > first_s)
+        eventually(lambda: client.status(job).state == "running")
+        assert (client.status(job).attempt, client.status(job).accelerators) == (attempt, 16)
+        Path("go").touch()
+        assert client.wait(job).state == "succeeded"
+    assert Path("runs").read_text().split() == ["2", "2"]
+
+
+def test_a_released_job_that_has_failed_is_not_released_again(lab: Lab) -> None:
+    with lab.client() as client:
+        command, workdir = ("sh", "-c", "echo once >> runs; exit 3"), str(Path.cwd())
+        job = client.submit(JobSpec(command, workdir=workdir, restarts=2, hold=True)).job
+        hocket(lab, "store", "backup", "backup")
+    restore(lab, silent=0)
+    with lab.client() as client:
+        eventually(lambda: not refusal_to_release(client, job))
+        client.release(job)
+        assert client.wait(job).state == "failed"
+        first_s = client.cluster().restored_s
+
+    restore(lab, silent=0)
+    with lab.client() as client:
+        eventually(lambda: client.cluster().restored_s > first_s)
+        eventually(lambda: client.status(job).exit_code == 3)
+        assert refusal_to_release(client, job)
+    assert Path("runs").read_text() == "once\n"

@@ -12,6 +12,7 @@ from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler.core.state import commands
 from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.real_agents import Site
+from tests.scheduler.core.storing import store
 
 RESTARTS = JobSpec(("train",), 8, restarts=1, time_limit_s=20_000.0)
 AT_LIMIT = Exit("time_limit", ran_s=20_000.0)
@@ -139,3 +140,34 @@ def test_a_restore_does_not_charge_for_the_time_that_a_server_had_been_silent(si
     site.restore(site.back_up(), away=[0])
     site.fence(0)
     assert site.charged_s() == 8 * 100
+
+
+@pytest.mark.parametrize("is_in_the_history", [False, True])
+def test_a_forgotten_release_does_not_run_on_if_a_later_backup_has_the_job_finished(
+    site, is_in_the_history
+):
+    job, earlier = begin(site, RESTARTS, "waiting", 0)
+    site.end(job)
+    if is_in_the_history:
+        store(site)
+    later = site.back_up()
+    site.boot(0)
+    site.restore(earlier)
+    site.do(commands.Release(job, "admin"))
+    site.launch(job, 1)
+    newer = site.start(RESTARTS, 2)
+    site.restore(later)
+    assert [name.job for _, name in site.alive] == [newer] and site.state.servers[1].usable
+    assert job not in site.state.jobs if is_in_the_history else site.state_of(job) == "succeeded"
+
+
+def test_but_it_does_if_that_backup_never_knew_the_job(site):
+    first = site.back_up()
+    job, second = site.submit(RESTARTS, new_key(0)), site.back_up()
+    site.restore(first)
+    third = site.back_up()
+    site.restore(second)
+    site.do(commands.Release(job, "admin"))
+    site.launch(job, 1)
+    site.restore(third)
+    assert [name.job for _, name in site.alive] == [job]

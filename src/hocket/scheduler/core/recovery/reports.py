@@ -8,7 +8,7 @@ the registration, so a server counts as unheard until it has told everything.
     placed in the log          it gets the exit, and any orders to stop that were forgotten
     later than the log's       it is *found*, and `adoption` makes it the job's latest
     of no job in the log       `revival` first makes that job, if the backup was too early for it
-    any other                  the log knows how it ended
+    any other                  the log knows how its job ended, and ends it if it was released since
 
 A live task with no ticket, as release 0.4 started them, remains an orphan. It is spared, and its
 server takes nothing new until it has ended.
@@ -16,7 +16,9 @@ server takes nothing new until it has ended.
 
 from msgspec.structs import replace
 
-from hocket.model.messages import TaskStatus
+from hocket.model import words
+from hocket.model.arrays import split_id
+from hocket.model.messages import RELEASED_ATTEMPTS, Status, TaskStatus
 from hocket.scheduler.core.recovery import adoption, revival
 from hocket.scheduler.core.servers import presence, replaced_machines
 from hocket.scheduler.core.state import tickets
@@ -55,6 +57,28 @@ def report(state: State, command: Reported) -> None:
         if task.exit:
             adoption.note_exit(state, number, _sighting(state, command, task))
     presence.report(state, command)
+    if is_new:
+        _end_what_has_finished(state, number, status)
+
+
+def _end_what_has_finished(state: State, number: int, status: Status) -> None:
+    """Runs that a forgotten release began, of jobs that had finished by this later backup."""
+    server = state.servers[number]
+    released = {task.job for task in status.tasks if task.attempt > RELEASED_ATTEMPTS}
+    if over := [job for job in server.spared if job in released and _has_finished(state, job)]:
+        spared = tuple(job for job in server.spared if job not in over)
+        state.put_server(number, replace(server, spared=spared))
+        where = f"{words.listing(over)} on {state.server_name(number)}"
+        state.changes.notes.append(f"Ending {where}, which the backup has as finished.")
+
+
+def _has_finished(state: State, job_id: str) -> bool:
+    if job := state.jobs.get(job_id):
+        return job.is_finished
+    name, ledger = split_id(job_id)[0], state.ledger
+    if not name.isdecimal() or int(name) >= ledger.next_job:
+        return False
+    return not any(first <= int(name) < end for first, end in ledger.recovery.skipped)
 
 
 def _take_in(state: State, command: Reported, gap: Gap) -> None:

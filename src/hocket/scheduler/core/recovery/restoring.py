@@ -37,6 +37,7 @@ def begin_again(state: State, command: Restored) -> None:
     ledger, recovery = state.ledger, state.ledger.recovery
     beyond = max(1000 * command.at_s, ledger.next_job)
     gap = Gap((command.epoch, ledger.position, "", 0), ledger.next_job)
+    recovery.skipped += ((ledger.next_job, beyond),)
     ledger.next_job = ledger.first_version = beyond
     if not state.quotas_in_doubt:  # or the backup itself had servers to hear from
         recovery.gap, recovery.revived = gap, {}

@@ -26,3 +26,4 @@ class Recovery(Struct):
     untold_attempt: int = 0  # the highest that any server has left out of `Status.released`
     # Jobs that were made from tickets, and of which another may come once they have left the state.
     revived: dict[str, None] = {}
+    skipped: tuple[tuple[int, int], ...] = ()  # the ranges of job numbers that restores jumped over

@@ -19,6 +19,7 @@ def _gather_recovery(ledger: Record) -> None:
     ledger["recovery"] = {new: ledger.pop(old) for old, new in names.items() if old in ledger}
     if ledger["recovery"].get("at_s"):  # no agent has a ticket from before that restore
         ledger["recovery"]["gap"] = [[0, 0, "", 0], ledger["next_job"]]
+        ledger["recovery"]["skipped"] = [[0, 1000 * ledger["recovery"]["at_s"]]]  # at most
 
 
 def migrate_reading(reading: Record) -> None:
