@@ -115,7 +115,27 @@ def test_a_lone_process_gets_a_local_rank_only_if_it_needs_one(folder: Path) -> 
 )
 def test_a_job_that_sorts_its_servers_says_so(tmp_path, script, sorts):
     (tmp_path / "run.sh").write_text(script)
+    (tmp_path / "outer.sh").write_text("bash run.sh")
     assert fitted(tmp_path, "bash run.sh").sorted_ranks == sorts
+    assert fitted(tmp_path, "bash outer.sh").sorted_ranks == sorts
+
+
+@pytest.mark.parametrize(
+    ("script", "is_plain"),
+    [
+        ("torchrun --standalone --nnodes 1 a.py", True),
+        ("torchrun --standalone check.py; torchrun --rdzv-backend c10d a.py", True),
+        ("torchrun --rdzv_backend=c10d --rdzv_endpoint=localhost:0 a.py", True),
+        ("torchrun --rdzv-backend c10d a.py  # or --standalone", False),
+    ],
+)
+def test_servers_that_meet_alone_get_plain_addresses_and_a_plan_for_those(
+    tmp_path, script, is_plain
+):
+    (tmp_path / "inner").write_text(script)
+    (tmp_path / "outer.sh").write_text("./inner")
+    spec = fitted(tmp_path, "bash outer.sh")
+    assert spec.sorted_ranks == ("HOCKET_SORTED_RANKS" in spec.env) == is_plain
 
 
 @pytest.mark.parametrize(

@@ -35,7 +35,7 @@ socket.create_connection((str(master), int(os.environ["MASTER_PORT"])))
 SHARD = """import os, socket, urllib.parse
 store = urllib.parse.urlsplit("tcp://{MASTER_ADDR}:{MASTER_PORT}".format(**os.environ))
 socket.socket().connect((store.hostname, store.port))
-print("shard", os.environ["SLURM_NODEID"])
+print("shard", os.environ["HOCKET_SERVER"])
 """
 C10D = "torchrun --nproc-per-node 1 --rdzv-id 7 --rdzv-backend c10d"
 
@@ -116,10 +116,12 @@ def test_a_script_that_says_one_node_in_a_variable_is_warned(hocket, batch):
     assert status.state == "succeeded" and "separate copies" in status.warning, log
 
 
-def test_a_shard_on_each_server_can_meet_at_the_address_that_it_is_given(hocket):
+@pytest.mark.parametrize("batch", [True, False], ids=["under srun", "on each server"])
+def test_a_shard_on_each_server_can_meet_at_the_address_that_it_is_given(hocket, batch):
     (hocket.folder / "shard.py").write_text(SHARD)
+    (hocket.folder / "shard.sh").write_text("torchrun --standalone --nnodes 1 shard.py")
     hocket.run("drain server0")  # so that the order is not ascending
-    status, log = run(hocket, "srun torchrun --standalone shard.py", servers=3, batch=True)
+    status, log = run(hocket, "srun " * batch + "bash shard.sh", servers=3, batch=batch)
     hocket.run("undrain server0")
     assert status.state == "succeeded", log
 

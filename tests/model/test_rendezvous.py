@@ -42,15 +42,15 @@ def test_servers_that_sort_as_planned_keep_their_names():
     assert spelled(["gpu1", "gpu10", "gpu9"]) == ["gpu1", "gpu10", "gpu9"]
 
 
-@pytest.mark.parametrize(
-    ("command", "address"),
-    [
-        ("torchrun --standalone a.py", "192.0.2.1"),
-        ("torchrun --standalone a.py; torchrun --rdzv-backend c10d b.py", "::ffff:192.0.2.1"),
-    ],
-)
-def test_a_server_that_meets_no_others_keeps_its_plain_address(command, address):
-    assert Rendezvous(["192.0.2.2", "192.0.2.1"], ["sh", "-c", command]).local_address(1) == address
+def test_plain_addresses_stay_plain_in_any_order():
+    assert Rendezvous(["192.0.2.2", "192.0.2.1"], is_plain=True).local_address(1) == "192.0.2.1"
+
+
+@known_bug("nothing shows which servers a script will bring together")
+def test_a_rendezvous_of_the_later_servers_alone_has_a_plain_master():
+    _, *later = spelled(["192.0.2.3", "192.0.2.2", "192.0.2.1"])
+    with the_bug():
+        assert ":" not in min(later)
 
 
 def test_names_are_looked_up(monkeypatch):

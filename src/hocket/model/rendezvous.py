@@ -7,6 +7,7 @@ after any digit. Each other server gets the spelling of its own address that sor
 See journal/rank-order.md.
 """
 
+import re
 import socket
 from collections.abc import Iterable, Sequence
 from functools import cache
@@ -18,15 +19,19 @@ from hocket.model.job_hosts import for_the_agent
 _ZERO_GROUPS = "0:", "00:", "000:", "0000:"
 _MOST_ZERO_GROUPS = 4  # of five, since `::` stands for one at least
 _ANY_PORT = 9
+_MEETS_ALONE = re.compile(r"--standalone|--rdzv[-_]endpoint[= ]+[\"']?(localhost|127\.)")
+
+
+def meets_alone(code: Iterable[str]) -> bool:
+    """Whether this shell code has a rendezvous in which each server is its own first."""
+    return any(map(_MEETS_ALONE.search, code))
 
 
 class Rendezvous:
-    def __init__(self, hosts: Sequence[str], command: Sequence[str] = ()) -> None:
-        """A server that meets no others is its own first, and so keeps its plain address."""
-        text = " ".join(command)
-        is_alone = "--standalone" in text and "c10d" not in text
+    def __init__(self, hosts: Sequence[str], is_plain: bool = False) -> None:
+        """With `is_plain` any server may be first, at the price of the planned order."""
         self._hosts = hosts
-        self._is_plain = is_alone or all(one <= other for one, other in pairwise(hosts))
+        self._is_plain = is_plain or all(one <= other for one, other in pairwise(hosts))
 
     def variables(self, place: int) -> dict[str, str]:
         """Defaults for torchrun on one of the servers.

@@ -9,11 +9,13 @@ from typing import BinaryIO, NamedTuple
 from hocket.agent.shim.batch_folder import TASK_GPUS_VARIABLE
 from hocket.agent.shim.steps import MOST_PROCESSES, MOST_STEPS
 from hocket.client.logins import given_by_hocket, own_variables
+from hocket.client.script_files import readers, with_its_scripts
 from hocket.gate import job_servers
 from hocket.model import file_patterns, hostlist
 from hocket.model.batch import GPUS_VARIABLE, TORCHRUN_VARIABLE
 from hocket.model.errors import HocketError
-from hocket.model.rendezvous import Rendezvous
+from hocket.model.launchers import SORTED_VARIABLE
+from hocket.model.rendezvous import Rendezvous, meets_alone
 from hocket.site.slurm_commands import LISTED_VARIABLE
 from hocket.slurm.binding import gpus_of_task, listed_hosts, nodes_by_rank, nodes_in
 from hocket.slurm.commands import SRUN, overridden
@@ -113,7 +115,7 @@ def lay_out(
         ranks[node_id].append(rank)
     shared.write(b".")  # so its size counts the steps
     common = _variables(options, shape, step_hosts, shared.tell() - 1)
-    widths, rendezvous = _widths(), Rendezvous(step_hosts, command)
+    widths, rendezvous = _widths(), Rendezvous(step_hosts, _needs_plain_addresses(options, command))
     tasks: list[Task] = []
     for node_id, node in enumerate(taken):
         most = 0 if wants_no_gpus(asked) else shape.gpus or widths[node]
@@ -269,6 +271,11 @@ def _take(
     if not (needs[0].gpus or options.keys() & {"overlap", *GPU_OPTIONS}):
         taken = shares.take(candidates, [need._replace(gpus=width) for need in needs])
     return taken or shares.wait_for(candidates, needs)
+
+
+def _needs_plain_addresses(options: Options, command: Sequence[str]) -> bool:
+    code = with_its_scripts(" ".join(command), readers(options.get("chdir"))[1])
+    return SORTED_VARIABLE in os.environ or meets_alone(code)
 
 
 def _for_torchrun(defaults: dict[str, str]) -> dict[str, str]:
