@@ -3,9 +3,12 @@
 import subprocess
 import time
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 
+from hocket.agent.executor.lifetimes import recorded_in
+from hocket.agent.shim.orders import RECORD
 from hocket.agent.timeouts import PEERS_WAIT_S
 from hocket.lab.lab import Lab, lab_cluster
 from tests.end_to_end.test_interruptions import is_frozen
@@ -105,3 +108,25 @@ def test_a_shutdown_in_a_proposed_stop_leaves_the_other_server_its_save_limit(
     has_lived = is_alive(trainer)
     client.cancel(job.id)
     assert (job.end().state, has_lived) == ("cancelled", True)
+
+
+@pytest.mark.parametrize("away", [0, 1])
+@pytest.mark.parametrize(
+    ("then", "state"),
+    [(":", "succeeded"), ("exit 3", "failed"), ("srun sleep 600 & sleep 2", "succeeded")],
+)
+def test_a_script_s_other_servers_end_with_it_while_an_agent_is_away(
+    lab, client, tmp_path, away, then, state
+):
+    script = f"srun true; touch began; until [ -e go ]; do sleep 0.1; done; {then}"
+    job = Pair(lab, client, tmp_path, script)
+    eventually(lambda: (tmp_path / "began").exists() and client.status(job.id).state == "running")
+    record = f"/proc/{job.shim(1).pid}/fd/{RECORD}"
+    with paused(job.agents[away]):
+        (tmp_path / "go").touch()
+        if away:
+            eventually(lambda: recorded_in(Path(record).read_bytes()))
+        else:
+            eventually(lambda: client.status(job.id).tasks[1].state == "gone")
+    assert job.end().state == state
+    assert state == "failed" or not any("stopping" in it.what for it in job.end().history)
