@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable
 from copy import deepcopy
+from itertools import product
 
 from hocket.model.api import FINISHED
 from hocket.model.arrays import parse_array
@@ -16,7 +17,7 @@ from hocket.scheduler.core.state.state import State
 
 def validate(state: State) -> None:
     tasks_of: Counter[str] = Counter()
-    held: Counter[str] = Counter()
+    held: Counter[tuple[str, bool]] = Counter()
     for number, server in enumerate(state.servers):
         slots = [slot for task in server.tasks for slot in task.slots or [task.seat]]
         assert len(slots) == len(set(slots)), "P3: a slot is given to two jobs"
@@ -24,7 +25,7 @@ def validate(state: State) -> None:
             job = state.jobs[task.job]
             assert (job.attempt, job.placement.servers[task.node_rank]) == (task.attempt, number)
             tasks_of[job.id] += 1
-            held[job.spec.tenant] += job.latest.partly_released * len(task.slots)
+            held[job.spec.tenant, job.spec.borrow] += job.latest.partly_released * len(task.slots)
         assert (number in state.silent) == (server.state == "silent")
         assert (number in state.with_power_orders) == bool(server.power_orders)
         assert all((number in s) == (server.replica == r) for r, s in state.attached.items())
@@ -46,8 +47,10 @@ def validate(state: State) -> None:
         rows = list(job.latest.rows)
         assert job.latest.rows == Rows.of(rows), "the counts differ from the rows"
         assert tuple(row.server for row in rows) == job.placement.servers
-        held[job.spec.tenant] += 0 if job.latest.partly_released else job.accelerators
-    assert state.held_by == held
+        held[job.spec.tenant, job.spec.borrow] += job.accelerators * (
+            not job.latest.partly_released
+        )
+    _validate_loans(state, held)
     counted = Counter({holder: use.held for holder, use in state.ledger.fair_share.uses.items()})
     for job in state.placed():
         assert all(row.times and row.times.has_ended for row in job.latest.rows if row.exit)
@@ -95,6 +98,23 @@ def validate(state: State) -> None:
     assert state.active_bytes == state.active_bytes_of.total()
 
 
+def _validate_loans(state: State, held: Counter[tuple[str, bool]]) -> None:
+    claimed = {}
+    for job in (job for job in state.jobs.values() if job.claim):
+        assert job.state == "queued" and not job.spec.borrow
+        held[job.spec.tenant, False] += job.claim.accelerators
+        for place in product(job.claim.placement.servers, job.claim.placement.slots):
+            assert claimed.setdefault(place, job.id) == job.id, "two jobs claim a slot"
+            for task in state.servers[place[0]].tasks:
+                other = state.jobs[task.job]
+                is_leaving = other.spec.borrow and other.state == "stopping"
+                assert is_leaving or other.restored or place[1] not in task.slots
+    indexed = {(number, job) for number, jobs in state.claims_on.items() for job in jobs}
+    assert indexed == {(number, job) for (number, _), job in claimed.items()}
+    for is_loan, counts in (False, state.held_by), (True, state.borrowed_by):
+        assert counts == Counter({name: n for (name, kind), n in held.items() if kind == is_loan})
+
+
 def _validate_waits(state: State) -> None:
     held = [job for job in state.jobs.values() if job.state == "held"]
     due = {job for own in state.ledger.agenda.values() for job in own}
@@ -127,7 +147,7 @@ def contents(state: State) -> object:
     """All that two states must share, if only empty entries lie between them."""
     ledger = state.ledger
     settings = ledger.cluster, ledger.link_gbps, ledger.timing
-    tenants = ledger.quotas, ledger.priority_limits, ledger.members
+    tenants = ledger.quotas, ledger.borrow_limits, ledger.priority_limits, ledger.members
     return (
         deepcopy((settings, tenants, ledger.accounts, ledger.answers, ledger.recipes)),
         dict(state.jobs),

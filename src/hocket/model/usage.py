@@ -15,12 +15,17 @@ COUNT_S = 5.0  # how often usage is brought up to date
 FORGOTTEN_S = 0.01  # of one accelerator: less usage than this is dropped
 
 
-_CORES = "/cores"
+_CORES, _LOANS = "/cores", "/loans"
 
 
 def cores_of(pool: str) -> str:
     """The cores of a pool's CPU jobs are counted like the accelerators of a pool of this name."""
     return pool + _CORES
+
+
+def loans_of(pool: str) -> str:
+    """Likewise what is borrowed, so that it never puts a tenant's other jobs behind."""
+    return pool + _LOANS
 
 
 def is_of_cores(pool: str) -> bool:

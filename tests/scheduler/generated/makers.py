@@ -165,6 +165,8 @@ class Makers:
             c.SetPods: (1, lambda: (PodSettings(self._pods(), one(1, 4), one(50.0, 400.0)),)),
             c.SetPool: (2, self._pool),
             c.SetQuota: (3, lambda: (one(*TENANTS), one(None, None, 16, 32))),
+            c.SetBorrowLimit: (1, lambda: (one(*TENANTS), one(None, None, 0, 16))),
+            c.SetLoanQos: (0.3, lambda: (one((), ("scavenger",)),)),
             c.SetPriorityLimit: (1, lambda: (one(*TENANTS), one(0, 1000))),
             c.SetMembers: (1, lambda: ("vision", one((), USERS))),
             c.SetShares: (1, lambda: (one(*TENANTS), one(None, 1, 1000))),

@@ -73,6 +73,7 @@ TOGETHER = [  # what would seldom meet by chance
     {"accelerators": 1_000_000, "min_accelerators": 8, "time_limit_s": LONGEST_LIMIT_S},
     {"accelerators": 32, "segment": 2},
     {"accelerators": 0, "servers": 2},
+    {"accelerators": 16, "borrow": True},
     {"stoppable": True, "checkpoint": "/saved", "requeue_at_limit": True},
     *[{"stoppable": True, "checkpoint": "/saved", "save_limit_s": 5.0}] * 2,
 ]

@@ -87,6 +87,9 @@ def check_entry(state, entry):
             if job.spec.reservation or job.id in named or calendar.killed_s(state, job) <= start_s:
                 continue
             assert leaving.way_out(state.ledger, job, "reservation").how != "stay"
+            if job.spec.borrow and not entry.maintenance:  # it stays until a job needs its place
+                assert leaving.way_out(state.ledger, job, "owner").how in ("evict", "stopping")
+                continue
             if start_s <= state.ledger.date_s + job.leaving_s:
                 is_asked = job.latest.proposal or job.state == "stopping"
                 assert is_asked or MakeWay(job.id, job.attempt) in upkeep.due(state)

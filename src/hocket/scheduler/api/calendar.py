@@ -78,7 +78,7 @@ def explain(state: State, job: Job) -> Iterator[str]:
 
 def _of_placed(state: State, job: Job) -> Iterator[str]:
     if hit := calendar.ahead_of(state, job):
-        by = dates.in_utc(job.latest.leaves_by_s)
+        by = dates.in_utc(job.latest.leaves_by_s or hit.start_s)
         fate = {
             "stopping": "It is stopping already",
             "asked": "It has been asked to save",

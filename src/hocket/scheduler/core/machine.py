@@ -11,6 +11,7 @@ from hocket.scheduler.core.attempts import (
     bad_servers,
     hangs,
     lifecycle,
+    loans,
     resources,
     save_advice,
     sick_servers,
@@ -119,6 +120,8 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.SetPods: layout.set_pods,
     commands.SetLink: operations.set_link,
     commands.SetQuota: operations.set_quota,
+    commands.SetBorrowLimit: operations.set_borrow_limit,
+    commands.SetLoanQos: operations.set_loan_qos,
     commands.SetPriorityLimit: operations.set_priority_limit,
     commands.SetMembers: operations.set_members,
     commands.SwitchTiming: operations.switch_timing,
@@ -142,7 +145,10 @@ def _ring_alarms(state: State) -> None:
     while state.alarms and state.alarms[0][0] <= state.ledger.uptime_s:
         due_s, job_id = heapq.heappop(state.alarms)
         while (job := state.jobs.get(job_id)) and job.alarm_s == due_s:  # it may have two
-            (stop_proposals.end_pause if job.is_placed else backoff.expire)(state, job)
+            if job.claim:
+                validator.settle_claim(state, job)
+            else:
+                (stop_proposals.end_pause if job.is_placed else backoff.expire)(state, job)
 
 
 def apply(state: State, entry: Entry) -> Changes:
@@ -179,6 +185,8 @@ def apply(state: State, entry: Entry) -> Changes:
         changes.results[proposal.ticket] = result
         if ledger.agenda:
             agenda.work(state)
+    for name in loans.touched(state):
+        validator.settle_claim(state, state.jobs[name])
     if resources.note_growth(state):
         agenda.work(state)
     ledger.recovery.quotas_in_doubt = (

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from hocket.model.arrays import id_order
 from hocket.model.calendar import Reservation
 from hocket.model.cluster import Cluster
+from hocket.model.plan import Placement
 from hocket.model.planning import Decision, Fact, JobView, RecipeLearned, ServerView, SiteView
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.ledger import Ledger
@@ -95,9 +96,10 @@ class Feed:
         started = []
         for name, old, new in jobs:
             self._index(name, old, new)
-            if new and new.is_placed and not (old and old.is_placed and old.attempt == new.attempt):
+            had = _holding(old)
+            if new and _holding(new) not in (None, had):
                 started.append(new)
-                yield JobView(name) if old and old.is_placed else None
+                yield JobView(name) if had else None
                 continue
             view = views.job_view(name, new, ledger)
             if new and _has_ended(old, new):
@@ -108,7 +110,7 @@ class Feed:
                 yield None
         for job in started:
             view = views.job_view(job.id, job, ledger)
-            is_over = job.latest.partly_released
+            is_over = job.is_placed and job.latest.partly_released
             yield replace(view, ended=views.end_of(job, ledger.uptime_s)) if is_over else view
 
     def _index(self, name: str, old: Job | None, new: Job | None) -> None:
@@ -121,6 +123,13 @@ class Feed:
             alike.pop(name, None)
         if not alike:
             del self._stoppable[recipe]
+
+
+def _holding(job: Job | None) -> tuple[int, Placement] | None:
+    """Its attempt and that one's slots. A claim is for its next."""
+    if job and job.claim:
+        return job.attempt + 1, job.claim.placement
+    return (job.attempt, job.placement) if job and job.is_placed else None
 
 
 def _has_ended(old: Job | None, new: Job) -> bool:
@@ -149,6 +158,7 @@ class _ToldSite:
         self._cluster = ledger.cluster
         self._link_gbps: dict[int, float] = {}  # where not as built
         self._quotas: dict[str, int] = {}
+        self._borrow_limits: dict[str, int] = {}
         self._calendar: tuple[tuple[Reservation, ...], float] = (), 0.0  # with the dates' origin
         self._counted: tuple[object, ...] = ()  # what the usage was told by, if fair share is on
         self._timing = True
@@ -156,6 +166,7 @@ class _ToldSite:
     def take(self, state: State) -> SiteView:
         ledger, share = state.ledger, state.ledger.fair_share
         link_gbps, quotas = ledger.changed_gbps(), views.quotas(state)
+        limits, told_limits = views.borrow_limits(state), self._borrow_limits
         calendar = ledger.calendar_by_every_clock, ledger.origin_s * bool(ledger.calendar)
         settings = share.half_life_s, share.max_wait_s
         counted = (share.counted_s, settings, dict(share.shares)) if share.on else ()
@@ -166,12 +177,13 @@ class _ToldSite:
                 for link in _differing(self._link_gbps, link_gbps)
             },
             quotas={tenant: quotas.get(tenant) for tenant in _differing(self._quotas, quotas)},
+            borrow_limits={name: limits.get(name) for name in _differing(told_limits, limits)},
             calendar=None if calendar == self._calendar else views.calendar(ledger),
             usage=None if counted == self._counted else share.fact(),
             timing=None if ledger.timing == self._timing else ledger.timing,
         )
         self._link_gbps, self._quotas, self._calendar = link_gbps, quotas, calendar
-        self._counted, self._timing = counted, ledger.timing
+        self._counted, self._timing, self._borrow_limits = counted, ledger.timing, limits
         return view
 
     def _grown(self, ledger: Ledger, link_gbps: dict[int, float]) -> Cluster | None:

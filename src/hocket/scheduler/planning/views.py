@@ -18,6 +18,9 @@ def job_view(name: str, job: Job | None, ledger: Ledger) -> JobView:
     if job.is_placed:
         request = _request(job, ledger).at_size(job.accelerators)
         return JobView(name, request, _placed(job), room=job.room)
+    if claim := job.claim:
+        placed = Placed(claim.placement, claim.ready_s, claim.plan, claim.profile)
+        return JobView(name, _request(job, ledger).at_size(claim.accelerators), placed)
     keeping = Keeping(job.accelerators, job.keeps_until_s) if job.keeps_until_s else None
     in_backoff = bool(job.backoff.until_s)
     if job.state != "queued" or (in_backoff and not keeping):
@@ -59,6 +62,8 @@ def end_of(job: Job, now_s: float) -> Ended | None:
         return Ended("finished", now_s)
     if cause == "checkpoint":
         return Ended("saved", now_s, attempt.stopped_uptime_s)
+    if cause == "eviction" and job.spec.borrow:
+        return Ended("evicted", now_s, attempt.stopped_uptime_s)
     outages = job.totals.outages
     is_broken = outages.is_open and outages.latest[-1].server is not None
     return Ended("broken" if is_broken else "failed", now_s, attempt.stopped_uptime_s)
@@ -72,11 +77,15 @@ def server_view(server: Server) -> ServerView:
 
 
 def quotas(state: State) -> dict[str, int]:
-    return (
-        dict.fromkeys(state.ledger.quotas, 0)
-        if state.quotas_in_doubt
-        else dict(state.ledger.quotas)
-    )
+    return _unless_in_doubt(state, state.ledger.quotas)
+
+
+def borrow_limits(state: State) -> dict[str, int]:
+    return _unless_in_doubt(state, state.ledger.borrow_limits)
+
+
+def _unless_in_doubt(state: State, limits: dict[str, int]) -> dict[str, int]:
+    return dict.fromkeys(limits, 0) if state.quotas_in_doubt else dict(limits)
 
 
 def calendar(ledger: Ledger) -> tuple[Reservation, ...]:

@@ -195,7 +195,8 @@ def charge(state: State, job: Job, counts_s: list[float]) -> Job:
     if outcome in UNSAVED and not job.cancelled:  # a cancellation cuts the saving short
         did_not = "is not known to have saved" if outcome == "unconfirmed" else "did not save"
         job = state.put_job(job, f"{did_not}: {job.stops[-1].fault or 'its time ran out'}")
-        _set_failed_save(state, job, has_failed=True)
+        if not job.spec.borrow:  # which had only its grace, unlike other jobs of its recipe
+            _set_failed_save(state, job, has_failed=True)
     if outcome == "saved":
         _set_failed_save(state, job, has_failed=False)
     ran_s = min([attempt.lasted_s, *counts_s])

@@ -7,11 +7,9 @@ keep to the margin. `model.resources` says what each job holds.
 
 from itertools import chain
 
-from msgspec.structs import replace
-
 from hocket.model.plan import Placement
 from hocket.model.resources import SEATS, Amount, ServerSize
-from hocket.scheduler.core.attempts import tasks, vacating
+from hocket.scheduler.core.attempts import loans
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Server
 from hocket.scheduler.core.state.state import State
@@ -54,8 +52,8 @@ def make_way(state: State, training: Job, placement: Placement) -> None:
     for number in placement.servers:
         if len(own := state.servers[number].tasks) > 1 and any(task.seat for task in own):
             where = f"its cores or memory on {state.server_name(number)}"
-            for job in _in_the_way(state, number):
-                _end(state, job, f"job {training.id}, which has accelerators, needs {where}")
+            reason = f"job {training.id}, which has accelerators, needs {where}"
+            loans.evict(state, _in_the_way(state, number), "training", reason)
 
 
 def _in_the_way(state: State, number: int) -> list[Job]:
@@ -80,15 +78,6 @@ def _in_the_way(state: State, number: int) -> list[Job]:
 def is_counted(state: State, job: Job) -> bool:
     """Beside a new training. A job in the margin has that until it is gone."""
     return job.state != "stopping" or not job.borrows
-
-
-def _end(state: State, job: Job, reason: str) -> None:
-    if job.latest.standby:
-        tasks.withdraw(state, job, reason)
-    elif job.may_run_again:
-        vacating.vacate(state, job, "training", reason)
-    else:  # a release allows one run, so it is held for another
-        vacating.vacate(state, replace(job, restored=True), "training", reason)
 
 
 def _held(size: ServerSize, job: Job, slots: int) -> Amount:

@@ -9,7 +9,7 @@ import math
 from msgspec.structs import replace
 
 from hocket.model import words
-from hocket.model.api import Done
+from hocket.model.api import Done, StopOutcome
 from hocket.model.batch import Batch
 from hocket.model.job import LEAVING_SLACK_S
 from hocket.model.plan import Plan
@@ -191,13 +191,33 @@ def _what_was_left_out(state: State, job: Job) -> str:
 
 def _settle(state: State, job: Job) -> Job:
     """Charges for an attempt that is over, and notes what it showed of servers and saves."""
-    job = _booked(state, job, cost_of(state, job), job.latest.loss)
+    job = _booked(state, job, cost := cost_of(state, job), job.latest.loss)
     save_advice.count_fault(state, job)
     if (suspect := job.latest.outcome.suspect) is not None:
         bad_servers.blame(state, job, suspect)
     if job.stop_cause != "withdrawal":
         job = replace(job, standing=None)
-    return conclude_stop(state, job)
+    job = conclude_stop(state, job)
+    return _with_eviction_booked(state, job, cost) if was_evicted(job) else job
+
+
+def was_evicted(job: Job) -> bool:
+    """Whether an eviction ended a borrower's latest attempt, and nothing else came first."""
+    is_ordered = job.spec.borrow and job.latest.order("eviction") is not None
+    had_finished = job.stop_cause == "checkpoint" and _last_save(job) == "finished"
+    return is_ordered and job.stop_cause in ("eviction", "checkpoint") and not had_finished
+
+
+def _last_save(job: Job) -> StopOutcome | None:
+    return next((it.outcome for it in job.stops[-1:] if it.attempt == job.attempt), None)
+
+
+def _with_eviction_booked(state: State, job: Job, cost: Cost) -> Job:
+    """Unless it saved then, all of the attempt counts as lost."""
+    lost_s = 0.0 if _last_save(job) == "saved" else cost.accelerator_s
+    spent, totals = state.ledger.accounts[job.user].spent, job.totals
+    spent[job.spec.tenant] = spent[job.spec.tenant].evicted(lost_s)
+    return job.with_totals(evictions=totals.evictions + 1, evicted_s=totals.evicted_s + lost_s)
 
 
 def conclude_stop(state: State, job: Job) -> Job:
@@ -237,5 +257,6 @@ def _booked(state: State, job: Job, cost: Cost, loss: float = 0.0) -> Job:
     spent, totals = state.ledger.accounts[job.user].spent, job.totals
     accelerator_s, core_s = cost
     spent[job.spec.tenant] = spent[job.spec.tenant].charged(accelerator_s, loss, core_s)
+    spent[job.spec.tenant] = spent[job.spec.tenant].lent(accelerator_s * job.spec.borrow)
     accelerator_s, core_s = totals.accelerator_s + accelerator_s, totals.core_s + core_s
     return job.with_totals(accelerator_s=accelerator_s, core_s=core_s)

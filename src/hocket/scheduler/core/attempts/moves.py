@@ -23,7 +23,8 @@ def obstacle(state: State, job: Job, off: Collection[int] = ()) -> str:
         return why
     if is_revoked(state, job) or (job.is_element and elements.array_of(state, job).state == "held"):
         return "it would be held, and not run again"
-    if state.held_by[tenant := job.spec.tenant] > state.ledger.quotas.get(tenant, math.inf):
+    quota = math.inf if job.spec.borrow else state.ledger.quotas.get(job.spec.tenant, math.inf)
+    if state.held_by[job.spec.tenant] > quota:
         return "its tenant is over its quota, so it could not start again"
     return "" if has_a_place(state, job, off) else "too few sound servers would be left for it"
 

@@ -53,6 +53,8 @@ def awaits_tasks_until_s(state: State, job: Job) -> float:
 
 def could_keep(state: State, job: Job) -> bool:
     attempt, pool = job.latest, state.ledger.cluster.pool(job.spec.pool)
+    if job.spec.borrow:
+        return False
     has_whole_servers = len(job.placement.slots) == pool.accelerators_per_server > 0
     is_trusted = (attempt.looped or attempt.in_kept_room) and not job.restored
     tenant = job.spec.tenant
@@ -74,6 +76,8 @@ def expire(state: State, job: Job) -> None:
 
 
 def note_decision(state: State, job: Job, room: RoomKept) -> None:
+    if job.claim or job.spec.borrow:
+        return
     if room.is_mended and not job.keeps_until_s:  # the planner is about to hear that it expired
         return
     if places.objection(state, job, Placement(room.servers, ()), "names"):

@@ -93,7 +93,7 @@ def why_overdue(state: State, job: Job) -> str:
 
 def _lateness(state: State, job: Job) -> str:
     """By then the shims that had prepared have gone back to work by themselves."""
-    proposal, limit_s = job.latest.proposal, job.spec.save_limit_s
+    proposal, limit_s = job.latest.proposal, job.spec.time_to_save_s
     if not proposal or state.ledger.uptime_s < proposal.uptime_s + limit_s + PROPOSAL_SLACK_S:
         return ""
     late = next(row.server for row in job.latest.rows if row.phase not in _ANSWERED)

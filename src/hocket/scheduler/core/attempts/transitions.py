@@ -233,7 +233,7 @@ ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
 def move(state: State, job: Job, event: Event, sentence: str | None) -> Job:
     """Changes a job's state and stores the job. The sentence goes into its history."""
     moves = OF_AN_ARRAY if job.array else TRANSITIONS[job.state]
-    job = resources.with_server_size(state, replace(job, state=moves[event]))
+    job = resources.with_server_size(state, replace(job.with_claim(None), state=moves[event]))
     job = orders.put_job(state, job, sentence)
     if job.is_element:
         elements.tell_array(state, job)

@@ -14,7 +14,8 @@ def vacate(state: State, job: Job, cause: Cause, reason: str, returns: bool = Fa
     if way.how == "ask":
         stop_proposals.propose(state, job, reason, by_planner, returns)
     elif way.how == "evict":
-        transitions.evict(state, job, reason)
+        # A release after a restore allows one run, so such a job is held for another.
+        transitions.evict(state, job if job.may_run_again else replace(job, restored=True), reason)
     elif (proposal := job.latest.proposal) and not by_planner:
         state.put_job(job.with_attempt(proposal=replace(proposal, by_planner=False)))
     return way

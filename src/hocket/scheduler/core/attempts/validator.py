@@ -27,6 +27,7 @@ from hocket.scheduler.core.attempts import (
     earlier_servers,
     gang_ports,
     holds,
+    loans,
     resources,
     rooms,
     save_advice,
@@ -38,7 +39,7 @@ from hocket.scheduler.core.state import calendar, elements, leaving, places, rec
 from hocket.scheduler.core.state.attempt import Attempt, Row, Rows
 from hocket.scheduler.core.state.commands import Decided
 from hocket.scheduler.core.state.credentials import is_revoked
-from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.job import Claim, Job
 from hocket.scheduler.core.state.plans import describe, put_plan
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
@@ -67,12 +68,11 @@ def carry_out(state: State, command: Decided) -> None:
     if job and command.seen is not None and command.seen < job.revised and job.state == "queued":
         return  # it has changed since the planner heard of it
     match command.decision, job:
-        case Start(), Job(state="queued", array=None) as job if is_revoked(state, job):
-            holds.hold_revoked(state, job)
-        case Start(), Job(state="queued", array=None) as job if elements.lacking_key(state, job):
-            holds.hold(state, job, "key")
-        case Start() as start, Job(state="queued", array=None) as job:
-            _start(state, job, start, command)
+        case Start() as start, Job(state="queued", array=None, claim=None) as job:
+            _start(state, job, start, command.while_loading)
+        case Replan() as replan, Job(claim=Claim() as claim) as job:
+            claim = replace(claim, plan=replan.plan, profile=replan.profile, untimed=False)
+            state.put_job(job.with_claim(claim))
         case Replan() as replan, Job(is_placed=True, latest=Attempt(partly_released=False)) as job:
             _replan(state, job, replan)
         case Stop() as stop, Job(
@@ -83,6 +83,17 @@ def carry_out(state: State, command: Decided) -> None:
             rooms.note_decision(state, job, room)
         case Standing() as standing, Job(state="queued") as job:
             state.put_job(replace(job, standing=standing), _putting_off(state, job, standing))
+
+
+def settle_claim(state: State, job: Job) -> None:
+    """Starts a job whose borrowers have left. Much may have changed, so it is checked again."""
+    if not (claim := job.claim):
+        return
+    if loans.is_ready(state, claim):
+        job = state.put_job(job.with_claim(None))
+        _start(state, job, Start(job.id, claim.placement, claim.plan, claim.profile), claim.untimed)
+    else:
+        loans.wait_or_give_up(state, job, claim)
 
 
 def _putting_off(state: State, job: Job, standing: Standing) -> str | None:
@@ -97,7 +108,7 @@ def _putting_off(state: State, job: Job, standing: Standing) -> str | None:
 
 
 def objection(state: State, job: Job, placement: Placement) -> str | None:
-    """Why the job cannot be put there."""
+    """Why the job cannot be put there, once any borrowers have been evicted for it."""
     cluster, spec = state.ledger.cluster, job.spec
     pool, sizes = cluster.pool(spec.pool), job.sizes(cluster)
     accelerators = _size(placement) if _size(placement) in sizes else sizes[0]
@@ -125,8 +136,12 @@ def objection(state: State, job: Job, placement: Placement) -> str | None:
 
 def _lack_of_room(state: State, job: Job, number: int, slots: set[int]) -> str | None:
     for task in state.servers[number].tasks:
-        if not slots.isdisjoint(task.slots):
+        if not slots.isdisjoint(task.slots) and (
+            job.spec.borrow or not state.jobs[task.job].spec.borrow
+        ):
             return f"job {task.job} holds those slots on server {number}"
+    if other := loans.claimant(state, number, slots):
+        return f"job {other} claims those slots on server {number}"
     return None if slots else cpu_jobs.objection(state, job, number)
 
 
@@ -135,32 +150,52 @@ def _size(placement: Placement) -> int:
 
 
 def _over_quota(state: State, job: Job, placement: Placement) -> str | None:
-    tenant = job.spec.tenant
-    if tenant not in state.ledger.quotas or not placement.slots:
+    ledger, tenant = state.ledger, job.spec.tenant
+    limits, held, what = ledger.quotas, state.held_by, "quota"
+    if job.spec.borrow:
+        limits, held, what = ledger.borrow_limits, state.borrowed_by, "limit on loans"
+    if tenant not in limits or not placement.slots:
         return None
     if state.quotas_in_doubt:
-        return f"the tenant {tenant} may hold its quota on {state.unheard_server()}"
-    room = state.ledger.quotas[tenant] - state.held_by[tenant]
-    return f"the tenant {tenant} would be over its quota" if _size(placement) > room else None
+        return f"the tenant {tenant} may hold its {what} on {state.unheard_server()}"
+    is_over = _size(placement) > limits[tenant] - held[tenant]
+    return f"the tenant {tenant} would be over its {what}" if is_over else None
 
 
-def _start(state: State, job: Job, start: Start, command: Decided) -> None:
-    ledger, placement = state.ledger, start.placement
+def _start(state: State, job: Job, start: Start, untimed: bool) -> None:
+    if is_revoked(state, job):
+        holds.hold_revoked(state, job)
+        return
+    if elements.lacking_key(state, job):
+        holds.hold(state, job, "key")
+        return
+    placement, spares_until_s = start.placement, loans.spares_until_s(job)
     if start.standing not in (None, job.standing):
         job = state.put_job(replace(job, standing=start.standing))
     if reason := objection(state, job, placement) or _over_quota(state, job, placement):
         _hand_back(state, job, reason)
-        return
-    if resources.count_again(state, job, placement):
-        _hand_back(state, state.jobs[job.id], "a server has less than when it was submitted")
-        return
-    if backoff.steer_away(state, job, placement):
-        _hand_back(state, state.jobs[job.id], "jobs keep failing, or are slow, on a server")
-        return
+    elif resources.count_again(state, job, placement):
+        _hand_back(state, job, "a server has less than when it was submitted")
+    elif backoff.steer_away(state, job, placement):
+        _hand_back(state, job, "jobs keep failing, or are slow, on a server")
+    elif not (borrowers := loans.in_the_way(state, placement)):
+        _place(state, job, start, untimed)
+    elif state.ledger.uptime_s < spares_until_s:
+        loans.put_off(state, job, spares_until_s)
+    else:
+        loans.evict(state, borrowers, "owner", f"job {job.id} needs the accelerators it borrowed")
+        if loans.in_the_way(state, placement):
+            loans.claim(state, job, start, untimed, names(state, placement))
+        else:  # none of them had begun
+            _place(state, job, start, untimed)
+
+
+def _place(state: State, job: Job, start: Start, untimed: bool) -> None:
+    ledger, placement = state.ledger, start.placement
     if not job.latest.number:
         state.changes.waits_s.append((job.spec.tenant, ledger.uptime_s - job.queued_uptime_s))
     job = with_latest_kept(state, checkpoints.resume(state, job))
-    attempt = new_attempt(state, job, placement, untimed=command.while_loading)
+    attempt = new_attempt(state, job, placement, untimed)
     placed = replace(
         _with_its_latest_counted(job),
         reason="",
@@ -176,7 +211,7 @@ def _start(state: State, job: Job, start: Start, command: Decided) -> None:
     if spec_range := size_range.has_range(job.spec) and size_range.as_text(job.spec):
         sentence += f"; it has {attempt.accelerators} accelerators, of {spec_range}"
     if ledger.calendar and (hit := calendar.ahead_of(state, placed)):
-        if not leaving.is_sure_to_save(ledger, job):  # or else it keeps its right to decline
+        if not (job.spec.borrow or leaving.is_sure_to_save(ledger, job)):  # or it may decline
             placed = placed.with_attempt(leaves_by_s=hit.start_s)
         sentence += f", until {hit.title} begins at {dates.in_utc(hit.start_s)}"
     transitions.move(state, placed, "place", sentence)

@@ -51,7 +51,7 @@ def due(state: State, agreed_s: float = math.inf) -> Iterator[Command]:
         if _swaps(state, entry):
             yield MendReservation(entry.name)
     for job in state.placed() if ledger.calendar else ():
-        may_leave = job.spec.stoppable or job.latest.leaves_by_s
+        may_leave = job.spec.stoppable or job.spec.borrow or job.latest.leaves_by_s
         if _is_too_late(state, job) or (may_leave and to_leave_for(state, job, date_s)):
             yield MakeWay(job.id, job.attempt)
 
@@ -92,8 +92,10 @@ def _is_too_late(state: State, job: Job) -> bool:
 
 
 def delay_s(state: State, job: Job) -> float:
+    """By the slowest clock, so that one which jumps ahead calls off no launch."""
     ledger, attempt = state.ledger, job.latest
-    return max(ledger.uptime_s - attempt.placed_uptime_s, ledger.at_s - attempt.placed_s)
+    date_s = ledger.at_s + min((0.0, *ledger.other_clocks_s))
+    return max(ledger.uptime_s - attempt.placed_uptime_s, date_s - attempt.placed_s)
 
 
 def to_leave_for(state: State, job: Job, date_s: float) -> Reservation | None:

@@ -18,7 +18,7 @@ from hocket.model.api import Acknowledgement, Problem
 from hocket.model.arrays import parse_array
 from hocket.model.batch import KILL_WAIT_S
 from hocket.model.job_control import JobUpdate
-from hocket.model.launchers import READ_VARIABLE, STARTS_VARIABLE
+from hocket.model.launchers import READ_VARIABLE
 from hocket.model.other_jobs import MEETS_VARIABLE
 from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s, key_restored_s
 from hocket.scheduler.core.attempts import holds, resources
@@ -41,6 +41,7 @@ PART_BYTES = 300  # of each dependency, and each further range of an array
 SMALL_SPEC_BYTES = 1_000
 
 USUAL_GRACE_S = JobSpec(("any",)).grace_s
+LONGEST_LOAN_GRACE_S = 600.0  # for so long a borrower can keep another job waiting
 KEY_AHEAD_S = 3600.0
 KEPT_KEYS = 300_000
 TENANTS_OF_A_USER = 100
@@ -120,17 +121,26 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     else:
         state.put_job(job)
     of_name = "It is held for an operator, since a restore may have forgotten a running namesake."
-    notices = calendar.notice(state, job), of_name * for_its_name, of_cores, _of_quota(state, job)
+    notices = [calendar.notice(state, job), of_name * for_its_name, of_cores]
+    notices += _of_quota(state, job), _of_saving(spec)
     return Acknowledgement(job_id, False, spare_slots, for_its_key, " ".join(filter(None, notices)))
 
 
+def _of_saving(spec: JobSpec) -> str:
+    if not (spec.stoppable and spec.time_to_save_s < spec.save_limit_s):
+        return ""
+    return f"It borrows, so it has only its --grace of {words.duration(spec.grace_s)} to save."
+
+
 def _of_quota(state: State, job: Job) -> str:
-    quota = state.ledger.quotas.get(tenant := job.spec.tenant)
+    ledger, verb = state.ledger, "borrow" if job.spec.borrow else "hold"
+    limits = ledger.borrow_limits if job.spec.borrow else ledger.quotas
+    quota = limits.get(tenant := job.spec.tenant)
     if quota is None or job.sizes(state.ledger.cluster)[-1] <= quota:
         return ""
     return (
-        f"The tenant {tenant} may hold only {words.count(quota, 'accelerator')}, so job {job.id} "
-        "cannot start until an operator raises that."
+        f"The tenant {tenant} may {verb} only {words.count(quota, 'accelerator')}, so job "
+        f"{job.id} cannot start until an operator raises that."
     )
 
 
@@ -160,7 +170,7 @@ def _duplicate_of_a_ticket(job: Job, spec: JobSpec) -> Acknowledgement:
 
 def _without_guesses(spec: JobSpec) -> JobSpec:
     """A client takes these from its environment and from files, which may differ between tries."""
-    guessed = {READ_VARIABLE, STARTS_VARIABLE, MEETS_VARIABLE}
+    guessed = {READ_VARIABLE, MEETS_VARIABLE}
     env = {name: spec.env[name] for name in spec.env.keys() - guessed}
     return replace(spec, env=env, flow_factor=0, sorted_ranks=False)
 
@@ -234,7 +244,8 @@ def tenants_open_to(state: State, user: str) -> tuple[str, ...]:
 
 def _tenant_settings(state: State) -> tuple[Mapping[str, object], ...]:
     ledger = state.ledger
-    return ledger.members, ledger.quotas, ledger.priority_limits, ledger.fair_share.shares
+    limits = ledger.quotas, ledger.borrow_limits, ledger.priority_limits
+    return ledger.members, *limits, ledger.fair_share.shares
 
 
 def _check_shared(state: State, command: Submit, script: str) -> None:
@@ -297,7 +308,8 @@ def _check_time_to_leave(state: State, spec: JobSpec) -> None:
     """
     for option, wanted_s, most_s in (
         ("--grace", spec.grace_s, state.ledger.most_grace_s),
-        ("--save-limit", spec.save_limit_s * spec.stoppable, state.ledger.most_save_limit_s),
+        ("--save-limit", spec.time_to_save_s * spec.stoppable, state.ledger.most_save_limit_s),
+        ("borrower's --grace", spec.grace_s * spec.borrow, LONGEST_LOAN_GRACE_S),
     ):
         if wanted_s > most_s:
             most, wanted = words.duration(most_s), words.duration(wanted_s)

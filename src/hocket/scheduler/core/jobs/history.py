@@ -185,11 +185,12 @@ def put_off_reading(state: State) -> None:
 
 def _reading(state: State) -> Reading:
     """A running attempt's loss to the network is not in the log, and counts once it has ended."""
-    ledger, running = state.ledger, defaultdict[tuple[str, str], list[Cost]](list)
+    ledger, running = state.ledger, defaultdict[tuple[str, str, bool], list[Cost]](list)
     for job in state.placed():
-        running[job.user, job.spec.tenant].append(cost_of(state, job))
+        running[job.user, job.spec.tenant, job.spec.borrow].append(cost_of(state, job))
     spent = {user: dict(account.spent) for user, account in ledger.accounts.items()}
-    for (user, tenant), costs in running.items():  # in an order that differs between replicas
-        accelerator_s, core_s = map(math.fsum, zip(*costs, strict=True))
-        spent[user][tenant] = spent[user][tenant].charged(accelerator_s, 0.0, core_s)
+    for (user, tenant, is_loan), costs in sorted(running.items()):
+        accelerator_s, core_s = map(math.fsum, zip(*costs, strict=True))  # which are in any order
+        charged = spent[user][tenant].charged(accelerator_s, 0.0, core_s)
+        spent[user][tenant] = charged.lent(accelerator_s * is_loan)
     return Reading(ledger.at_s, ledger.uptime_s, spent)

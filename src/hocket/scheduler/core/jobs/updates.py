@@ -176,6 +176,7 @@ def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> boo
         job = replace(job, queued_uptime_s=ledger.uptime_s)
     if asks_more or new.priority < old.priority:
         room = job.room if job.keeps_until_s and not is_longer else ()
+        job = job.with_claim(None) if is_longer else job
         job = replace(job, standing=None, room=room, revised=ledger.position)
     job = state.put_job(job, event)
     if job.is_element:  # its priority bears on which element is queued next

@@ -159,6 +159,20 @@ def set_quota(state: State, command: commands.SetQuota) -> Done:
     return Done(f"The tenant {tenant} may hold {quotas.get(tenant, 'any number of')} accelerators.")
 
 
+def set_borrow_limit(state: State, command: commands.SetBorrowLimit) -> Done:
+    limits, tenant = state.ledger.borrow_limits, command.tenant
+    _set_for_tenant(state, limits, tenant, command.accelerators)
+    most = limits.get(tenant, "any number of")
+    return Done(f"The tenant {tenant} may borrow {most} accelerators.")
+
+
+def set_loan_qos(state: State, command: commands.SetLoanQos) -> Done:
+    state.ledger.loan_qos = names = tuple(dict.fromkeys(command.names))
+    if not names:
+        return Done("No --qos makes a job borrow.")
+    return Done(f"From now on, a job submitted with --qos={' or '.join(names)} borrows.")
+
+
 def set_priority_limit(state: State, command: commands.SetPriorityLimit) -> Done:
     ledger, tenant = state.ledger, command.tenant
     _set_for_tenant(state, ledger.priority_limits, tenant, command.priority or None)

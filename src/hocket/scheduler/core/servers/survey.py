@@ -66,7 +66,7 @@ class Survey:
 def has_ended_elsewhere(state: State, job: Job) -> bool:
     """Whether it was stopped, and is left only on silent servers, which have had time to save."""
     spec, attempt = job.spec, job.latest
-    due_s = attempt.stopped_uptime_s + spec.grace_s + orders_of(job).save * spec.save_limit_s
+    due_s = attempt.stopped_uptime_s + spec.grace_s + orders_of(job).save * spec.time_to_save_s
     if job.state != "stopping" or state.ledger.uptime_s < due_s:
         return False
     heard = (row for row in attempt.rows if state.servers[row.server].replica is not None)

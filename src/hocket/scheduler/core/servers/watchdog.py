@@ -70,7 +70,7 @@ def _is_saving(state: State, job: Job) -> bool:
     If so it is not partly released, since its tasks may exit at different times and the planner
     expects all its servers back together.
     """
-    in_time = state.ledger.uptime_s - job.latest.stopped_uptime_s < job.spec.save_limit_s
+    in_time = state.ledger.uptime_s - job.latest.stopped_uptime_s < job.spec.time_to_save_s
     heard = all(state.servers[number].replica is not None for number in job.placement.servers)
     return bool(job.latest.proposal) or (job.stop_cause == "checkpoint" and in_time and heard)
 

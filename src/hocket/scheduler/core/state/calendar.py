@@ -42,6 +42,8 @@ def hits(
     state: State, request: Request, servers: Sequence[int], gone_s: float
 ) -> Iterator[Reservation]:
     for each in binding(own(state, request), state.ledger.calendar):
+        if request.borrow and not each.maintenance:  # only the reservation's jobs evict it
+            continue
         if each.overlaps(state.ledger.date_s, gone_s) and has_any(state, each, servers):
             yield each
 

@@ -426,6 +426,15 @@ class SetQuota(_Command, frozen=True):
     accelerators: int | None
 
 
+class SetBorrowLimit(_Command, frozen=True):
+    tenant: str
+    accelerators: int | None
+
+
+class SetLoanQos(_Command, frozen=True):
+    names: tuple[str, ...]
+
+
 class SetPriorityLimit(_Command, frozen=True):
     tenant: str
     priority: int
@@ -536,6 +545,8 @@ Command = (
     | SetPods
     | SetLink
     | SetQuota
+    | SetBorrowLimit
+    | SetLoanQos
     | SetPriorityLimit
     | SetMembers
     | SetFairShare

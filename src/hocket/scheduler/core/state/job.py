@@ -30,8 +30,23 @@ from hocket.scheduler.core.state.totals import NO_HABITS, NO_TOTALS, Habits, Tot
 PLACED: tuple[JobState, ...] = ("starting", "running", "stopping")
 
 
+class Claim(Struct, frozen=True, omit_defaults=True, gc=False):
+    """A start that waits for borrowers to leave. Times are uptimes. See `attempts.loans`."""
+
+    placement: Placement
+    plan: Plan
+    profile: Profile | None
+    untimed: bool  # as in `Attempt`
+    ready_s: float  # when the last borrower's grace ends
+    until_s: float  # when it is given up, unless something changes
+
+    @property
+    def accelerators(self) -> int:
+        return len(self.placement.servers) * len(self.placement.slots)
+
+
 class Backoff(Struct, frozen=True, omit_defaults=True, gc=False):
-    """What holds a queued job back after a failure. Times are uptimes. See `attempts.backoff`."""
+    """What holds a queued job back, as after a failure. Times are uptimes. See `backoff`."""
 
     wait_s: float = 0.0  # before its latest restart
     until_s: float = 0.0  # when that wait ends; 0 once it has
@@ -45,6 +60,7 @@ class Backoff(Struct, frozen=True, omit_defaults=True, gc=False):
     is_owed_time: bool = False  # its time limit has run on across such a fault
     must_borrow: bool = False  # it was released after a restore, and is too large for the margin
     keeps_to_margin: bool = False  # it is a CPU job that may run again only for its checkpoint
+    claim: Claim | None = None  # read it as `Job.claim`
 
 
 NO_BACKOFF = Backoff()
@@ -329,8 +345,18 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         return self.backoff.room_until_s if self.room else 0.0
 
     @property
+    def claim(self) -> Claim | None:
+        """Only a queued job has one."""
+        return self.backoff.claim
+
+    def with_claim(self, claim: Claim | None) -> "Job":
+        return self if claim is self.claim else self.with_backoff(claim=claim)
+
+    @property
     def alarm_s(self) -> float:
-        """The uptime when its backoff, avoidance, room or pause of stops ends. 0 if none."""
+        """The uptime when its claim, backoff, avoidance, room or pause of stops ends, or 0."""
+        if self.claim:
+            return self.claim.until_s
         if self.state == "queued":
             later_s = filter(None, (self.backoff.avoid_until_s, self.keeps_until_s))
             return self.backoff.until_s or min(later_s, default=0.0)
@@ -339,6 +365,11 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def held_accelerators(self) -> int:
         return self.latest.held_accelerators if self.is_placed else 0
+
+    @property
+    def counted_accelerators(self) -> int:
+        """Against its tenant's quota, or for a borrower against its tenant's limit on loans."""
+        return self.claim.accelerators if self.claim else self.held_accelerators
 
     @property
     def cores(self) -> int:

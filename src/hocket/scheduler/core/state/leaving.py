@@ -23,6 +23,7 @@ Cause = Literal[
     "hardware",  # a sick or slow server, or a bad link
     "reservation",
     "maintenance",
+    "owner",  # it borrows, and a job that does not needs its slots; see `attempts.loans`
     "training",  # it is a CPU job, whose cores or memory a training needs
 ]
 Obstacle = Callable[[Ledger, Job], str]  # why the job is not asked, or nothing
@@ -98,13 +99,17 @@ def wait_between_moves_s(job: Job) -> float:
     return 0.0 if late < 0 else FIRST_WAIT_S * 4.0**late
 
 
+def _borrows(ledger: Ledger, job: Job) -> bool:
+    return job.spec.borrow
+
+
 def _is_on_loan(ledger: Ledger, job: Job) -> bool:
-    """It was let in ahead of an entry of the calendar because it can begin again.
+    """It borrows, or was let in ahead of an entry of the calendar because it can begin again.
 
     One whose saves are trusted always keeps its right to decline.
     """
     was_lent = job.latest.leaves_by_s and job.request.can_begin_again and not job.restored
-    return bool(was_lent and _first_of(_DOUBTS, ledger, job))
+    return job.spec.borrow or bool(was_lent and _first_of(_DOUBTS, ledger, job))
 
 
 _UNASKED = _cannot_save, _stops_are_off, _shows_no_save  # against any stop with no person's word
@@ -113,11 +118,12 @@ _UNLIKELY = *_DOUBTS, _would_decline, _has_declined  # that it would agree, and 
 
 RULES: dict[Cause, Rule] = {
     "requeue": Rule((_cannot_save, _is_not_running, _is_ending), by_person=True),
-    "drain": Rule((_cannot_save, _is_ending, _failed_to_save), by_person=True),
-    "planner": Rule((*_UNLIKELY, _is_ending, _has_just_started)),
+    "drain": Rule((_cannot_save, _is_ending, _failed_to_save), _borrows, by_person=True),
+    "planner": Rule((*_UNLIKELY, _is_ending, _has_just_started), _borrows),
     "hardware": Rule((*_UNLIKELY, _is_ending, _was_just_moved)),
     "reservation": Rule((*_DOUBTS, _would_decline, _is_ending), evicts=_is_on_loan),
     "maintenance": Rule((*_UNASKED, _failed_to_save, _would_decline, _is_ending), _is_on_loan),
+    "owner": Rule(evicts=_borrows),
     "training": Rule(evicts=lambda ledger, job: True),
 }
 

@@ -72,6 +72,8 @@ class Ledger(Struct):
     most_save_limit_s: float = 3600.0
     most_grace_s: float = 3600.0
     quotas: dict[str, int] = {}
+    borrow_limits: dict[str, int] = {}  # by tenant, the most accelerators that it may borrow
+    loan_qos: tuple[str, ...] = ()  # the names by which Slurm's commands ask to borrow
     priority_limits: dict[str, int] = {}  # by tenant, where it is not 0
     members: dict[str, tuple[str, ...]] = {}  # by tenant
     lifted_tenants: tuple[str, ...] = ()  # that have lost a setting, and so may have none
@@ -103,6 +105,7 @@ class Ledger(Struct):
     def tenants(self) -> set[str]:
         """Those that an operator has set up."""
         names = {*self.members, *self.quotas, *self.priority_limits, *self.fair_share.shares}
+        names.update(self.borrow_limits)
         return names.union(self.lifted_tenants) if names or self.fair_share.on else names
 
     def changed_gbps(self) -> dict[int, float]:

@@ -13,7 +13,7 @@ from hocket.model.api import JobEvent, JobState
 from hocket.model.arrays import split_id
 from hocket.model.fleet import Fleet
 from hocket.model.planning import Holder, RecipeLearned
-from hocket.model.usage import cores_of
+from hocket.model.usage import cores_of, loans_of
 from hocket.scheduler.core.state.array_index import ArrayIndex
 from hocket.scheduler.core.state.attempt import Row
 from hocket.scheduler.core.state.commands import Refused, Result
@@ -95,7 +95,9 @@ class State:
         self.awaiting: dict[int, set[str]] = {}  # by server, the jobs whose `found` awaits it
         self.counters = ServerCounters()
         self.fleets: defaultdict[str, Fleet] = defaultdict(Fleet)  # by pool
-        self.held_by: Counter[str] = Counter()  # accelerators, by tenant
+        self.held_by: Counter[str] = Counter()  # accelerators, by tenant; claims count, loans not
+        self.borrowed_by: Counter[str] = Counter()  # accelerators, by tenant
+        self.claims_on: dict[int, set[str]] = {}  # jobs, by server; see `attempts.loans`
         self.queued_for: Counter[str | None] = Counter()  # jobs, by the pool that they name
         self.active_bytes = 0
         self.active_bytes_of: Counter[str] = Counter()  # by user
@@ -204,14 +206,25 @@ class State:
         bereaved = self.with_lost_peers
         (bereaved.add if job.latest.lost_peers else bereaved.discard)(job.id)
         is_first = job.state == "queued" and job.standing and job.standing.first_s is not None
-        (self.firsts.add if is_first else self.firsts.discard)(job.id)
+        (self.firsts.add if is_first and not job.claim else self.firsts.discard)(job.id)
         (self.hung.add if job.is_hung else self.hung.discard)(job.id)
         (self.asked_to_stop.add if job.latest.proposal else self.asked_to_stop.discard)(job.id)
         if job.alarm_s and (old is None or old.alarm_s != job.alarm_s):
             heapq.heappush(self.alarms, (job.alarm_s, job.id))
-        if more := job.held_accelerators - (old.held_accelerators if old else 0):
-            self.held_by[job.spec.tenant] += more
+        self._index_holdings(old, job)
         return job
+
+    def _index_holdings(self, old: Job | None, job: Job) -> None:
+        if more := job.counted_accelerators - (old.counted_accelerators if old else 0):
+            (self.borrowed_by if job.spec.borrow else self.held_by)[job.spec.tenant] += more
+        if (before := old.claim if old else None) is job.claim:
+            return
+        for number in before.placement.servers if before else ():
+            self.claims_on[number].remove(job.id)
+            if not self.claims_on[number]:
+                del self.claims_on[number]
+        for number in job.claim.placement.servers if job.claim else ():
+            self.claims_on.setdefault(number, set()).add(job.id)
 
     def forget(self, job: Job) -> None:
         del self.jobs[job.id], self.finished[job.id], self.finished_of[job.user][job.id]
@@ -293,8 +306,10 @@ class State:
         return replace(job, history=history, size_bytes=size_bytes, event_bytes=event_bytes)
 
     def holder_of(self, job: Job) -> Holder:
-        """Of accelerators, or else of cores."""
+        """Of accelerators, of borrowed ones, or else of cores."""
         pool = self.ledger.cluster.pool((spec := job.spec).pool).name
+        if spec.borrow:
+            return loans_of(pool), spec.tenant, job.user
         return pool if spec.accelerators else cores_of(pool), spec.tenant, job.user
 
     def _admit(self, job: Job) -> Job:

@@ -37,6 +37,8 @@ class Totals(Struct, frozen=True, omit_defaults=True, gc=False):
     consumed: Consumed | None = None  # by the tasks that are gone
     outages: Outages = NO_OUTAGES
     withdrawn: int = 0  # attempts before the latest that never ran
+    evictions: int = 0  # of a borrower
+    evicted_s: float = 0.0  # the part of `accelerator_s` whose work those lost
 
 
 class Habits(Struct, frozen=True, omit_defaults=True, gc=False):

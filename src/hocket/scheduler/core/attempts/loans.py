@@ -1,0 +1,127 @@
+"""Loans: how a job that does not borrow, an *owner*, gets its slots back from those that do.
+
+The planner places an owner as if there were no borrowers. Those on its slots are evicted in the
+same entry, and the owner *claims* the slots. It stays queued, but counts against its quota, and no
+other job is placed there. The `validator` starts it in the entry in which the last of those tasks
+is proven gone. So no slot is ever given to two tasks, and neither a planner nor a leader has to
+outlive the eviction.
+
+A claim is given up if one of its servers fails, or a borrower's task outlasts its kill. The owner
+then waits like any other job, and the planner places it anew.
+"""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from hocket.model import words
+from hocket.model.plan import Placement
+from hocket.model.planning import Start
+from hocket.scheduler.core.attempts import backoff, tasks, vacating
+from hocket.scheduler.core.state.job import Claim, Job
+from hocket.scheduler.core.state.leaving import Cause
+from hocket.scheduler.core.state.state import State
+
+SILENCE_S = 2.0  # an agent finds another replica within this
+OVERDUE_S = 90.0  # after a borrower's grace; a health check may hold its slots for most of that
+FIRST_PAUSE_S = 60.0  # before a job that has crashed twice may evict; then fourfold with each crash
+LONGEST_PAUSE_S = 3600.0
+LOOK_AGAIN_S = 15.0  # meanwhile, for slots that are idle
+
+
+def in_the_way(state: State, placement: Placement) -> list[Job]:
+    """The jobs that have a task on these slots."""
+    slots = set(placement.slots)
+    there = (task for number in placement.servers for task in state.servers[number].tasks)
+    names = dict.fromkeys(task.job for task in there if not slots.isdisjoint(task.slots))
+    return [state.jobs[name] for name in names]
+
+
+def claimant(state: State, number: int, slots: set[int]) -> str | None:
+    """The job that claims any of these slots."""
+    for name in sorted(state.claims_on.get(number, ())):
+        if (claim := state.jobs[name].claim) and not slots.isdisjoint(claim.placement.slots):
+            return name
+    return None
+
+
+def evict(state: State, jobs: Iterable[Job], cause: Cause, reason: str) -> None:
+    for job in jobs:
+        if job.latest.standby:
+            tasks.withdraw(state, job, reason)
+        else:
+            vacating.vacate(state, job, cause, reason)
+
+
+def spares_until_s(job: Job) -> float:
+    """The uptime until which a job that keeps crashing evicts nobody, unless it was promised.
+
+    Its backoff tells how many attempts in a row have failed early.
+    """
+    outcome, doubled = job.latest.outcome, job.backoff.wait_s / (2 * backoff.FIRST_BACKOFF_S)
+    is_blameless = outcome.lost is not None or outcome.by_the_network
+    is_promised = job.standing is not None and job.standing.latest_start_s is not None
+    if outcome.cause not in ("failure", "hang", "requeue") or is_blameless or is_promised:
+        return 0.0
+    pause_s = min(FIRST_PAUSE_S * doubled**2, LONGEST_PAUSE_S)
+    return job.latest.stopped_uptime_s + pause_s if doubled >= 1 else 0.0
+
+
+def put_off(state: State, job: Job, until_s: float) -> None:
+    """Sends a job that may not evict yet back into its backoff, from which it looks again."""
+    now_s, told = state.ledger.uptime_s, "keeps crashing, so it evicts no borrower for"
+    is_news = not (job.history and job.history[-1].what.startswith(told))
+    job = job.with_backoff(until_s=min(until_s, now_s + LOOK_AGAIN_S))
+    event = f"{told} {words.duration(until_s - now_s)}" if is_news else None
+    state.put_job(replace(job, standing=None), event)
+
+
+def claim(state: State, job: Job, start: Start, untimed: bool, where: str) -> None:
+    """Its borrowers must have been told to leave."""
+    leaving = in_the_way(state, start.placement)
+    gone_s = (each.latest.stopped_uptime_s + each.leaving_s for each in leaving)
+    ready_s = max(state.ledger.uptime_s, *gone_s)
+    claimed = Claim(
+        start.placement, start.plan, start.profile, untimed, ready_s, ready_s + OVERDUE_S
+    )
+    names = words.listing([each.id for each in leaving], 4)
+    event = f"takes {where} back from {'job' if len(leaving) == 1 else 'jobs'} {names}"
+    state.put_job(replace(job.with_backoff(room_until_s=0.0, claim=claimed), room=()), event)
+
+
+def touched(state: State) -> list[str]:
+    """The jobs that claim a server which this entry has changed."""
+    changed = state.changes.replaced_servers if state.claims_on else ()
+    return sorted({name for number in changed for name in state.claims_on.get(number, ())})
+
+
+def is_ready(state: State, claimed: Claim) -> bool:
+    are_usable = all(state.servers[number].usable for number in claimed.placement.servers)
+    return are_usable and not in_the_way(state, claimed.placement)
+
+
+def wait_or_give_up(state: State, job: Job, claimed: Claim) -> None:
+    now_s, until_s = state.ledger.uptime_s, claimed.ready_s + OVERDUE_S
+    for number in claimed.placement.servers:
+        if not (server := state.servers[number]).usable:
+            until_s = min(until_s, (server.silent_since_s + SILENCE_S) * (number in state.silent))
+            if until_s <= now_s:
+                _give_up(state, job, f"{state.server_name(number)} takes no jobs")
+                return
+    if until_s <= now_s:
+        _give_up_overdue(state, job, claimed.placement)
+    elif until_s != claimed.until_s:
+        state.put_job(job.with_claim(replace(claimed, until_s=until_s)))
+
+
+def _give_up_overdue(state: State, job: Job, placement: Placement) -> None:
+    stuck = [n for n in placement.servers if in_the_way(state, Placement((n,), placement.slots))]
+    for number in stuck:
+        job = backoff.avoiding(job, number)
+    job = job.with_backoff(avoid_until_s=state.ledger.uptime_s + backoff.AVOID_S)
+    _give_up(state, job, f"a borrower has not left {state.server_name(stuck[0])}")
+
+
+def _give_up(state: State, job: Job, why: str) -> None:
+    job = replace(job.with_claim(None), revised=state.ledger.position)
+    state.put_job(job, f"looks for other servers, since {why}")
