@@ -4,6 +4,9 @@ The agent writes the timing in force at the front. Each process's gate writes it
 into a ring of its own behind it. Last comes a record for each process of what it has sent to the
 job's other servers. Nobody takes a lock, so a paused or killed process can hold up nobody else.
 Each record ends in a checksum instead, and a reader ignores one that is half written.
+
+For a tapped job the shim adds a part of its own, behind all that a gate maps: one ring, one record
+of what was sent, and its news. What the job says of itself overrules that part.
 """
 
 import math
@@ -54,6 +57,14 @@ class Sent(NamedTuple):
     by_node_rank: dict[int, float]  # the destinations that got most, up to `SENT_DESTINATIONS`
 
 
+class Followed(NamedTuple):
+    """The news from the shim of a tapped job."""
+
+    at_s: float  # on the monotonic clock
+    transfers: int  # so far
+    may_hold: bool
+
+
 LoopFields = tuple[int, int, float, float, float, float, float, int, float, bool, bool]
 
 _TIMING = struct.Struct("<q5d")
@@ -75,6 +86,12 @@ _SENT = struct.Struct(f"<2d{SENT_DESTINATIONS}I{SENT_DESTINATIONS}d")
 SENT_BYTES = _SENT.size + _CHECKSUM_BYTES
 SENT_OFFSET = RING_OFFSET + RINGS * RING_BYTES
 CHANNEL_BYTES = SENT_OFFSET + SENT_RECORDS * SENT_BYTES
+
+_FOLLOWED = struct.Struct("<dq?")
+FOLLOWER_RING = slice(0, RING_BYTES)  # within the shim's part
+FOLLOWER_SENT = slice(RING_BYTES, RING_BYTES + SENT_BYTES)
+FOLLOWER_BYTES = FOLLOWER_SENT.stop + _FOLLOWED.size + _CHECKSUM_BYTES
+FOLLOWER_NEWS = slice(FOLLOWER_SENT.stop, FOLLOWER_BYTES)
 
 
 def open_channel() -> mmap.mmap | None:
@@ -109,6 +126,23 @@ def unpack_sent(record: bytes) -> Sent | None:
     all_bytes, loop_bytes, *lists = _SENT.unpack_from(record)
     entries = zip(lists[:SENT_DESTINATIONS], lists[SENT_DESTINATIONS:], strict=True)
     return Sent(all_bytes, loop_bytes, {rank: size for rank, size in entries if size})
+
+
+def pack_followed(news: Followed) -> bytes:
+    return _sealed(_FOLLOWED.pack(*news))
+
+
+def followed(contents: bytes) -> Followed | None:
+    """From a copy of the whole file."""
+    record = contents[CHANNEL_BYTES:][FOLLOWER_NEWS]
+    is_intact = _is_intact(record, _FOLLOWED.size + _CHECKSUM_BYTES)
+    return Followed(*_FOLLOWED.unpack_from(record)) if is_intact else None
+
+
+def has_gate(contents: bytes) -> bool:
+    """Whether any of the job's own gates has recorded a loop."""
+    rings = contents[RING_OFFSET:SENT_OFFSET]
+    return rings != bytes(len(rings))
 
 
 def ring_of(channel: mmap.mmap | bytearray, local_rank: int = 0) -> "memoryview[float]":

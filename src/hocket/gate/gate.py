@@ -28,7 +28,16 @@ from hocket.gate.channel import (
     unpack_timing,
     write_loop,
 )
-from hocket.gate.rule import MOST_HOLD_LOOPS, NO_TURN, Pacing, count_loop, pause_ms, release_ms
+from hocket.gate.rule import (
+    MOST_HOLD_LOOPS,
+    NO_TURN,
+    Pacing,
+    count_loop,
+    follow,
+    lateness,
+    pause_ms,
+    release_ms,
+)
 from hocket.gate.sent_counter import SentCounter
 
 LOOK_EVERY_S = 0.05  # for a new plan, during a hold
@@ -135,9 +144,8 @@ class Gate:
         return None
 
     def _follow(self, timing: Timing) -> None:
-        self.timing, job = timing, self._pacing
-        _, job.period_ms, job.shift_ms, job.slip_ms, job.loop_ms, job.burst_ms = timing
-        job.last_turn, self._skips, self._drift_ms = NO_TURN, 0, 0.0
+        self.timing, self._skips, self._drift_ms = timing, 0, 0.0
+        follow(self._pacing, *timing[1:])
 
     def _hold(self) -> bool:
         """Waits for a turn of the plan in force. Returns false if a new plan cuts that short."""
@@ -150,11 +158,7 @@ class Gate:
             undisturbed = self._sleep_until(from_s + (go_ms - now_ms) / 1000)
             self._released_s = self._clock.monotonic()
             self._began_ms += (self._released_s - from_s) * 1000
-        self._skips, self._drift_ms = 0, 0.0
-        if pacing.last_turn != NO_TURN:
-            turn_ms = pacing.shift_ms + pacing.last_turn * pacing.period_ms
-            self._drift_ms = max(0.0, self._began_ms - turn_ms)
-            self._skips = 0 if last_turn == NO_TURN else pacing.last_turn - last_turn - 1
+        self._drift_ms, self._skips = lateness(pacing, self._began_ms, last_turn)
         return undisturbed
 
     def _own_loop_ms(self) -> float:

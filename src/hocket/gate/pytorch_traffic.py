@@ -1,9 +1,7 @@
 """Tells Hocket which of a PyTorch job's servers send how much to which, whatever the transport.
 
-Every collective and every send of a process group goes through one of PyTorch's `c10d` operators,
-whether Python calls it or C++ does, as in DDP and DTensor. This adds a kernel to each of those,
-which counts the input's bytes and passes the call on unchanged. No other operator is touched, no
-tensor's contents are read, and nothing is sent, so ranks need not agree on whether to report.
+It counts the inputs of the calls that `operators` shows it. Nothing is sent, so ranks need not
+agree on whether to report.
 """
 
 import logging
@@ -11,46 +9,17 @@ import os
 import weakref
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from typing import Any, NamedTuple
 
-import torch
 from torch import distributed
 from torch.distributed import distributed_c10d
 
-from hocket.gate import collectives
+from hocket.gate import operators
 from hocket.gate.channel import CHANNEL_VARIABLE, SENT_RECORDS, open_channel
 from hocket.gate.collectives import Member, Sends
 from hocket.gate.job_servers import listed
+from hocket.gate.operators import Call
 from hocket.gate.rank_places import RankPlaces
 from hocket.gate.sent_counter import SentCounter
-
-
-class _Operator(NamedTuple):
-    """An algorithm, and the names of the operator's arguments that it needs."""
-
-    algorithm: Callable[..., Sends]
-    inputs: str
-    peer: str = ""  # the root or the destination
-
-
-_OPERATORS = {
-    "allreduce_": _Operator(collectives.all_reduce, "tensors"),
-    "allreduce_coalesced_": _Operator(collectives.all_reduce, "tensors"),
-    "allgather_": _Operator(collectives.all_gather, "input_tensors"),
-    "_allgather_base_": _Operator(collectives.all_gather, "input_tensor"),
-    "allgather_coalesced_": _Operator(collectives.all_gather, "input_list"),
-    "allgather_into_tensor_coalesced_": _Operator(collectives.all_gather, "inputs"),
-    "reduce_scatter_": _Operator(collectives.reduce_scatter, "input_tensors"),
-    "_reduce_scatter_base_": _Operator(collectives.reduce_scatter, "input_tensor"),
-    "reduce_scatter_tensor_coalesced_": _Operator(collectives.reduce_scatter, "inputs"),
-    "alltoall_": _Operator(collectives.all_to_all, "input_tensors"),
-    "alltoall_base_": _Operator(collectives.all_to_all, "input"),
-    "broadcast_": _Operator(collectives.broadcast, "tensors", "root_rank"),
-    "reduce_": _Operator(collectives.reduce, "tensors", "root_rank"),
-    "scatter_": _Operator(collectives.scatter, "input_tensors", "root_rank"),
-    "gather_": _Operator(collectives.send, "input_tensors", "root_rank"),
-    "send": _Operator(collectives.send, "tensors", "dst"),
-}
 
 _log = logging.getLogger("hocket")
 _reporter: "_Reporter | None" = None
@@ -135,10 +104,7 @@ class _Reporter:
 
     def start(self, servers: int, node_rank: int) -> None:
         self._servers, self._node_rank = servers, node_rank
-        self._library = torch.library.Library("c10d", "IMPL")  # its kernels last as long as it does
-        for name, operator in _OPERATORS.items():
-            kernel = self._kernel(getattr(torch.ops.c10d, name).default, operator)
-            self._library.impl(name, kernel, "BackendSelect", with_keyset=True)
+        operators.watch(self._watch)
 
     def give_up(self, error: Exception) -> None:
         """Stops reporting. The kernels stay, since another thread may be inside one."""
@@ -146,37 +112,23 @@ class _Reporter:
         reason = str(error) if isinstance(error, _CannotReport) else repr(error)
         _log.warning("hocket: this job's traffic is not reported: %s", reason)
 
-    def _kernel(self, original: Any, operator: _Operator) -> Callable[..., object]:
-        """`BackendSelect` is the last stop before the device's own kernel, so tracing is done."""
-        rest = torch._C._dispatch_keyset_full_after(torch._C.DispatchKey.BackendSelect)
-        at = {argument.name: at for at, argument in enumerate(original._schema.arguments)}
-        group_at, inputs_at = at["process_group"], at[operator.inputs]
-        peer_at, splits_at = at.get(operator.peer), at.get("input_split_sizes")
+    def _watch(self, call: Call) -> None:
+        if not self._gave_up:
+            try:
+                self._count(call)
+            except Exception as error:
+                self.give_up(error)
 
-        def count(arguments: Sequence[Any]) -> None:
-            group = self._group(distributed.ProcessGroup.unbox(arguments[group_at]))
-            if group.is_on_one_server() or not (tensors := _flat(arguments[inputs_at])):
-                return
-            counter, sizes = SentCounter.current, [_size_bytes(tensor) for tensor in tensors]
-            if not counter or (device := tensors[0].device.type) == "meta":
-                return
-            if splits_at is not None and (rows := sum(arguments[splits_at])):
-                counter.add(group.by_server([*enumerate(arguments[splits_at])])[0], sizes[0] / rows)
-            elif operator.algorithm is collectives.all_to_all and len(sizes) > 1:
-                counter.add(group.by_server([*enumerate(sizes)])[0])
-            else:
-                peer = () if peer_at is None else (arguments[peer_at],)
-                counter.add(group.sends(operator.algorithm, device, *peer), sum(sizes))
-
-        def kernel(keys: Any, *arguments: Any, **options: Any) -> object:
-            if not self._gave_up:
-                try:
-                    count(arguments)
-                except Exception as error:
-                    self.give_up(error)
-            return original.redispatch(keys & rest, *arguments, **options)
-
-        return torch.compiler.disable(kernel)  # type: ignore[no-any-return]
+    def _count(self, call: Call) -> None:
+        if (group := self._group(call.group)).is_on_one_server():
+            return
+        device, sizes = call.device_and_sizes()
+        if not (counter := SentCounter.current) or device == "meta":
+            return
+        if uneven := call.uneven_sends(sizes):
+            counter.add(group.by_server(uneven)[0])
+        else:
+            counter.add(group.sends(call.algorithm, device, *call.peer), sum(sizes))
 
     def _group(self, group: distributed.ProcessGroup) -> _Group:
         if (known := self._groups.get(group)) is None:
@@ -197,11 +149,3 @@ class _Reporter:
             if not SentCounter.current and (channel := open_channel()):
                 SentCounter.current = SentCounter(channel, record)
         return places
-
-
-def _flat(tensors: Any) -> list[torch.Tensor]:
-    return [one for each in tensors for one in _flat(each)] if type(tensors) is list else [tensors]
-
-
-def _size_bytes(tensor: torch.Tensor) -> int:
-    return int((tensor._values() if tensor.is_sparse else tensor).nbytes)

@@ -1,4 +1,4 @@
-"""The gate rule, which real jobs and the simulator share.
+"""The gate rule, which gates, shims and the simulator share.
 
 A plan is an absolute grid of turns, so a host corrects its own drift by looking at its clock and
 sends no message to anyone. A job that is early waits for its turn. One that is late goes at once,
@@ -75,6 +75,22 @@ def next_turn(
     """The turn for a job that reaches its gate now, and the moment when its burst may begin."""
     turn = max(last_turn + 1, math.ceil((now_ms - slip_ms - shift_ms) / period_ms))
     return turn, max(now_ms, shift_ms + turn * period_ms)
+
+
+def follow(
+    job: Pacing, period_ms: float, shift_ms: float, slip_ms: float, loop_ms: float, burst_ms: float
+) -> None:
+    """Takes up a new plan. The budget goes on."""
+    job.period_ms, job.shift_ms, job.slip_ms = period_ms, shift_ms, slip_ms
+    job.loop_ms, job.burst_ms, job.last_turn = loop_ms, burst_ms, NO_TURN
+
+
+def lateness(job: Pacing, began_ms: float, turn_before: int) -> tuple[float, int]:
+    """How long after its turn the latest burst began, and how many turns passed unused."""
+    if job.last_turn == NO_TURN:
+        return 0.0, 0
+    drift_ms = max(0.0, began_ms - (job.shift_ms + job.last_turn * job.period_ms))
+    return drift_ms, 0 if turn_before == NO_TURN else job.last_turn - turn_before - 1
 
 
 def follows_plan(job: Pacing) -> bool:

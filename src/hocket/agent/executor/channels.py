@@ -13,7 +13,14 @@ import time
 from contextlib import suppress
 
 from hocket.agent.timeouts import FIRST_READ_S, GATE_READ_S, GATE_STALE_S
-from hocket.gate.channel import CHANNEL_BYTES, TIMING_BYTES, Timing, pack_timing, unpack_timing
+from hocket.gate.channel import (
+    CHANNEL_BYTES,
+    FOLLOWER_BYTES,
+    TIMING_BYTES,
+    Timing,
+    pack_timing,
+    unpack_timing,
+)
 
 
 class Channel:
@@ -56,7 +63,7 @@ class Channel:
         while not self._closed:
             with suppress(OSError):  # the shim has ended, or is stuck and its pipe is full
                 began_s = time.monotonic()
-                contents = os.pread(descriptor, CHANNEL_BYTES, 0)
+                contents = os.pread(descriptor, CHANNEL_BYTES + FOLLOWER_BYTES, 0)
                 self._copy = contents, began_s
                 if (wanted := self._wanted) and wanted != written:
                     if not contents.startswith(record := pack_timing(wanted)):

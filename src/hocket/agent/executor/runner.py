@@ -257,7 +257,7 @@ class ProcessRunner:
     def measure(self, name: TaskId) -> Measurement | None:
         contents = self.gate_file(name)
         loops = self._tasks[name].loops.new_loops(contents) if contents else []
-        return summarise(name, loops) if loops else None
+        return summarise(name, loops, self._tasks[name].loops.may_hold) if loops else None
 
     async def read_log(self, request: ReadLog) -> LogChunk:
         name, disk = TaskId(request.job, request.attempt), self._host.disk

@@ -18,6 +18,8 @@ from hocket.site import linux
 
 _FILES = (
     *("__init__.py", "agent/__init__.py", "agent/timeouts.py", "agent/shim/*.py"),
+    *("gate/__init__.py", "gate/channel.py", "gate/finder.py", "gate/gate.py", "gate/rule.py"),
+    *("gate/sent_counter.py", "gate/tap_file.py", "gate/tap_paths.py"),
     *("model/__init__.py", "model/file_patterns.py", "model/hostlist.py", "model/job_ids.py"),
     *("site/__init__.py", "site/linux.py", "site/prctl.py", "site/signal_wait.py"),
 )

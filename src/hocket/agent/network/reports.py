@@ -1,5 +1,7 @@
 """Adds up what a job's processes on this server say that they have sent: see `report_traffic`.
 
+If they say nothing, the shim of a tapped job speaks for them.
+
 The job can write anything in its gate file. A record that could not be true is ignored, so the
 worst that a job can do is to misdescribe itself, as it can with `--mesh`.
 """
@@ -8,7 +10,15 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from hocket.agent.network.outflows import UNLISTED
-from hocket.gate.channel import SENT_DESTINATIONS, SENT_RECORDS, Sent, sent_place, unpack_sent
+from hocket.gate.channel import (
+    CHANNEL_BYTES,
+    FOLLOWER_SENT,
+    SENT_DESTINATIONS,
+    SENT_RECORDS,
+    Sent,
+    sent_place,
+    unpack_sent,
+)
 from hocket.model.messages import Launch
 
 _MOST_BYTES = 1e20  # years of a fast server
@@ -24,7 +34,7 @@ class TrafficReports:
         self._sent: dict[int, float] = defaultdict(float)
 
     def loop_bytes(self) -> float:
-        """What this server sends in a loop. 0 unless the job both reports and has a gate."""
+        """What this server sends in a loop. 0 unless a gate or a tap shows the loop."""
         return sum(sent.loop_bytes for sent in self._read().values())
 
     def survey(self) -> dict[int, float]:
@@ -53,7 +63,14 @@ class TrafficReports:
     def _read(self) -> dict[int, Sent]:
         contents = self._gate_file() or b""
         records = (unpack_sent(contents[sent_place(each)]) for each in range(SENT_RECORDS))
-        return {each: sent for each, sent in enumerate(records) if sent and self._is_sane(sent)}
+        own = {each: sent for each, sent in enumerate(records) if sent and self._is_sane(sent)}
+        tapped = unpack_sent(contents[CHANNEL_BYTES:][FOLLOWER_SENT])
+        if not (tapped and self._is_sane(tapped)) or any(it.loop_bytes for it in own.values()):
+            return own
+        if not own:
+            return {SENT_RECORDS: tapped}
+        first = min(own)  # with no gate, the job does not know its loop
+        return own | {first: own[first]._replace(loop_bytes=tapped.loop_bytes)}
 
     def _is_sane(self, sent: Sent) -> bool:
         return (

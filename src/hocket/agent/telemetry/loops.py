@@ -12,13 +12,18 @@ from typing import NamedTuple
 from msgspec.structs import astuple
 
 from hocket.agent.core.events import TaskId
+from hocket.agent.timeouts import GATE_STALE_S
 from hocket.gate.channel import (
+    CHANNEL_BYTES,
+    FOLLOWER_RING,
     LOOP_BYTES,
     RING_BYTES,
     RING_OFFSET,
     RINGS,
     Loop,
     Timing,
+    followed,
+    has_gate,
     unpack_loop,
 )
 from hocket.model.job import Report
@@ -47,15 +52,35 @@ def gate_progress(channel: bytes) -> Progress | None:
     rings = channel[RING_OFFSET : RING_OFFSET + RINGS * RING_BYTES]
     if len(rings) < RINGS * RING_BYTES or rings == bytes(len(rings)):
         return None
+    return Progress(zlib.crc32(rings), _is_habit(rings))
+
+
+def tapped_progress(channel: bytes, by_traffic: Progress | None, now_s: float) -> Progress | None:
+    """For a task with no gate. Its loop is only a guess, so any transfer counts as progress.
+
+    A shim that has stopped reading the taps says nothing of the job.
+    """
+    if (news := followed(channel)) is None:
+        return by_traffic
+    if not abs(now_s - news.at_s) < GATE_STALE_S:
+        return by_traffic if by_traffic and by_traffic.is_habit else None
+    token, is_habit = by_traffic or (0, False)
+    is_habit |= _is_habit(channel[CHANNEL_BYTES:][FOLLOWER_RING])
+    return Progress((token + news.transfers) % 2**32, is_habit)
+
+
+def _is_habit(rings: bytes) -> bool:
     numbers = memoryview(rings).cast("d")[:: LOOP_BYTES // struct.calcsize("d")]
-    return Progress(zlib.crc32(rings), max(numbers) >= LOOPS_TO_A_HABIT)
+    return max(numbers) >= LOOPS_TO_A_HABIT
 
 
 class LoopReader:
     """A server's loops, each as its slowest process made it."""
 
     def __init__(self) -> None:
-        self._seen: dict[int, bytes] = {}  # by ring, for those in use
+        self.may_hold = True  # false for a tapped job that is only watched
+        self._is_tapped = False
+        self._seen: dict[int, bytes] = {}  # by where the ring begins, for those in use
         self._latest: dict[int, int] = {}  # by ring, the number of its latest loop
         self._incomplete: dict[int, Loop] = {}
 
@@ -64,9 +89,13 @@ class LoopReader:
 
         A loop waits until every process that keeps up has recorded it.
         """
-        for ring in range(RINGS):
-            start = RING_OFFSET + ring * RING_BYTES
-            for loop in self._read_ring(ring, channel[start : start + RING_BYTES]):
+        news = None if has_gate(channel) else followed(channel)
+        self.may_hold = news is None or news.may_hold
+        if self._is_tapped != (news is not None):
+            self._is_tapped, self._latest, self._incomplete = news is not None, {}, {}
+        starts = range(RING_OFFSET, RING_OFFSET + RINGS * RING_BYTES, RING_BYTES)
+        for ring in [CHANNEL_BYTES] if news else starts:
+            for loop in self._read_ring(ring, channel[ring : ring + RING_BYTES]):
                 self._incomplete[loop.number] = _slower(self._incomplete.get(loop.number), loop)
                 self._latest[ring] = loop.number
         head = max(self._latest.values(), default=0)
@@ -98,7 +127,7 @@ def _is_sane(loop: Loop) -> bool:
     return all(0 <= value < _LARGEST for value in loop)
 
 
-def summarise(task: TaskId, loops: Sequence[Loop]) -> Measurement:
+def summarise(task: TaskId, loops: Sequence[Loop], may_hold: bool = True) -> Measurement:
     """A measurement of the latest loops that follow each other under one plan."""
     last, loops = loops[-1], loops[-MAX_LOOPS:]
     loops = [
@@ -118,6 +147,7 @@ def summarise(task: TaskId, loops: Sequence[Loop]) -> Measurement:
         drift_ms=fmean(loop.drift_ms for loop in loops),
         skips=sum(loop.skips for loop in loops),
         free_loops=sum(not loop.took_turn for loop in loops),
+        gated=may_hold,
         overlaps=last.overlaps,
     )
     return Measurement(

@@ -9,6 +9,7 @@ What has been seen is noted in the launch table, so the next agent counts on fro
 
 import logging
 import math
+import time
 from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Protocol
@@ -16,7 +17,7 @@ from typing import Protocol
 from hocket.agent.core.events import TaskId, TaskLooped, TaskStalled
 from hocket.agent.shim.launch_table import StallNote
 from hocket.agent.telemetry.loading import Loading, Received
-from hocket.agent.telemetry.loops import Progress, gate_progress
+from hocket.agent.telemetry.loops import Progress, gate_progress, tapped_progress
 from hocket.agent.telemetry.still_gate import Doing, StillGate
 from hocket.agent.timeouts import ABSENCE_S, TCP_BACKOFF_S
 from hocket.model.messages import PING_EVERY_S, Launch
@@ -155,6 +156,7 @@ class Stalls:
             if by_traffic and doing != "holds the gate":
                 return by_traffic._replace(is_habit=by_gate.is_habit), False
             return None if doing == "computes" else by_gate, True
+        by_traffic = tapped_progress(contents, by_traffic, time.monotonic())
         if by_traffic is None and launch.first_loops_within_s and not launch.ungated:
             return Progress(0, is_habit=False), False
         return by_traffic, False

@@ -127,7 +127,7 @@ class Merger:
         report, is_first = measurement.report, measurement.node_rank == 0
         if report.sent_bytes:
             self._sent_bytes[measurement.node_rank] = report.sent_bytes
-        if not report.gated:
+        if not (report.gated or measurement.burst_ms):  # a tap shows single loops too
             self._representative = self._representative or Representative()
             speaks = not self._gated and self._representative.speaks(measurement)
             return [self._unmerged(measurement)] if speaks else []

@@ -1,0 +1,138 @@
+"""A tapped job on made-up time, beside the same job with a real gate."""
+
+import random
+from statistics import fmean
+
+import pytest
+
+from hocket.agent.shim.marked_loops import TURNS_ORDERED, MarkedLoops
+from hocket.gate import Gate, Timing
+from hocket.gate.channel import CHANNEL_BYTES, TIMING_BYTES, pack_timing
+from hocket.gate.finder import Marker, Runs
+from hocket.gate.rule import MOST_LOSS
+from tests.gate.made_up_traffic import START_US, transfer
+
+COMPUTE_MS, BURST_MS, BYTES = 400, 200, 10**7
+PLAN = Timing(1, 618.0, 100.0, 30.0, 600.0, 200.0)
+
+
+class Tapped:
+    def __init__(self, hides_holds=False):
+        marker = Marker(1, 100_000, 600_000, BYTES, 1.0, True)
+        self.follower, self.runs = MarkedLoops(marker, hides_holds, None), Runs()
+        self.now_us, self.order, self.loops, self.began_ms = START_US, None, [], []
+        self.hides_holds, self.is_followed = hides_holds, True
+
+    def give(self, timing):
+        self.follower.follow(timing, self.now_us)
+
+    def loop(self, compute_ms, burst_ms=BURST_MS, sent_bytes=BYTES):
+        if self.is_followed:
+            self.order = self.follower.order()
+        ready_us = self.now_us + round(1000 * compute_ms)
+        held_us = self.order.release_us(ready_us) - ready_us
+        hidden_us = min(held_us, 500 * burst_ms) * self.hides_holds
+        self.now_us = ready_us + held_us + 1000 * burst_ms - hidden_us
+        sent = transfer(1, sent_bytes, ready_us, self.now_us, held_us)
+        self.loops += self.follower.add(self.runs.add([sent]), [(0, sent)])
+        self.began_ms.append((ready_us + held_us) / 1000)
+        return held_us / 1000
+
+
+class Gated:
+    def __init__(self):
+        self.now_s, self.began_ms = START_US / 1e6, []
+        self.gate = Gate(self)
+        self.gate._channel = bytearray(CHANNEL_BYTES)
+
+    def time(self):
+        return self.now_s
+
+    monotonic = time
+
+    def sleep(self, seconds):
+        self.now_s += seconds
+
+    def give(self, timing):
+        self.gate._channel[:TIMING_BYTES] = pack_timing(timing)
+
+    def loop(self, compute_ms):
+        self.sleep(compute_ms / 1000)
+        with self.gate.burst():
+            self.began_ms.append(self.now_s * 1000)
+            self.sleep(BURST_MS / 1000)
+
+
+def timed(job, plan=PLAN):
+    for _ in range(3):
+        job.loop(COMPUTE_MS)
+    job.give(plan)
+    return job
+
+
+@pytest.mark.parametrize("jitter", [0.0, 0.03, 0.1, 0.3])
+@pytest.mark.parametrize("period_ms", [618.0, 700.0])
+def test_its_bursts_begin_when_a_gate_would_let_them(jitter, period_ms):
+    """A gate does part of one wait after its burst, so a loop that is then slow may differ."""
+    plan, draws = PLAN._replace(period_ms=period_ms), random.Random(3)
+    tapped, gated = timed(Tapped(), plan), timed(Gated(), plan)
+    for _ in range(600):
+        compute_ms = COMPUTE_MS * max(0.3, draws.gauss(1, jitter))
+        tapped.loop(compute_ms), gated.loop(compute_ms)
+    if jitter < 0.1:
+        assert tapped.began_ms == pytest.approx(gated.began_ms, abs=0.2)
+    assert tapped.now_us - START_US == pytest.approx(gated.now_s * 1e6 - START_US, rel=0.01)
+
+
+@pytest.mark.parametrize("hides_holds", [False, True])
+@pytest.mark.parametrize("jitter", [0.0, 0.05, 0.2])
+@pytest.mark.parametrize(
+    "period_ms, loop_ms", [(900, 600), (900, 890), (500, 490), (605, 600), (3000, 2990)]
+)
+def test_no_plan_costs_it_more_than_is_promised(period_ms, loop_ms, jitter, hides_holds):
+    job, draws = (
+        timed(Tapped(hides_holds), Timing(1, period_ms, 0, 20, loop_ms, 200)),
+        random.Random(5),
+    )
+    computes_ms = [COMPUTE_MS * max(0.3, draws.gauss(1, jitter)) for _ in range(1500)]
+    began_us = job.now_us
+    for compute_ms in computes_ms:
+        job.loop(compute_ms)
+    assert 1000 * (sum(computes_ms) + 1500 * BURST_MS) >= (1 - MOST_LOSS) * (job.now_us - began_us)
+
+
+def test_a_version_has_one_shift_and_an_older_one_is_ignored():
+    job = timed(Tapped(), PLAN._replace(version=2))
+    job.give(PLAN._replace(version=2, shift_ms=300.0))
+    job.give(PLAN._replace(version=1, shift_ms=400.0))
+    for _ in range(30):
+        job.loop(COMPUTE_MS)
+    job.give(PLAN._replace(version=3, shift_ms=150.0))
+    for _ in range(30):
+        job.loop(COMPUTE_MS)
+    held = [loop for loop in job.loops if loop.hold_ms]
+    assert {(it.version, round(it.began_ms % 618)) for it in held} == {(2, 100), (3, 150)}
+    assert [it.version for it in job.loops] == sorted(it.version for it in job.loops)
+    assert [it.number for it in job.loops] == list(range(len(job.loops)))
+
+
+def test_a_job_whose_shim_is_silent_soon_runs_free():
+    job = timed(Tapped())
+    assert sum(job.loop(COMPUTE_MS) for _ in range(30)) > 0
+    job.is_followed = False
+    holds_ms = [job.loop(COMPUTE_MS) for _ in range(60)]
+    assert holds_ms[0] and not any(holds_ms[TURNS_ORDERED:])
+
+
+def test_a_job_whose_loops_are_no_longer_alike_is_not_held():
+    job = timed(Tapped())
+    holds_ms = [job.loop(COMPUTE_MS, sent_bytes=BYTES * (1 + at % 3)) for at in range(80)]
+    assert not any(holds_ms[16:])
+
+
+def test_compute_that_goes_on_in_a_hold_does_not_shorten_the_loop():
+    job = timed(Tapped(hides_holds=True))
+    for _ in range(60):
+        job.loop(COMPUTE_MS)
+    assert all(it.took_turn for it in job.loops[-20:])
+    assert fmean(it.compute_ms + it.burst_ms for it in job.loops[-20:]) == pytest.approx(600)
