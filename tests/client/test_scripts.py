@@ -6,6 +6,7 @@ import pytest
 
 from hocket.client import JobSpec, Refused
 from hocket.client.scripts import fit_to_launchers, launcher_notice
+from tests.known_bugs import known_bug, the_bug
 
 FILES = {
     "run.sh": """#!/bin/bash
@@ -390,3 +391,11 @@ def test_mpirun_beside_torchrun_is_not_started_on_each_server(tmp_path):
 def test_a_launcher_of_a_bare_name_is_found_after_any_switch(tmp_path):
     spec = fitted(tmp_path, "uv run --no-editable torchrun train")
     assert spec.one_process_for_each() == "server"
+
+
+@known_bug("by its name, the last program may be the training")
+def test_a_plain_program_after_a_launcher_under_a_condition_needs_no_option(tmp_path):
+    script = "if [ ! -e model.pt ]; then torchrun train.py; fi\npython plot_training.py"
+    (tmp_path / "run.sh").write_text(script)
+    with the_bug(Refused):
+        fitted(tmp_path, "bash run.sh")
