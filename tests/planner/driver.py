@@ -72,6 +72,7 @@ class Driver:
         self.placements: dict[str, Placement] = {}
         self.plans: dict[str, Plan] = {}
         self.stops: list[Stop] = []
+        self.evicted: list[str] = []  # borrowers on whose slots an owner was started
         self.rooms: list[RoomKept] = []
         self.standings: list[Standing] = []
         self.learned: list[RecipeLearned] = []
@@ -136,7 +137,9 @@ class Driver:
 
     def _place(self, name: str, placement: Placement) -> None:
         assert name not in self.placements
-        for other in self.placements.values():
-            shared_servers = set(other.servers) & set(placement.servers)
-            assert not (shared_servers and set(other.slots) & set(placement.slots))
+        lender = self.planner.lender
+        for other, at in self.placements.items():
+            if set(at.servers) & set(placement.servers) and set(at.slots) & set(placement.slots):
+                assert other in lender and name not in lender
+                self.evicted.append(other)
         self.placements[name] = placement

@@ -4,9 +4,9 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.planning import Start, Stop
+from hocket.planner.placement.choosing import tightest_racks
 from hocket.planner.planner import Planner
 from hocket.planner.policies.baselines import BACKFILL_DEPTH, BestFit, FirstFit
-from hocket.planner.policies.choosing import tightest_racks
 from hocket.planner.policies.switches import PATIENCE_S, STOPS_AFTER_S, Switches, Tidy
 from hocket.sim.policies import planner_for
 from tests.planner.views import (

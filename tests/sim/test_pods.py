@@ -7,9 +7,9 @@ from hocket.model.mesh import edges, mesh_of
 from hocket.model.plan import Pin
 from hocket.model.planning import Start
 from hocket.model.topology import flow_hash
+from hocket.planner.placement.choosing import nested_racks, tree_racks
 from hocket.planner.policies import make_planner
 from hocket.planner.policies.baselines import StandIn
-from hocket.planner.policies.choosing import nested_racks, tree_racks
 from hocket.sim.network.network import Network
 from hocket.sim.network.routing import Router
 from hocket.sim.workload import JobSpec

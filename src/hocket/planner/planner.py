@@ -2,9 +2,9 @@
 
 import math
 from abc import ABC, abstractmethod
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Container, Hashable, Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from functools import partial
 from itertools import chain
 from typing import NamedTuple
 
@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from hocket.model import fit
 from hocket.model.cluster import Cluster
-from hocket.model.job import Profile, Request
-from hocket.model.plan import Placement, Plan
+from hocket.model.job import Request
+from hocket.model.plan import Placement
 from hocket.model.planning import (
     Decision,
     Ended,
@@ -28,26 +28,20 @@ from hocket.model.planning import (
     Waiting,
 )
 from hocket.planner.island_search import Want
+from hocket.planner.job import Job
+from hocket.planner.lending.lender import Lender
 from hocket.planner.queueing.calendar import Calendar
 from hocket.planner.queueing.contenders import contenders
 from hocket.planner.queueing.promise import Promises
 from hocket.planner.queueing.queue import LONGEST_FRONT, Queue
+from hocket.planner.queueing.quotas import End, QuotaLine, end_of
 from hocket.planner.slots import Slots, whole_segments
+
+__all__ = ["ENDING_S", "TICK_S", "Job", "Planner"]
 
 TICK_S = 60.0
 ENDING_S = 30.0  # for so long a task that outlasts its peers is taken to be ending too
 SEEKING_DEPTH = 30  # jobs of each line, for which islands are searched
-
-
-@dataclass(eq=False, slots=True)
-class Job:
-    """A running job."""
-
-    request: Request
-    placement: Placement
-    started_s: float
-    plan: Plan
-    profile: Profile | None
 
 
 class _Lingering(NamedTuple):
@@ -73,11 +67,14 @@ class Planner(ABC):
         self._scene = fit.Scene(cluster.pool(None), self.slots.fleet)
         self.calendar = Calendar(self._scene, cluster.min_run_s)
         self._promises = Promises(self.slots, cluster.max_delay_s, self.calendar)
-        self.running: dict[str, Job] = {}
+        self.running: dict[str, Job] = {}  # but for borrowers, which only the lender knows
+        self._running_of = defaultdict[str, dict[str, Job]](dict)  # the same, by tenant
+        self.lender = Lender(self.slots, self.calendar, self._scene)
         self.timing_on = True
         self.busy = False  # the last `decide` used up its budget and left work to do
         self._has_news = True  # since a policy last looked for jobs to start
         self._leads = False  # it has begun to decide, so the plans in the log are its own
+        self._max_wait_s = math.inf  # of fair share
         self._quotas: dict[str, int] = {}
         # Where pools share a quota, `_quotas` has this pool's part for now. Their owner sets these.
         self.site_quotas: Mapping[str, int] = self._quotas
@@ -104,6 +101,7 @@ class Planner(ABC):
             if (too_small := fit.barred(request, self._scene, "equipment")) != request.too_small:
                 self._bar(name, too_small=too_small)
         self._is_resized = False
+        self._promises.evicting_s = self.lender.longest_grace_s
         self._ending = {
             server: (tenant, min(until_s, now_s + ENDING_S))
             for server, (tenant, until_s) in self._ending.items()
@@ -127,16 +125,25 @@ class Planner(ABC):
     def tell(self, fact: Fact) -> None:
         match fact:
             case JobView():
-                self._follow_job(fact)
+                self._route(fact)
             case ServerView():
                 self._follow_servers(fact)
             case SiteView():
                 self._follow_site(fact)
 
+    def _route(self, view: JobView) -> None:
+        """A job that has begun or ceased to borrow is gone from the other side."""
+        name = view.job
+        borrows = view.request.borrow if view.request else name in self.lender
+        if borrows or name in self.lender:
+            self.lender.follow(view if borrows else JobView(name), self._leads)
+        if not borrows or name in self.queue.names or name in self._in_backoff:
+            self._follow_job(JobView(name) if borrows else view)
+
     def _follow_job(self, view: JobView) -> None:
         name, request, placed = view.job, view.request, view.placed
         whole = placed if placed and not placed.still_on else None
-        if (job := self.running.get(name)) and not (whole and self._is_as_run(job, whole)):
+        if (job := self.running.get(name)) and not (whole and job.is_at(whole, self._leads)):
             self._end(job, view.ended)
         self._follow_last_tasks(name, request, placed)
         self._follow_backoff(view)
@@ -148,11 +155,6 @@ class Planner(ABC):
             self._has_news |= self._promises.follow(name, view.standing)
         else:
             self._forget(name)
-
-    def _is_as_run(self, job: Job, placed: Placed) -> bool:
-        """The log may shorten a plan's pins, so a planner that leads goes by its own."""
-        has_its_plan = self._leads or (job.plan, job.profile) == (placed.plan, placed.profile)
-        return has_its_plan and job.placement == placed.placement
 
     def _follow_running(self, request: Request, placed: Placed) -> None:
         if (job := self.running.get(request.name)) is None:
@@ -216,7 +218,11 @@ class Planner(ABC):
             self.calendar.note(view.calendar)
         if view.timing is not None:
             self.timing_on = view.timing
+        if usage := view.usage:
+            self._max_wait_s = usage.max_wait_s if usage.on else math.inf
         self._set_quotas(view.quotas)
+        if view.borrow_limits:
+            self.lender.set_limits(view.borrow_limits)
 
     def _set_quotas(self, quotas: Mapping[str, int | None]) -> None:
         are_others = any((most is None) == (it in self._quotas) for it, most in quotas.items())
@@ -248,7 +254,11 @@ class Planner(ABC):
 
     def _end(self, job: Job, ended: Ended | None) -> None:
         """With no word of how it ended, its start was refused, or it is to be adopted afresh."""
-        del self.running[job.request.name]
+        del self.running[name := job.request.name]
+        del self._running_of[job.request.tenant][name]
+        if not self._running_of[job.request.tenant]:
+            del self._running_of[job.request.tenant]
+        self.lender.borrowers.unclaim(name)
         self.slots.release(job.placement)
         self._promises.release(job.placement)
         self.held[job.request.tenant] -= job.request.accelerators
@@ -266,17 +276,30 @@ class Planner(ABC):
         self.cluster = cluster
         self.slots.grow(cluster)
         self._promises.grow(cluster.servers)
+        self.lender.grow()
         self.calendar.note(self.calendar.entries)
         self._is_resized = True
 
     def explain(self, name: str) -> Explanation | None:
+        if job := self._placed(name):
+            return self._why_running(job)
         if (request := self.queue.get(name)) is None:
-            return self._why_running(self.running[name]) if name in self.running else None
+            return self.lender.explain(name)
         if not self.within_quota(request):
             return Waiting("quota")
         has_room = self.slots.has_room_for(request := request.least)
         why = self._why_waiting(request) if has_room else self._why_no_room(request)
         return replace(why, too_small=len(request.too_small), closed=len(request.closed))
+
+    def _placed(self, name: str) -> Job | None:
+        return self.running.get(name) or self.lender.borrowers.running.get(name)
+
+    def _lend(self, now_s: float) -> list[Job]:
+        """Once no owner can start."""
+        if not self.lender.queue:
+            self.lender.busy = False
+            return []
+        return list(self.lender.starts(now_s, self._promises.slack_s(self.queue, now_s)))
 
     def forecast(self, backlogs: Mapping[str, int]) -> Forecast:
         """`backlogs` says how many jobs like a waiting one will be queued right behind it."""
@@ -291,7 +314,7 @@ class Planner(ABC):
         may_wait = self.slots.is_choosy(request) or self.slots.is_shut_out(request)
         return not may_wait or self.slots.has_room_for(request)
 
-    def within_quota(self, request: Request, claimed: int = 0) -> bool:
+    def within_quota(self, request: Request, claimed: float = 0) -> bool:
         """`claimed` is how much of the quota is kept for the tenant's other waiting jobs."""
         return claimed + request.fewest <= self._quota_left(request.tenant)
 
@@ -345,13 +368,14 @@ class Planner(ABC):
             larger = request.up_to(narrowed.fewest - 1)
         return request
 
-    def _withdraw_promises(self, eligible: Container[str]) -> None:
+    def _withdraw_promises(self, eligible: Mapping[str, Request]) -> None:
         """A job that its quota holds back loses its promise, so that it cannot break the next.
 
         So does one that the calendar shuts out for long, or takes into a reservation.
         """
+        in_turn = {name for name, request in eligible.items() if not request.passes}
         for request in self._promises.promised(self.queue):
-            is_aside = request.reserved or request.name not in eligible
+            is_aside = request.reserved or request.name not in in_turn
             if is_aside and (self._could_fit(request) or self._is_far(request)):
                 self._promises.change(request.name, first_s=None, latest_start_s=None)
 
@@ -413,18 +437,35 @@ class Planner(ABC):
         self._has_news = True
 
     def _claim_quotas(self, requests: Iterable[Request]) -> Iterator[Request]:
-        """Those within quota if each claims its share in order, or large jobs would starve."""
-        claimed: Counter[str] = Counter()
+        """Those that their quotas let start: see `quotas`. One passes only if it has room now."""
+        lines: dict[str, QuotaLine] = {}
         for request in requests:
-            tenant = request.tenant
-            if tenant not in self._quotas:
+            if (tenant := request.tenant) not in self._quotas:
                 yield request
-            elif request.fewest <= self._quotas[tenant]:
-                capped = request.up_to(left := self._quota_left(tenant) - claimed[tenant])
-                is_within = self.within_quota(capped, claimed[tenant])
-                if is_within and not self._awaits_quota(request, left):
+                continue
+            if tenant not in lines:
+                ends = partial(self._ends_of, tenant)
+                lines[tenant] = QuotaLine(self._quota_left(tenant), ends, self.calendar.now_s)
+            line = lines[tenant]
+            capped = request.up_to(line.left)
+            if line.is_blocked:
+                if line.lets_pass(capped) and self.slots.has_room_for(capped):
+                    line.claim(capped)
+                    yield replace(capped, passes=True, min_accelerators=0)
+            elif self.within_quota(capped, self._quota_left(tenant) - line.left):
+                if not self._awaits_quota(request, line.left):
                     yield capped
-                claimed[tenant] += capped.accelerators * self.claims_quota(capped.least)
+                if self.claims_quota(capped.least):
+                    line.claim(capped)
+            elif self._quota_could_hold(request) and self.claims_quota(capped.least):
+                line.reserve(capped)
+            if line.is_blocked and self._is_owed(request) and self._quota_could_hold(request):
+                line.close()
+
+    def _is_owed(self, request: Request) -> bool:
+        """Whether fair share has passed it over for the maximum wait."""
+        next_s = self._promises.standing(request.name).next_s
+        return next_s is not None and next_s <= self.calendar.now_s - self._max_wait_s
 
     def _awaits_quota(self, request: Request, left: float) -> bool:
         """Whether a job that is promised nothing would be larger, once ending tasks have gone."""
@@ -437,6 +478,10 @@ class Planner(ABC):
         later = request.up_to(left + ending * self.slots.width)
         return later.accelerators > request.up_to(left).accelerators
 
+    def _ends_of(self, tenant: str) -> Iterator[End]:
+        for job in self._running_of.get(tenant, {}).values():
+            yield end_of(job.request, job.started_s)
+
     def _why_no_room(self, request: Request) -> Waiting:
         return Waiting("slots")
 
@@ -448,9 +493,14 @@ class Planner(ABC):
     def _why_running(self, job: Job) -> Running:
         return Running({})
 
+    def _claim(self, name: str, placement: Placement, now_s: float) -> float:
+        """When a job that is started there will run at the latest, since borrowers must leave."""
+        return now_s + self.lender.borrowers.claim(name, placement)
+
     def _run(self, job: Job) -> None:
         self.queue.discard(job.request.name)
         self.slots.take(job.placement)
+        self._running_of[job.request.tenant][job.request.name] = job
         if job.request.reserved:  # it may outlast its reservation
             self._promises.reopen(job.placement)
         self._promises.take(job.placement, job.request.killed_s(job.started_s))

@@ -31,6 +31,7 @@ def warm_up() -> None:
     _make_room()
     _join_a_group()
     _lend()
+    _evict()
     _dodge()
     _span_pods()
 
@@ -72,6 +73,13 @@ def _lend() -> None:
     planner.decide(0.0)
     planner.tell(_waiting(Request("borrower", 8, time_limit_s=60.0)))
     planner.decide(86_400.0)
+
+
+def _evict() -> None:
+    planner = make_planner("hocket", Cluster.regular(2, 2))
+    for request in Request("borrower", 24, borrow=True), Request("owner", 24):
+        planner.tell(_waiting(request))
+        planner.decide(0.0)
 
 
 def _dodge() -> None:

@@ -23,7 +23,7 @@ class ExpeditedBestFit(BestFit):
             self._set_kept(servers, True)
         super()._end(job, ended)
 
-    def decide(self, now_s: float) -> list[Decision]:
+    def _for_owners(self, now_s: float) -> list[Decision]:
         starts: list[Decision] = []
         for name, (servers, until_s) in list(self._failed.items()):
             self._replace_lost(servers)
@@ -33,7 +33,7 @@ class ExpeditedBestFit(BestFit):
             if is_whole and (request := self.queue.get(name)):
                 request = request.up_to(len(servers) * self.slots.width)
                 starts.append(self._start_on(request, servers, now_s))
-        return starts + super().decide(now_s)
+        return starts + super()._for_owners(now_s)
 
     def _is_unsplit(self, name: str, servers: list[int]) -> bool:
         request = self.queue.get(name)

@@ -3,7 +3,8 @@
 Any job accepts a slight excess over what is fair for it. One that has servers held for it accepts
 more as time passes, so that it waits about as long as the poorer place would have cost it. The
 first job accepts anything once it is overdue. Every job also accepts more of servers that nobody
-has taken for long, or else all could refuse the same leftovers for ever.
+has taken for long, or else all could refuse the same leftovers for ever. A job within a quota
+that is a guarantee waits for nothing.
 """
 
 import math
@@ -43,6 +44,8 @@ def patience_of(entry: Entry, held_s: float | None, window: Window, promise: Pro
     request, run_s = entry.request, min(window.run_s(entry), LONGEST_RUN_S)
     since_s = window.now_s if held_s is None else held_s
     until_s = promise.overdue_s if request.name == promise.first.name else math.inf
+    if request.tenant in window.guaranteed:
+        return Patience(since_s, run_s, -math.inf)
     outranks = request.priority > window.entries[-1].request.priority
     if outranks or window.room_for_all:
         since_s, briefly_s = min(since_s, waiting_since_s(request)), min(BRIEFLY_S, BRIEFLY * run_s)

@@ -132,8 +132,8 @@ class Cassini(BestFit):
             self._disturbed.update(self._graph.neighbours(name))
             self._graph.remove(name)
 
-    def decide(self, now_s: float) -> list[Decision]:
-        decisions = super().decide(now_s)
+    def _for_owners(self, now_s: float) -> list[Decision]:
+        decisions = super()._for_owners(now_s)
         waiting = self._disturbed & self.running.keys()
         self._disturbed = {start.job for start in decisions if isinstance(start, Start)} | waiting
         while self._disturbed:

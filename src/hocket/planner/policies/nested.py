@@ -9,13 +9,13 @@ import numpy as np
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.planner.compiled import Ints
-from hocket.planner.policies.baselines import BestFit
-from hocket.planner.policies.choosing import (
+from hocket.planner.placement.choosing import (
     fewest_holding,
     in_order,
     in_whole_segments,
     nested_racks,
 )
+from hocket.planner.policies.baselines import BestFit
 
 
 class Nested(BestFit):

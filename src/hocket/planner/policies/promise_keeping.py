@@ -10,7 +10,7 @@ from dataclasses import replace
 from itertools import filterfalse
 
 from hocket.model.job import Request
-from hocket.planner.policies.choosing import in_whole_segments
+from hocket.planner.placement.choosing import in_whole_segments
 from hocket.planner.queueing.promise import Promise, Promises
 from hocket.planner.slots import Slots
 

@@ -12,12 +12,12 @@ from collections.abc import Iterable
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.planning import Decision, JobView, Stop
+from hocket.planner.placement.choosing import in_whole_segments
 from hocket.planner.planner import Job
 from hocket.planner.policies.baselines import (
     BACKFILL_DEPTH,
     DECISIONS_PER_CALL,
 )
-from hocket.planner.policies.choosing import in_whole_segments
 from hocket.planner.policies.nested import Nested
 
 PATIENCE_S = 4 * 3600.0
@@ -32,10 +32,10 @@ class Switches(Nested):
         self._patience_s = patience_s
         self._seen_s: dict[str, float] = {}  # when each job came among those that are looked at
 
-    def decide(self, now_s: float) -> list[Decision]:
+    def _for_owners(self, now_s: float) -> list[Decision]:
         self.catch_up(now_s)
         if self._is_promising():
-            return super().decide(now_s)
+            return super()._for_owners(now_s)
         decisions: list[Decision] = []
         self.busy, self._promise = False, None
         while not self.busy and (front := self._look(now_s)):
@@ -84,7 +84,7 @@ class Tidy(Switches):
         if view.job not in self.running or (view.placed and view.placed.stopping_s is None):
             self._saving.discard(view.job)
 
-    def decide(self, now_s: float) -> list[Decision]:
+    def _for_owners(self, now_s: float) -> list[Decision]:
         self.busy = False
         if self._saving:
             return []
@@ -92,7 +92,7 @@ class Tidy(Switches):
         owed, self._room_for = self.queue.get(self._room_for or ""), None
         if owed and self._largest_compact([owed := self._taken(owed)]):
             decisions += self.start(owed, now_s)
-        decisions += super().decide(now_s)
+        decisions += super()._for_owners(now_s)
         front = self._look(now_s)
         if front and not self.busy and now_s - self._seen_s[front[0].name] >= STOPS_AFTER_S:
             decisions += self._make_room(front[0], now_s)

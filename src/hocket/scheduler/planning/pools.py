@@ -10,7 +10,8 @@ first in each pool does so against other pools. So small jobs in one pool cannot
 in another, and a long queue in a full pool ties up only one job's worth of the quota.
 
 Each tenant's claims are put in one order, which keeps that of each pool, and which all pools go by.
-If they went by different ones, two jobs could each wait for the other.
+If they went by different ones, two jobs could each wait for the other. While a tenant's jobs wait
+in only one pool, that pool has all that is left of the quota, and so can backfill within it.
 """
 
 import heapq
@@ -110,6 +111,7 @@ class Pools:
         claims = {pool: self._claims(pool, now_s) for pool in self._pools.values()}
         for pool in claims:
             self._allow(pool, self._allowances(pool, claims))
+            pool.planner.lender.lent_elsewhere = self._lent_outside(pool)
             pool.planner.short_of_quota = self._short_of_quota(claims)
             for decision in pool.planner.decide(now_s):
                 self._note(decision)
@@ -163,6 +165,10 @@ class Pools:
                 claims[request.tenant].append(request)
         return claims
 
+    def _lent_outside(self, pool: _Pool) -> Counter[str]:
+        others = (each.planner.lender for each in self._pools.values() if each is not pool)
+        return sum((each.borrowers.held for each in others if each.limits), Counter())
+
     def _unheld(self) -> Counter[str]:
         left = Counter(self._quotas)
         for pool in self._pools.values():
@@ -178,7 +184,7 @@ class Pools:
     def _allowances(self, pool: _Pool, claims: _Claims) -> dict[str, int]:
         """By tenant, the most that it may hold in this pool for now."""
         left, granted = self._unheld(), Counter[str]()
-        for tenant in {tenant for own in claims.values() for tenant in own}:
+        for tenant in {it for other, own in claims.items() if other is not pool for it in own}:
             for request in self._counted_in(pool, [own.get(tenant, []) for own in claims.values()]):
                 size = request.up_to(left[tenant]).accelerators
                 left[tenant] -= size

@@ -1,0 +1,136 @@
+"""Which slots are lent to whom, and what evicting each borrower would cost."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from hocket.model.plan import Placement
+from hocket.planner.arrays import lengthened
+from hocket.planner.compiled import Flags, Floats, Ints
+from hocket.planner.job import Job
+from hocket.planner.slots import Slots
+
+NOBODY = 0  # the row of a slot that is not lent, which costs nothing
+
+_ROW = np.dtype(
+    [
+        ("size", float),  # the servers' worth of accelerators that it holds
+        ("servers", np.int64),
+        ("leave_s", float),  # that it is expected to take to leave
+        ("load_s", float),  # and to load at its next start
+        ("saved_s", float),  # it loses its work since then; infinite if it saves when evicted
+        ("is_leaving", np.bool_),  # by the log
+        ("claims", np.int64),  # owners that have been started on its slots
+    ]
+)
+
+
+class Borrowers:
+    """The running ones. Each has a row, so that prices are worked out for a whole site at once."""
+
+    def __init__(self, slots: Slots) -> None:
+        self._slots = slots
+        self.running: dict[str, Job] = {}
+        self.lent = np.zeros(0, np.int64)  # by server, how many slots
+        self.holder = np.zeros((0, slots.width), np.int64)  # by server and slot, a row
+        self.rows = np.zeros(1, _ROW)
+        self._row_of: dict[str, int] = {}
+        self._job_in: dict[int, Job] = {}
+        self._spare_rows: list[int] = []
+        self._claimed: dict[str, list[Job]] = {}  # by owner
+        self.held: Counter[str] = Counter()  # accelerators, by tenant
+        self.grow()
+
+    def grow(self) -> None:
+        self.lent = lengthened(self.lent, len(self._slots.rack_of), 0)
+        self.holder = lengthened(self.holder, len(self.lent), NOBODY)
+
+    def add(self, job: Job) -> None:
+        if not self._spare_rows:
+            self._spare_rows += range(len(self.rows), 2 * len(self.rows))
+            self.rows = np.append(self.rows, np.zeros_like(self.rows))
+        request, at, row = job.request, job.placement, self._spare_rows.pop()
+        self.running[request.name], self._row_of[request.name], self._job_in[row] = job, row, job
+        size = request.accelerators / self._slots.width
+        self.rows[row] = size, len(at.servers), request.grace_s, 0.0, job.started_s, False, 0
+        self._hold(job, row, +1)
+
+    def remove(self, job: Job) -> None:
+        del self.running[job.request.name]
+        self._spare_rows.append(row := self._row_of.pop(job.request.name))
+        del self._job_in[row]
+        self._hold(job, row, -1)
+
+    def _hold(self, job: Job, row: int, sign: int) -> None:
+        """Views come one at a time, so the next borrower may be there before the last has gone."""
+        at, where = job.placement, np.ix_(job.placement.servers, job.placement.slots)
+        others = self.holder[where] * (self.holder[where] != row)
+        self.holder[where] = row if sign > 0 else others
+        self.lent[list(at.servers)] += sign * len(at.slots)
+        self.held[job.request.tenant] += sign * job.request.accelerators
+
+    def note(self, name: str, **columns: float) -> None:
+        for column, value in columns.items():
+            self.rows[column][self._row_of[name]] = value
+
+    def claim(self, owner: str, placement: Placement) -> float:
+        """An owner has been started there. Returns how long it may have to wait."""
+        if not self.running or not (evicted := self.jobs_in(self.rows_at(placement))):
+            return 0.0
+        self._claimed[owner] = evicted
+        self.rows["claims"][[self._row_of[job.request.name] for job in evicted]] += 1
+        return max(job.request.grace_s for job in evicted)
+
+    def unclaim(self, owner: str) -> None:
+        """Its start may have been refused, so those that the log does not show leaving stay."""
+        for job in self._claimed.pop(owner, ()):
+            if self.running.get(job.request.name) is job:
+                self.rows["claims"][self._row_of[job.request.name]] -= 1
+
+    def is_leaving(self, name: str) -> bool:
+        row = self.rows[self._row_of[name]]
+        return bool(row["is_leaving"] or row["claims"])
+
+    def rows_at(self, placement: Placement) -> Ints:
+        return _distinct(self.holder[np.ix_(placement.servers, placement.slots)])
+
+    def rows_on(self, servers: Sequence[int] | Ints) -> Ints:
+        return _distinct(self.holder[np.asarray(servers, np.int64)])
+
+    def jobs_in(self, rows: Iterable[int]) -> list[Job]:
+        return [self._job_in[row] for row in rows]
+
+    def costs_s(self, now_s: float) -> Floats:
+        """By row, in server-seconds: its time to leave and to load again, and its lost work."""
+        rows = self.rows
+        lost_s = (now_s - rows["saved_s"]).clip(0) + rows["leave_s"] + rows["load_s"]
+        stays = ~rows["is_leaving"] & (rows["claims"] == 0)
+        return np.asarray(rows["size"] * lost_s * stays)
+
+    def vacant(self) -> Flags:
+        """By server: nobody holds any of it."""
+        return np.asarray(self._slots.is_idle & (self.lent == 0))
+
+    def vacant_slots(self) -> Ints:
+        """By server, at least so many. An owner's slot that is still lent counts twice."""
+        return np.asarray(self._slots.free_counts - self.lent).clip(0)
+
+    def cheapest_slots(self, server: int, count: int, costs_s: Floats) -> tuple[float, list[int]]:
+        """Of the slots that no owner holds, with what evicting their borrowers costs."""
+        by_row: dict[int, list[int]] = {}
+        for slot in sorted(self._slots.free_slots(server)):
+            by_row.setdefault(int(self.holder[server, slot]), []).append(slot)
+        best = [(math.inf if wanted else 0.0, list[int]()) for wanted in range(count + 1)]
+        for row, own in sorted(by_row.items()):
+            cost_s = float(costs_s[row]) + (row != NOBODY)  # even one that leaves takes a while
+            for wanted in range(count, 0, -1):
+                rest_s, rest = best[max(0, wanted - len(own))]
+                if rest_s + cost_s < best[wanted][0]:
+                    best[wanted] = rest_s + cost_s, rest + own
+        return best[count][0], sorted(best[count][1][:count])
+
+
+def _distinct(rows: Ints) -> Ints:
+    return np.unique(rows[rows != NOBODY])

@@ -1,0 +1,150 @@
+"""Where the policy that Hocket runs puts borrowers: by the placer's prices, like any job.
+
+A place costs what the borrower would lose there and what it would inflict on its neighbours' links.
+Idle servers make nothing, so a borrower accepts more of that the longer they have stood idle.
+"""
+
+import math
+from collections.abc import Iterator
+
+import numpy as np
+from msgspec.structs import replace
+
+from hocket.model import fit
+from hocket.model.job import Request
+from hocket.model.plan import Plan
+from hocket.model.planning import Ended, JobView
+from hocket.planner.arrays import lengthened
+from hocket.planner.compiled import Flags, Ints
+from hocket.planner.estimation.estimator import Estimator
+from hocket.planner.estimation.run_times import Departures
+from hocket.planner.job import Job
+from hocket.planner.lending.by_rack import ByRack
+from hocket.planner.lending.lender import Lender
+from hocket.planner.network.features import Features
+from hocket.planner.packing.window import Entry, Window
+from hocket.planner.placement.placer import CANDIDATES, Candidate, Placer
+from hocket.planner.queueing.calendar import Calendar
+from hocket.planner.slots import Slots
+from hocket.planner.tracking import Tracker
+
+PRICED = 12  # borrowers whose places are priced for one start
+TOLERANCE = 0.05  # of its time: what a borrower accepts to lose and inflict, beyond its least
+GROWTH = 1.0  # and so much more once the servers have stood idle for as long as it would run
+REST_S = 240.0  # for which nothing is tried again while nothing changes
+
+
+class PlacingLender(Lender):
+    def __init__(
+        self,
+        slots: Slots,
+        calendar: Calendar,
+        scene: fit.Scene,
+        estimator: Estimator,
+        placer: Placer,
+        tracker: Tracker,
+    ) -> None:
+        super().__init__(slots, calendar, scene)
+        self._estimator, self._placer, self._tracker = estimator, placer, tracker
+        self.window = Window(self.queue, slots, estimator, placer)
+        self.departures = placer.borrowed = Departures(len(slots.rack_of), slots.width)
+        self._vacant_since_s = np.zeros(0)  # by server; infinite unless it is vacant
+        self._priced = self._told = 0
+        self._tried: tuple[object, float] = None, -math.inf  # where and when nobody could start
+
+    def follow(self, view: JobView, leads: bool) -> None:
+        super().follow(view, leads)
+        self._told += 1
+        self.window.forget(view.job)
+        if not view.request:
+            self._estimator.forget(view.job)
+
+    def grow(self) -> None:
+        super().grow()
+        self.departures.grow(len(self._slots.rack_of))
+        self.window.forget_shapes()
+        self.window.reconsider()
+
+    def starts(self, now_s: float, most_grace_s: float) -> Iterator[Job]:
+        (tried, tried_s), self.busy = self._tried, False
+        if self.queue and (tried != self._scenery() or abs(now_s - tried_s) >= REST_S):
+            since_s = lengthened(self._vacant_since_s, len(self._slots.rack_of), np.inf)
+            self._vacant_since_s = np.where(
+                self.borrowers.vacant(), since_s.clip(max=now_s), np.inf
+            )
+            yield from super().starts(now_s, most_grace_s)
+            self._tried = None if self.busy else self._scenery(), now_s
+
+    def _scenery(self) -> object:
+        others = dict(self.limits), dict(self.lent_elsewhere), self._calendar.entries
+        return self._slots.changes, self._told, others
+
+    def _start_one(self, jobs: list[Request], vacant: Flags, vacant_slots: Ints) -> Job | None:
+        self._priced = 0
+        self.window.hold(jobs, self._now_s)
+        return super()._start_one(jobs, vacant, vacant_slots)
+
+    def _try(self, request: Request, offered: ByRack) -> Job | None:
+        window, placer, servers = self.window, self._placer, self._slots.servers_for
+        whole = window.get(request.name)
+        assert whole
+        entry = window.up_to(whole, servers(request.accelerators))
+        if entry.servers <= offered.counts.max():
+            features, holes = window.features(entry), placer.holes(offered.counts)
+            return self._start_as(request, features, placer.within_a_rack(features, holes, offered))
+        self._priced += 1
+        if self._priced > PRICED:
+            return None
+        shape = window.shape(entry)
+        drafts = placer.drafts(shape, placer.holes(offered.counts), CANDIDATES)
+        if not drafts or not self._accepts(entry, drafts[0].lost):
+            return None
+        candidate = placer.sortable(
+            shape, placer.best(shape, drafts, offered), offered.counts, offered
+        )
+        return self._start_as(request, shape.job, candidate)
+
+    def _accepts(self, entry: Entry, lost: float) -> bool:
+        since_s = np.partition(self._vacant_since_s, entry.servers // 2)[entry.servers // 2]
+        excess = lost / entry.servers - self.window.fair(entry).sure_loss
+        return bool(
+            excess <= TOLERANCE + GROWTH * (self._now_s - since_s) / self.window.run_s(entry)
+        )
+
+    def _start(self, request: Request, servers: list[int]) -> Job:
+        features = self._estimator.features(request)
+        return self._start_as(request, features, Candidate.on_one_server(servers[0]))
+
+    def _start_as(self, request: Request, features: Features, candidate: Candidate) -> Job:
+        placement = self._placement(request, candidate.servers.tolist())
+        placement = replace(placement, flows=self._placer.flows_of(candidate))
+        job = Job(request, placement, self._now_s, Plan(), self._estimator.own_profile(request))
+        self._run(job)
+        self._vacant_since_s[candidate.servers] = np.inf
+        self._tracker.started(job, features, candidate.paths)
+        return job
+
+    def _adopt(self, job: Job) -> None:
+        super()._adopt(job)
+        self._tracker.adopted(job, self._now_s)
+
+    def _run(self, job: Job) -> None:
+        super()._run(job)
+        samples_s = self._estimator.samples_s(job.request)
+        self.departures.started(job.request, job.placement, samples_s, job.started_s)
+
+    def _price(self, job: Job, saved_s: float) -> None:
+        request, save_s = job.request, self._estimator.save_s(job.request)
+        saves = request.stoppable and save_s <= request.grace_s
+        self.borrowers.note(
+            request.name,
+            leave_s=save_s if saves else request.grace_s,
+            load_s=self._estimator.stop_s(request) - save_s,
+            saved_s=math.inf if saves else saved_s,
+        )
+
+    def _end(self, job: Job, ended: Ended | None) -> None:
+        super()._end(job, ended)
+        self._tracker.gone(job.request.name)
+        self.departures.ended(job.placement, ended.at_s if ended else self._now_s)
+        self._estimator.learn_end(job.request, job.started_s, ended)

@@ -1,0 +1,143 @@
+"""Borrowers use what owners leave, and an owner's start evicts those that lose least."""
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.job import Request
+from hocket.model.mesh import mesh_of
+from hocket.model.plan import Placement
+from hocket.model.planning import JobView, Placed, SiteView, Waiting
+from tests.planner.driver import Driver, loop, one_spine
+from tests.planner.views import queued, quota_of
+
+HOUR_S = 3600.0
+EVERY_POLICY = pytest.mark.parametrize("policy", ["hocket", "best-fit", "switches", "cassini"])
+
+
+def borrower(name, accelerators=8, **fields):
+    return Request(name, accelerators, **{"borrow": True, "grace_s": 120.0} | fields)
+
+
+def lent(name, servers, started_s=0.0, saved_s=None, slots=range(8), **fields):
+    placement = Placement(tuple(servers), tuple(slots))
+    request = borrower(name, len(placement.servers) * len(placement.slots), **fields)
+    return JobView(name, request, Placed(placement, started_s, saved_s=saved_s))
+
+
+def ring(name, servers):
+    return Request(name, 8 * servers, declared=loop(500), mesh=mesh_of("all_to_all", servers))
+
+
+@EVERY_POLICY
+def test_a_borrower_needs_no_quota_and_goes_last(policy):
+    site = Driver(one_spine(1, 2), policy)
+    waiting = borrower("early", 16, priority=9), borrower("small"), Request("owner", 8, 5.0)
+    site.tell(quota_of("default", 8), *map(queued, waiting), after_s=10)
+    assert set(site.placements) == {"owner", "small"}
+    assert site.planner.explain("early") == Waiting("loan")
+    assert site.planner.held["default"] == 8
+
+
+@EVERY_POLICY
+def test_an_owner_starts_on_lent_servers_at_once(policy):
+    site = Driver(one_spine(1, 2), policy)
+    site.tell(queued(borrower("a", 16)))
+    site.tell(queued(Request("owner", 8)), queued(borrower("b")), after_s=1)
+    assert site.evicted == ["a"]
+    assert site.planner.running["owner"].started_s == 121
+    assert "b" not in site.placements
+    site.tell(queued(borrower("a", 16)), after_s=120)
+    assert set(site.placements) == {"owner", "b"}
+
+
+@EVERY_POLICY
+def test_a_team_borrows_no_more_than_its_limit(policy):
+    site = Driver(one_spine(1, 4), policy)
+    jobs = borrower("a"), borrower("b"), borrower("other", tenant="speech")
+    site.tell(SiteView(borrow_limits={"default": 8}), *map(queued, jobs))
+    assert set(site.placements) == {"a", "other"}
+    assert site.planner.explain("b") == Waiting("loan limit")
+    site.tell(SiteView(borrow_limits={"default": None}))
+    assert "b" in site.placements
+
+
+def test_a_job_that_ceases_to_borrow_changes_queues():
+    site = Driver(one_spine(1, 1))
+    site.tell(lent("holder", [0]), queued(borrower("a")))
+    site.tell(queued(Request("a", 8)))
+    assert site.evicted == ["holder"]
+    assert not site.planner.lender.queue
+
+
+def test_nobody_is_evicted_while_a_place_as_good_is_vacant():
+    site = Driver(one_spine(2, 4))
+    site.tell(lent("a", [0]), lent("b", [5]), lent("c", [6]))
+    site.tell(queued(ring("owner", 3)), after_s=60)
+    assert sorted(site.placements["owner"].servers) == [1, 2, 3]
+
+
+def test_an_owner_gets_a_whole_rack_though_vacant_servers_are_enough():
+    site = Driver(one_spine(2, 4))
+    site.tell(lent("a", [0]), lent("b", [5]), lent("c", [6]))
+    site.tell(queued(ring("owner", 4)), after_s=60)
+    assert sorted(site.placements["owner"].servers) == [0, 1, 2, 3]
+    assert site.evicted == ["a"]
+
+
+@pytest.mark.parametrize(
+    "cheap",
+    [
+        lent("cheap", [2], started_s=4.9 * HOUR_S),
+        lent("cheap", [2], saved_s=4.9 * HOUR_S),
+        lent("cheap", [2], stoppable=True),
+    ],
+    ids=["young", "lately saved", "saves when told"],
+)
+def test_the_borrower_that_loses_least_is_evicted(cheap):
+    site = Driver(one_spine(1, 4))
+    others = lent("old", [0], saved_s=HOUR_S), lent("wide", [1, 3], started_s=4.9 * HOUR_S)
+    site.tell(*others, cheap, after_s=5 * HOUR_S)
+    site.tell(queued(Request("owner", 8)))
+    assert site.evicted == ["cheap"]
+
+
+def test_one_wide_borrower_is_evicted_in_place_of_parts_of_two():
+    site = Driver(one_spine(4, 2))
+    site.tell(lent("a", [0, 1, 2, 3]), lent("b", [4, 5, 6, 7], started_s=600), after_s=HOUR_S)
+    site.tell(queued(ring("owner", 4)))
+    assert site.evicted == ["b"]
+
+
+def test_a_small_owner_takes_the_slots_that_cost_least():
+    site = Driver(one_spine(1, 1))
+    old, young = lent("old", [0], slots=range(4)), lent("young", [0], HOUR_S, slots=[4, 5])
+    site.tell(old, young, after_s=HOUR_S)
+    site.tell(queued(Request("two", 2)))
+    assert (site.placements["two"].slots, site.evicted) == ((6, 7), [])
+    site.tell(queued(Request("one", 1)))
+    assert site.evicted == ["young"]
+
+
+def test_a_borrower_is_spared_again_if_the_start_on_it_is_refused():
+    site = Driver(one_spine(1, 2))
+    site.tell(lent("a", [0]), lent("b", [1], started_s=60), after_s=120)
+    site.tell(queued(Request("owner", 8)))
+    site.tell(JobView("owner"), lent("a", [0], saved_s=120))
+    site.tell(queued(Request("next", 8)))
+    assert site.evicted == ["b", "a"]
+
+
+def test_a_latest_start_leaves_time_for_an_eviction():
+    site = Driver(replace(one_spine(1, 2), max_delay_s=0.0))
+    site.tell(queued(Request("running", 8, time_limit_s=HOUR_S)))
+    site.tell(queued(Request("first", 16)), queued(borrower("a")))
+    assert "a" in site.placements
+    assert site.planner.explain("first").latest_start_s == HOUR_S + 120
+
+
+def test_no_borrower_starts_whose_grace_would_break_a_latest_start():
+    site = Driver(replace(one_spine(1, 2), max_delay_s=60.0))
+    site.tell(queued(Request("running", 8, time_limit_s=HOUR_S)))
+    site.tell(queued(Request("first", 16)))
+    site.tell(queued(borrower("slow")), queued(borrower("quick", grace_s=30.0)), after_s=60)
+    assert set(site.placements) == {"running", "quick"}
