@@ -118,7 +118,7 @@ def test_a_wait_that_is_under_way_in_a_trap_lasts_until_its_copy_ends(start, wai
     copy = python("""import os, time
 while "sleeping" not in open(f"/proc/{os.getppid()}/status").read(): time.sleep(0.01)
 open("ready", "w")
-while not os.path.exists(os.environ["HOCKET_PRELUDE"][:-4] + "finishing"): time.sleep(0.01)
+while "TracerPid:\\t0" in open(f"/proc/{os.getppid()}/status").read(): time.sleep(0.01)
 time.sleep(0.5); os.rename("scratch", "kept")""")
     traps = f"leave() {{ {copy} & copy=$!; {waits}; rm -f scratch; }}; trap leave USR1"
     (job := start(f": >scratch; {traps}; kill -USR1 $$; publish", stoppable=stoppable)).cancel()
