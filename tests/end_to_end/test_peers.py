@@ -219,24 +219,51 @@ def test_a_fenced_server_is_not_waited_for(lab: Lab, client: Client, tmp_path: P
     assert job.end().state == "cancelled"
 
 
-def test_a_trap_has_all_of_its_grace_after_the_wait_for_a_silent_shim(lab, client, tmp_path):
-    """The trap runs until it is killed, so a machine that is slow meanwhile only adds to that."""
+@pytest.mark.parametrize("is_held_first", [False, True])
+def test_a_trap_has_all_of_its_grace_after_the_wait_for_a_silent_shim(
+    lab, client, tmp_path, is_held_first
+):
+    """The trap runs until it is killed, so a machine that is slow meanwhile only adds to that.
+
+    A stop holds no script that has a trap, unless `--after-save` takes that trap's place.
+    """
     trap = ": >trapped-$NODE_RANK; while sleep 0.1; do echo >ran-$NODE_RANK; done; exit"
     script = f"trap '{trap}' TERM; {ONLOOKER} {WRAPPED}"
-    job = Pair(lab, client, tmp_path, script, grace_s=8.0, stoppable=True, save_limit_s=8.0)
+    options = {"grace_s": 8.0, "stoppable": True, "save_limit_s": 8.0}
+    options |= {"after_save": trap, "trainer": "train.py"} if is_held_first else {}
+    job = Pair(lab, client, tmp_path, script, **options)
     job.await_training()
     shell = job.script(1)
     with paused(job.agents[0], job.shim(0)):
+        if is_held_first:
+            client.requeue(job.id)
+            eventually(lambda: is_frozen(shell))
         cancelled_s = time.time()
         client.cancel(job.id)
-        eventually(lambda: not is_alive(shell))
-        killed_s = time.time()
+        eventually((tmp_path / "trapped-1").exists)
         job.await_no_processes(1)
+        killed_s = time.time()
         for process in processes_of_jobs(job.agents[0]):
             process.kill()
     assert (job.end().state, job.has_published) == ("cancelled", False)
     assert killed_s - cancelled_s >= 2 * 8.0  # the wait is as long as the grace
     assert (tmp_path / "ran-1").stat().st_mtime - (tmp_path / "trapped-1").stat().st_mtime >= 5.5
+
+
+def test_a_silent_shim_is_not_awaited_for_a_trainer_that_has_died_meanwhile(lab, client, tmp_path):
+    """It is held at its exit for the trap's sake, and so looks alive."""
+    script = f"trap 'touch trapped-$NODE_RANK' TERM; {ONLOOKER} {WRAPPED}"
+    job = Pair(lab, client, tmp_path, script, grace_s=1.0, stoppable=True, save_limit_s=600.0)
+    job.await_training()
+    (trainer,) = (it for it in job.script(1).children() if "train.py" in it.cmdline())
+    with paused(job.agents[0], job.shim(0)):
+        client.cancel(job.id)
+        eventually(lambda: "TracerPid:\t0" not in Path(f"/proc/{trainer.pid}/status").read_text())
+        trainer.kill()
+        job.await_no_processes(1)
+        for process in processes_of_jobs(job.agents[0]):
+            process.kill()
+    assert (job.end().state, job.has_published) == ("cancelled", False)
 
 
 def test_a_bare_trainer_is_warned_if_it_is_cancelled_while_a_stop_waits_for_a_silent_shim(
@@ -294,6 +321,58 @@ def test_each_server_keeps_its_save_at_a_stop_and_at_the_end(lab, client, tmp_pa
         "succeeded",
         {"1-0": "3", "1-1": "3", "2-0": "6", "2-1": "6"},
     )
+
+
+SUBMITS = "sbatch --gpus=1 --hold --wrap true >>said 2>&1 || :"
+
+
+@pytest.fixture
+def with_its_site(lab, monkeypatch):
+    monkeypatch.setenv("HOCKET_SITE", str(lab.folder))
+
+
+def has_no_successor(job):
+    said = (job.end().state, (job.folder / "said").read_text())
+    assert said[0] == "cancelled" and "submits no other" in said[1], said
+    return "Submitted" not in said[1] and not job.has_published
+
+
+@pytest.mark.usefixtures("with_its_site")
+@pytest.mark.parametrize("stoppable", [False, True])
+@pytest.mark.parametrize("where", ["script", "step", "after save"])
+def test_a_cancelled_job_submits_no_successor(lab, client, tmp_path, where, stoppable):
+    trapped = f"trap '{SUBMITS}' EXIT; {'srun ' * (where != 'step')}{TRAIN}; touch published"
+    script = f'srun bash -c "{trapped}"' if where == "step" else f"srun true; {trapped}"
+    keep = SUBMITS if where == "after save" else None
+    job = Pair(lab, client, tmp_path, script, stoppable=stoppable, after_save=keep)
+    job.await_training()
+    client.cancel(job.id)
+    assert has_no_successor(job) and job.saves == 2
+
+
+@pytest.mark.usefixtures("with_its_site")
+@pytest.mark.parametrize("parks", [False, True])
+def test_nor_if_it_is_cancelled_during_the_after_save_of_a_stop(lab, client, tmp_path, parks):
+    (tmp_path / ("parks" if parks else "handles")).touch()
+    keep = f": >begun-$SLURM_NODEID; until [ -e cancelled ]; do sleep 0.1; done; {SUBMITS}"
+    job = Pair(lab, client, tmp_path, f"srun {TRAIN}", stoppable=True, after_save=keep)
+    job.await_training()
+    client.requeue(job.id)
+    eventually((tmp_path / "begun-1").exists)
+    client.cancel(job.id)
+    (tmp_path / "cancelled").touch()
+    assert has_no_successor(job)
+
+
+@pytest.mark.usefixtures("with_its_site")
+def test_nor_if_its_script_ends_before_any_server_has_heard(lab, client, tmp_path):
+    (job := Pair(lab, client, tmp_path, f"srun {TRAIN}; {SUBMITS}")).await_training()
+    with paused(*job.agents):
+        client.cancel(job.id)
+        (tmp_path / "go").touch()
+        job.await_no_processes(0)
+    said = (tmp_path / "said").read_text()
+    assert job.end().finished_s and "submits no other" in said
 
 
 def test_a_script_has_failed_if_another_server_cannot_keep_its_last_save(lab, client, tmp_path):

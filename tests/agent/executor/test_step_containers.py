@@ -93,6 +93,14 @@ def test_a_named_container_keeps_its_files_and_takes_new_mounts(server, schedule
 
 
 @either_runtime
+def test_after_save_runs_in_the_container_of_the_step_that_has_ended(server, scheduler):
+    script = "export TO=kept; srun $IN sh -c 'echo weights >/tmp/saved'; srun sleep 1"
+    keep = "ls /in-the-image; cat /tmp/saved | cat >$HOME/$TO & wait"
+    assert lines_of(server, scheduler, script, after_save=keep) == ["/in-the-image"]
+    assert (server.home / "kept").read_text() == "weights\n" and not server.processes()
+
+
+@either_runtime
 def test_a_mount_gives_no_more_than_the_user_could_open(server, scheduler):
     (public := server.home.with_name("public")).mkdir(0o755)
     (public / "closed").mkdir(0o700)

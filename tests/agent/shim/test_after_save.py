@@ -4,7 +4,6 @@ import pytest
 
 from tests.agent.shim.ends import COPY, FULL_DISK, TRAIN, train
 from tests.agent.shim.test_wrappers import in_each_way
-from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 COUNTED = f"echo >>runs; {COPY}"
@@ -69,12 +68,23 @@ def test_its_failure_fails_the_save(start, command, fault):
     assert end.save == "failed" and fault in end.fault and job.has("saves/weights")
 
 
-@known_bug("`sh -e` heeds only the end of a pipe, and nothing in the background")
-@pytest.mark.parametrize("copy", ["tar c saves missing | gzip >kept", "cp -r saves no/such/kept &"])
-def test_so_does_a_copy_that_fails_in_a_pipe_or_in_the_background(start, copy):
-    end = start(TRAIN, after_save=copy).stop()
-    with the_bug():
-        assert end.save == "failed"
+@pytest.mark.parametrize(
+    "copy",
+    [
+        "tar c saves missing | gzip >kept && rm -r saves",
+        "(sleep 0.3; cp -r saves no/such/kept) &",
+        "cp -r saves no/such/kept && sync; rm -r saves",
+    ],
+)
+def test_so_does_a_copy_that_fails_in_a_pipe_or_in_the_background_or_a_list(start, copy):
+    end = (job := start(TRAIN, after_save=copy)).stop()
+    assert end.save == "failed" and "No such file" in job.log and job.has("saves/weights")
+
+
+@pytest.mark.parametrize("end", ["kill $!", "kill -9 $!; false", "setsid -f sleep 600; kill $!"])
+def test_it_awaits_neither_a_job_that_it_has_ended_nor_a_daemon(start, end):
+    keep = f"(sleep {2 if '-9' in end else 600}; :) & {COPY}; sleep 0.2; {end} || :"
+    assert start(TRAIN, after_save=keep, checkpoint="kept").saves()
 
 
 @pytest.mark.parametrize("parks", [True])

@@ -53,6 +53,7 @@ class Step:
         self.leads = False  # it is a shell or a login node's srun, which start other steps
         self.servers = 0  # on which its srun has tasks
         self.keeper = 0  # of its own container, if it has one
+        self.container: tuple[Json, str] | None = None  # what it asked for, and under which name
         self.processes: list[StepProcess] = []
         self.holder, self.claims = 0, frozenset[str]()  # its srun, and the GPUs that that locked
         self.strays: list[Process] = []  # its descendants that may outlive it

@@ -78,6 +78,8 @@ class Steps:
         self.stop_orders = StopOrders(orders["trainer"], TimeLimit(orders))
         self.containers = StepContainers(orders)
         self.have_saved = False  # then the codes of the wrappers that the shim kills are hidden
+        self.trainers_step: Step | None = None  # for `--after-save`, so its container stays
+        self._has_seen_a_trainer = False  # until then, that is the latest with a container
         self._orders, self._server = orders, cache(partial(ClientsServer, orders))
         self._steps: dict[str, Step] = {}
         self._over: dict[str, str] = {}  # by name, why the step is no more
@@ -191,7 +193,13 @@ class Steps:
         with self.lock:
             for name, step in list(self._steps.items()):
                 self._tend(name, step, time.monotonic())
-            self.containers.release_all_but({it.keeper for it in self._steps.values()})
+            users = filter(None, [*self._steps.values(), self.trainers_step])
+            self.containers.release_all_but({it.keeper for it in users})
+
+    def note_trainer(self, root: int) -> None:
+        """`root` is the child of the shim that it is, or is below."""
+        steps = (it for it in self.at_work() if any(each.pid == root for each in it.running))
+        self.trainers_step, self._has_seen_a_trainer = next(steps, None), True
 
     def collected(self, pid: int, code: int) -> None:
         for step in self._steps.values():
@@ -333,8 +341,8 @@ class Steps:
         why, enter = ENDING, list[str]()
         try:
             if asked := spec.get("container"):  # one srun's steps share it
-                own_name = processes[0].get("SLURM_STEP_ID", name)
-                step.keeper, enter = self.containers.provide(asked, own_name)
+                step.container = asked, processes[0].get("SLURM_STEP_ID", name)
+                step.keeper, enter = self.containers.provide(*step.container)
             for variables in takewhile(lambda _: not must_end(), processes):
                 mark = f"{name}.{len(step.processes)}"
                 marked = variables | {MARK_VARIABLE: mark} if step.claims else variables
@@ -347,6 +355,9 @@ class Steps:
             if len(step.processes) < len(processes):
                 self._end(name, why)
                 raise Refusal("unknown" if step.processes else "conflict", why)
+            may_train = step.container and not (_is_a_visitor(step) or self._has_seen_a_trainer)
+            if may_train and self._orders["after_save"]:
+                self.trainers_step = step
 
     def _check_room(self, processes: int, leads: bool, may_wait: bool) -> None:
         """Steps that start others are counted apart, or they would take those others' room."""
