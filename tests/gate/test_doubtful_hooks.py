@@ -6,6 +6,7 @@ from tests.gate.attempts import judge, run
 from tests.gate.corpus import script
 from tests.gate.test_by_rank import HOLDER, WHOLE
 from tests.installed import needs
+from tests.known_bugs import known_bug, the_bug
 
 pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
 
@@ -50,6 +51,14 @@ def test_hooks_that_lose_values_decline_until_those_are_kept(tmp_path, load, ran
     assert "Holder.parts gets back fewer" in job.objections[-1][1]
     kept = "keep.append('Holder.parts')\n" + text
     assert judge(tmp_path, kept, [[3, 5]], ranks=ranks) == ("exact", "")
+
+
+@known_bug("a load that gives other values looks like one that converts them")
+def test_hooks_that_give_back_as_many_values_but_others_decline_too(tmp_path):
+    case = TAIL | {"save": "len(self.parts)", "load": "self.parts = [1] * saved"}
+    verdict, _ = judge(tmp_path, lightning(case).replace(*ALONE), [[3]])
+    with the_bug():
+        assert verdict != "wrong"
 
 
 def test_at_a_forced_end_their_checkpoint_is_marked(tmp_path):

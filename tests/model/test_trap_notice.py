@@ -15,6 +15,8 @@ TRAPS = "cd run; trap 'cp a b' EXIT\npython train.py"
         (TRAPS, {"stoppable": True, "trainer": "job.sh"}, "goes on after a trap"),
         (f"#!/bin/sh\n{TRAPS}", {}, "Only bash"),
         (f"#!/bin/bash\n{TRAPS}", {}, ""),
+        ("#!/bin/bash\n(trap 'cp a b' EXIT; train)", {}, "no trap of a subshell"),
+        ("#!/bin/bash\ntrap '[ $? = 0 ] && cp a b' EXIT; train", {}, "sees a $? of 143"),
         ("# trap cleanup EXIT\ntrap '' TERM\ntrap - EXIT\nbootstrap 0", {"stoppable": True}, ""),
     ],
 )

@@ -6,6 +6,8 @@ from pathlib import PurePosixPath
 from hocket.model.spec import JobSpec
 
 _TRAP = re.compile(r"^(?:[^#\n]*[;&|({\s])?trap\s+(?!''|\"\"|-).*\b(SIG)?(TERM|EXIT|15|0)\b", re.M)
+_NOT_RUN = re.compile(r"\(\s*trap\s")  # in a subshell
+_FOR_SUCCESS = re.compile(r'\$\?"? +(==?|-eq) +"?0')
 _OTHER_SHELL = re.compile(r"(#!\s*)?(\S*/)?(env\s+)?(da|z|k)?sh\s")
 
 
@@ -20,4 +22,8 @@ def trap_notice(spec: JobSpec) -> str:
         return "It has a trap, which no stop runs, so it will decline stops. Give --after-save."
     if _OTHER_SHELL.match(spec.code.lstrip()):
         return "Only bash can be kept from going on after its trap. Use bash, or --after-save."
+    if _NOT_RUN.search(spec.code):
+        return "If it is cancelled or out of time, no trap of a subshell runs. Use --after-save."
+    if any(_FOR_SUCCESS.search(line) for line in spec.code.splitlines() if _TRAP.match(line)):
+        return "If it is cancelled or out of time, its trap sees a $? of 143. Use --after-save."
     return ""

@@ -23,6 +23,7 @@ from hocket.model.messages import Exit, Launch
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler
 from tests.agent.shim.test_steps import run
+from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 LINES = 5000
@@ -209,6 +210,11 @@ def test_a_script_s_own_logger_passes_on_its_last_lines(start, tmp_path, code):
     [
         ("seq 9 | READER &", False),
         ("READER < <(seq 9) &", False),
+        pytest.param(
+            "bash -c 'seq 9 | READER &';",
+            False,
+            marks=known_bug("its logger looks the same"),
+        ),
         ("/bin/true > >(READER) & wait $!;", True),
         ("exec > >(READER);", True),
         ("bash -c 'exec > >(READER)' & wait;", True),
@@ -222,6 +228,7 @@ def test_a_failed_script_s_loop_over_a_list_is_not_awaited(tmp_path, script, is_
     with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE, process_group=0) as shell:
         try:
             assert (left := family_of([int(shell.stdout.readline())]))
-            assert has_draining_reader(left, {shell.pid}, list(command)) == is_awaited
+            with the_bug():
+                assert has_draining_reader(left, {shell.pid}, list(command)) == is_awaited
         finally:
             os.killpg(shell.pid, signal.SIGKILL)

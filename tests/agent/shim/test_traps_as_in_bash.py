@@ -106,6 +106,7 @@ def test_also_beside_a_daemon(start):
     [
         "trap '[ $? = 0 ] && COPY' EXIT",
         "trap : TERM {34..64}; trap 'COPY' EXIT",
+        "(trap 'COPY' EXIT; TRAIN; publish); exit",
     ],
 )
 def test_a_trap_keeps_the_checkpoint_though_it_expects_another_end(start, traps):
