@@ -6,8 +6,9 @@ from msgspec.structs import replace
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.calendar.changes import in_the_way
+from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.servers.presence import desired
-from hocket.scheduler.core.state.commands import Detached
+from hocket.scheduler.core.state.commands import Detached, Entry
 from tests.scheduler.core.driver import OK
 from tests.scheduler.core.test_calendar import maintenance
 
@@ -24,6 +25,15 @@ def test_a_launch_that_is_now_too_late_is_called_off_in_the_first_entry(
     site.outage(seconds, is_missed=True)
     [launch] = desired(site.state, 0).launches
     assert launch.stop == is_called_off and not launch.must_end
+
+
+def test_but_not_because_the_leader_s_clock_has_jumped_ahead_of_another(site):
+    site.do(maintenance(20_000))
+    site.place(site.submit(TRAIN), 0)
+    position, date_s = site.state.ledger.position + 1, site.now_s + 20_010
+    apply(site.state, Entry(site.epoch, position, 0, date_s, (), site.now_s, (-20_010.0,)))
+    [launch] = desired(site.state, 0).launches
+    assert not launch.stop
 
 
 @pytest.mark.parametrize("end", [SAVED, Exit("lost")])
