@@ -11,6 +11,7 @@ from hocket.model.messages import FROM_AGENT, Exit, Status
 from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler.core.recovery.reports import with_tickets_opened
 from hocket.scheduler.core.servers import presence
+from hocket.scheduler.core.servers.replaced_machines import _COUNT
 from hocket.scheduler.core.state import commands, snapshot
 from hocket.scheduler.core.state.sealing import PUBLIC_KEYS
 from tests.scheduler.core.driver import FOUR_SERVERS, OK, WHOLE, Driver
@@ -80,13 +81,16 @@ class Site(Driver):
         return list(snapshot.encode(self.state)), self.now_s
 
     def restore(self, backup, away=()):
-        """The uptime goes back, and the date does not."""
+        """The uptime goes back. The date does not, nor do the marks on the replicas' disks."""
         self.wait(1)
+        marks = {name: ms for name, ms in self.state.ledger.revoked_ms.items() if name == _COUNT}
         date_s, self.away = self.date_s, set(away)
         self.state, self.now_s = loaded(backup[0]), backup[1]
         self.clock_error_s, self.epoch = date_s - self.now_s, int(date_s)
         self._turns.clear()
-        self.do(commands.Restored(int(date_s), epoch=self.state.ledger.epoch))
+        self.do(
+            commands.Restored(int(date_s), epoch=self.state.ledger.epoch), commands.Revoke(marks)
+        )
         self.wait(1)
         self.settle()
 

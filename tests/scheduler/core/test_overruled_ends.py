@@ -10,7 +10,6 @@ from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.real_agents import Site
 from tests.scheduler.core.storing import store
 
@@ -117,19 +116,54 @@ def test_an_end_stands_once_no_later_attempt_can_be_found(site, end, backed_up, 
     assert (after.exit_code, after.finished_s) == (before.exit_code, before.finished_s)
 
 
-@known_bug("nothing tells of a server that the backup lacks until its agent calls")
-def test_a_restart_on_a_server_that_the_backup_lacks_and_that_calls_last(site):
-    job, backup = begin(site, RESTARTS, "absent", 0)
+@pytest.mark.parametrize("backed_up", ["absent", "waiting", "running"])
+@pytest.mark.parametrize("end", [Exit("exited", 3, rank=0), AT_LIMIT], ids=["crash", "limit"])
+def test_a_restart_on_a_server_that_the_backup_lacks_and_that_calls_last(site, backed_up, end):
+    job, backup = begin(site, RESTARTS, backed_up, 0)
     site.do(add := commands.AddServer(NewServer("fresh", rack=1)))
     site.boot(4)
-    site.end(job, Exit("exited", 3, rank=0))
+    site.away.add(0)
+    site.do(commands.Update(job, "admin", JobUpdate(time_limit_s=50_000.0)))
+    site.wait(20_000)
+    site.end(job, end)
+    site.hear(0)
     run_again(site, job, 4)
     site.restore(backup)
+    assert site.state_of(job) == "held"
     site.do(commands.Unlisted((4,)), add)
     site.settle()
-    assert site.alive
-    with the_bug():
-        assert site.state_of(job) == "running"
+    assert site.alive and site.state_of(job) == "running"
+
+
+def test_a_server_that_was_added_and_removed_since_the_backup_is_not_awaited(site):
+    job, backup = begin(site, RESTARTS, "absent", 0)
+    site.end(job, Exit("exited", 3, rank=0))
+    site.do(commands.AddServer(NewServer("fresh", rack=1)))
+    site.fence(4)
+    site.do(commands.RemoveServer(4))
+    marks = commands.Revoke(site.state.ledger.revoked_ms)
+    site.restore(backup)
+    assert site.state_of(job) == "held" and "server 4" in site.state.unheard_server()
+    site.do(marks)
+    assert site.state_of(job) == "failed"
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_a_released_job_waits_again_for_a_dependency_that_the_log_has_as_open(site, has_ended):
+    first = site.start(RESTARTS, 0)
+    job = site.submit(replace(RESTARTS, dependency=f"afterany:{first}"), new_key(0))
+    backup = site.back_up()
+    site.end(first)
+    site.launch(job, 1)
+    site.end(job, Exit("exited", 3, rank=0))
+    site.boot(0)
+    site.restore(backup)
+    assert (site.state_of(first), site.state.jobs[job].attempt) == ("held", 1)
+    if not has_ended:
+        site.do(commands.Release(job, "admin"))
+        assert site.state_of(job) == "held"
+    site.do(commands.Cancel(first, "alice"), *[commands.Release(job, "admin")] * has_ended)
+    assert site.state_of(job) == "queued"
 
 
 def test_a_restore_does_not_charge_for_the_time_that_a_server_had_been_silent(site):

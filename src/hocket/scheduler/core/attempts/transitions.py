@@ -186,7 +186,7 @@ def _may_have_a_successor(state: State, job: Job, rows: Iterable[Row]) -> bool:
         row.times and row.times.ended_uptime_s <= state.servers[row.server].connected_s
         for row in rows
     )
-    return state.is_spared(job.id) or bool(state.unheard and was_away)
+    return state.is_spared(job.id) or (was_away and state.awaits_a_server())
 
 
 def _may_still_be_running(state: State, job: Job) -> bool:

@@ -80,7 +80,7 @@ def advance(state: State) -> None:
     for job_id in sorted({job for number in heard for job in state.awaiting.get(number, ())}):
         _try(state, job_id)
     doubted, changes.doubted = changes.doubted, []
-    if not state.unheard:
+    if not state.awaits_a_server():
         _end_held(state, state.by_state["held"] if heard else doubted)
 
 
@@ -206,6 +206,8 @@ def _as_it_was_placed(state: State, job: Job, ticket: Ticket) -> Job:
         job = job.with_backoff(must_borrow=must_borrow)
     if job.recovered.from_ticket:
         job = job.with_backoff(keeps_to_margin=resources.keeps_to_margin(state, spec))
+    if job.awaits:
+        job = job.with_recovered(awaited=job.awaits)
     if job.holds != ("restore",):  # it has earned no age in the queue
         job = replace(job, queued_uptime_s=state.ledger.uptime_s)
     return replace(
@@ -216,7 +218,6 @@ def _as_it_was_placed(state: State, job: Job, ticket: Ticket) -> Job:
         limit_used_s=ticket.limit_used_s,
         holds=(),
         awaits=(),
-        unmet="",
         reason="",
         may_repeat=False,
         restored=True,

@@ -80,12 +80,16 @@ def _end_hold(state: State, job: Job, command: commands.Release) -> None:
         job = replace(job, queued_uptime_s=state.ledger.uptime_s)
     beyond_any_that_ran = max(job.attempt, RELEASED_ATTEMPTS, 1000 * state.ledger.restored_s)
     job = replace(job, restored=False, attempt=beyond_any_that_ran, restarts_used=job.spec.restarts)
-    job = job.with_attempt(held_end_s=0.0).with_recovered(found=None)
+    awaited = tuple(one for one in job.recovered.awaited if one.job in state.jobs)
+    job = job.with_attempt(held_end_s=0.0).with_recovered(found=None, awaited=())
+    job = replace(job, awaits=job.awaits + awaited)
     job = replace(job, may_repeat=False, holds=tuple(why for why in job.holds if why != "restore"))
     if job.unmet:
         dependencies.give_up(state, job, job.unmet)
     else:
         holds.reconsider(state, job, f"was released by {command.by}")
+        if awaited:
+            dependencies.begin(state, state.jobs[job.id], commands.Recalled())
 
 
 def _objection_to_size(state: State, job: Job, accelerators: int | None) -> str | None:

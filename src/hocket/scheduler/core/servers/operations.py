@@ -101,6 +101,7 @@ def add_server(state: State, command: commands.AddServer) -> Done:
     if pool_numbers.count(pool_numbers[-1]) == 1:  # its pool has had no planner
         state.ledger.generation += 1
     state.put_server(cluster.servers, added)
+    replaced_machines.note_addition(state)
     follow_servers(state)
     state.ledger.recovery.unlisted = tuple(
         n for n in state.ledger.recovery.unlisted if n != cluster.servers

@@ -10,7 +10,8 @@ or board leaves a *mark* among the revocations, which outlasts a restore as they
 does not match its mark is *superseded*, and releases and cancellations wait for its successor.
 
 A removal leaves a mark too. So a server that was removed and added again since the backup can be
-added once more, though its old number will never report.
+added once more, though its old number will never report. And the number of servers is a mark, so
+those that the backup lacks are awaited before their agents have called.
 """
 
 import re
@@ -25,6 +26,7 @@ from hocket.scheduler.core.state.state import State
 
 _MARK = re.compile(r"server-([0-9]{1,9})-address")
 _REMOVAL = re.compile(r"server-([0-9]{1,9})-removals")  # a count, which is odd while it is removed
+_COUNT = "server-count"
 _A_MOVE = 2**32  # a mark counts the moves, so that the latest is the highest, and adds a hash
 
 
@@ -61,15 +63,32 @@ def note_removal(state: State, number: int, is_removed: bool) -> None:
         state.ledger.revoked_ms = known | {name: known.get(name, 0) + 1}
 
 
+def note_addition(state: State) -> None:
+    known = state.ledger.revoked_ms
+    state.ledger.revoked_ms = known | {_COUNT: max(len(state.servers), known.get(_COUNT, 0))}
+
+
 def note_marks(state: State, names: Collection[str]) -> None:
     """Called with the revocations that the log has just learned from a replica."""
+    was_awaited = state.awaits_a_server()
     for mark in filter(None, map(_REMOVAL.fullmatch, names)):
         if (number := int(mark[1])) < len(state.servers) and not state.servers[number].unheard:
             note_removal(state, number, state.servers[number].removed)
+    if state.ledger.restored_s:
+        _await_added_servers(state, names)
     ledger, marks = state.ledger, filter(None, map(_MARK.fullmatch, names))
     numbers = {number for mark in marks if (number := int(mark[1])) < len(state.servers)}
     moved = {n for n in numbers if not _is_marked(state, n, state.servers[n])}
     ledger.recovery.superseded = tuple(sorted(set(ledger.recovery.superseded) - numbers | moved))
+    if was_awaited and not state.awaits_a_server():
+        state.changes.doubted += state.by_state["held"]
+
+
+def _await_added_servers(state: State, names: Collection[str]) -> None:
+    recovery, count = state.ledger.recovery, state.ledger.revoked_ms.get(_COUNT, 0)
+    added = range(len(state.servers), count if _COUNT in names else 0)
+    lacked = sorted(n for n in {*recovery.unlisted, *added} if not was_removed(state, n))
+    recovery.unlisted = tuple(lacked)
 
 
 def forget_move(state: State, number: int) -> None:

@@ -73,6 +73,7 @@ class Recovered(Struct, frozen=True, omit_defaults=True, gc=False):
     shares_its_key: bool = False  # it is from a ticket, and its key has since made another job
     found: Found | None = None  # a later attempt, which has yet to be adopted
     released_to: int | None = None  # a server where it ran, after a release that the backup lacks
+    awaited: tuple[Dependency, ...] = ()  # as it was adopted; a release must wait for these again
     has_rebooted: bool = False  # a server of its latest attempt has, since the backup
     fails_if_last: bool = False  # it is held only until no later attempt can be found
 

@@ -149,7 +149,7 @@ class State:
     def unheard_server(self) -> str | None:
         """A server on which anything may be running since a restore, and why, in words."""
         if self.ledger.recovery.unlisted:
-            why = "whose agent calls, but which the backup lacks; add it again"
+            why = "which the backup lacks; add it again"
             return f"server {self.ledger.recovery.unlisted[0]}, {why}"
         if self.unheard:
             name = self.server_name(min(self.unheard))
@@ -351,7 +351,7 @@ class State:
         (self.held_by_restore.add if "restore" in job.holds else self.held_by_restore.discard)(
             job.id
         )
-        if old is None:
+        if not (old and old.awaits):
             for one in job.awaits:
                 self.dependents.setdefault(one.job, OrderedDict())[job.id] = None
         elif old.awaits is not job.awaits:
