@@ -53,6 +53,8 @@ def differences(found, shown, path=""):
         return
     if (found, shown) == ("under_way", "finished"):  # 0.4 had no word for such a stop
         return
+    if path.endswith("/unheard_server"):  # one that the backup lacks need not have called
+        shown = shown.replace("whose agent calls, but ", "")
     if isinstance(shown, dict) and isinstance(found, dict):
         is_by_job = any(name[:1].isdigit() for name in (*found, *shown))
         for name in found | shown if is_by_job else shown:

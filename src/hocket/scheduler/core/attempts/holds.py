@@ -18,9 +18,7 @@ from msgspec.structs import replace
 
 from hocket.model import words
 from hocket.model.api import Hold
-from hocket.model.dependencies import SINGLETON
-from hocket.model.messages import Status
-from hocket.scheduler.core.attempts import resources
+from hocket.scheduler.core.attempts import doubts, resources
 from hocket.scheduler.core.attempts.transitions import Event, move
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.credentials import is_revoked
@@ -28,8 +26,6 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.plans import without_plan
 from hocket.scheduler.core.state.state import State
 
-CLOCK_SLACK_S = 10.0  # a restore is refused if the replicas' clocks differ by half of this
-FOR_ITS_KEY = "its key may have made a job that a restore forgot"
 REVOKED = "the credentials that submitted it were revoked"
 
 
@@ -87,41 +83,9 @@ def enqueue(state: State, job: Job, event: Event, sentence: str | None) -> None:
     move(state, job, event, sentence)
 
 
-def note_released(state: State, number: int, status: Status) -> None:
-    """Records that a server has already run jobs that an operator released.
-
-    The state does not know of those runs if the same backup has been restored a second time.
-    """
-    ledger = state.ledger
-    if state.servers[number].unheard or status.untold_attempt < 1000 * ledger.restored_s:
-        ledger.recovery.untold_attempt = max(ledger.recovery.untold_attempt, status.untold_attempt)
-    for task in status.released:
-        job = state.jobs.get(task.job)
-        if job and not job.is_finished and task.attempt > job.attempt:
-            job = job.with_recovered(released_to=number)
-            waits = job.state == "held" and not job.cancelled
-            state.put_job(replace(job, reason=why_held(state, job)) if waits else job)
-
-
-def may_have_run_untold(state: State, job: Job) -> bool:
-    """Whether it may be among the released jobs for which some server's list had no room.
-
-    Their attempts are numbered from the time of their restore, and a later job is none of them.
-    """
-    untold = state.ledger.recovery.untold_attempt
-    was_there = job.submitted_s < untold / 1000 + CLOCK_SLACK_S or (job.may_repeat and job.restored)
-    return job.attempt < untold and was_there
-
-
-def why_it_may_have_begun(state: State, job: Job) -> str | None:
-    """Of a job that a restore holds, or of such an array's elements."""
-    own = elements.held_by_restore(state, job) if job.array else [job]
-    return state.why_it_may_run(job.id) if any(each.may_have_run for each in own) else None
-
-
 def is_for_good(state: State, job: Job) -> bool:
     """Whether a restore holds it, and it has had its one release or can have none."""
-    was_released = job.recovered.released_to is not None or may_have_run_untold(state, job)
+    was_released = job.recovered.released_to is not None or doubts.may_have_run_untold(state, job)
     return "restore" in job.holds and (was_released or job.recovered.from_ticket)
 
 
@@ -141,19 +105,7 @@ def _why(state: State, job: Job, why: Hold) -> str:
         return f"its environment is sealed with the key {name}, which the replicas lack"
     if why != "restore":
         return f"{job.user if why == 'user' else 'an operator'} put it on hold"
-    if job.recovered.from_ticket:
-        return "a restore forgot it, and some server has yet to tell what became of it"
-    if job.recovered.released_to is None and job.may_repeat:
-        return why_it_may_repeat(state, job)
-    if job.recovered.released_to is None:
-        return "it may have run since the backup that was restored"
-    server = state.server_name(job.recovered.released_to)
-    return f"it was released after an earlier restore, and started on {server}"
-
-
-def why_it_may_repeat(state: State, job: Job) -> str:
-    is_singleton = SINGLETON in (job.spec.dependency or "")
-    return FOR_ITS_KEY + ", or such a job may have its name" * is_singleton
+    return doubts.why_held(state, job)
 
 
 def _with(job: Job, why: Hold | None) -> Job:

@@ -18,6 +18,7 @@ from hocket.scheduler.core.attempts import (
     bad_servers,
     checkpoints,
     crowding,
+    doubts,
     hardware,
     holds,
     outages,
@@ -86,7 +87,7 @@ def _run_again(state: State, job: Job, batch: Batch, by: str) -> Done:
     """Slurm's requeue. The script has saved what it needs to, and gets only its grace period."""
     if not batch.requeue:
         raise Refused("conflict", f"job {job.id} was submitted with --no-requeue")
-    if job.is_placed and would_be_held(state, job):
+    if job.is_placed and job.restored:
         raise Refused(
             "conflict", f"job {job.id} cannot be requeued, because it comes from a backup"
         )
@@ -98,10 +99,6 @@ def _run_again(state: State, job: Job, batch: Batch, by: str) -> Done:
     return Done(f"Job {job.id} is being stopped, and will then be queued with a new time limit.")
 
 
-def would_be_held(state: State, job: Job) -> bool:
-    return job.restored
-
-
 def end_attempt(state: State, job: Job) -> None:
     keeps_servers = rooms.is_earned(state, job)
     job = crowding.with_backoff(state, job)
@@ -110,7 +107,8 @@ def end_attempt(state: State, job: Job) -> None:
         job = job.with_backoff(soon_faults=0, wait_s=0.0)
     elif not hardware.came_soon(job):
         job = job.with_backoff(soon_faults=0)
-    if (end := ending(state, job)) == "succeed":
+    end: Ending | doubts.Held = doubts.in_place_of(state, job, usual := ending(state, job)) or usual
+    if end == "succeed":
         job = replace(job.with_attempt(outcome=NO_OUTCOME), reason="")
     elif end in ("fail", "cancel"):
         job = replace(job, reason=job.reason + _what_was_left_out(state, job))
@@ -123,7 +121,9 @@ def end_attempt(state: State, job: Job) -> None:
     _go_on(state, job, end, ended_s, keeps_servers)
 
 
-def _go_on(state: State, job: Job, end: Ending, ended_s: float, keeps_servers: bool) -> None:
+def _go_on(
+    state: State, job: Job, end: Ending | doubts.Held, ended_s: float, keeps_servers: bool
+) -> None:
     if job.restored and end not in _OUTCOMES:
         job = job.with_attempt(held_end_s=ended_s)
         job = job.with_recovered(fails_if_last=end == "hold_failed")

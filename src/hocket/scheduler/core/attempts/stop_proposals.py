@@ -39,7 +39,7 @@ def propose(
         transitions.stop(state, job, "checkpoint", reason)
         return
     proposal = ProposedStop(job.next_stop, reason, state.ledger.uptime_s, by_planner)
-    job = job.with_attempt(proposal=proposal, stopped_s=transitions.stop_date_s(state))
+    job = job.with_attempt(proposal=proposal, stopped_s=state.ledger.at_s)
     orders.put_job(state, job, "is asked whether it can stop")
 
 

@@ -22,7 +22,7 @@ These modules decide when an event happens:
     cancel, hold, release       `job_control` (a person), `dependencies`, `arrays`, `recovery`
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import Literal, get_args
 
 from msgspec.structs import replace
@@ -37,7 +37,7 @@ from hocket.scheduler.core.attempts import (
 from hocket.scheduler.core.attempts.outcome import evidence_of
 from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.scheduler.core.state import elements
-from hocket.scheduler.core.state.attempt import Outcome, Row, StopCause, StopOrder
+from hocket.scheduler.core.state.attempt import Outcome, StopCause, StopOrder
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
@@ -51,7 +51,7 @@ TRANSITIONS: dict[JobState, dict[Event, JobState]] = {
         "run": "running",
         "stop": "stopping",
         "succeed": "succeeded",  # its command ran once, and needed no other server
-        "hold": "held",  # in place of a success, after a restore
+        "hold": "held",  # in place of a success; see `doubts`
     },
     "running": {"succeed": "succeeded", "hold": "held", "stop": "stopping"},
     "stopping": {
@@ -90,14 +90,11 @@ OVERRIDES: dict[StopCause, set[StopCause]] = {
     "requeue": {"time_limit", "failure", "checkpoint", "eviction"},
 }
 
-# The last four put the job back in the queue. If it comes from a backup, they hold it instead.
+# The last four put the job back in the queue. `doubts` may hold it in place of any.
 Ending = Literal[
     "succeed",
     "fail",
     "cancel",
-    "hold",
-    "hold_cancelled",  # it becomes `cancelled` once it is known to run nowhere
-    "hold_failed",  # it fails once no later attempt can be found
     "recover",  # from a fault of the hardware, after a backoff
     "restart",  # uses one of its restarts, after a backoff
     "renew",  # with a new time limit
@@ -147,74 +144,21 @@ def _had_little_time(state: State, job: Job) -> bool:
     return job.is_renewable and had_little
 
 
-def _may_have_run_again(state: State, job: Job) -> bool:
-    """Whether the job may have had a later attempt, which the restored backup does not know of."""
-    may_be_requeued = job.spec.stoppable or job.may_requeue
-    may_be_withdrawn = not job.latest.all_started
-    may_restart = job.has_restarts_left or hardware.outlives_faults(state, job)
-    return job.restored and (may_restart or may_be_requeued or may_be_withdrawn)
-
-
-def _may_have_been_renewed(state: State, job: Job) -> bool:
-    """It was stopping in the backup, which may end before the exit with which it requeued."""
-    was_stopping = job.restored and job.latest.stopped_uptime_s <= state.ledger.recovery.uptime_s
-    return was_stopping and job.may_requeue
-
-
-def _may_have_been_requeued(state: State, job: Job) -> bool:
-    """A script that ended well may have been, just then, and run again on an unheard server."""
-    if not (job.restored and job.may_requeue):
-        return False
-    return _may_have_a_successor(state, job, [job.latest.rows[0]])
-
-
-def _may_have_been_fenced(state: State, job: Job) -> bool:
-    """A success that nobody heard before a fence counted as a loss, and the job ran again."""
-    is_in_doubt = job.recovered.has_rebooted and _may_have_run_again(state, job)
-    return is_in_doubt and _may_have_a_successor(state, job, job.latest.rows)
-
-
-def _may_have_been_extended(state: State, job: Job) -> bool:
-    """It ran again if its limit had been raised, and its servers had not heard in time."""
-    is_in_doubt = job.restored and (job.spec.stoppable or job.may_run_again)
-    return is_in_doubt and _may_have_a_successor(state, job, job.latest.rows)
-
-
-def _may_have_a_successor(state: State, job: Job, rows: Iterable[Row]) -> bool:
-    """Whether a later attempt may run, as when one of these tasks had ended before the restore."""
-    was_away = any(
-        row.times and row.times.ended_uptime_s <= state.servers[row.server].connected_s
-        for row in rows
-    )
-    return state.is_spared(job.id) or (was_away and state.awaits_a_server())
-
-
-def _may_still_be_running(state: State, job: Job) -> bool:
-    return _may_have_run_again(state, job) and state.why_it_may_run(job.id) is not None
-
-
 _AFTER_FAILURE: list[tuple[Condition, Ending]] = [
     (hardware.excuses, "recover"),
     (crowding.excuses, "renew"),
     (_may_restart, "restart"),
-    (_may_have_run_again, "hold"),
     (_always, "fail"),
 ]
 
 # By the cause of the stop, if there was one. The first row whose condition holds applies.
 ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
-    None: [
-        (_may_have_been_requeued, "hold"),
-        (_may_have_been_fenced, "hold"),
-        (_always, "succeed"),
-    ],
-    "cancellation": [(_may_still_be_running, "hold_cancelled"), (_always, "cancel")],
+    None: [(_always, "succeed")],
+    "cancellation": [(_always, "cancel")],
     "time_limit": [
         (_saved_to_go_on, "renew"),
         (was_asked_to_go_on, "renew"),
         (_had_little_time, "renew"),
-        (_may_have_been_renewed, "hold"),
-        (_may_have_been_extended, "hold_failed"),
         (_always, "fail"),
     ],
     "failure": _AFTER_FAILURE,
@@ -291,7 +235,7 @@ def judge(state: State, job: Job, *ended: int) -> Job:
     if attempt.proposal:  # it has been saving since then
         job = job.with_attempt(stopped_uptime_s=attempt.proposal.uptime_s, proposal=None)
     elif job.state != "stopping":
-        job = job.with_attempt(stopped_uptime_s=now_s, stopped_s=stop_date_s(state))
+        job = job.with_attempt(stopped_uptime_s=now_s, stopped_s=state.ledger.at_s)
     doing = "is told to save a checkpoint" if is_saving else "is stopping"
     job = replace(job, reason=outcome.reason)
     sentence = None if is_hearsay and not is_over else f"{doing}, because {outcome.reason}"
@@ -303,10 +247,6 @@ def judge(state: State, job: Job, *ended: int) -> Job:
         refuted = f"{doing}, because {attempt.outcome.reason}"
         job = replace(job, history=tuple(it for it in job.history if it.what != refuted))
     return move(state, job, "stop", sentence)
-
-
-def stop_date_s(state: State) -> float:
-    return state.ledger.at_s
 
 
 def _is_the_same_crash(*outcomes: Outcome) -> bool:

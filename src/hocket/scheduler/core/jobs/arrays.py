@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from hocket.model import words
 from hocket.model.arrays import MOST_ELEMENTS, Indices, element_id
-from hocket.model.job_control import JobUpdate
 from hocket.scheduler.core.attempts import holds, lifecycle
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.array_index import turn
@@ -61,16 +60,11 @@ def make_all(state: State, array: Job) -> None:
 def drop_unmade(state: State, array: Job, reason: str) -> Job:
     """Cancels the elements that have no record, which then never get one."""
     if (unmade := array.progress.unmade).count:
-        terms = terms_to_keep(state, array)
-        dropped = Dropped(unmade, state.ledger.at_s, state.ledger.uptime_s, reason, terms)
+        dropped = Dropped(unmade, state.ledger.at_s, state.ledger.uptime_s, reason, array.terms)
         progress = replace(array.progress, unmade=Indices(), dropped=dropped)
         array = replace(array, array=progress.with_ended("cancelled", unmade.count))
     state.follow_up(array)
     return state.put_job(array)
-
-
-def terms_to_keep(state: State, array: Job) -> JobUpdate | None:
-    return array.terms
 
 
 def _end(state: State, array: Job) -> None:

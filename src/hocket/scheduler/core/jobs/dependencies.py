@@ -29,7 +29,7 @@ def of(spec: JobSpec) -> tuple[Dependency, ...]:
 
 def namesakes(state: State, user: str, spec: JobSpec) -> tuple[Dependency, ...]:
     """What `singleton` stands for: the end of each of the user's jobs that has this one's name."""
-    if not _is_singleton(spec):
+    if not is_singleton(spec):
         return ()
     found = [job.id for job in _unfinished(state, user, spec.name)]
     pacing.charge(state, user, len(state.by_key[user]) // DEPENDENCIES_A_STEP)
@@ -41,23 +41,10 @@ def namesakes(state: State, user: str, spec: JobSpec) -> tuple[Dependency, ...]:
 
 def may_have_a_forgotten_namesake(state: State, job: Job) -> bool:
     """Until every server has reported, and while a task with no ticket is spared."""
-    if not _is_singleton(job.spec):
+    if not is_singleton(job.spec):
         return False
     spared = (each for number in state.orphans for each in state.servers[number].spared)
     return state.quotas_in_doubt or any(each not in state.jobs for each in spared)
-
-
-def why_a_namesake_may_run(state: State, job: Job) -> str | None:
-    """For a singleton's release. It awaits earlier jobs anyway, but a later one may have begun."""
-    if not _is_singleton(job.spec):
-        return None
-    spared = (each for number in sorted(state.orphans) for each in state.servers[number].spared)
-    for name in *sorted(each.id for each in state.placed() if each.restored), *spared:
-        other = state.jobs.get(name, job)  # one with no ticket may have any name
-        is_another = split_id(name)[0] != split_id(job.id)[0]
-        if is_another and (other.user, other.spec.name) == (job.user, job.spec.name):
-            return f"it is a singleton, and job {name}, which still runs, may have its name"
-    return None
 
 
 def check_renaming(state: State, job: Job, name: str, by: str) -> None:
@@ -71,7 +58,7 @@ def check_renaming(state: State, job: Job, name: str, by: str) -> None:
     pacing.charge(state, job.user, len(state.by_key[job.user]) // DEPENDENCIES_A_STEP)
     for other in sorted(_unfinished(state, job.user, *names), key=_order):
         earlier, later = sorted((job, other), key=_order)
-        if split_id(other.id)[0] != split_id(job.id)[0] and _is_singleton(later.spec):
+        if split_id(other.id)[0] != split_id(job.id)[0] and is_singleton(later.spec):
             what = f"whether job {later.id}, a singleton, waits for job {earlier.id}"
             advice = f"cancel job {job.id}, and submit it under that name"
             raise Refused("conflict", f"the new name would change {what}; {advice}")
@@ -81,7 +68,7 @@ def _order(job: Job) -> tuple[int, str, int]:
     return id_order(job.id)
 
 
-def _is_singleton(spec: JobSpec) -> bool:
+def is_singleton(spec: JobSpec) -> bool:
     return SINGLETON in (spec.dependency or "").split(",")
 
 

@@ -21,7 +21,7 @@ from hocket.model.calendar import Reservation
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import AGENT_SILENT_S
 from hocket.model.spec import LONGEST_LIMIT_S, JobSpec
-from hocket.scheduler.core.attempts import holds, stop_proposals
+from hocket.scheduler.core.attempts import doubts, stop_proposals
 from hocket.scheduler.core.jobs import admission, dependencies, job_control, pacing
 from hocket.scheduler.core.state import calendar, elements
 from hocket.scheduler.core.state.commands import Refused, Update
@@ -60,7 +60,7 @@ def update(state: State, command: Update) -> Done:
     if silent := sorted(state.silent.intersection(servers)):
         names = words.listing(list(map(state.server_name, silent)))
         sequel = f" But the old limit holds on {names}, until the agent there is heard again."
-    if doubt := holds.why_it_may_have_begun(state, job):
+    if doubt := doubts.why_it_may_have_begun(state, job):
         sequel += f" But that reaches no run that began after the backup, and {doubt}."
     return Done(f"Job {job.id} has {_in_words(change)}.{_at_its_size(job, change)}{sequel}")
 

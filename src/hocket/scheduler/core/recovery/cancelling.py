@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import STATES_NAMED, Done
 from hocket.model.arrays import split_id
-from hocket.scheduler.core.attempts import holds, lifecycle
+from hocket.scheduler.core.attempts import doubts, lifecycle
 from hocket.scheduler.core.jobs import job_control
 from hocket.scheduler.core.state import commands, elements
 from hocket.scheduler.core.state.commands import Refused
@@ -22,7 +22,7 @@ def cancel(state: State, command: commands.Cancel) -> Done | None:
     if job.is_finished or job.cancelled:
         return None
     begun, spared = _running_though_held(state, job), set[str]()
-    if "held" in states and "running" not in states and holds.why_it_may_have_begun(state, job):
+    if "held" in states and "running" not in states and doubts.why_it_may_have_begun(state, job):
         if server := state.unheard_server():
             advice = "try again later, or cancel it whatever its state"
             raise Refused("conflict", f"job {job.id} may be running on {server}; {advice}")

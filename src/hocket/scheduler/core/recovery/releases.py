@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from hocket.model import size_range, words
 from hocket.model.api import Done
 from hocket.model.arrays import split_id
-from hocket.model.messages import RELEASED_ATTEMPTS
-from hocket.scheduler.core.attempts import holds, resources
+from hocket.model.messages import RELEASED_ATTEMPTS, Status
+from hocket.scheduler.core.attempts import doubts, holds, resources
 from hocket.scheduler.core.jobs import dependencies, forgotten_keys, job_control
 from hocket.scheduler.core.state import commands, elements
 from hocket.scheduler.core.state.commands import Refused
@@ -60,14 +60,14 @@ def _objection(state: State, job: Job, accelerators: int | None) -> str | None:
         return f"job {job.id} cannot run again, since a restore forgot its submission; {advice}"
     if job.recovered.released_to is not None:
         return f"job {job.id} is held, because {holds.why_held(state, job)}; {advice}"
-    if holds.may_have_run_untold(state, job):
+    if doubts.may_have_run_untold(state, job):
         why = "a server has run more released jobs than it can list"
         return f"job {job.id} may have run after an earlier restore, since {why}; {advice}"
     has_limit = job.is_element and elements.limit_of(job)  # which no orphan counts against
     doubt = state.why_it_may_run(split_id(job.id)[0] if has_limit else job.id)
     if job.may_repeat and not doubt and (other := forgotten_keys.why_one_may_run(state, job)):
         doubt = f"{other}, and may have the same key"
-    if doubt := doubt or dependencies.why_a_namesake_may_run(state, job):
+    if doubt := doubt or _why_a_namesake_may_run(state, job):
         return f"job {job.id} cannot be released yet, because {doubt}"
     return _objection_to_size(state, job, accelerators)
 
@@ -117,3 +117,32 @@ def _is_size_forgotten(job: Job) -> bool:
     progress = set(map(attempt.progress, range(attempt.width)))
     has_run = progress == {"ran"} and not attempt.order("withdrawal")
     return not has_run and attempt.number <= job.totals.withdrawn + 1
+
+
+def _why_a_namesake_may_run(state: State, job: Job) -> str | None:
+    """For a singleton's release. It awaits earlier jobs anyway, but a later one may have begun."""
+    if not dependencies.is_singleton(job.spec):
+        return None
+    spared = (each for number in sorted(state.orphans) for each in state.servers[number].spared)
+    for name in *sorted(each.id for each in state.placed() if each.restored), *spared:
+        other = state.jobs.get(name, job)  # one with no ticket may have any name
+        is_another = split_id(name)[0] != split_id(job.id)[0]
+        if is_another and (other.user, other.spec.name) == (job.user, job.spec.name):
+            return f"it is a singleton, and job {name}, which still runs, may have its name"
+    return None
+
+
+def note_released(state: State, number: int, status: Status) -> None:
+    """Records that a server has already run jobs that an operator released.
+
+    The state does not know of those runs if the same backup has been restored a second time.
+    """
+    ledger = state.ledger
+    if state.servers[number].unheard or status.untold_attempt < 1000 * ledger.restored_s:
+        ledger.recovery.untold_attempt = max(ledger.recovery.untold_attempt, status.untold_attempt)
+    for task in status.released:
+        job = state.jobs.get(task.job)
+        if job and not job.is_finished and task.attempt > job.attempt:
+            job = job.with_recovered(released_to=number)
+            waits = job.state == "held" and not job.cancelled
+            state.put_job(replace(job, reason=holds.why_held(state, job)) if waits else job)

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.arrays import split_id
 from hocket.model.messages import RELEASED_ATTEMPTS, Status, TaskStatus
-from hocket.scheduler.core.recovery import adoption, revival
+from hocket.scheduler.core.recovery import adoption, releases, revival
 from hocket.scheduler.core.servers import presence, replaced_machines
 from hocket.scheduler.core.state import tickets
 from hocket.scheduler.core.state.commands import Reported
@@ -56,6 +56,8 @@ def report(state: State, command: Reported) -> None:
     for task in status.tasks if state.servers[number].spared else ():
         if task.exit:
             adoption.note_exit(state, number, _sighting(state, command, task))
+    if is_new:
+        releases.note_released(state, number, status)
     presence.report(state, command)
     if is_new:
         _end_what_has_finished(state, number, status)

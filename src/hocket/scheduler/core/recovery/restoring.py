@@ -25,7 +25,7 @@ from hocket.scheduler.core.servers import replaced_machines
 from hocket.scheduler.core.servers.presence import disowned
 from hocket.scheduler.core.state.commands import Restored, Unlisted
 from hocket.scheduler.core.state.recovery import Gap
-from hocket.scheduler.core.state.server import FORGOTTEN_REPLICA, PowerOrder, Server
+from hocket.scheduler.core.state.server import FORGOTTEN_REPLICA, PowerOrder
 from hocket.scheduler.core.state.state import State
 
 FORGOTTEN_CALL_S = 3600.0  # an unknown agent that first calls later is taken for a new server's
@@ -49,7 +49,7 @@ def begin_again(state: State, command: Restored) -> None:
         silent = disowned(state, server)
         if server.replica is not None or not server.tasks:  # or they would pay for its silence
             silent = replace(silent, silent_since_s=ledger.uptime_s)
-        silent = replace(silent, backup_table=table_to_compare(state, server))
+        silent = replace(silent, backup_table=server.launch_table or server.backup_table)
         orders = server.power_orders + forgotten
         state.put_server(number, replace(silent, gap=server.gap or gap, power_orders=orders))
     for array in list(state.arrays):
@@ -63,10 +63,6 @@ def begin_again(state: State, command: Restored) -> None:
     for job in sorted(state.placed(), key=lambda job: job.id):  # alike on every replica
         job = without_proposal(state, job).with_attempt(standby=False)
         state.put_job(replace(job, restored=True, version=beyond))
-
-
-def table_to_compare(state: State, server: Server) -> str:
-    return server.launch_table or server.backup_table
 
 
 def note_unlisted(state: State, command: Unlisted) -> None:

@@ -9,9 +9,7 @@ from hocket.model import size_range, words
 from hocket.model.api import Done
 from hocket.model.messages import (
     MAX_LOST_PEERS,
-    CheckState,
     Desired,
-    Exit,
     Launch,
     Status,
     TaskStatus,
@@ -22,7 +20,6 @@ from hocket.model.use import Consumed
 from hocket.scheduler.core.attempts import (
     gang_ports,
     hangs,
-    holds,
     measuring,
     save_advice,
     standby,
@@ -201,7 +198,7 @@ def report(state: State, command: Reported) -> None:
     if status.problem and status.problem != server.problem:
         state.changes.notes.append(f"{state.server_name(number)} takes no jobs: {status.problem}.")
     server = replace(server, problem=status.problem, sick=status.sick, incomplete=status.incomplete)
-    server = replace(server, check=check_of(state, status))
+    server = replace(server, check=status.check)
     if status.incomplete:
         state.put_server(number, server)
         standby.note_readiness(state, number, None)
@@ -236,10 +233,6 @@ def report(state: State, command: Reported) -> None:
     standby.note_readiness(state, number, status)
 
 
-def check_of(state: State, status: Status) -> CheckState | None:
-    return status.check
-
-
 def _revoke_older_credentials(state: State, command: Reported) -> None:
     """They are turned away from now on in any case, but a revocation outlasts a restore."""
     is_newer = 0 < state.servers[command.server].issued_ms < command.issued_ms
@@ -269,7 +262,7 @@ def _note_progress(
     state: State, task: Task, seen: TaskStatus, loss: float = 0.0, used: Consumed | None = None
 ) -> None:
     row, end = state.row_of(task), seen.exit
-    if not row.started and (end is None or shows_a_start(state, end)):
+    if not row.started and (end is None or end.save or end.cause in ("exited", "time_limit")):
         tasks.started(state, task)
     if seen.limit_version > row.limit_version:
         job = state.jobs[task.job]
@@ -290,10 +283,6 @@ def _note_progress(
     stop_proposals.note_report(state, task, seen)
 
 
-def shows_a_start(state: State, end: Exit) -> bool:
-    return bool(end.save) or end.cause in ("exited", "time_limit")
-
-
 def account_for(state: State, number: int, server: Server) -> None:
     """Stores a server that reported or was fenced, and notes what may have waited for that."""
     old = state.servers[number]
@@ -305,7 +294,6 @@ def account_for(state: State, number: int, server: Server) -> None:
 
 def _register(state: State, number: int, status: Status) -> Server:
     server = state.servers[number]
-    holds.note_released(state, number, status)
     orphans = _orphans(server, status)
     state.changes.notes.append(
         f"The agent of {state.server_name(number)} registered as {status.incarnation}, "
@@ -320,7 +308,7 @@ def _register(state: State, number: int, status: Status) -> Server:
         backup_table="",
         machine=status.machine,
         problem=status.problem,
-        check=check_of(state, status),
+        check=status.check,
         sick=status.sick,
         incomplete=False,
         orphans=tuple(sorted(orphans)),
