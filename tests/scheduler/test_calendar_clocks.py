@@ -126,16 +126,46 @@ def test_a_job_that_one_clock_kept_out_starts_once_that_is_set_right(site):
     assert site.state.jobs["1"].state == "running"
 
 
-def test_a_job_that_one_clock_keeps_out_of_its_own_reservation_is_told_so(site):
-    site.write(commands.Reserve(NewReservation("ours", duration_s=3600, users=("alice",))))
-    (wrong := site.nodes[site.state.ledger.leader - 1]).clock_error_s = 7200
-    site.wait(5.0)
+def submit_to_a_reservation(site, start_s):
+    entry = NewReservation("ours", start_s, duration_s=3600, users=("alice",))
+    site.write(commands.Reserve(entry))
     site.write(commands.Submit("alice", "key", JobSpec(("sleep", "1000"), 8, reservation="ours")))
-    site.wait(10.0)
-    assert "clocks" in next(places.reasons(site.state, site.state.jobs["1"]))
-    wrong.clock_error_s = 0
+    site.wait(15.0)
+    return site.state.jobs["1"]
+
+
+@pytest.mark.parametrize("error_s", [-3600, 7200])
+@pytest.mark.parametrize(("wrong", "is_one_down"), [(0, False), (1, False), (1, True)])
+def test_one_wrong_clock_keeps_no_job_out_of_its_own_reservation(site, error_s, wrong, is_one_down):
+    leader, start_s = site.state.ledger.leader, site.state.ledger.date_s
+    if is_one_down:
+        site.nodes[leader - 2].crash()
+    site.nodes[leader - wrong].clock_error_s = error_s
     site.wait(20.0)
-    assert site.state.jobs["1"].state == "running"
+    assert submit_to_a_reservation(site, start_s).state == "running"
+
+
+@pytest.mark.parametrize("wrong", range(3))
+def test_nor_one_that_has_been_wrong_from_the_start(wrong):
+    with closing(World(seed=0)) as world:
+        world.network.nodes[wrong].clock_error_s = 7200
+        site = Site(world)
+        site.wait(20.0)
+        assert submit_to_a_reservation(site, site.state.ledger.date_s).state == "running"
+
+
+@pytest.mark.parametrize("third", ["is up", "is down", "comes back"])
+def test_a_right_clock_keeps_it_out_however_many_have_jumped_into_the_reservation(site, third):
+    leader, start_s = site.state.ledger.leader, site.state.ledger.date_s + 3600
+    restart = None if third == "is up" else site.world._crash_replica((leader - 2) % 3)
+    for number in range(1 if third == "is down" else 2):
+        site.nodes[leader - number].clock_error_s = 4000
+    site.wait(20.0)
+    if third == "comes back":
+        restart()
+        site.wait(20.0)
+    job = submit_to_a_reservation(site, start_s)
+    assert job.state == "queued" and "clocks" in next(places.reasons(site.state, job))
 
 
 def test_nor_does_it_ask_a_job_too_late(site):

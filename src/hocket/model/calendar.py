@@ -37,6 +37,7 @@ class Reservation(Struct, frozen=True, omit_defaults=True, gc=False):
     end_was_given: bool = False  # and not its duration
     # How far ahead of the date each clock is that must allow a start. It is never stored.
     clocks_s: tuple[float, ...] = (0.0,)
+    own_clocks_s: tuple[float, ...] = (0.0,)  # those by which it must be on, for its own jobs
     first_job: int = 0  # an earlier job that names it meant another of that name
 
     @property

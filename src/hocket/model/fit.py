@@ -74,7 +74,7 @@ def _lack(asked: str, servers: Servers, given: str) -> str:
 
 def _outside_its_reservation(job: Request, scene: Scene) -> Iterator[Bar]:
     if own := own_of(job, scene.calendar, scene.now_s):
-        is_on = all(own.start_s <= scene.now_s + it < own.end_s for it in own.clocks_s)
+        is_on = all(own.start_s <= scene.now_s + it < own.end_s for it in own.own_clocks_s)
         inside = scene.servers_of(own) if is_on else NO_SERVERS
         is_doubted = not is_on and own.start_s <= scene.now_s < own.end_s
         doubt = " That is not now, by one of the replicas' clocks." * is_doubted

@@ -12,6 +12,7 @@ from hocket.scheduler.core.attempts import (
     hangs,
     lifecycle,
     loans,
+    measuring,
     resources,
     save_advice,
     sick_servers,
@@ -155,6 +156,7 @@ def apply(state: State, entry: Entry) -> Changes:
     ledger = state.ledger
     changes = state.changes = Changes()
     resources.note_former_sizes(state)
+    measuring.note_entry(state, entry)
     if entry.epoch != ledger.epoch:
         ledger.epoch, ledger.leader, ledger.successor = entry.epoch, entry.leader, None
         ledger.generation += 1
@@ -166,7 +168,7 @@ def apply(state: State, entry: Entry) -> Changes:
         ledger.origin_s = entry.at_s - entry.uptime_s
     if has_clock_moved or passed_s >= history.OUTAGE_S:
         history.put_off_reading(state)
-    upkeep.advance(state, has_clock_moved, entry.other_clocks_s)
+    upkeep.advance(state, has_clock_moved, entry)
     ledger.fair_share.count(ledger.uptime_s)
     history.read_usage(state)
     _ring_alarms(state)

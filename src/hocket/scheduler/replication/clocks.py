@@ -5,24 +5,27 @@ taken at the most that it has lately shown. The last greeting before that time c
 replica that was paused reads only old ones at first.
 
 Nothing shows which clocks are right. So each entry also says how far the others are from its date,
-and a job is placed only where the calendar allows it by every one of them.
+and a job keeps out of others' entries by every one of them. `Ledger.calendar_by_every_clock` says
+which of them must also let a job into its own.
 """
 
 from collections import defaultdict, deque
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
+from hocket.scheduler.core.state.commands import Agreeing
 from hocket.scheduler.timeouts import CLOCKS_AGREE_S, CLOCKS_KEPT_S
 
 
 class Dating(NamedTuple):
     date_s: float
     other_clocks_s: tuple[float, ...]  # as in `Entry`
+    agreeing: Agreeing
 
 
 class Clocks:
     def __init__(self, replicas: int) -> None:
-        self._majority = replicas // 2 + 1
+        self._replicas, self._majority = replicas, replicas // 2 + 1
         # By replica: when each greeting came, and how far its date was ahead of that.
         self._heard = defaultdict[int, deque[tuple[float, float]]](deque)
 
@@ -45,4 +48,7 @@ class Clocks:
     def dating(self, own_s: float, peers: Collection[int], at_s: float) -> Dating:
         date_s = self.corrected_s(own_s, peers, at_s)
         ahead_s = (each - date_s for each in (own_s, *self.readings_s(peers, at_s)))
-        return Dating(date_s, tuple(sorted(it for it in ahead_s if abs(it) > CLOCKS_AGREE_S)))
+        others_s = tuple(sorted(it for it in ahead_s if abs(it) > CLOCKS_AGREE_S))
+        if (agreeing := 1 + len(peers) - len(others_s)) == self._replicas:
+            return Dating(date_s, others_s, "all")
+        return Dating(date_s, others_s, "most" if agreeing >= self._majority else "few")

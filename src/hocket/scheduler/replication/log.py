@@ -22,7 +22,7 @@ from typing import Protocol
 from msgspec import Raw, msgpack
 
 from hocket.model.formats import STATE, Decoder
-from hocket.scheduler.core.state.commands import Entry
+from hocket.scheduler.core.state.commands import Agreeing, Entry
 from hocket.scheduler.core.state.snapshot import Loader
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.upgrade import old_release
@@ -90,9 +90,10 @@ def encode_entry(
     uptime_s: float,
     batch: list[Raw],
     other_clocks_s: tuple[float, ...] = (),
+    agreeing: Agreeing = "few",
 ) -> bytes:
     """An `Entry`, from proposals that are already encoded."""
-    return STATE.encode((epoch, position, leader, at_s, batch, uptime_s, other_clocks_s))
+    return STATE.encode((epoch, position, leader, at_s, batch, uptime_s, other_clocks_s, agreeing))
 
 
 def position_of(data: bytes) -> int:

@@ -113,11 +113,13 @@ class Calendar(Feature):
     def _closed_by(self, ahead_s, job, stay_s):
         """A clock that disagrees with the date. A job waits until it allows the start too."""
         ledger, meant = self.state.ledger, self._meant.get(job.id.partition("_")[0])
-        now_s, closed = ledger.date_s + ahead_s, set()
+        now_s, closed, agreed_s = ledger.date_s + ahead_s, set(), ledger.agreed_origin_s
+        due_s = agreed_s and agreed_s + ledger.uptime_s  # had no clock moved since all agreed
+        is_heeded = not due_s or abs(now_s - due_s) <= abs(ledger.date_s - due_s)
         for it in ledger.calendar:
             if it.reason != meant and it.start_s - stay_s < now_s < it.end_s:
                 closed.update(numbers_in(it.servers))
-            elif it.reason == meant and not it.start_s <= now_s < it.end_s:
+            elif it.reason == meant and is_heeded and not it.start_s <= now_s < it.end_s:
                 closed.update(range(len(self.state.servers)))
         return closed
 

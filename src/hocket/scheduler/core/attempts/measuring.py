@@ -6,7 +6,8 @@ that nobody has counted can only make a start or an end look later than it was. 
 start that any report shows is the truest, and the end lies no further from it than the task ran.
 
 A task that is lost with no record is charged until its server was found silent. It may have run on
-behind a cut, so its end has the date of the proof that it is gone.
+behind a cut, so its end has the date of the proof that it is gone. A reading from before its server
+was last heard comes from an old or unwritable disk, and is no record either.
 
 Fair share counts a task from when it is heard to run, and is put right with each change here.
 """
@@ -14,6 +15,7 @@ Fair share counts a task from when it is heard to run, and is put right with eac
 import math
 
 from hocket.model.messages import Exit, TaskStatus
+from hocket.scheduler.core.state.commands import Entry
 from hocket.scheduler.core.state.costs import share_of, unheard_run_s
 from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
@@ -24,6 +26,22 @@ NOISE_S = 0.1  # nor this one a change of the record
 DRIFT = 2e-4  # of one machine's clock against another's
 LAST_READING_S = 1.0  # a task that lost its power may have outlived its record by so much
 MOST_UNDATED_S = 86_400.0  # that a server is believed beyond what both dates and uptime allow
+STEADY_GAP_S = 2.0  # at most, between the entries of a log that works
+NOTICED_S = 20.0  # such a log hears of any silence within this, which is beyond `UNNOTICED_S`
+
+
+def note_entry(state: State, entry: Entry) -> None:
+    """Before it is applied. Outages can put off the news of a silence for any time."""
+    ledger = state.ledger
+    if entry.epoch != ledger.epoch or entry.uptime_s > ledger.uptime_s + STEADY_GAP_S:
+        ledger.heard_after_s, ledger.steady_since_s = heard_after_s(state), entry.uptime_s
+
+
+def heard_after_s(state: State) -> float:
+    """An uptime after which every server that is not silent has been heard."""
+    ledger = state.ledger
+    noticed_s = ledger.uptime_s - NOTICED_S
+    return noticed_s if noticed_s >= ledger.steady_since_s else ledger.heard_after_s
 
 
 def has_news(state: State, task: Task, seen: TaskStatus) -> bool:
@@ -44,6 +62,8 @@ def note_report(state: State, task: Task, seen: TaskStatus, held_s: float, serve
             note_unmeasured_end(state, task, seen.exit, server)
         elif seen.starting and not known:
             _put(state, task, Times(state.ledger.at_s, state.ledger.uptime_s, is_early=True))
+    elif seen.ended_unseen and known and _is_stale(state, seen.ran_s, known, server):
+        note_unmeasured_end(state, task, Exit("lost"), server)
     elif seen.exit or seen.success:
         ran_s = _believed_s(state, task, seen.ran_s)
         ago_s = _since_its_end_s(state, task, ran_s, seen.ended_ago_s + held_s)
@@ -77,6 +97,11 @@ def note_unmeasured_end(state: State, task: Task, end: Exit, server: Server) -> 
         _put_end(state, task, ran_s, now_s - server.silent_since_s)
     else:
         _put_end(state, task, times.ran_by_s(now_s))
+
+
+def _is_stale(state: State, ran_s: float, known: Times, server: Server) -> bool:
+    heard_s = server.heard_after_s if server.replica is None else heard_after_s(state)
+    return ran_s + LAST_READING_S < known.ran_by_s(heard_s)
 
 
 def _since_placement_s(state: State, task: Task) -> float:

@@ -10,7 +10,7 @@ from hocket.model.job import LAUNCH_SLACK_S, LEAVING_SLACK_S
 from hocket.scheduler.core.attempts import orders, stop_proposals, vacating
 from hocket.scheduler.core.calendar import changes, choosing
 from hocket.scheduler.core.state import calendar, leaving, places
-from hocket.scheduler.core.state.commands import Command, MakeWay, MendReservation
+from hocket.scheduler.core.state.commands import Command, Entry, MakeWay, MendReservation
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
@@ -18,9 +18,11 @@ LOOK_S = 5.0
 SILENCE_S = 30.0  # a server that is silent for less may only be reconnecting
 
 
-def advance(state: State, has_clock_moved: bool, other_clocks_s: tuple[float, ...]) -> None:
+def advance(state: State, has_clock_moved: bool, entry: Entry) -> None:
     """An entry stays until it has ended by every clock, and comes back if one is set back."""
-    ledger = state.ledger
+    ledger, other_clocks_s = state.ledger, entry.other_clocks_s
+    if entry.agreeing == "all" or (entry.agreeing == "most" and ledger.agreed_origin_s is None):
+        ledger.agreed_origin_s = ledger.origin_s
     if not (entries := ledger.past_calendar + ledger.calendar):
         return
     pairs = zip_longest(other_clocks_s, ledger.other_clocks_s, fillvalue=0.0)

@@ -567,6 +567,9 @@ class Proposal(Struct, frozen=True, array_like=True):
     command: Command
 
 
+Agreeing = Literal["all", "most", "few"]
+
+
 class Entry(Struct, frozen=True, array_like=True):
     epoch: int
     position: int
@@ -575,6 +578,7 @@ class Entry(Struct, frozen=True, array_like=True):
     proposals: tuple[Proposal, ...] = ()
     counted_s: float | None = None  # see `Leadership.uptime_s`; older entries have only a date
     other_clocks_s: tuple[float, ...] = ()  # how far ahead of `at_s` each is that disagrees
+    agreeing: Agreeing = "few"  # of all replicas' clocks, those in reach that show `at_s`
 
     @property
     def uptime_s(self) -> float:

@@ -59,6 +59,8 @@ class Ledger(Struct):
     at_s: float = 0.0  # the date, to be shown to people; the leader's clock may be wrong
     uptime_s: float = 0.0  # for the planner, and all else that measures time, since it never jumps
     origin_s: float = 0.0  # the date less the uptime
+    steady_since_s: float = 0.0  # the uptime of the last election, or pause between entries
+    heard_after_s: float = 0.0  # `measuring.heard_after_s`, just before that
     generation: int = 0  # rises whenever the planner must be built anew
     next_job: int = 1
     first_version: int = 1
@@ -93,6 +95,7 @@ class Ledger(Struct):
     answers: dict[str, dict[bytes, str]] = {}
     calendar: tuple[Reservation, ...] = ()  # by their starts, until they have ended
     other_clocks_s: tuple[float, ...] = ()  # as in `Entry`, while there is a calendar
+    agreed_origin_s: float | None = None  # `origin_s`, when all clocks last agreed
     past_calendar: tuple[Reservation, ...] = ()  # the last to end, in case the clock was wrong
     former_sizes: FormerSizes | None = None
     unanswered: tuple[Unanswered, ...] = ()
@@ -121,10 +124,18 @@ class Ledger(Struct):
 
     @property
     def calendar_by_every_clock(self) -> tuple[Reservation, ...]:
-        """For placing a job."""
+        """For placing a job.
+
+        A clock that has left the others does not keep a job out of its own entry. Nothing shows who
+        is right, but the log knows who has moved since all clocks last agreed.
+        """
         if not self.other_clocks_s:
             return self.calendar
-        return tuple(replace(it, clocks_s=(0.0, *self.other_clocks_s)) for it in self.calendar)
+        every_s = own_s = (0.0, *self.other_clocks_s)
+        if self.agreed_origin_s is not None:
+            moved_s = self.origin_s - self.agreed_origin_s
+            own_s = tuple(it for it in every_s if abs(moved_s + it) <= abs(moved_s))
+        return tuple(replace(it, clocks_s=every_s, own_clocks_s=own_s) for it in self.calendar)
 
     @property
     def date_s(self) -> float:

@@ -85,6 +85,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     replica: int | None = None  # or relay, that holds its agent's connection; see `model.relays`
     # The uptime when it last fell silent, which identifies that silence.
     silent_since_s: float = 0.0
+    heard_after_s: float = 0.0  # `measuring.heard_after_s`, as that silence was logged
     found_silent_after: Downtime = NO_DOWNTIME  # if that silence was logged as an outage ended
     connected_s: float = 0.0  # the uptime when its agent last started, or came to that replica
     tasks: tuple[Task, ...] = ()
