@@ -13,14 +13,16 @@ import traceback
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
+from hocket.agent.shim.absent_ranks import AbsentRanks
 from hocket.agent.shim.agreement import ENDS_TOLD, Agreement, End, children_of
 from hocket.agent.shim.job_clock import JobClock
 from hocket.agent.shim.marked_loops import MarkedLoops
-from hocket.agent.shim.orders import CHANNEL, Json, Orders, owner_of
+from hocket.agent.shim.orders import Json, Orders, owner_of
 from hocket.agent.shim.peers import calling
-from hocket.agent.shim.rank_directory import RankDirectory
+from hocket.agent.shim.rank_directory import RankDirectory, Requests, ask_homes
 from hocket.agent.shim.tapped_traffic import TappedTraffic
 from hocket.agent.timeouts import PEER_ANSWERS_S
 from hocket.gate import channel
@@ -34,14 +36,19 @@ FIRST_WORD_S, RAREST_WORD_S = 1.0, 60.0  # between two from the first server
 
 _SEARCH_SHARE = 0.01  # of a core, at most
 _CLOCK_STEP_S = 0.05
+_CALLS_AT_ONCE = 16  # each gets all their requests, which must fit in one line
 
 
 class Follower:
-    def __init__(self, orders: Orders, folder: Path, holds: bool, clock: JobClock) -> None:
+    def __init__(
+        self, orders: Orders, folder: Path, holds: bool, clock: JobClock, gate_file: int
+    ) -> None:
         """Without `holds` it only watches."""
         self._orders, self._holds, self._clock = orders, holds, clock
+        self._gate_file = gate_file
         self._node_rank, self._servers = orders["node_rank"], len(orders["peers"])
         self._directory = RankDirectory(self._node_rank, self._servers)
+        self.absent = AbsentRanks(f"server {orders['environment'].get('HOCKET_SERVER')}")
         owner = (owner_of(orders) or [os.geteuid()])[0]
         self._traffic = TappedTraffic(folder, owner, self._node_rank, self._directory)
         self._runs, self._part = Runs(), bytearray(channel.FOLLOWER_BYTES)
@@ -50,6 +57,7 @@ class Follower:
         self._offset: int | None = None  # from those numbers to the job's, once it is known
         self._written_ms, self._next_number = 0.0, 1
         self._agreed: Agreement | None = None
+        self._passed_on: Agreement | None = None
         self._has_burst = self._has_own_gate = False
         self._origin_s = time.time() - time.monotonic()
         self._searched: tuple[float, float, int] = 0.0, 0.0, 0  # when, how long, the transfers
@@ -62,8 +70,11 @@ class Follower:
 
     def hear(self, body: Json) -> Json:
         """For another shim's request, on a thread of its own."""
-        if "ranks" in body:
-            return self._directory.hear(body["ranks"])
+        body = body[str(self._node_rank)]
+        if "wanted" in body:
+            return self._directory.hear(body)
+        if "counts" in body:
+            return self.absent.hear(body)
         word = Agreement.from_json(body["agreement"])
         if self._node_rank and word.serial > (self._agreed.serial if self._agreed else 0):
             self._agreed = word
@@ -96,7 +107,7 @@ class Follower:
             return Order()
         self._recent += loops.add(new_runs, transfers)
         self._write_loops()
-        if timing := channel.unpack_timing(os.pread(CHANNEL, channel.TIMING_BYTES, 0)):
+        if timing := channel.unpack_timing(os.pread(self._gate_file, channel.TIMING_BYTES, 0)):
             loops.follow(timing, time.time_ns() // 1000)
         return loops.order() if self._may_hold() else Order()
 
@@ -108,7 +119,7 @@ class Follower:
 
     def _look_around(self) -> None:
         self._traffic.look_for_taps()
-        self._has_own_gate = channel.has_gate(os.pread(CHANNEL, channel.SENT_OFFSET, 0))
+        self._has_own_gate = channel.has_gate(os.pread(self._gate_file, channel.SENT_OFFSET, 0))
         self._search_if_due()
         if self._node_rank == 0 and self._loops and time.monotonic() >= self._word_at_s:
             self._give_word(self._loops.marker)
@@ -118,8 +129,11 @@ class Follower:
             news = Followed(time.monotonic(), transfers, self._may_hold())
             self._part[channel.FOLLOWER_NEWS] = channel.pack_followed(news)
             with suppress(OSError):  # the job has filled its /dev/shm
-                os.pwrite(CHANNEL, self._part, channel.CHANNEL_BYTES)
-        if self._directory.is_due:
+                os.pwrite(self._gate_file, self._part, channel.CHANNEL_BYTES)
+        if self._loops:
+            loop_s = self._loops.marker.loop_us / 1e6
+            self.absent.look(transfers, loop_s, self._traffic.communicators)
+        if self._directory.is_due or self.absent.is_due:
             self._has_news.set()
 
     def _search_if_due(self) -> None:
@@ -197,17 +211,29 @@ class Follower:
         self._has_news.set()
 
     def _keep_talking(self) -> None:
-        passed_on, children = None, children_of(self._node_rank, self._servers)
         while self._has_news.wait() and not self._clock.is_over.is_set():
             self._has_news.clear()
-            word = self._agreed if children and self._agreed != passed_on else None
-            if word or self._directory.is_due:
-                passed_on = word or passed_on
-                with suppress(Exception), calling(self._orders, "tap", PEER_ANSWERS_S) as call:
-                    if word:
-                        call(children, {"agreement": word._asdict()})
-                    if self._directory.is_due:
-                        self._directory.exchange(call)
+            with suppress(Exception):  # the job has the key too, and may answer anything
+                self._talk()
+
+    def _talk(self) -> None:
+        ask = partial(ask_homes, self._call, self._node_rank, self._servers)
+        if (word := self._agreed) and word != self._passed_on:
+            self._passed_on, children = word, children_of(self._node_rank, self._servers)
+            self._call({child: {"agreement": word._asdict()} for child in children})
+        if self._directory.is_due:
+            self._directory.exchange(ask)
+        if self.absent.is_due:
+            self.absent.compare(ask)
+
+    def _call(self, requests: Requests) -> dict[int, Json]:
+        answers: dict[int, Json] = {}
+        ranks = list(requests)
+        for at in range(0, len(ranks), _CALLS_AT_ONCE):
+            some = {rank: requests[rank] for rank in ranks[at : at + _CALLS_AT_ONCE]}
+            with suppress(OSError), calling(self._orders, "tap", PEER_ANSWERS_S) as call:
+                answers |= call(list(some), {str(rank): body for rank, body in some.items()})
+        return answers
 
 
 def _is_the_same(found: Marker, kept: Marker) -> bool:

@@ -7,19 +7,22 @@ peers. It asks until it knows, ever more rarely, and is then silent.
 
 import time
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 from hocket.agent.shim.orders import Json
-from hocket.agent.shim.peers import Call
 
 Rank = tuple[int, int]  # a communicator's name, and a rank of it
+Row = tuple[int, ...]  # which begins with those two
+Lists = Mapping[str, Sequence[Row]]
+Requests = Mapping[int, Json]  # by node rank
+Ask = Callable[[Lists, Callable[[Json], Json]], Iterator[tuple[Lists, Json]]]  # see `ask_homes`
 
 MOST_RANKS = 65_536  # in each of the tables
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.5, 60.0
 
-_BLOCK = 64
-_AT_ONCE = 1024  # ranks of each kind in one request
-_HOMES_AT_ONCE = 32
+BLOCK = 64
+
+_AT_ONCE = 192  # rows of each list, for one home
 
 
 class RankDirectory:
@@ -50,33 +53,21 @@ class RankDirectory:
         return bool(self._untold or self._wanted) and time.monotonic() >= self._ask_at_s
 
     def hear(self, body: Json) -> Json:
-        if (node_rank := int(body["node_rank"])) not in range(self._servers):
-            raise ValueError("the node rank is out of bounds")
-        for rank in _ranks(body["own"]):
-            if self._home(rank) == self._node_rank:
-                if len(self._at_home) >= MOST_RANKS:
-                    del self._at_home[next(iter(self._at_home))]
-                self._at_home[rank] = node_rank
-        found = (rank for rank in _ranks(body["wanted"]) if rank in self._at_home)
+        for name, place, node_rank in (map(int, each) for each in body["own"]):
+            if len(self._at_home) >= MOST_RANKS:
+                del self._at_home[next(iter(self._at_home))]
+            self._at_home[name, place] = node_rank
+        found = (rank for rank in map(tuple, body["wanted"]) if rank in self._at_home)
         return {"found": [[*rank, self._at_home[rank]] for rank in found]}
 
-    def exchange(self, call: Call) -> None:
+    def exchange(self, ask: Ask) -> None:
         self._ask_at_s = time.monotonic() + self._pause_s
         self._pause_s = min(2 * self._pause_s, LONGEST_PAUSE_S)
         self._wanted.difference_update(self._known.copy())
-        untold, wanted = self._by_home(self._untold), self._by_home(self._wanted)
-        homes = sorted({*untold, *wanted})
-        for at in range(0, len(homes), _HOMES_AT_ONCE):
-            some = homes[at : at + _HOMES_AT_ONCE]
-            told = [rank for home in some for rank in untold[home]][:_AT_ONCE]
-            asked = [rank for home in some for rank in wanted[home]][:_AT_ONCE]
-            body = {"node_rank": self._node_rank, "own": told, "wanted": asked}
-            answers = {home: self.hear(body) for home in some if home == self._node_rank}
-            if others := [home for home in some if home != self._node_rank]:
-                answers |= call(others, {"ranks": body})
-            self._untold.difference_update(rank for rank in told if self._home(rank) in answers)
-            for answer in answers.values():
-                self._learn(answer)
+        own = [(*rank, self._node_rank) for rank in self._untold.copy()]
+        for asked, answer in ask({"own": own, "wanted": list(self._wanted.copy())}, self.hear):
+            self._untold.difference_update(each[:2] for each in asked["own"])
+            self._learn(answer)
 
     def _learn(self, answer: Json) -> None:
         for name, place, server in answer["found"]:
@@ -90,15 +81,21 @@ class RankDirectory:
             self._ask_at_s = min(self._ask_at_s, time.monotonic() + FIRST_PAUSE_S)
             self._pause_s = FIRST_PAUSE_S
 
-    def _home(self, rank: Rank) -> int:
-        return (rank[0] + rank[1] // _BLOCK) % self._servers
 
-    def _by_home(self, ranks: set[Rank]) -> dict[int, list[Rank]]:
-        by_home = defaultdict(list)
-        for rank in ranks.copy():
-            by_home[self._home(rank)].append(rank)
-        return by_home
-
-
-def _ranks(pairs: Iterable[tuple[int, int]]) -> list[Rank]:
-    return [(int(name), int(place)) for name, place in pairs]
+def ask_homes(
+    call: Callable[[Requests], dict[int, Json]],
+    node_rank: int,
+    servers: int,
+    lists: Lists,
+    hear: Callable[[Json], Json],
+) -> Iterator[tuple[Lists, Json]]:
+    """Gives each home its share of the lists. Yields those shares that were answered, and how."""
+    shares: dict[int, dict[str, list[Row]]] = defaultdict(lambda: {name: [] for name in lists})
+    for name, rows in lists.items():
+        for row in rows:
+            if len(share := shares[(row[0] + row[1] // BLOCK) % servers][name]) < _AT_ONCE:
+                share.append(row)
+    if own := shares.pop(node_rank, None):
+        yield own, hear(own)
+    for home, answer in call(shares).items():
+        yield shares[home], answer

@@ -75,6 +75,11 @@ class Steps:
         self.news = StepNews((orders.get("interactive") or {}).get("terminal") is not None)
         self.peers, self.clock = Peers(orders), JobClock(orders)
         self.worlds = Worlds(orders, self.peers.is_gone)
+        self.of_shims: dict[str, Callable[[Json], Json]] = {  # who hears each of their requests
+            "peer": self.peers.hear,
+            "worlds": self.worlds.hear,
+            "clock": self.clock.hear,
+        }
         self.stop_orders = StopOrders(orders["trainer"], TimeLimit(orders))
         self.containers = StepContainers(orders)
         self.have_saved = False  # then the codes of the wrappers that the shim kills are hidden
@@ -118,9 +123,8 @@ class Steps:
         is_for_this_job = (request["job"], request["key"]) == (orders["job"], orders["key"])
         if not (is_for_this_job and (is_own or request["user"] == orders["user"])):
             raise Refusal("not_found", "the job is not running on that server")
-        of_shims = {"peer": self.peers.hear, "worlds": self.worlds.hear, "clock": self.clock.hear}
         of_agents = {"lost": self.peers.pass_over, "stop": self.stop_orders.exchange}
-        if hear := (of_shims if is_own else of_agents).get(verb):
+        if hear := (self.of_shims if is_own else of_agents).get(verb):
             return hear(body)
         if verb == "tell" and is_own:
             return self._hear(name, body)

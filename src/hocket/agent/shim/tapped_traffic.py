@@ -23,7 +23,7 @@ class TappedTraffic:
     def __init__(self, folder: Path, owner: int, node_rank: int, directory: RankDirectory) -> None:
         self.transfers = 0  # ever read
         self.hides_holds = False
-        self.communicators: list[Communicator] = []  # of the processes that run
+        self.communicators: dict[int, list[Communicator]] = {}  # by sender, of those that run
         self._folder, self._owner, self._node_rank = folder, owner, node_rank
         self._directory = directory
         self._readers: dict[Path, TapReader] = {}
@@ -47,8 +47,8 @@ class TappedTraffic:
                         self._readers[Path(entry)] = TapReader(Path(entry), self._owner)
         readers = self._readers.values()
         self.hides_holds |= any(reader.hides_holds for reader in readers)
-        self.communicators = [each for reader in readers for each in reader.communicators()]
-        self._directory.add_own((each.name, each.rank) for each in self.communicators)
+        self.communicators = {id(reader): reader.communicators() for reader in readers}
+        self._directory.add_own(it[:2] for each in self.communicators.values() for it in each)
 
     def read(self) -> list[tuple[int, Transfer]]:
         """What has been sent to other servers since the last call, with each sender's number."""
