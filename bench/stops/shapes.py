@@ -11,8 +11,10 @@ SETTINGS: dict[str, dict] = {
     "not stoppable": {"stoppable": False},
     "time limit": {"event": "time limit"},
     "srun": {"srun": True},
+    "srun, not stoppable": {"srun": True, "stoppable": False},
     "two servers": {"servers": 2},
     "srun on two": {"srun": True, "servers": 2},
+    "srun on two, not stoppable": {"srun": True, "servers": 2, "stoppable": False},
     "container": {"contained": True},
     "stop": {"event": "stop"},
 }
@@ -39,7 +41,7 @@ def shapes(setting: str) -> list[tuple[str, Case]]:
         )
         for group, text in rows
     ]
-    if setting in ("time limit", "srun", "two servers", "srun on two"):
+    if setting.startswith(("time limit", "srun", "two servers")):
         found = [(group, case) for group, case in found if case.trains]
     if SETTINGS[setting].get("srun"):
         return found
