@@ -65,6 +65,7 @@ CHANGES: dict[routes.Route[Any, Any], api.Input] = {
     routes.ADD_SERVER: api.NewServer("new", 4),
     routes.SET_LINK: api.LinkCapacity(None),
     routes.SET_QUOTA: api.Quota(None),
+    routes.SET_BORROW_LIMIT: api.Quota(None),
     routes.SET_PRIORITY_LIMIT: api.PriorityLimit(0),
     routes.SET_SHARES: sharing.TenantShares(None),
     routes.FAIR_SHARE: sharing.FairShareSettings(True),

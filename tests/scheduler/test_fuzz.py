@@ -39,6 +39,7 @@ VALID: dict[type, object] = {
     api.Switch: api.Switch(False),
     api.LinkCapacity: api.LinkCapacity(1.0),
     api.Quota: api.Quota(8),
+    api.BorrowQos: api.BorrowQos(("scavenger",)),
     api.PriorityLimit: api.PriorityLimit(5),
     api.Members: api.Members(("bob",)),
     api.Reclaim: api.Reclaim(1),

@@ -103,7 +103,7 @@ def test_variables_stand_for_options_that_are_not_given(lines):
 
 
 def test_what_cannot_be_honoured_is_refused_by_name(lines):
-    assert "SQUEUE_QOS" in lines("squeue", 1, SQUEUE_QOS="high")[0]
+    assert "SQUEUE_LICENSES" in lines("squeue", 1, SQUEUE_LICENSES="matlab")[0]
     assert "SLURM_CLUSTERS" in lines("sinfo", 1, SLURM_CLUSTERS="other")[0]
     assert "SLURM_TIME_FORMAT" in lines("sacct -o Start", 1, SLURM_TIME_FORMAT="unix")[0]
     assert "--truncate" in lines("sacct -T", 1)[0]

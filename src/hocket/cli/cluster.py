@@ -13,7 +13,7 @@ from hocket.cli.output import AsJson, coloured, note, print_fields, print_json, 
 from hocket.cli.pools import print_pools
 from hocket.client import Client
 from hocket.model import routes, words
-from hocket.model.api import ClusterView, ReplicaView, ServerState, ServerView, TokenRequest
+from hocket.model.api import ClusterView, ReplicaView, ServerState, ServerView, TokenRequest, Usage
 from hocket.model.cluster import EARLY_STOP_S
 from hocket.model.dates import parse_period
 from hocket.model.pool import DEFAULT_POOL
@@ -75,7 +75,7 @@ def usage(
     site: SiteFolder = None,
     as_json: AsJson = False,
 ) -> None:
-    """Show accelerator-hours used, those lost to the network and to stops, and tenants' limits."""
+    """Show accelerator-hours used and borrowed, those lost, and tenants' limits."""
     with Client.for_site(site) as client:
         used = client.usage(*parse_period(since, until))
     if as_json:
@@ -101,6 +101,7 @@ def usage(
         ],
     )
     note("Time lost to the network is counted only for jobs whose loops were measured.")
+    _print_loans(used)
     if used.quotas:
         typer.echo()
         print_table(["tenant", "quota"], sorted(used.quotas.items()))
@@ -110,6 +111,33 @@ def usage(
     if used.members:
         typer.echo()
         print_table(["tenant", "members"], [(t, " ".join(u)) for t, u in used.members.items()])
+
+
+def _print_loans(used: Usage) -> None:
+    if rows := [
+        it for it in used.rows if it.borrowed_accelerator_hours or it.borrowed_accelerators
+    ]:
+        typer.echo()
+        print_table(
+            ["tenant", "user", "borrowed-hours", "evictions", "lost-to-evictions", "borrowed-now"],
+            [
+                [
+                    row.tenant,
+                    row.user,
+                    f"{row.borrowed_accelerator_hours:,.2f}",
+                    row.evictions,
+                    f"{row.evicted_accelerator_hours:,.2f}",
+                    row.borrowed_accelerators,
+                ]
+                for row in rows
+            ],
+        )
+        note("What is borrowed is part of the first table, but counts against no quota.")
+    if used.borrow_limits:
+        typer.echo()
+        print_table(["tenant", "borrow-limit"], sorted(used.borrow_limits.items()))
+    if used.borrow_qos:
+        note(f"A batch script borrows with --qos={' or '.join(used.borrow_qos)}.")
 
 
 def dashboard(
@@ -166,6 +194,7 @@ def _summary(view: ClusterView) -> dict[str, object]:
         "Goodput": f"{words.percent(goodput.training)} seen to train",
         "The rest": ", ".join(f"{words.percent(share)} {name}" for name, share in losses.items()),
         "Accelerators": f"{view.busy_accelerators:,} held by jobs, of {view.accelerators:,}",
+        "Lent": view.lent_accelerators and f"{view.lent_accelerators:,} of those, to borrowers",
         "Servers": _counts(view.servers),
         "Jobs": _counts(view.jobs),
         "Hung": view.hung_jobs and words.count(view.hung_jobs, "running job"),

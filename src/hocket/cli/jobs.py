@@ -170,7 +170,9 @@ def time_taken(job: JobSummary) -> str:
 def _row(job: JobSummary, start_s: float | None) -> list[object]:
     remark = job.reason or ("takes turns" if job.timed and job.state == "running" else "")
     estimate = f"estimated start in {words.roughly(start_s - time.time())}" if start_s else ""
-    remark = "; ".join(filter(None, [_elements(job), _unused(job), remark, estimate]))
+    loan = "borrows" * (job.borrow and job.state not in FINISHED)
+    loan += "waits for borrowers to leave" * (job.waits_for == "evictions")
+    remark = "; ".join(filter(None, [_elements(job), loan, _unused(job), remark, estimate]))
     asks_for = job.pool, _size(job), job.priority
     return [job.job, job.name, job.user, _state(job), *asks_for, time_taken(job), remark]
 
@@ -221,6 +223,9 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "Attempt": job.attempt > 1 and str(job.attempt),
         "Restarts": spec.restarts and f"{job.restarts_used} of {spec.restarts} used",
         "User": f"{job.user}, in tenant {job.tenant}, at priority {job.priority}",
+        "Borrows": spec.borrow and f"yes, with {words.duration(spec.grace_s)} to leave if evicted",
+        "Evicted": job.evictions and job.evictions_in_words,
+        "Evicts": words.listing(job.evicts),
         "Command": words.printable(shlex.join(spec.command)),
         "Folder": words.printable(spec.workdir or ""),
         "Output": spec.output,
@@ -277,7 +282,7 @@ def _outage_fields(job: JobDetail) -> dict[str, object]:
 
 
 def _stop_fields(job: JobDetail) -> dict[str, object]:
-    limit = words.duration(job.spec.save_limit_s)
+    limit = words.duration(job.spec.time_to_save_s)
     not_now = job.objection and f"not now: {words.printable(job.objection)}"
     return {
         "Stoppable": job.spec.stoppable

@@ -44,6 +44,8 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
             "max-delay",
             "max-flows",
             "quota",
+            "borrow-limit",
+            "borrow-qos",
             "fair-share",
             "set-shares",
             "priority-limit",

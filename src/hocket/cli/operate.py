@@ -252,10 +252,34 @@ def quota(
     as_json: AsJson = False,
 ) -> None:
     """Limit the accelerators that a tenant's jobs hold. Running jobs are left alone."""
+    _change(site, as_json, routes.SET_QUOTA, _limit(accelerators), tenant=[tenant])
+
+
+def borrow_limit(
+    tenant: str,
+    accelerators: Annotated[str, Argument(help="The most that it may borrow at once, or none.")],
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Limit the accelerators that a tenant's jobs borrow. Running jobs are left alone."""
+    _change(site, as_json, routes.SET_BORROW_LIMIT, _limit(accelerators), tenant=[tenant])
+
+
+def _limit(accelerators: str) -> api.Quota:
     if not (accelerators.isdecimal() or accelerators == "none"):
         raise typer.BadParameter(f"{accelerators!r} is neither a number of accelerators nor none")
-    most = None if accelerators == "none" else int(accelerators)
-    _change(site, as_json, routes.SET_QUOTA, api.Quota(most), tenant=[tenant])
+    return api.Quota(None if accelerators == "none" else int(accelerators))
+
+
+def borrow_qos(
+    names: Annotated[list[str], Argument(help="All of them, such as scavenger. Or none.")],
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Name the QOS with which `sbatch --qos` makes a job borrow. Earlier jobs do not change."""
+    listed = () if names == ["none"] else tuple(",".join(names).split(","))
+    with Client.for_site(site) as client:
+        tell_of(client.call(routes.SET_BORROW_QOS, api.BorrowQos(listed)), as_json)
 
 
 def fair_share(

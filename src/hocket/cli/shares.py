@@ -5,7 +5,7 @@ from hocket.cli.output import AsJson, note, print_json, print_table
 from hocket.client import Client
 from hocket.model import words
 from hocket.model.sharing import ShareRow
-from hocket.model.usage import is_of_cores
+from hocket.model.usage import is_of_cores, loans_of
 
 
 def shares(site: SiteFolder = None, as_json: AsJson = False) -> None:
@@ -22,6 +22,8 @@ def shares(site: SiteFolder = None, as_json: AsJson = False) -> None:
     print_table([*header, "usage/share", "in-use"], map(_row, found.rows))
     if any(is_of_cores(row.pool) for row in found.rows):
         note("Rows of POOL/cores are for jobs without accelerators, in cores and core-hours.")
+    if any(row.pool.endswith(loans_of("")) for row in found.rows):
+        note("Rows of POOL/loans are for jobs that borrow, which put no other job behind.")
     state = "on" if found.on else "off, so none of this orders the queue"
     note(f"Fair share is {state}. Usage halves every {words.duration(found.half_life_s)}.")
 

@@ -61,6 +61,7 @@ class PoolView(Pool, frozen=True, kw_only=True):
     free_accelerators: int  # on servers that take jobs
     queued_jobs: int
     most_grace_s: float = 3600.0  # that a job may ask for
+    borrow_qos: tuple[str, ...] = ()  # the names with which Slurm's `--qos` makes a job borrow
 
     @property
     def accelerators(self) -> int:

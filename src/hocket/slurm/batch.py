@@ -166,6 +166,7 @@ def allocation_fields(
         "grace_s": min(KILL_WAIT_S, pool.most_grace_s if isinstance(pool, PoolView) else math.inf),
         "priority": _priority(options),
         "hold": "hold" in options,
+        "borrow": _borrows(options, pool, allocation, tell),
         "restarts": RESTARTS * ("requeue" in options),
         "workdir": str(Path(options.get("chdir", "")).absolute()),
         "env": variables.assigned | variables_of(options, allocation) | _variables(options, pool),
@@ -177,6 +178,19 @@ def allocation_fields(
     if dependency := options.get("dependency"):
         fields["dependency"] = re.sub(r"[0-9_]+", lambda job: job_named(job[0]), dependency)
     return fields, allocation._replace(tasks=allocation.tasks[:fewest_nodes])
+
+
+def _borrows(options: Options, pool: Pool, allocation: Allocation, tell: Tell) -> bool:
+    """Only a QOS that an operator has named for that has any effect."""
+    names = pool.borrow_qos if isinstance(pool, PoolView) else ()
+    if not (qos := options.get("qos", "").lower()):
+        return False
+    if qos not in names:
+        known = f"only {' or '.join(names)}, which borrows" if names else "no QOS"
+        tell(f"--qos does nothing, since Hocket has {known}.")
+    elif not allocation.accelerators:
+        tell("--qos does nothing, since a job without a GPU needs no quota.")
+    return qos in names and bool(allocation.accelerators)
 
 
 def _pool(options: Options, pools: Sequence[Pool]) -> Pool:

@@ -39,6 +39,8 @@ _STATES: dict[JobState, str] = {
 _WAITS: dict[WaitsFor, str] = {
     "backoff": "BeginTime",
     "quota": "AssocGrpGRES",
+    "borrow_limit": "QOSGrpGRES",
+    "evictions": "Resources",
     "servers": "ReqNodeNotAvail",
     "first": "Priority",
     "room": "Resources",

@@ -60,11 +60,11 @@ class Table(NamedTuple):
 
 SACCT = Table(
     honoured="j,jobs= u,user= name= r,partition= A,account= s,states= S,starttime= E,endtime= "
-    "o,format= b,brief P,parsable2 p,parsable delimiter= n,noheader M,clusters=",
+    "o,format= b,brief P,parsable2 p,parsable delimiter= n,noheader M,clusters= q,qos=",
     harmless="a,allusers X,allocations L,allclusters noconvert array expand-patterns",
     refused="x,associations= B,batch-script c,completion C,constraints= D,duplicates env-vars "
     "federation f,file= F,flags= g,gid= group= h,help e,helpformat json local l,long i,nnodes= "
-    "I,ncpus= N,nodelist= q,qos= R,reason= K,timelimit-max= k,timelimit-min= T,truncate uid= "
+    "I,ncpus= N,nodelist= R,reason= K,timelimit-max= k,timelimit-min= T,truncate uid= "
     "units= usage use-local-uid v,verbose V,version W,wckeys= whole-hetjob[=] yaml",
     variables={"SACCT_FORMAT": "format"},
     repeatable=[*FILTERS, "format"],
@@ -72,10 +72,10 @@ SACCT = Table(
 )
 SQUEUE = Table(
     honoured="j,jobs[=] u,user= me n,name= p,partition= A,account= t,states= w,nodelist= "
-    "o,format= O,Format= S,sort= h,noheader l,long r,array R,reservation= start",
+    "o,format= O,Format= S,sort= h,noheader l,long r,array R,reservation= start q,qos=",
     harmless="a,all local noconvert expand-patterns only-job-state",
     refused="array-unique M,clusters= federation help hide i,iterate= json L,licenses= P,priority "
-    "notme q,qos= running-over= running-under= sibling s,steps[=] usage v,verbose V,version yaml",
+    "notme running-over= running-under= sibling s,steps[=] usage v,verbose V,version yaml",
     variables={
         "SLURM_CLUSTERS": "clusters",
         "SQUEUE_ACCOUNT": "account",
@@ -113,9 +113,9 @@ SINFO = Table(
     repeatable=["partition", "nodes", "states"],
 )
 SCANCEL = Table(
-    honoured="me u,user= n,name= p,partition= A,account= t,states= M,clusters= Q,quiet",
+    honoured="me u,user= n,name= p,partition= A,account= t,states= M,clusters= Q,quiet q,qos=",
     harmless="v,verbose f,full",
-    refused="b,batch c,cron ctld help H,hurry i,interactive w,nodelist= q,qos= R,reservation= "
+    refused="b,batch c,cron ctld help H,hurry i,interactive w,nodelist= R,reservation= "
     "admin-comment= sibling= s,signal= usage V,version wckey=",
     variables={
         "SCANCEL_ACCOUNT": "account",

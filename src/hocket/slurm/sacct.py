@@ -36,6 +36,7 @@ _FIELDS: dict[str, Callable[[JobSummary], object]] = {
     "User": lambda job: job.user,
     "Account": lambda job: job.tenant,
     "Partition": lambda job: job.pool,
+    "QOS": lambda job: job.qos,
     "State": words.state,
     "Reason": words.reason,
     "ExitCode": words.exit_code,

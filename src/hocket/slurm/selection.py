@@ -19,7 +19,8 @@ from hocket.slurm.options import Options, cannot_honour
 
 JOBS_A_PAGE = 1000
 RECENT_S = 300  # for so long squeue shows a finished job to those who ask for its state
-FILTERS = "jobs", "user", "name", "partition", "account", "states", "reservation"  # take lists
+# The options that take lists.
+FILTERS = "jobs", "user", "name", "partition", "account", "states", "reservation", "qos"
 
 
 _ID = re.compile(r"([0-9]+)_\[([^\]]*)\]|[^,]+")
@@ -78,6 +79,8 @@ def selected(
         wanted["user"] = _users(client, wanted.get("user", []), "me" in options)
     if "states" in wanted:
         wanted["states"] = list(states_named(options["states"]))
+    if "qos" in wanted:
+        wanted["qos"] = _known_qos(client, wanted["qos"])
     if "jobs" in wanted:
         found = _with_ids(client, job_ids([options["jobs"]]), query)
     else:
@@ -115,12 +118,22 @@ def _users(client: Client, names: list[str], is_me: bool) -> list[str]:
     return list(dict.fromkeys(names + [caller.name] * is_me))
 
 
+def _known_qos(client: Client, names: list[str]) -> list[str]:
+    """A job that gave any other is shown as normal, so it could not be picked out."""
+    known, names = ["normal", "borrow", *client.pools()[0].borrow_qos], [*map(str.lower, names)]
+    if others := set(names).difference(known):
+        why = f"it knows {', '.join(known)}; SQUEUE_QOS and SCANCEL_QOS also set that option"
+        raise cannot_honour(f"--qos={min(others)}", why)
+    return names
+
+
 def has_jobs(client: Client, user: str) -> bool:
     return bool(client.jobs(JobQuery(user=user, limit=1)).jobs)
 
 
 def _attributes(job: JobSummary) -> dict[str, str]:
     names = {"user": job.user, "name": job.name, "partition": job.pool, "account": job.tenant}
+    names["qos"] = job.qos
     return names | {"states": job_words.state(job), "reservation": job.reservation or ""}
 
 

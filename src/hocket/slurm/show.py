@@ -73,7 +73,7 @@ def _job(job: JobDetail, row: str) -> Record:
 
     return [
         {"JobId": job.job if row == job.job else array, **of_array, "JobName": job.name},
-        {"UserId": job.user, "Account": job.tenant, "Priority": job.priority},
+        {"UserId": job.user, "Account": job.tenant, "Priority": job.priority, "QOS": job.qos},
         {"JobState": words.state(job), "Reason": words.reason(job)}
         | {"Dependency": spec.dependency if job.awaits else "(null)"},
         {"Requeue": int(spec.batch.requeue if spec.batch else spec.may_run_again)}

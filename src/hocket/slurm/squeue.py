@@ -111,7 +111,7 @@ def _fields(estimates: Mapping[str, float]) -> list[Field[JobSummary]]:
         Field("a", "Account", "ACCOUNT", lambda job: job.tenant),
         Field("P", "Partition", "PARTITION", lambda job: job.pool),
         Field("v", "Reservation", "RESERVATION", lambda job: job.reservation or "(null)"),
-        Field("q", "QOS", "QOS", lambda job: "normal"),
+        Field("q", "QOS", "QOS", lambda job: job.qos),
         Field("t", "StateCompact", "ST", lambda job: words.SHORT_STATES[words.state(job)]),
         Field("T", "State", "STATE", words.state),
         Field("r", "Reason", "REASON", words.reason),

@@ -163,7 +163,7 @@ TABLE = (
     Row("power=", REFUSED, OF_THE_JOB, "SBATCH_POWER SLURM_POWER"),
     # The queue
     Row("A,account=", HONOURED, OF_THE_JOB, "SBATCH_ACCOUNT SLURM_ACCOUNT"),
-    Row("q,qos=", _noted("Hocket has no QOS"), OF_THE_JOB, "SBATCH_QOS SLURM_QOS"),
+    Row("q,qos=", HONOURED, OF_THE_JOB, "SBATCH_QOS SLURM_QOS"),
     Row("reservation=", HONOURED, OF_THE_JOB, "SBATCH_RESERVATION SLURM_RESERVATION"),
     Row("priority=", HONOURED, OF_THE_JOB),
     Row("nice[=]", HONOURED, OF_THE_JOB),

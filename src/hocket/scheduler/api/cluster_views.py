@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from functools import cache
 
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from hocket.model import api, words
 from hocket.model.calendar import Reservation, numbers_in
@@ -132,6 +132,7 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
         restored_s=ledger.restored_s,
         unheard_server=replica.state.unheard_server() or "",
         lacking_keys=sorted(state.logins.keys.keys() - (ledger.keys or replica.keys.names)),
+        lent_accelerators=state.borrowed_by.total(),
         pods=_pods(state, racks),
         cores=ledger.cluster.cores,
         relays=[_relay(replica, number) for number in range(len(replica.relays.addresses))],
@@ -171,7 +172,7 @@ async def usage(
         for tenant, spent in account.spent.items()
         if only_user in (None, user)
     }
-    booked, held = totals.copy(), Counter[tuple[str, str]]()
+    booked, held, borrowed = totals.copy(), Counter[tuple[str, str]](), Counter[tuple[str, str]]()
     async for jobs in in_slices(replica.state.placed()):
         for job in jobs:
             if (key := (job.spec.tenant, job.user)) in totals:
@@ -179,6 +180,9 @@ async def usage(
                 accelerator_s, core_s = cost_of(replica.state, job)
                 totals[key] = totals[key].charged(accelerator_s, loss, core_s)
                 held[key] += job.held_accelerators
+                if job.spec.borrow:
+                    totals[key] = totals[key].lent(accelerator_s)
+                    borrowed[key] += job.held_accelerators
     if period and period != api.Period():
         totals = await in_period(replica.history, totals, period.since_s, period.until_s)
         booked = {}
@@ -194,10 +198,15 @@ async def usage(
             core_hours=spent.core_s / 3600,
             booked_accelerator_hours=booked[key].accelerator_s / 3600 if key in booked else None,
             booked_core_hours=booked[key].core_s / 3600 if key in booked else None,
+            borrowed_accelerators=borrowed[key],
+            borrowed_accelerator_hours=spent.borrowed_s / 3600,
+            evictions=spent.evictions,
+            evicted_accelerator_hours=spent.evicted_s / 3600,
         )
         for key, spent in sorted(totals.items())
     ]
-    return api.Usage(rows, ledger.quotas, ledger.members, ledger.priority_limits)
+    used = api.Usage(rows, ledger.quotas, ledger.members, ledger.priority_limits)
+    return replace(used, borrow_limits=ledger.borrow_limits, borrow_qos=ledger.loan_qos)
 
 
 def _name(replica: int) -> str:
@@ -239,6 +248,7 @@ def _pool(state: State, pool: Pool) -> PoolView:
         free_accelerators=counters.free_slots,
         queued_jobs=state.queued_for[pool.name] + is_default * state.queued_for[None],
         most_grace_s=state.ledger.most_grace_s,
+        borrow_qos=state.ledger.loan_qos,
     )
 
 

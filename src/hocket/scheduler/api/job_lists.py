@@ -263,10 +263,13 @@ def _waits_for(state: State, job: Job) -> api.WaitsFor:
     pool, least = cluster.pool(spec.pool), job.sizes(cluster)[-1]
     if job.backoff.until_s:
         return "backoff"
-    if least and (quota := state.ledger.quotas.get(spec.tenant)) is not None:
-        held = state.held_by[spec.tenant]
-        if held + least > quota or state.quotas_in_doubt:
-            return "quota"
+    if job.claim:
+        return "evictions"
+    limits = state.ledger.borrow_limits if spec.borrow else state.ledger.quotas
+    if least and (limit := limits.get(spec.tenant)) is not None:
+        held = (state.borrowed_by if spec.borrow else state.held_by)[spec.tenant]
+        if held + least > limit or state.quotas_in_doubt:
+            return "borrow_limit" if spec.borrow else "quota"
     servers = pool.servers_for(least) if least else spec.servers
     if state.counters.of_pool[pool.name].by_state["up"] < servers:
         return "servers"

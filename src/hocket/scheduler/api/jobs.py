@@ -22,7 +22,7 @@ from hocket.model.job_control import (
 from hocket.model.messages import RELEASED_ATTEMPTS, LogChunk, ReadLog
 from hocket.model.planning import Running, Waiting
 from hocket.model.spec import JobSpec
-from hocket.scheduler.api import bad_hardware, calendar, time_limits
+from hocket.scheduler.api import bad_hardware, calendar, loan_reasons, time_limits
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.job_lists import summary, with_use
 from hocket.scheduler.api.reasons import Circumstances, explain
@@ -253,7 +253,7 @@ async def why(call: Call[api.Input]) -> api.Why:
         counters.free_slots,
         policy,
         ledger.timing,
-        ledger.quotas,
+        ledger.borrow_limits if job.spec.borrow else ledger.quotas,
         counters.by_state,
         has_pools=len(cluster.pools) > 1,
         unheard_server=replica.state.unheard_server() if replica.state.quotas_in_doubt else None,
@@ -261,7 +261,11 @@ async def why(call: Call[api.Input]) -> api.Why:
         dead_links=bad_hardware.dead_links(replica.state),
         has_its_reservation=bool(own_of(job.request, ledger.calendar, ledger.date_s)),
     )
-    return replace(answer, words=(*explain(answer, now), *calendar.explain(replica.state, job)))
+    more = (
+        *calendar.explain(replica.state, job),
+        *loan_reasons.explain(replica.state, job, answer.job),
+    )
+    return replace(answer, words=(*explain(answer, now), *more))
 
 
 async def _overloaded(call: Call[api.Input], job: Job) -> dict[int, tuple[str, ...]]:
@@ -401,6 +405,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
             map(replica.state.server_name, job.backoff.avoid if job.state == "queued" else ())
         ),
         room=() if job.keeps_until_s else tuple(map(replica.state.server_name, job.room)),
+        evicts=loan_reasons.evicted_by(replica.state, job),
         keeps=rooms.view(replica.state, job),
         lost_output=job.lost_output,
         cannot_be_released=holds.is_for_good(replica.state, job),

@@ -104,6 +104,7 @@ class Metrics(Collector):
             ("timing", "Whether timing is on", view.timing),
             ("accelerators", "Accelerators in the cluster", view.accelerators),
             ("busy_accelerators", "Accelerators that jobs hold", view.busy_accelerators),
+            ("lent_accelerators", "Those of them that borrowers hold", view.lent_accelerators),
             ("hung_jobs", "Running jobs that have stopped looping", view.hung_jobs),
             ("idle_jobs", "Jobs that hold accelerators and do not use them", view.idle_jobs),
             ("unread_accelerators", "Held ones whose use cannot be told", view.unread_accelerators),

@@ -28,7 +28,7 @@ class Circumstances(NamedTuple):
     free_accelerators: int  # in the job's pool
     policy: Policy
     timing: bool
-    quotas: Mapping[str, int]
+    quotas: Mapping[str, int]  # for a borrower, the limits on borrowing
     servers: Mapping[ServerState, int]  # how many of that pool are in each state
     has_pools: bool = False
     unheard_server: str | None = None  # since a restore
@@ -136,8 +136,13 @@ def _backoff(job: JobDetail, cause: StopCause | None) -> str:
 def _queued(
     job: JobDetail, explanation: Waiting | Running | None, cluster: Circumstances
 ) -> Iterator[str]:
-    if job.backoff_s:
+    if job.evicts:
+        leaving = f"{'jobs' if job.evicts[1:] else 'job'} {words.listing(job.evicts)}"
+        yield f"Job {job.job} waits for borrowers to be evicted: {leaving}."
+    elif job.backoff_s:
         yield _backoff(job, cluster.last_end)
+    elif job.borrow and isinstance(explanation, Waiting) and not job.awaits_reservation:
+        yield f"Job {job.job} waits {_for_a_loan(job, explanation, cluster)}"
     elif not job.keeps or (isinstance(explanation, Waiting) and explanation.reason == "quota"):
         yield _waiting(job, explanation, cluster)
     yield from _kept(job)
@@ -292,6 +297,17 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
             )
         case _:
             return f"{opening} for the planner to look at it."
+
+
+def _for_a_loan(job: JobDetail, waiting: Waiting, cluster: Circumstances) -> str:
+    needs = words.count(job.fewest_accelerators, "accelerator")
+    if waiting.reason != "loan limit":
+        free = f"Its pool has {cluster.free_accelerators:,} idle"
+        return f"to borrow {needs}. {free}, and jobs that do not borrow go first."
+    if cluster.unheard_server:
+        return f"because its tenant may have borrowed all that it may on {cluster.unheard_server}."
+    most = f"may borrow only {cluster.quotas.get(job.tenant, 0):,} at once"
+    return f"because it needs {needs}, and the tenant {job.tenant} {most}. See `hocket usage`."
 
 
 def _hung(job: JobDetail, quiet_s: float) -> str:

@@ -71,6 +71,7 @@ class TenantMetrics:
         self._counted = self._waits, self._outages, self._outage_costs
         self._first_count: asyncio.Task[object] | None = None
         self._used, self._cores, self._stops, self._declined = (_Rises() for _ in range(4))
+        self._borrowed, self._evictions, self._evicted = (_Rises() for _ in range(3))
         replica.listeners.append(self._changed)
 
     async def survey(self) -> list[Metric]:
@@ -99,9 +100,10 @@ class TenantMetrics:
 
     async def _usage(self) -> list[Metric]:
         usage = await cluster_views.usage(self._replica, only_user=None)
-        held = self._zeros()
+        held, lent = self._zeros(), self._zeros()
         for row in usage.rows:
             held[self._label(row.tenant)] += row.held_accelerators
+            lent[self._label(row.tenant)] += row.borrowed_accelerators
 
         def counted(rises: _Rises, figure: Callable[[UsageRow], float]) -> Mapping[str, float]:
             rises.count(((row.tenant, figure(row)) for row in usage.rows), self._label)
@@ -111,7 +113,13 @@ class TenantMetrics:
         core_s = counted(self._cores, lambda row: row.core_hours * 3600)
         stops = counted(self._stops, lambda row: row.stops)
         declined = counted(self._declined, lambda row: row.declined_stops)
-        quotas = {name: most for name, most in usage.quotas.items() if name in self._labelled}
+        lent_s = counted(self._borrowed, lambda row: row.borrowed_accelerator_hours * 3600)
+        evictions = counted(self._evictions, lambda row: row.evictions)
+        lost_s = counted(self._evicted, lambda row: row.evicted_accelerator_hours * 3600)
+        quotas, limits = (
+            {name: most for name, most in each.items() if name in self._labelled}
+            for each in (usage.quotas, usage.borrow_limits)
+        )
         return [
             _family(CounterMetricFamily, "accelerator_seconds", "Accelerator time used", used_s),
             _family(CounterMetricFamily, "core_seconds", "Core time of CPU jobs", core_s),
@@ -119,6 +127,11 @@ class TenantMetrics:
             _family(GaugeMetricFamily, "quota_accelerators", "The most that it may hold", quotas),
             _family(CounterMetricFamily, "stops", "Stops that ended an attempt", stops),
             _family(CounterMetricFamily, "declined_stops", "Stops that jobs declined", declined),
+            _family(GaugeMetricFamily, "borrowed_accelerators", "Those that borrowers hold", lent),
+            _family(GaugeMetricFamily, "borrow_limit_accelerators", "The most of those", limits),
+            _family(CounterMetricFamily, "borrowed_accelerator_seconds", "Time on loan", lent_s),
+            _family(CounterMetricFamily, "evictions", "Evictions of its borrowers", evictions),
+            _family(CounterMetricFamily, "evicted_accelerator_seconds", "What those lost", lost_s),
         ]
 
     async def _objecting(self) -> Metric:

@@ -48,6 +48,8 @@ def _queued(state: State, job: Job) -> Job | None:
 def _phrase(state: State, job: Job, waiting: Waiting | None) -> str:
     if (left_s := job.backoff.until_s - state.ledger.uptime_s) > 0:
         return f"{words.duration(left_s)} more after a failure"
+    if job.claim:
+        return "for borrowers to leave"
     if reservation := summary(state, job).awaits_reservation:
         own = calendar.own(state, job.request)
         return f"for {reservation} to {'begin' if own and own.name == reservation else 'end'}"

@@ -60,6 +60,10 @@ def bare(job: Job) -> JobSummary:
         out_of_time=job.stop_cause == "time_limit",
         out_of_memory=latest.outcome.out_of_memory,
         allocated_cores=latest.width * size.cores_of(spec, len(latest.placement.slots)),
+        borrow=spec.borrow,
+        qos=spec.env.get("SLURM_JOB_QOS", "borrow").lower() if spec.borrow else "normal",
+        evictions=job.totals.evictions,
+        evicted_accelerator_s=job.totals.evicted_s,
     )
 
 

@@ -41,6 +41,10 @@ function jobFacts(job, explanation) {
   return facts({
     Command: h("code", format.command(spec.command)),
     User: `${job.user}, in tenant ${job.tenant}, at priority ${job.priority}`,
+    Borrows: job.borrow && "yes, so any other job may have it evicted",
+    Evicted: job.evictions > 0 && `${format.count(job.evictions, "time")}, which lost at most `
+      + `${format.number(job.evicted_accelerator_s / 3600, 2)} accelerator-hours of work`,
+    Evicts: job.evicts.length > 0 && job.evicts.map((other) => [jobLink(other), " "]),
     Array: job.array && [h("code", spec.array), ": ", elements(job)],
     "Element of": job.job.includes("_") && jobLink(job.job.split("_")[0]),
     Dependency: spec.dependency && h("code", spec.dependency),

@@ -71,6 +71,7 @@ export function jobTable(jobs, owners = { User: (job) => job.user }, moreColumns
     ...poolColumn(jobs),
     "Accelerators#": (job) => format.size(job),
     "Priority#": (job) => job.priority,
+    ...(jobs.some((job) => job.borrow) && { Borrows: (job) => (job.borrow ? "yes" : null) }),
     "Time#": jobTime,
     ...moreColumns,
   }, jobs);

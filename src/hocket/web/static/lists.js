@@ -59,7 +59,18 @@ function sharesCard({ rows, half_life_s: halfLifeS }) {
   }, rows), h("p.caption", "A tenant's percentages are of its pool, and a user's are of their tenant."));
 }
 
-function usageCard({ rows, quotas, priority_limits: limits }) {
+function loanColumns(rows, limits) {
+  const lends = rows.some((row) => row.borrowed_accelerator_hours) || Object.keys(limits).length > 0;
+  return lends && {
+    "Borrowed now#": (row) => format.number(row.borrowed_accelerators),
+    "Borrow limit#": (row) => (Object.hasOwn(limits, row.tenant) ? limits[row.tenant] : null),
+    "Hours borrowed#": (row) => format.number(row.borrowed_accelerator_hours, 2),
+    "Evictions#": (row) => format.number(row.evictions),
+    "Lost to evictions#": (row) => format.number(row.evicted_accelerator_hours, 2),
+  };
+}
+
+function usageCard({ rows, quotas, priority_limits: limits, borrow_limits: borrowLimits }) {
   const lostShare = (row) => row.lost_accelerator_hours / (row.accelerator_hours || 1);
   return card("Usage", null, rows.length === 0 ? empty("No job has run yet.") : table({
     Tenant: ({ tenant }) => h("a.quiet", { href: jobsHref({ tenant }) }, tenant),
@@ -73,5 +84,6 @@ function usageCard({ rows, quotas, priority_limits: limits }) {
     "Accelerators held#": (row) => format.number(row.held_accelerators),
     "Tenant's quota#": (row) => (Object.hasOwn(quotas, row.tenant) ? quotas[row.tenant] : null),
     "Priority limit#": (row) => (Object.hasOwn(limits, row.tenant) ? limits[row.tenant] : 0),
+    ...loanColumns(rows, borrowLimits),
   }, rows));
 }

@@ -61,6 +61,7 @@ function clusterCard(cluster) {
       "Jobs running": format.number(cluster.jobs.running ?? 0),
       "Jobs queued": format.number(cluster.jobs.queued ?? 0),
       "Accelerators held": outOf(cluster.busy_accelerators, cluster.accelerators),
+      "Of those, lent": cluster.lent_accelerators > 0 && format.number(cluster.lent_accelerators),
       "Servers up": outOf(cluster.servers.up ?? 0, servers),
     })),
     inMaintenance > 0 && h("p.warning", h("a", { href: "#/servers?show=out" },
