@@ -4,7 +4,12 @@ PIP_INSTALL := flock .venv $(BIN)/pip install --quiet
 
 .PHONY: setup demo browser network-tools fence-agents podman openmpi test-tools test test-slow durations lint format lock packed-release
 
-setup: .venv/ready .venv/compiled
+TAP := src/hocket/gate/nccl/libnccl-profiler.so
+
+setup: .venv/ready .venv/compiled $(TAP)
+
+$(TAP): $(wildcard $(dir $(TAP))*.[ch]) | .venv/ready
+	-@$(BIN)/python -m hocket.gate.nccl.library
 
 .venv/ready: pyproject.toml requirements.lock
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11))' || \

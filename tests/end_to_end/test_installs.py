@@ -52,9 +52,9 @@ def install() -> Iterator[Install]:
     with tempfile.TemporaryDirectory(prefix="hocket-installs-") as scratch:
         folder, source = Path(scratch), Path(scratch, "source")
         folder.chmod(0o755)
-        leftovers = shutil.ignore_patterns("__pycache__", "*.egg-info")
+        leftovers = shutil.ignore_patterns("__pycache__", "*.egg-info", "*.so")
         shutil.copytree(ROOT / "src", source / "src", ignore=leftovers)
-        for name in ("pyproject.toml", "README.md", "LICENSE"):
+        for name in ("pyproject.toml", "setup.py", "README.md", "LICENSE"):
             shutil.copy(ROOT / name, source)
         run(sys.executable, "-m", "pip", "wheel", "--no-deps", "--wheel-dir", folder, source)
         [wheel] = folder.glob("*.whl")
@@ -75,6 +75,7 @@ def test_the_gate_needs_no_other_package(install: Install) -> None:
     assert packages(programs) == {"hocket"}
     assert run(programs / "python", "-c", TRAINING_LOOP) == "sent"
     assert "hocket[cli]" in attempt(programs / "hocket", "jobs").stderr
+    assert [*programs.parent.glob("lib/*/site-packages/hocket/gate/nccl/libnccl-profiler.so")]
 
 
 def test_each_machine_of_a_site_needs_only_its_own_extra(install: Install, tmp_path: Path) -> None:

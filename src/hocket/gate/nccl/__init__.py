@@ -1,0 +1,1 @@
+"""The tap for NCCL, in C. `tap.c` describes it."""
