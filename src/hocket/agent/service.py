@@ -45,6 +45,7 @@ from hocket.agent.shim.shm import new_tmpfs
 from hocket.agent.shim.tags import name_of
 from hocket.agent.telemetry.stalls import Stalls
 from hocket.agent.timeouts import INVENTORY_POLL_S
+from hocket.gate.nccl.library import LIBRARY
 from hocket.model import words
 from hocket.model.errors import HocketError
 from hocket.model.resources import Limit, Machine
@@ -262,15 +263,19 @@ def _health_check(
 def _machine(host: Host) -> Machine:
     runtime = host.container_runtime.program.name if host.container_runtime else ""
     uncounted = as_line(words.listing(ports)) if (ports := uncounted_ports()) else ""
+    found = Machine(
+        container_runtime=runtime, uncounted_ports=uncounted, lacks_tap=not LIBRARY.exists()
+    )
     if host.limits is None:
         why = "its agent has no cgroups, or was started with --single-user or --no-limits"
-        return Machine(0, 0.0, dict.fromkeys(get_args(Limit), why), runtime, uncounted)
+        return structs.replace(found, unenforced=dict.fromkeys(get_args(Limit), why))
     gaps = {limit: as_line(why) for limit, why in host.limits.unenforced.items()}
     if not host.devices.is_real:
         gaps["devices"] = "no GPU was found, so accelerators are emulated; see --devices"
     for limit, why in gaps.items():
         log.warning("Jobs are not kept to their %s: %s.", limit, why)
-    return Machine(len(host.limits.cores), host.limits.memory_gib, gaps, runtime, uncounted)
+    cores, memory_gib = len(host.limits.cores), host.limits.memory_gib
+    return structs.replace(found, cores=cores, memory_gib=memory_gib, unenforced=gaps)
 
 
 def _board() -> str:

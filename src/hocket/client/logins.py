@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from hocket.client.errors import Refused
+from hocket.gate.tap_paths import without_taps
 from hocket.model.batch import DEFAULTS_VARIABLE, TORCHRUN_VARIABLE
 from hocket.model.errors import complain
 from hocket.model.flow_settings import (
@@ -128,7 +129,7 @@ def own_variables() -> dict[str, str]:
 
 def login_variables() -> dict[str, str]:
     """What a new job gets: nothing about the caller's own job, if it is in one."""
-    variables = own_variables()
+    variables = without_taps(own_variables())
     is_in_a_job = os.environ.keys() & {"HOCKET_JOB", "SLURM_JOB_ID", "TORCHELASTIC_RUN_ID"}
     if is_in_a_job and "WORLD_SIZE" in os.environ:  # alone, RANK is a setting, as of LoRA
         variables.pop("RANK", None)

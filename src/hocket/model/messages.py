@@ -53,6 +53,7 @@ from hocket.model.job import Outflows, Report
 from hocket.model.plan import Plan
 from hocket.model.resources import UNMEASURED, Machine, ServerSize
 from hocket.model.spec import JobSpec, Line, Name
+from hocket.model.tap import Tap
 from hocket.model.topology import Link
 from hocket.model.use import Consumed, UseReport
 
@@ -171,6 +172,7 @@ class Launch(Struct, frozen=True, gc=False):
     bulky_spec: int = 0  # only on a connection: the number of the `BulkySpec` that is its spec
     borrows: bool = False  # it is a CPU job that a training may end
     ticket: bytes = b""  # sealed; the agent keeps the latest, to show it after a restore
+    tap: Tap | None = None
 
     @property
     def places(self) -> tuple[int, ...]:
@@ -349,6 +351,7 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     last_seen: Annotated[tuple[tuple[Natural, JobTime], ...], Meta(max_length=8)] = ()
     # If any process of it was killed for lack of memory: its limit, or 0 if the server ran out.
     out_of_memory_gib: Annotated[float, Meta(ge=0, le=1e9)] | None = None
+    worker_signalled: bool = False  # it was tapped, and its launcher told of a death by a signal
     crowded: bool = False  # it is unstarted, since trainings there have its memory or its port
     requeue: bool = False  # a batch job asked to run again, by `scontrol requeue`
     cut_short: (

@@ -127,6 +127,7 @@ class Machine(Struct, frozen=True, omit_defaults=True, gc=False):
     board: Annotated[str, Meta(max_length=16)] = ""  # a hash of its firmware's UUID, likewise
     interfaces: Annotated[str, Meta(max_length=1024)] = ""  # as Gloo should name them, likewise
     credentials_end_s: Annotated[int, Meta(ge=0, le=2**53)] = 0  # when the agent's expire, likewise
+    lacks_tap: bool = False  # it was installed with no compiler
 
 
 UNMEASURED = Machine()

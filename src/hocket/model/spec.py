@@ -166,6 +166,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     # eviction ends the job within its grace, and runs its command again. Turn it on for work that
     # can wait and begin again, such as a sweep. See journal/loans.md.
     borrow: bool = False  # it counts against no quota, goes last, and is evicted for any other job
+    tap: bool = True  # its transfers may be watched, where the site has proved that; see `tap`
 
     def __post_init__(self) -> None:
         """Only what is quick, since it runs whenever a spec is decoded or changed."""

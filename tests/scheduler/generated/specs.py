@@ -26,6 +26,7 @@ RARE = {
     "stages": [1, 2],
     "declared": [None, *(Profile(500.0, 0.4, gbps) for gbps in (0.0, -0.0, 200.0, 1e6))],
     "timing": [True, False],
+    "tap": [True, False],
     "priority": [0, -1000, 1000],
     "tenant": ["default", "vision"],
     "restart_if_hung": [False, True],

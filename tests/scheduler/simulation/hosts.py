@@ -21,7 +21,7 @@ from tests.scheduler.simulation.checks import Checks
 from tests.scheduler.simulation.loops import Loop
 from tests.scheduler.simulation.nodes import Network, Node
 
-KILLED, AT_ITS_LIMIT = 137, -1
+KILLED, CRASHED, AT_ITS_LIMIT = 137, 139, -1
 LOOPS = "loops"  # the name of a job whose tasks do
 SAVES = {0: "in_time", KILLED: "too_late", AT_ITS_LIMIT: "too_late"}  # or else it has failed
 
@@ -161,6 +161,9 @@ class Host:
             if kept_s and name in self.disk:
                 lifetime = Lifetime(process.began_s, process.began_s + kept_s, ended_unseen=True)
                 self.disk[name] = process.record(name, lifetime)
+
+    def crash(self, name: TaskId) -> None:
+        self._end(name, CRASHED)
 
     def hear(self, event: events.Event) -> None:
         self._handle(event)
@@ -326,7 +329,9 @@ class Host:
 
     def _end(self, name: TaskId, code: int) -> None:
         if process := self.processes.pop(name, None):
-            self._checks.exited(self.number, process.launch, failed=code in (1, AT_ITS_LIMIT))
+            self._checks.exited(
+                self.number, process.launch, failed=code in (1, CRASHED, AT_ITS_LIMIT)
+            )
             if code == AT_ITS_LIMIT:
                 self._checks.out_of_time.add((name.job, name.attempt))
             exit_ = Exit("time_limit") if code == AT_ITS_LIMIT else Exit("exited", code)

@@ -9,6 +9,8 @@ What is wished comes in the variables of `shim.container.wish_variables`. There 
 
 import shlex
 
+from hocket.gate.tap_paths import PACKAGE_VARIABLE
+
 # Enroot keeps an image's variables and folder in two files of its .sqsh. $1 is `all` to read
 # both, or `folder`.
 _PAUSE = r"""
@@ -41,6 +43,7 @@ mounts() {{  # the option's format, and a further folder. The later mount at a p
         for path in "$2" "$shared" "$home" "$workdir"; do
             [ "$path" = / ] || [ ! -d "$path" ] || printf '%s\n' "$path:$path"
         done
+        [ ! -x "${{{PACKAGE_VARIABLE}-}}" ] || echo "${PACKAGE_VARIABLE}:${PACKAGE_VARIABLE}:ro"
         printf '%s\n' "$HOCKET_CONTAINER_MOUNTS" | tr , '\n'
     }} | tac | LC_ALL=C sort -u -t : -k 2,2 | while IFS= read -r mount; do
         case $options in *[\ =,]"$mount"[\ :,]*) continue; esac  # the site mounts it

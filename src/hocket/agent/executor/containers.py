@@ -22,6 +22,7 @@ from hocket.agent.shim.container import wish_variables, yielding_names
 from hocket.agent.shim.launcher import PREFIX, STEP_PREFIX
 from hocket.agent.shim.orders import ContainerOrders, Json
 from hocket.agent.shim.traps import OWN_VARIABLE, PRELUDE_VARIABLE
+from hocket.gate.tap_paths import DROP_BARE_PATHS
 from hocket.model import words
 from hocket.model.errors import HocketError
 
@@ -31,7 +32,7 @@ from hocket.model.errors import HocketError
 # The image's BASH_ENV follows the shim's prelude, as a job's own does.
 _LIBRARIES = f"{PREFIX}LD_LIBRARY_PATH"
 _INSIDE = f"""
-unset PATH LANG BASH_ENV $1; HOCKET_OURS=$(export -p)
+{DROP_BARE_PATHS}unset PATH LANG BASH_ENV $1; HOCKET_OURS=$(export -p)
 . "$0/variables"; cd "$PWD"; eval "$HOCKET_OURS"
 for HOCKET_NAME in $1; do
     eval "[ -z \\"\\${{$HOCKET_NAME+set}}\\" ]" || unset "{PREFIX}$HOCKET_NAME"

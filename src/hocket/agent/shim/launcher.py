@@ -16,6 +16,7 @@ from pathlib import Path
 
 from hocket.agent.shim.process_tree import MOST_DEPTH, Process
 from hocket.agent.shim.ulimits import ulimit_commands
+from hocket.gate.tap_paths import ADD_TO_PATHS
 
 PREFIX = "HOCKET_ENV_"
 STEP_PREFIX = f"{PREFIX}1_"  # no name of the job's can begin with a digit
@@ -51,7 +52,7 @@ def through_launcher(
     """The command line, and what to add to the launcher's environment."""
     names = list(filter(is_shell_name, variables))
     script = "".join(_RESTORE.format(name=name, held=prefix + name) for name in names)
-    script += _OWN_PID + umask_command(variables) + ulimit_commands(variables)
+    script += _OWN_PID + ADD_TO_PATHS + umask_command(variables) + ulimit_commands(variables)
     held = {prefix + name: variables[name] for name in names}
     others = (name for name in variables if _FOR_ENV.fullmatch(name) and not is_shell_name(name))
     if odd := dict(enumerate(others)):

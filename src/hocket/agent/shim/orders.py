@@ -5,6 +5,7 @@ from typing import Any, TypedDict
 from hocket.agent.shim.batch_folder import BatchOrders
 from hocket.agent.shim.launch_table import LaunchEntry
 from hocket.agent.shim.output_files import OutputFile
+from hocket.agent.shim.taps import TapOrders
 
 RECORD, BELL, ERRORS, CHANNEL, TABLE, TMPFS, PLANS, KEPT, LISTENER, CODE = range(10)
 STEPS = TMPFS  # whose place it takes
@@ -68,6 +69,7 @@ class Orders(TypedDict):
     processes: list[dict[str, str]]  # what each adds to the environment; none: it waits for steps
     interactive: Json | None  # a `model.spec.Interactive`
     batch: BatchOrders | None
+    tap: TapOrders | None
     step_key: str  # with which its shims reach each other
     starts_steps: bool  # the job's own processes get that key too
     step_name: str  # for which they ask at its TCP port

@@ -49,6 +49,7 @@ class ExitRecord(Saved, Circumstances, LostOutput, Witnessed):
     detail: str
     rank: NotRequired[int]
     warning: NotRequired[str]
+    worker_signalled: NotRequired[bool]
     failed_s: NotRequired[float]
     also_failed: NotRequired[list[int]]
     quiet_s: NotRequired[float]

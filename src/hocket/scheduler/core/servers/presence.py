@@ -137,6 +137,7 @@ def _launch(state: State, task: Task, keys: Keys) -> Launch:
         all_held=orders.all_held,
         awaits_peers=standby.processes_must_wait(job, task.node_rank),
         advice=attempt.advice,
+        tap=attempt.tap,
         limit_version=attempt.limit_version,
         spread=job.spread(cluster, state.servers[row.server].machine.interfaces),
         ticket=tickets.sealed(ticketing.ticket_of(job, task), keys),

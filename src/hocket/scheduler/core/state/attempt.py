@@ -14,6 +14,7 @@ from msgspec.structs import astuple, replace
 
 from hocket.model.messages import Exit, Peer, SaveAdvice
 from hocket.model.plan import Placement
+from hocket.model.tap import Tap
 from hocket.model.topology import Link
 from hocket.scheduler.core.state.times import Times
 
@@ -190,6 +191,7 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     has_interfaces: bool = False  # it has more flows, and all have the same `Machine.interfaces`
     untimed: bool = False  # it was placed while the planner loaded, which has not planned it since
 
+    tap: Tap | None = None  # see `taps`
     advice: SaveAdvice | None = None  # see `save_advice`
 
     placed_s: float = 0.0  # a date

@@ -47,6 +47,7 @@ class Habits(Struct, frozen=True, omit_defaults=True, gc=False):
     save_stall_s: float = 0.0  # for each save, as last measured; 0: no attempt has
     startup_s: float = 0.0  # until it loops, in the last attempt before the latest that did
     ungated: bool = False  # only traffic showed its latest loops
+    died_tapped: bool = False  # of a signal, so it is tapped no more
 
 
 NO_TOTALS = Totals()
