@@ -38,7 +38,8 @@ class Server:
             "environment": {"HOCKET_SERVER": str(10 + node_rank)},
         }
         clock = SimpleNamespace(now_s=time.time, is_over=threading.Event())
-        self.follower = follower.Follower(orders, folder, holds, clock, self.file.fileno())
+        tap = {"folder": str(folder), "holds": holds}
+        self.follower = follower.Follower(orders, tap, clock, self.file.fileno())
         self.tap, self.reader, self.loops = TapWriter(str(folder)), LoopReader(), []
         self.rank = (node_rank * 7) % job.size  # the launcher numbers them in its own order
         self.tap.describe(Communicator(WORLD, self.rank, job.size, 0, 1))

@@ -24,6 +24,7 @@ from hocket.agent.shim.orders import Json, Orders, owner_of
 from hocket.agent.shim.peers import calling
 from hocket.agent.shim.rank_directory import RankDirectory, Requests, ask_homes
 from hocket.agent.shim.tapped_traffic import TappedTraffic
+from hocket.agent.shim.taps import TapOrders
 from hocket.agent.timeouts import PEER_ANSWERS_S
 from hocket.gate import channel
 from hocket.gate.channel import Followed, Loop
@@ -40,17 +41,14 @@ _CALLS_AT_ONCE = 16  # each gets all their requests, which must fit in one line
 
 
 class Follower:
-    def __init__(
-        self, orders: Orders, folder: Path, holds: bool, clock: JobClock, gate_file: int
-    ) -> None:
-        """Without `holds` it only watches."""
-        self._orders, self._holds, self._clock = orders, holds, clock
+    def __init__(self, orders: Orders, tap: TapOrders, clock: JobClock, gate_file: int) -> None:
+        self._orders, self._holds, self._clock = orders, tap["holds"], clock
         self._gate_file = gate_file
         self._node_rank, self._servers = orders["node_rank"], len(orders["peers"])
         self._directory = RankDirectory(self._node_rank, self._servers)
         self.absent = AbsentRanks(f"server {orders['environment'].get('HOCKET_SERVER')}")
         owner = (owner_of(orders) or [os.geteuid()])[0]
-        self._traffic = TappedTraffic(folder, owner, self._node_rank, self._directory)
+        self._traffic = TappedTraffic(Path(tap["folder"]), owner, self._node_rank, self._directory)
         self._runs, self._part = Runs(), bytearray(channel.FOLLOWER_BYTES)
         self._loops: MarkedLoops | None = None
         self._recent = deque[Loop](maxlen=2 * ENDS_TOLD)  # of those, as it numbers them
