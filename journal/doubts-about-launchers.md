@@ -19,14 +19,19 @@ A program before the first launcher does not count, or `python prepare.py; [ -e 
 
 ## While the job runs
 
-| finding | ends the job | why |
-| --- | --- | --- |
-| A rendezvous needs only the job's own servers, meets on one of them, and none can still join | yes | Its options show it. |
-| Any other rendezvous that waits | no | Another job may join. That includes options in Accelerate's file, and a job of one server, which may only be slow. |
-| The same work has a rank 0 twice | yes | True copies would succeed with a wrong model. [Sparing a queue's workers](one-world.md) failed before. |
-| Rank 0 twice with other work; another launcher than was read; Accelerate's count | no | Each may be meant. |
+No finding ends the job. A first version still failed two, and both were guesses:
 
-Too many `--nnodes` now hold the servers until torchrun's own timeout, which is 10 minutes under c10d. The status has the cause after 50 s.
+| finding | why it may be meant | what warning costs |
+| --- | --- | --- |
+| A rendezvous needs only the job's own servers, and none can still join. | A server that looks idle may be about to start its launcher. | The servers are held until torchrun's own timeout, which is 10 minutes under c10d. The status has the cause after 50 s. |
+| The same work has a rank 0 twice. | Workers that take their shards from a queue have just the same processes. | True copies succeed, and their dependents start. Only the status says so. |
+
+A launcher that is the job's own command is still refused at submission if its options would split the job, since that is no guess.
+With nothing to end, the count of a script's launchers, the longer limit for a check of each server, and the reading of torchrun's options were deleted.
+
+A program that every way through the script comes to, after a launcher under a condition, was also asked about: `[ -e done ] || torchrun train.py; python export.py`.
+It is not any more. Sparing all such programs would have passed `[ -d shards ] || torchrun convert.py; python train.py`, which then trains on one accelerator a server.
+So one whose name has `train` or `tune` is still asked about. For any other name the status says if no launcher ran. The 12 public scripts were not counted again.
 
 ## NCCL's rings
 

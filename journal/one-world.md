@@ -1,5 +1,7 @@
 # One job is one world
 
+*Since 0.5 both findings [only warn](doubts-about-launchers.md#while-the-job-runs).*
+
 An independent check found jobs of two servers that trained a copy on each and succeeded (`--nnodes $NODES`,
 `--nnode=1`, `deepspeed`), and others that held both servers and started no worker (a rendezvous at
 `localhost`, Accelerate's file for two machines). The [check at submission](launchers.md) read text. It saw

@@ -24,5 +24,26 @@ The walk names state in globals, closures, default arguments, generators, hooks,
 
 ## Decision
 
-By the rule the replay should go. It has not been deleted yet: that changes when every stop parks,
-and needs all of `tests/gate` and the recipes run again. The cases above then belong in the known issues.
+By that rule the replay should go. It stays, because without it a stop gives wrong results in silence that the walk cannot be made to see.
+Each script below was stopped once under Lightning, with the replay and with `harmless=["replay"]`:
+
+| what a step uses | with the replay | without it |
+| --- | --- | --- |
+| a counter that the kernel keeps, read and set by `signal.alarm` | fails, and says why | **succeeds with other weights** |
+| C's `rand()`, through `ctypes` | fails, and says why | **succeeds with other weights** |
+| a variable of the environment that differs in the next attempt | fails, and says why | **succeeds with other weights** |
+| a count in SQLite, at a forced end | fails, and says why | exact |
+
+The first is the scene of three tests, in `test_checked_stops.py` and `test_exact_resumes.py`, which would have had to go or become known bugs.
+The second stands for any extension with a generator of its own, such as an augmentation in C. No reference leads to its state. The walk could only decline every
+step that calls native code which is not on its list, and that would still miss the first, whose library is Python's own. In the third nothing changes within an attempt.
+
+The last row is the replay's cost: it is the repeated step that counts a sample twice. A stop that can be declined is declined for that, in advance.
+A false alarm names its cure and keeps the checkpoint, while a miss gives a wrong model. Deleting the replay would have saved about 250 lines.
+
+## What was tried for the limits that stay
+
+| limit | attempt | why it stays |
+| --- | --- | --- |
+| A script that names a clock gets only a warning. | Give the replay the first step's readings of the clock. Not built. | Time would run backwards for the script, and `from time import time` or native code would escape it. |
+| Hooks give back as many values, but others. | Compare the values after the trial load. Not built. | A load may rightly convert, sum or deal out its values. |

@@ -190,6 +190,11 @@ def test_a_hidden_variable_that_the_next_step_shows_fails_the_replay(tmp_path, f
     assert "other results" in run(tmp_path, script("habits", framework, habit), [4]).error
 
 
+def test_so_does_a_generator_in_native_code(tmp_path):
+    habit = "import ctypes\ndef in_step(model): return ctypes.CDLL(None).rand() / 2**31"
+    assert "other results" in run(tmp_path, script("habits", "Lightning", habit), [4]).error
+
+
 SETTINGS = {
     "csv.field_size_limit": """
 import csv
