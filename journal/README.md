@@ -78,7 +78,8 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [where-to-run-and-when-to-leave](where-to-run-and-when-to-leave.md) | One list of filters says where a job may run, and one table who must leave. |
 | [a-stream-in-which-features-meet](a-stream-in-which-features-meet.md) | Each seed uses a few features heavily, and every pair must meet. |
 | [holding-the-exit](holding-the-exit.md) | A stop runs no trap, and at a forced end the trainer is held at its exit. |
-| [the-replay-on-blind-scripts](the-replay-on-blind-scripts.md) | On 30 new scripts the replayed step caught nothing that the walk missed. |
+| [the-replay-on-blind-scripts](the-replay-on-blind-scripts.md) | On 30 new scripts the replayed step caught nothing that the walk missed. It stays for state that no walk can reach. |
+| [judging-after-save](judging-after-save.md) | `--after-save` is rewritten so that each of its parts counts. |
 | [each-rank-loads-its-own](each-rank-loads-its-own.md) | Each rank's load gets what its own save gave. |
 | [doubts-about-launchers](doubts-about-launchers.md) | Where a script's launcher is in doubt, submission asks. |
 | [one-reader-of-tables](one-reader-of-tables.md) | An import gives jobs their real sizes and pools. |
