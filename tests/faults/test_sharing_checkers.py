@@ -64,6 +64,11 @@ def charged(used_s: float, **more: Any) -> Charged:
     return Charged("default", 102.0, 102.1, used_s, usage_s=used_s, booked_s=used_s, **more)
 
 
+def long_job(used_s: float) -> list[Record]:
+    end = shown("1", 520.0, "succeeded", attempt=1, accelerator_s=used_s)
+    return [submit("1"), *ran("1", 2, 500), end, charged(used_s)]
+
+
 def costing(used_s: float, at_s: float = 6.0, **more: Any) -> list[Record]:
     """A job of 3 s, on whose charge all the books agree."""
     end = shown("1", at_s, "succeeded", accelerator_s=used_s, **more)
@@ -94,6 +99,7 @@ CPU_DONE = shown("2", 5.5, "succeeded", attempt=1, core_s=6.0)
 OUTAGE = Fault("kill", 2.5, 4.5, replicas=(0, 1, 2))
 CUT, FENCE = Fault("partition", 3.5, 6.0, servers=(0,)), Fenced(0, 5.5)
 OLD_DISK = Fault("old disk", 4.0, 6.0, servers=(0,))
+LATE_OLD_DISK = [Fault(kind, 500.0, 515.0, servers=(0,)) for kind in ("power cut", "old disk")]
 CLOCK_STEP = Fault("clock step", 3.0, 6.0, replicas=(0, 1))
 ORDERED = Verdict(0, 1.9, "accept", "boot", 1, 1, (AuditedLaunch("1", 1, 1, None, False),))
 BOOKS = [Charged("default", at_s, at_s, at_s, booked_s=9.0) for at_s in (9.0, 10.0)]
@@ -167,6 +173,11 @@ CASES: list[tuple[str, str, Sequence[Record]]] = [
     ("shares", "was charged 1.8", [*costing(1.8), OUTAGE, REBOOT]),
     ("shares", "", [*costing(2.0), OUTAGE, REBOOT]),
     ("shares", "", [*costing(0.0), REBOOT, OLD_DISK]),
+    ("shares", "was charged 0.0", [*costing(0.0), REBOOT, replace(OLD_DISK, kind="hung disk")]),
+    ("shares", "", [*long_job(449.0), *LATE_OLD_DISK]),
+    ("shares", "was charged 440", [*long_job(440.0), *LATE_OLD_DISK]),
+    ("shares", "was charged 440", [*long_job(440.0), CUT, LATE_OLD_DISK[0], Fenced(0, 510.0)]),
+    ("shares", "less usage than is booked", [CHARGED, replace(CHARGED, booked_s=4.5)]),
     ("shares", "was charged 99", [*costing(99.0), ORDERED, REBOOT, CLOCK_STEP]),
     ("shares", "", [*costing(99.0), ORDERED, REBOOT, CLOCK_STEP, OUTAGE]),
     ("shares", "was charged 2.8", [*costing(2.8), OLD_DISK]),

@@ -8,15 +8,18 @@ from collections.abc import Iterator
 
 from hocket.agent.timeouts import CULPRIT_S, FAREWELL_S
 from hocket.model.api import FINISHED
+from hocket.scheduler.core.attempts.measuring import NOTICED_S
 from hocket.scheduler.timeouts import CLOCKS_KEPT_S
+from tests.faults.checkers.deadlines import FAILOVER_S, RECOVERY_S
 from tests.faults.history import History, Process, grouped
-from tests.faults.records import SLOTS, Charged, FaultKind, Seen
+from tests.faults.records import SLOTS, Charged, Fault, FaultKind, Seen
 
 DECAY = 1e-4  # what a half-life of a year takes in an hour
 ROUNDING_S = 0.1
 PROMISED_S = 1.0  # by so much the charge for a task that was lost may be off
 LOG_LAG_S = 1.0  # with no fault, from an entry's time until its commit
 TIDYING_S = CULPRIT_S + FAREWELL_S  # a shim's own waits, once its job's processes have exited
+BELIEVED_S = 2 * NOTICED_S + FAILOVER_S  # a reading may be so old, if an election comes between
 MAJORITY = 3  # of three replicas or of five
 
 _ENDS_A_SHIM: list[FaultKind] = ["power cut", "shutdown", "kill job"]
@@ -50,6 +53,8 @@ def _falls(charges: list[Charged]) -> Iterator[str]:
     for earlier, old, new in zip([None, *charges], charges, charges[1:], strict=False):
         if new.booked_s < old.booked_s:
             yield f"{new.tenant}'s booked usage fell by {old.booked_s - new.booked_s:.1f} s"
+        if new.usage_s < new.booked_s:
+            yield f"{new.tenant} is shown less usage than is booked"
         if earlier and new.accelerator_s != old.accelerator_s:
             counted_s = earlier.booked_s
         if not _is_within(new.accelerator_s, counted_s, math.inf):
@@ -128,26 +133,33 @@ def _recorded_until_s(history: History, process: Process) -> float:
     was_fenced = _was_fenced(history, started.server, started.at_s, over_s)
     if not (was_fenced or met(_ENDS_A_SHIM)):
         return last_s
-    if met(_AGES_A_RECORD):
-        return started.at_s
-    if was_fenced or met(_STOPS_A_RECORD):
+    if aging := history.struck([started.server], started.at_s, over_s, _AGES_A_RECORD):
+        kept_s = min(started.at_s if it.kind == "old disk" else it.began_s for it in aging)
+        heard_s = min([last_s, *(it.began_s for it in _last_faults(history, process))])
+        last_s = min(last_s, max(kept_s, heard_s - BELIEVED_S))
+    if aging or was_fenced or met(_STOPS_A_RECORD):
         last_s = min(last_s, _unheard_from_s(history, process))
     return last_s - PROMISED_S
 
 
+def _last_faults(history: History, process: Process) -> Iterator[Fault]:
+    """Those that may have kept its server from the log, back from its death to the last calm."""
+    started, from_s = process.started, process.last_sign_s
+    for fault in sorted(history.faults, key=lambda fault: -fault.ended_s):
+        is_near = fault.ended_s >= max(started.at_s, from_s - RECOVERY_S)
+        if is_near and (started.server in fault.servers or not fault.servers):
+            from_s = min(from_s, fault.began_s)
+            yield fault
+
+
 def _unheard_from_s(history: History, process: Process) -> float:
     """When its server may first have been found silent. Nothing is, until an outage has ended."""
-    started = process.started
-    has_true_dates = _has_true_dates(history, started.key)
-    faults = (
-        fault
-        for fault in history.faults
-        if fault.ended_s >= started.at_s and (started.server in fault.servers or not fault.servers)
-    )
+    has_true_dates = _has_true_dates(history, process.started.key)
 
     def is_an_outage(kind: FaultKind, replicas: tuple[int, ...]) -> bool:
         return kind in ("kill", "pause") and len(replicas) >= MAJORITY and has_true_dates
 
+    faults = _last_faults(history, process)
     times_s = (it.ended_s if is_an_outage(it.kind, it.replicas) else it.began_s for it in faults)
     return min(times_s, default=math.inf)
 

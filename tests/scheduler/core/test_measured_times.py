@@ -238,3 +238,32 @@ def test_a_task_that_was_listed_before_it_began_has_the_true_date_of_its_end(sit
     site.wait(100)
     site.say(0, job, exit=OK, ran_s=10)
     assert site.state.jobs[job].finished_s == START_S + 100 and charged_s(site, job) == 10
+
+
+def tick(site, seconds):
+    for _ in range(seconds):
+        site.wait(1)
+
+
+@pytest.mark.parametrize("is_found_silent", [False, True])
+def test_a_reading_from_an_old_disk_does_not_undo_what_was_heard_since(site, is_found_silent):
+    job = site.run(TRAIN, 0)
+    tick(site, 100)
+    if is_found_silent:
+        site.do(commands.Detached(0, (0,)))
+        tick(site, 50)
+    seen = TaskStatus(job, 1, LOST, ran_s=20, ended_ago_s=80, ended_unseen=True)
+    report(site, seen, incarnation="new")
+    assert charged_s(site, job) == 100
+
+
+def test_a_true_reading_stands_though_outages_in_a_row_put_off_the_silence(site):
+    job = site.run(TRAIN, 0)
+    tick(site, 100)
+    for _ in range(3):
+        site.wait(HOUR_S)
+        tick(site, 5)
+    site.outage(60)
+    seen = TaskStatus(job, 1, LOST, ran_s=95, ended_ago_s=3 * HOUR_S + 80, ended_unseen=True)
+    report(site, seen, incarnation="new")
+    assert charged_s(site, job) == 95

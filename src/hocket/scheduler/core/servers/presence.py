@@ -341,6 +341,7 @@ def detach(state: State, command: Detached) -> None:
     silent = [number for number in command.servers if number in state.attached[command.replica]]
     for number in silent:
         server = replace(state.servers[number], replica=None, silent_since_s=state.ledger.uptime_s)
+        server = replace(server, heard_after_s=measuring.heard_after_s(state))
         state.put_server(
             number, replace(server, power_failure="", found_silent_after=command.after)
         )
