@@ -1,5 +1,7 @@
 """A job is not moved off bad hardware unless it could start again, whatever would prevent that."""
 
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 
@@ -8,10 +10,11 @@ from hocket.model.cluster import Cluster
 from hocket.model.messages import Exit, Status
 from hocket.model.resources import Machine
 from hocket.model.topology import UP, Link
+from hocket.planner.slots import Slots
 from hocket.scheduler.api import calendar
-from hocket.scheduler.core.attempts import bad_links
+from hocket.scheduler.core.attempts import bad_links, reach
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
+from tests.planner.driver import with_pods
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.core.test_sick_servers import PAIR, check, is_asked, lag
 
@@ -114,15 +117,25 @@ def test_and_only_if_they_reach_each_other(is_cut_off):
     assert is_asked(site, job) != is_cut_off
 
 
-@known_bug("only the planner works out which racks have a live spine in common")
-def test_racks_whose_live_cables_lead_to_different_spines_do_not_reach_each_other():
+@pytest.mark.parametrize(("dead", "leaves"), [((0, 1), False), ((0, 0), True)])
+def test_racks_reach_each_other_only_by_a_spine_that_is_alive_for_both(dead, leaves):
     site = Driver(CLUSTER)
     job = site.run(PAIR, 0, 1)
     site.do(*(commands.Drain(server, "fan") for server in (2, 4, 5)))
-    site.do(*(commands.SetLink(CLUSTER.uplink(rack, rack), 0.0) for rack in (0, 1)))
+    site.do(*(commands.SetLink(CLUSTER.uplink(*link), 0.0) for link in enumerate(dead)))
     check(site, 0)
-    with the_bug():
-        assert not is_asked(site, job)
+    assert is_asked(site, job) == leaves
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_no_more_servers_are_counted_than_the_planner_finds_connected(seed):
+    random, cluster = Random(seed), with_pods((0, 0, 0, 1, 1, 2), 2, spines=2, cores=4)
+    site, slots = Driver(cluster), Slots(cluster)
+    for number in random.sample(range(len(cluster.link_gbps)), seed % 10):
+        site.do(commands.SetLink(number, 0.0))
+        slots.set_link(number, 0.0)
+    counted = reach.most_connected(site.state, dict.fromkeys(range(cluster.racks), 2))
+    assert 2 <= counted <= slots.largest and (seed % 10 > 1 or counted == slots.largest)
 
 
 def test_a_job_that_is_evicted_keeps_its_age():

@@ -1,7 +1,6 @@
 """An attempt's detours: the bad cables above its racks, which its agents keep every flow off."""
 
-from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 from hocket.model.detours import MOST_DETOURS, cable_of
 from hocket.model.messages import Peer
@@ -35,23 +34,6 @@ def of(state: State, peers: Sequence[Peer]) -> tuple[Link, ...]:
     tiers = {(peer.rack, False) for peer in peers}, {(peer.pod, True) for peer in peers}
     sides = sorted(side for tier in tiers if len(tier) > 1 for side in tier if side in above)
     return tuple(cable for side in sides for cable in above[side])[:MOST_DETOURS]
-
-
-def most_connected(state: State, by_rack: Mapping[int, int]) -> int:
-    """Of these servers, the most that no rack or pod with all its cables down keeps apart."""
-    bad, cluster = bad_cables(state), state.ledger.cluster
-    cut_off = {
-        (lower, is_core)
-        for (lower, is_core), cables in bad.above.items()
-        if sum(not bad.gbps[it] for it in cables) >= (cluster.cores if is_core else cluster.spines)
-    }
-    if not cut_off:
-        return sum(by_rack.values())
-    islands = Counter[object]()
-    for rack, count in by_rack.items():
-        sides = (rack, False), (cluster.topology.pod(rack), True)
-        islands[next((side for side in sides if side in cut_off), None)] += count
-    return max(islands.values(), default=0)
 
 
 def meets_losses(state: State, job: Job) -> bool:

@@ -7,7 +7,7 @@ moves that came sooner than real faults would, the time until the next grows fou
 import math
 from collections.abc import Collection
 
-from hocket.scheduler.core.attempts import bad_servers, detours, vacating
+from hocket.scheduler.core.attempts import bad_servers, reach, vacating
 from hocket.scheduler.core.state import elements, leaving, places, pools
 from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.job import Job
@@ -50,7 +50,7 @@ def has_a_place(state: State, job: Job, off: Collection[int], at_once: bool = Fa
     for number in job.placement.servers if at_once and job.placement.slots else ():
         by_rack[cluster.rack_of[number]] += state.servers[number].usable and number not in closed
     whole = {rack: count - count % job.spec.segment for rack, count in by_rack.items()}
-    return detours.most_connected(state, whole) >= job.latest.width
+    return reach.most_connected(state, whole) >= job.latest.width
 
 
 def move(
