@@ -174,13 +174,11 @@ def test_a_job_with_a_priority_stops_others_though_it_cannot_have_its_full_size(
     assert size(driver) == 6
 
 
-@known_bug("idle servers are tried first")
 def test_a_job_with_a_priority_stops_others_rather_than_start_small():
     driver = Driver(one_spine(1, 8))
     run(driver, Request("low", 32, stoppable=True, time_limit_s=500 * HOUR_S), range(4))
     driver.tell(queued(replace(RANGED, priority=1)), after_s=HOUR_S)
-    with the_bug():
-        assert driver.stops == [Stop("low", "priority", "ranged")]
+    assert driver.stops == [Stop("low", "priority", "ranged")]
 
 
 def test_a_job_grows_beside_a_reservation():

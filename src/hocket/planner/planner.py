@@ -90,6 +90,10 @@ class Planner(ABC):
     def decide(self, now_s: float) -> list[Decision]:
         """Do a bounded amount of work."""
 
+    def share_quotas_with(self, others: Iterable["Planner"]) -> None:
+        """The planners of the site's other pools."""
+        return
+
     def stand_by(self) -> None:
         """In place of `decide`, while another planner decides. Drops the work that facts left."""
         return
@@ -459,8 +463,14 @@ class Planner(ABC):
                     line.claim(capped)
             elif self._quota_could_hold(request) and self.claims_quota(capped.least):
                 line.reserve(capped)
+                if self._awaits_stops(request):
+                    line.close()
             if line.is_blocked and self._is_owed(request) and self._quota_could_hold(request):
                 line.close()
+
+    def _awaits_stops(self, request: Request) -> bool:
+        """Whether lower priorities are giving back quota, which no other job may then take."""
+        return False
 
     def _is_owed(self, request: Request) -> bool:
         """Whether fair share has passed it over for the maximum wait."""

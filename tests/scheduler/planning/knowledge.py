@@ -97,7 +97,8 @@ def _knowledge(planner, unsettled, but_for_plans):
     if share := getattr(planner, "_fair_share", None):
         known["shares"] = +share._held, share.is_on and +Counter(share._site.usage_s)
     if network := getattr(planner, "_network", None):
-        known["stoppable"] = set(planner._mover._stoppable.jobs), +planner._mover._priorities
+        stoppable = planner._mover.stoppable
+        known["stoppable"] = set(stoppable.jobs), +stoppable._priorities, stoppable.lowest
         known["links"] = network._link_gbps, network.fabric.lane_gbps.tolist()
         known["senders"] = set(network.senders)
         assert planner._estimator._jobs.keys() <= names, "it remembers jobs that are gone"

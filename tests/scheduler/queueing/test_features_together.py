@@ -207,11 +207,11 @@ def test_a_job_is_not_moved_while_others_wait_for_its_quota(pool: str) -> None:
     site = Site(cluster)
     site.do(commands.SetQuota("lab", 32))
     job, in_the_way = badly_placed(site, "lab")
-    submit(site, "alice", 8, DAY_S, tenant="lab", priority=1, pool=pool)
+    submit(site, "alice", 8, DAY_S, tenant="lab", pool=pool)
     site.run(HOUR_S)
     site.do(*(commands.Cancel(each, "bob") for each in in_the_way))
     site.run(HOUR_S)
-    assert site.state.jobs[job].state == "running"
+    assert (site.state.jobs[job].state, site.state.jobs[job].attempt) == ("running", 1)
 
 
 @pytest.mark.parametrize("elects", [False, True])

@@ -12,7 +12,6 @@ from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts import rooms
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.pooled_jobs import POOLS
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct, Site
 
@@ -226,15 +225,13 @@ def test_it_leaves_a_server_on_which_it_keeps_crashing_if_it_can_do_without(stan
     assert (site.record.attempt, set(site.servers)) == (3, {0, 1, 2, 3} - {bad})
 
 
-@known_bug("only the size that it had is tried")
 def test_a_short_job_with_a_range_shrinks_rather_than_wait_for_a_server():
     spec = replace(TRAINING, min_accelerators=8, resizable=True, time_limit_s=600)
     site = Breaking(Cluster.regular(1, 5))
     site.fill(1, replace(SMALL, time_limit_s=7 * DAY_S))
     site.kill(site.train(spec)[0])
     site.run(60)
-    with the_bug():
-        assert site.record.attempt == 2
+    assert site.record.attempt == 2
 
 
 def test_a_policy_that_keeps_no_servers_says_so():

@@ -3,12 +3,14 @@
 Stopping a job costs its servers for as long as it takes to save and load. That is a price on the
 pieces that it stands in, so the placer's knapsack weighs it against collisions like any other.
 Jobs within one rack are priced so, rack by rack. Where too few servers are idle, a few sets of
-jobs of any shape that would free enough are tried as well, and likewise for one pod.
+jobs of any shape that would free enough are tried as well, and likewise for one pod. For a job with
+segments, only the servers that complete one count.
 """
 
+import heapq
 import math
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
@@ -19,10 +21,12 @@ from hocket.planner.network.senders import Network
 from hocket.planner.placement.drafts import Draft
 from hocket.planner.placement.placer import Placer, Shape
 from hocket.planner.planner import Job
+from hocket.planner.slots import whole_segments
 from hocket.planner.stops.occupants import Occupant
 
 MOST_IN_A_RACK = 24  # occupants that are considered, cheapest first
 POD_COVERS = 2  # sets of them within one pod that are tried
+ODD = 0.1  # what a server counts that completes no segment yet
 
 
 class Eviction(NamedTuple):
@@ -54,11 +58,50 @@ class Evictor:
         self, shape: Shape, idle: Sequence[list[int]], occupants: list[Occupant]
     ) -> Iterator[Eviction]:
         """`idle` has the servers that the job could have without stopping anyone, by rack."""
-        missing = shape.job.servers - sum(map(len, idle))
+        servers, segment, counts = shape.job.servers, shape.belief.segment, list(map(len, idle))
+        covers = list(_covers(occupants, servers - sum(counts))) if segment == 1 else []
+        if segment > 1 or len({each.priority for each in occupants}) > 1:
+            covers += filter(None, [self._one_by_one(servers, segment, counts, occupants)])
         in_pods = self._pod_by_pod(shape.job.servers, idle, occupants)
         by_rack = self._rack_by_rack(shape, idle, occupants)
-        for chosen in (*by_rack, *_covers(occupants, missing), *in_pods):
+        for chosen in (*by_rack, *covers, *in_pods):
             yield from self._evict(shape, idle, chosen)
+
+    def _one_by_one(
+        self, servers: int, segment: int, counts: list[int], occupants: list[Occupant]
+    ) -> list[Occupant]:
+        """Each time the one that adds most room for its cost. `counts` is of idle ones, by rack."""
+        freed = [Counter(self._rack_of[server] for server in each.servers) for each in occupants]
+        in_rack = defaultdict[int, list[int]](list)
+        for at, racks in enumerate(freed):
+            for rack in racks:
+                in_rack[rack].append(at)
+        missing = servers - int(whole_segments(np.array(counts), segment).sum())
+
+        def added(at: int) -> int:
+            more = ((counts[rack] % segment + n) // segment for rack, n in freed[at].items())
+            return segment * sum(more)
+
+        def price(at: int) -> float:
+            worth = (1 - ODD) * added(at) + ODD * len(occupants[at].servers)
+            return occupants[at].cost_s / min(worth, missing)
+
+        heap = sorted((price(at), at) for at in range(len(occupants)) if missing > 0)
+        chosen = dict[int, Occupant]()
+        while heap and missing > 0:
+            old, at = heapq.heappop(heap)
+            if at in chosen:
+                continue
+            if (new := price(at)) > old:
+                heapq.heappush(heap, (new, at))
+                continue
+            chosen[at], missing = occupants[at], missing - added(at)
+            for rack, count in freed[at].items():
+                counts[rack] += count
+            if segment > 1 and missing > 0:  # its neighbours may now complete one
+                for other in {other for rack in freed[at] for other in in_rack[rack]}:
+                    heapq.heappush(heap, (price(other), other))
+        return list(chosen.values()) if missing <= 0 else []
 
     def _evict(
         self, shape: Shape, idle: Sequence[list[int]], occupants: list[Occupant]

@@ -7,20 +7,25 @@ would lose there for the rest of its run, and what the stops and the wait for th
 - it is placed afresh, on any of those and its own. That is dear to work out, so it is tried only if
   no swap gives a fair place.
 
-If none is to be had, it starts on what other such jobs keep. Failing that too, it waits, and takes
-servers as they come free, before any other job.
+If none is to be had, a resizable job goes on with the servers that it has, unless it would end
+sooner by waiting. Any other starts on what other such jobs keep. Failing that too, it waits, and
+takes servers as they come free, before any other job.
 """
 
 import math
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+import numpy as np
+
+from hocket.planner.compiled import Ints
 from hocket.planner.estimation.estimator import Estimator
 from hocket.planner.network.senders import Network
 from hocket.planner.packing.patience import SLIGHT
 from hocket.planner.packing.selection import EFFORT, Choice, Selector
 from hocket.planner.packing.window import LEAST_EFFORT, Entry
 from hocket.planner.placement.placer import Candidate
+from hocket.planner.planner import Job
 from hocket.planner.queueing.promise import Promise
 from hocket.planner.queueing.queue import Queue
 from hocket.planner.stops.eviction import Evictor
@@ -34,6 +39,10 @@ class _Option(NamedTuple):
     total_s: float  # in server-seconds
     candidate: Candidate
     occupants: list[Occupant]
+
+    @property
+    def jobs(self) -> list[Job]:
+        return [job for occupant in self.occupants for job in occupant.jobs]
 
 
 class Mender:
@@ -56,8 +65,9 @@ class Mender:
             self._rooms.give_way(self._promise, filter(None, unfit))
         while True:
             for entry in self._waiting():
-                if candidate := self._mend(entry):
-                    yield Choice(entry, candidate)
+                candidate = self._mend(entry)
+                if choice := Choice(entry, candidate) if candidate else self._smaller(entry):
+                    yield choice
                     self._promise = self._selector.review()
             if not (choice := self._take_over(queue)):
                 return
@@ -117,7 +127,7 @@ class Mender:
         has_news = self._slots.idle_servers and entry.mended_at != self._slots.changes
         if not (is_thorough or has_news):
             return None
-        occupants = self._occupants(entry) if is_thorough else []
+        occupants = self._occupants(entry, sound) if is_thorough else []
         idle = self._slots.idle_but(self._rooms.avoided(entry.request))
         cluster, servers = self._network.cluster, self._rooms.servers_of(name)
         offers, segment = Offers(cluster, idle, occupants), entry.request.segment
@@ -127,7 +137,7 @@ class Mender:
             options += self._afresh(entry, sound, idle, occupants)
         if best := min(options, key=lambda each: each.total_s, default=None):
             self._rooms.mend(name, tuple(best.candidate.servers.tolist()))
-            self._mover.stop_for(entry.request, best.occupants)
+            self._mover.stop_for(entry.request, best.jobs)
             return best.candidate if self._rooms.is_empty(name) else None
         for swap in Offers(cluster, idle).swaps(servers, vacant, segment):
             if not swap.is_whole:
@@ -135,13 +145,46 @@ class Mender:
         entry.mended_at = self._slots.changes
         return None
 
-    def _occupants(self, entry: Entry) -> list[Occupant]:
+    def _smaller(self, entry: Entry) -> Choice | None:
+        """A job with a range, on those of its servers that are ready and any that are idle."""
+        request, slots = entry.request, self._slots
+        if request.fewest == request.accelerators or request.name not in self._rooms.kept:
+            return None
+        if not (vacant := self._rooms.vacancies(request)):
+            return None
+        sound = self._rooms.sound(request.name, vacant)
+        room = slots.most_for(request, self._within_reach(entry, sound))
+        smaller = self._window.up_to(entry, room)
+        if (
+            not smaller.servers <= room < entry.servers
+            or any(slots.free_on(server) < slots.width for server in sound)
+            or self._window.effort >= self._most_effort
+            or not self._selector.ends_sooner(entry, smaller, room)
+        ):
+            return None
+        self._window.effort += LEAST_EFFORT + smaller.servers
+        idle = slots.idle_but(self._rooms.avoided(request))
+        options = self._afresh(smaller, sound, idle, [])
+        return next((Choice(smaller, option.candidate) for option in options), None)
+
+    def _within_reach(self, entry: Entry, sound: list[int]) -> Ints:
+        """By rack, the servers that it can have with no stop."""
+        idle = self._slots.idle_counts_but(self._rooms.avoided(entry.request))
+        return idle + np.bincount(self._slots.rack_of[sound], minlength=len(idle))
+
+    def _occupants(self, entry: Entry, sound: list[int]) -> list[Occupant]:
         """Those that are expected to have left before the room expires."""
         now_s = entry.stops_tried_s = self._window.now_s
         left_s = self._rooms.kept[entry.request.name].until_s - now_s
         self._window.effort += LEAST_EFFORT + self._mover.search_effort
         yielding = self._mover.yielding(entry.request, now_s)
-        return [each for each in yielding if self._save_s([each]) < left_s]
+        in_time = [each for each in yielding if self._save_s([each]) < left_s]
+        if (
+            self._slots.most_for(entry.request, reach := self._within_reach(entry, sound))
+            >= entry.servers
+        ):
+            return in_time
+        return self._mover.stoppable.lowest_first(entry.request, in_time, reach)
 
     def _afresh(
         self, entry: Entry, sound: list[int], idle: Sequence[list[int]], occupants: list[Occupant]

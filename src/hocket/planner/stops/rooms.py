@@ -1,7 +1,8 @@
 """Servers that are kept for one job, and the jobs that are leaving.
 
 The log keeps each room, so the next planner is told of it. A room is given up as soon as it could
-not be ready: when one of its servers fails, or a job on it is not leaving after all.
+not be ready: when one of its servers fails, or a job on it is not leaving after all. Jobs that
+are smaller than a server may each have a room on the same one, as far as its slots go.
 
 But a room of servers that a job has *kept* has *vacancies* then, which `mending` fills. It is in
 the order of the job's ranks, and the log says when it has expired. A server that the calendar
@@ -11,8 +12,9 @@ Jobs with vacancies must not wait for each other. So one that can thereby start 
 empty servers of the others, unless they have a higher priority. They get those that it replaces.
 """
 
+import math
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -73,6 +75,7 @@ class Rooms:
         self._slots, self._promises = slots, promises
         self.kept: dict[str, Kept] = {}
         self._rooms: dict[str, _Room] = {}
+        self._parts: dict[int, dict[str, int]] = {}  # by server and job, the slots of small rooms
         self._given_up: dict[str, None] = {}
         self._overlapping: dict[str, JobView] = {}  # the log has these rooms, but not we
         self.leaving: dict[str, Leaving] = {}
@@ -88,6 +91,15 @@ class Rooms:
 
     def servers_of(self, name: str) -> tuple[int, ...]:
         return self._rooms[name].servers if name in self._rooms else ()
+
+    def closed_to(self, job: Request) -> set[int]:
+        """The servers on which it cannot have a room, since other jobs have."""
+        is_small = job.accelerators < self._slots.width
+        return self._slots.kept - self._parts.keys() if is_small else self._slots.kept
+
+    def slots_kept_on(self, server: int) -> int:
+        """For jobs that are smaller than a server."""
+        return sum(self._parts.get(server, {}).values())
 
     def follow(self, view: JobView, job: Job | None) -> bool:
         """Takes the log's word for a job's stop and its room. Returns whether that is news."""
@@ -110,7 +122,9 @@ class Rooms:
         self._overlapping.pop(name, None)
         is_moved = view.room != self.servers_of(name) or bool(kept) != bool(known)
         if is_moved:
-            self.keep(name, view.room, logged=True)
+            self._drop(name)
+            if view.request:
+                self.keep(view.request, view.room, logged=True)
         if view.room and name not in self._rooms:  # another job was to have some of them
             self._overlapping[name] = view
         elif kept:
@@ -122,16 +136,19 @@ class Rooms:
         unusable = frozenset(self._slots.unusable.intersection(job.placement.servers))
         self.leaving.setdefault(job.request.name, Leaving(job, now_s, True, unusable))
 
-    def slots_being_left(self) -> Counter[int]:
+    def slots_being_left(self, outranked_by: float = math.inf) -> Counter[int]:
         """By server. A job with a server that has gone down may never be seen to leave."""
-        out, placed = self._slots.unusable, ((it, it.job.placement) for it in self.leaving.values())
+        lower = (it for it in self.leaving.values() if it.job.request.priority < outranked_by)
+        out, placed = self._slots.unusable, ((it, it.job.placement) for it in lower)
         leaving = (at for it, at in placed if out.intersection(at.servers) <= it.unusable)
         return Counter(s for at in leaving for s in at.servers if s not in out for _ in at.slots)
 
-    def keep(self, name: str, servers: tuple[int, ...], logged: bool = False) -> None:
-        self._drop(name)
-        if servers and self._slots.kept.isdisjoint(servers):
-            self._rooms[name] = _Room(servers, logged)
+    def keep(self, job: Request, servers: tuple[int, ...], logged: bool = False) -> None:
+        self._drop(job.name)
+        if servers and self.closed_to(job).isdisjoint(servers):
+            self._rooms[job.name] = _Room(servers, logged)
+            if job.accelerators < self._slots.width:
+                self._parts.setdefault(servers[0], {})[job.name] = job.accelerators
             for server in servers:
                 self._slots.set_kept(server, True)
 
@@ -259,9 +276,12 @@ class Rooms:
             self._given_up[name] = None
         return self._drop(name)
 
-    def release(self, queue: Queue, now_s: float) -> Iterator[tuple[str, tuple[int, ...]]]:
+    def release(
+        self, queue: Queue, now_s: float, must_wait: Callable[[Request], bool] = lambda job: False
+    ) -> Iterator[tuple[str, tuple[int, ...]]]:
         """The rooms that are ready, each with its job. Those that cannot be are given up."""
         slots, being_left = self._slots, self.slots_being_left() if self._rooms else Counter()
+        pending = Counter[int]()  # by server, the slots of the rooms so far that stay
         for name, room in list(self._rooms.items()):
             if name in self.kept:
                 if now_s > self.kept[name].until_s + LATE_S:
@@ -275,11 +295,17 @@ class Rooms:
                 not coming
                 or not slots.are_usable(room.servers)
                 or not since_s - LONGEST_S <= now_s <= until_s + LONGEST_S
-                or any(slots.free_on(s) + being_left[s] < wanted for s in room.servers)
+                or any(slots.free_on(s) + being_left[s] < wanted + pending[s] for s in room.servers)
             ):
                 self.give_up(name)
-            elif request and all(slots.free_on(server) >= wanted for server in room.servers):
+            elif (
+                request
+                and all(slots.free_on(server) >= wanted for server in room.servers)
+                and not must_wait(request)
+            ):
                 yield name, self.give_up(name)
+            else:
+                pending[room.servers[0]] += wanted
 
     def among(self, front: Iterable[Request], queue: Queue) -> tuple[Request, ...]:
         """A stopped job that has a room goes early, to get back the part of a quota it held."""
@@ -318,7 +344,10 @@ class Rooms:
         self._overlapping.pop(name, None)
         room = self._rooms.pop(name, _Room((), logged=False))
         for server in set(room.servers) - room.ceded:
-            self._slots.set_kept(server, False)
+            self._parts.get(server, {}).pop(name, None)
+            if not self._parts.get(server):
+                self._parts.pop(server, None)
+                self._slots.set_kept(server, False)
         if self.kept.pop(name, None) is not None:
             self._promises.keep(name, ())
         return room.servers

@@ -78,6 +78,8 @@ class Pools:
         self._quotas: dict[str, int] = {}
         for pool in self._pools.values():
             pool.planner.site_quotas = self._quotas
+            others = (each.planner for each in self._pools.values() if each is not pool)
+            pool.planner.share_quotas_with(others)
         self._standings: dict[str, Standing] = {}  # of waiting jobs
         self._max_wait_s = math.inf  # of fair share
         self._now_s = 0.0

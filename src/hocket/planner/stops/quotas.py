@@ -1,0 +1,150 @@
+"""Stops that give an urgent job its tenant's quota, which lower priorities hold.
+
+A quota is shared by all pools, so the jobs that give way may run in any of them. They are stopped
+only if the urgent job will then have servers, which are kept for it meanwhile. Without the quota it
+cannot gather any, so once it has waited for the site's maximum delay they are stopped all the same.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+
+from hocket.model.job import Request
+from hocket.planner.job import Job
+from hocket.planner.packing.window import Entry, Window
+from hocket.planner.queueing.promise import waiting_since_s
+from hocket.planner.slots import Slots
+from hocket.planner.stops.mover import URGENT_RETRY_S, Mover
+from hocket.planner.stops.rooms import Rooms
+
+
+class QuotaStops:
+    """For the jobs that wait in one pool."""
+
+    def __init__(
+        self,
+        slots: Slots,
+        window: Window,
+        rooms: Rooms,
+        mover: Mover,
+        held: Counter[str],
+        max_delay_s: float,
+    ) -> None:
+        self._slots, self._window, self._rooms, self._mover = slots, window, rooms, mover
+        self._held, self._max_delay_s = held, max_delay_s
+        self.pools: list[QuotaStops] = [self]  # its owner adds any others
+        self._firsts: dict[str, Request] = {}  # by tenant, of the jobs that claim its quota here
+        self._tried: set[str] = set()
+        self._tried_s = -math.inf
+
+    def are_under_way_for(self, request: Request) -> bool:
+        """Whether jobs that it outranks are about to give back their part of its quota."""
+        leaving = self._leaving()
+        return any(it.tenant == request.tenant and it.priority < request.priority for it in leaving)
+
+    def take_back(
+        self, claims: Sequence[Request], held_back: Container[str], quotas: Mapping[str, int]
+    ) -> None:
+        """`claims` has waiting jobs in the order of the queue, and `held_back` names tenants."""
+        self._firsts = {job.tenant: job for job in reversed(claims)}
+        lowest, now_s = min(pool._mover.stoppable.lowest for pool in self.pools), self._window.now_s
+        urgent = [job for job in claims if job.priority > lowest and job.tenant in held_back]
+        names = {job.name for job in urgent}
+        if not names or (names <= self._tried and abs(now_s - self._tried_s) < URGENT_RETRY_S):
+            return
+        self._tried, self._tried_s = names, now_s
+        by_tenant, lower = defaultdict[str, list[Request]](list), self._stoppable(held_back)
+        for job in urgent:
+            by_tenant[job.tenant].append(job)
+        left = Counter(quotas)
+        for leaving in self._leaving():
+            left[leaving.tenant] += leaving.accelerators
+        for pool in self.pools:
+            left.subtract(pool._held)
+        for tenant, jobs in by_tenant.items():
+            if any(job.request.priority < jobs[0].priority for job in lower[tenant]):
+                self._mover.retry_s = min(self._mover.retry_s, now_s + URGENT_RETRY_S)
+                self._serve(jobs, left[tenant], lower[tenant])
+
+    def _serve(self, jobs: list[Request], left: int, running: dict[Job, "QuotaStops"]) -> None:
+        """One tenant's jobs, until one must go on waiting, since the later ones wait for it."""
+        now_s, tenant = self._window.now_s, jobs[0].tenant
+        firsts = (pool._firsts.get(tenant) for pool in self.pools if pool is not self)
+        elsewhere = list(filter(None, firsts))
+        for request in jobs:
+            own = left - sum(other.fewest for other in elsewhere if _place(other) < _place(request))
+            if request.fewest <= own:
+                left -= request.up_to(own).accelerators
+                continue
+            lower = {
+                job: pool
+                for job, pool in running.items()
+                if job.request.priority < request.priority
+                if pool._mover.stoppable.may_ask(job, now_s)
+            }
+            largest = request.up_to(own + _held_by(lower))
+            for size in {each.accelerators: each for each in (largest, request.least)}.values():
+                if going := self._stop_for(size, size.accelerators - own, lower):
+                    left += _held_by(going) - size.accelerators
+                    break
+            else:
+                if not self._slots.is_choosy(request):  # which would claim nothing
+                    return
+
+    def _stop_for(
+        self, request: Request, missing: int, lower: dict[Job, "QuotaStops"]
+    ) -> list[Job]:
+        """Returns those of its tenant's jobs that are stopped."""
+        slots, mover, now_s = self._slots, self._mover, self._window.now_s
+        if not (going := mover.stoppable.enough(lower, missing)):
+            return []
+        if request.name not in self._rooms and not self._fits_beside_others(request):
+            entry = Entry(request, slots.servers_for(request.accelerators))
+            if room := mover.room_after(entry, [job for job in going if lower[job] is self]):
+                self._rooms.keep(request, room.servers)
+                mover.stop_for(request, [job for job in room.jobs if job not in lower])
+                taken, own = set(room.servers), [job for job in room.jobs if job in lower]
+                own += (
+                    job
+                    for job in going
+                    if lower[job] is self and not taken.isdisjoint(job.placement.servers)
+                )
+                rest = [job for job in going if job not in own]
+                going = own + (mover.stoppable.enough(rest, missing - _held_by(own)) or [])
+            elif not self._is_overdue(request):
+                return []
+        for job in going:
+            lower[job]._rooms.note_stop(job, now_s)
+        mover.stop_for(request, [job for job in going if lower[job] is self])
+        mover.stop_elsewhere(request, [job for job in going if lower[job] is not self])
+        return going
+
+    def _fits_beside_others(self, request: Request) -> bool:
+        shared = self._slots.shared_with_room(request.accelerators)
+        return not self._slots.avoided(request).issuperset(shared)
+
+    def _is_overdue(self, request: Request) -> bool:
+        could_be_first = not (self._slots.is_choosy(request) or self._slots.is_shut_out(request))
+        has_waited = self._window.now_s >= waiting_since_s(request) + self._max_delay_s
+        return could_be_first and has_waited and request.accelerators == request.fewest
+
+    def _stoppable(self, tenants: Container[str]) -> dict[str, dict[Job, "QuotaStops"]]:
+        """By tenant, each with its pool."""
+        jobs = defaultdict[str, dict[Job, QuotaStops]](dict)
+        for pool in self.pools:
+            self._window.effort += pool._mover.search_effort
+            for job in pool._mover.stoppable.jobs.values():
+                if job.request.tenant in tenants:
+                    jobs[job.request.tenant][job] = pool
+        return jobs
+
+    def _leaving(self) -> Iterator[Request]:
+        return (each.job.request for pool in self.pools for each in pool._rooms.leaving.values())
+
+
+def _held_by(jobs: Iterable[Job]) -> int:
+    return sum(job.request.accelerators for job in jobs)
+
+
+def _place(request: Request) -> tuple[int, float, int]:
+    return -request.priority, request.submit_s, request.number
