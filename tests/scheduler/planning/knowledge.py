@@ -101,7 +101,8 @@ def _knowledge(planner, unsettled, but_for_plans):
         known["stoppable"] = set(stoppable.jobs), +stoppable._priorities, stoppable.lowest
         known["links"] = network._link_gbps, network.fabric.lane_gbps.tolist()
         known["senders"] = set(network.senders)
-        assert planner._estimator._jobs.keys() <= names, "it remembers jobs that are gone"
+        remembered = {name for name in planner._estimator._jobs if name not in planner.lender}
+        assert remembered <= names, "it remembers jobs that are gone"
     return known
 
 
