@@ -11,7 +11,7 @@ from contextlib import closing
 from http import HTTPStatus
 from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
-from typing import Literal
+from typing import Annotated, Literal
 
 import typer
 from msgspec import Struct, json
@@ -23,6 +23,8 @@ from hocket.model.api import ClusterView, FinishedJobCommand, Problem, ServerSta
 from hocket.model.errors import HocketError
 from hocket.model.pool import PoolView
 from hocket.model.resources import UNMEASURED
+from hocket.model.tap import library_name
+from hocket.model.tap_api import SiteTap
 from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Site, find_site
 from hocket.site.identity import Identity
@@ -41,11 +43,38 @@ class Finding(Struct):
     check: str = ""
 
 
-def doctor(site: SiteFolder = None, as_json: AsJson = False) -> None:
+def doctor(
+    command: Annotated[
+        list[str] | None,
+        typer.Argument(metavar="[-- COMMAND...]", help="A trial's job, in place of PyTorch's DDP."),
+    ] = None,
+    nccl: Annotated[
+        bool, typer.Option("--nccl", help="Try the tap on two servers, and record the result.")
+    ] = False,
+    gloo: Annotated[bool, typer.Option("--gloo", help="Likewise for PyTorch's gloo.")] = False,
+    pool: Annotated[str | None, typer.Option(help="In which a trial runs.")] = None,
+    image: Annotated[str | None, typer.Option(help="In which a trial runs.")] = None,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
     """Check clocks, etcd, certificates, limits, racks, pods and namespaces; say what to do.
 
     It exits with 1 if it finds a problem, and otherwise with 3 if it had to skip a check.
+
+    With --nccl it runs one job plain, watched and held instead, with the `python3` of your PATH or
+    of the image. If that passes, all jobs with that version of NCCL are watched from then on.
     """
+    if nccl and gloo:
+        raise HocketError("give --nccl or --gloo, but not both")
+    if nccl or gloo:
+        _report([*_run("tap", lambda: _trial(site, gloo, command or [], pool, image))], as_json)
+    elif command or pool or image:
+        raise HocketError("a command, --pool and --image are for a trial; add --nccl")
+    else:
+        _report(_all_checks(site), as_json)
+
+
+def _all_checks(site: Path | None) -> list[Finding]:
     findings = [*_run("etcd", _etcd, "warning"), *_run("namespaces", _namespaces, "warning")]
     try:
         found = find_site(site)
@@ -59,6 +88,10 @@ def doctor(site: SiteFolder = None, as_json: AsJson = False) -> None:
         findings += _run("store", lambda: _store(found))
         findings += _run("replica", lambda: _replicas(found))
         findings += _run("cluster", lambda: _cluster(found))
+    return findings
+
+
+def _report(findings: list[Finding], as_json: bool) -> None:
     if as_json:
         print_json(findings)
     else:
@@ -252,7 +285,7 @@ def _cluster(site: Site) -> Iterator[Finding]:
         yield Finding("skipped", "it needs a person's credentials; run `hocket doctor` as one too")
         return
     with Client.for_site(site.folder, within_s=5.0) as client:
-        view, servers = client.cluster(), client.servers()
+        view, servers, tap = client.cluster(), client.servers(), client.tap()
     yield Finding("ok", f"{view.leader} leads, in epoch {view.epoch}")
     for replica in view.replicas:
         if not replica.reachable:
@@ -287,6 +320,7 @@ def _cluster(site: Site) -> Iterator[Finding]:
     if view.clock_errors_ms and not bad:
         yield Finding("ok", f"servers agree to within {MOST_CLOCK_ERROR_MS:.0f} ms", "clocks")
     yield from _racks(view)
+    yield from _tap(tap, view, servers)
     yield from _job_limits([server for server in servers if server.machine != UNMEASURED])
     yield from _rdma_counters([server for server in servers if server.machine != UNMEASURED])
 
@@ -386,6 +420,47 @@ def _rdma_counters(servers: Sequence[ServerView]) -> Iterator[Finding]:
         what = f"no counter of bytes sent can be read on {words.listing(uncounted, 3)}"
         effect = "jobs that use those ports are measured only if they have a gate"
         yield Finding("warning", f"{what}; {effect}", "RDMA")
+
+
+def _tap(tap: SiteTap, view: ClusterView, servers: Sequence[ServerView]) -> Iterator[Finding]:
+    trains = {pool.name for pool in view.pools if pool.accelerators_per_server and pool.servers > 1}
+    if not trains:
+        return
+    if tap.proved and tap.watching:
+        yield Finding("ok", tap.in_words, "tap")
+    else:
+        loss = (
+            "on RDMA, a job that adds no line to its code is not placed by its traffic, takes no "
+            "turns, and has no late or hung rank named; on simulated sites whose network matters, "
+            "that costs 1.5 points of goodput"
+        )
+        cure = "`hocket tap watch`" if tap.proved else "`hocket doctor --nccl`, for five minutes"
+        yield Finding("warning", f"no job is tapped, so {loss}; run {cure}", "tap")
+    for trial in (record.trial for record in tap.trials if record.trial.faults):
+        what = f"jobs on {library_name(trial.library)} are not tapped: {trial.faults[0]}"
+        yield Finding("warning", f"{what}; `hocket tap` has the trial", "tap")
+    if lacking := [it.name for it in servers if it.pool in trains and it.machine.lacks_tap]:
+        what = f"Hocket on {words.listing(lacking, 3)} was installed with no C compiler"
+        advice = "install one, run `python -m hocket.gate.nccl.library`, and restart the agent"
+        yield Finding("warning", f"{what}, so it has no tap for NCCL; {advice}", "tap")
+
+
+def _trial(
+    site: Path | None, is_gloo: bool, command: list[str], pool: str | None, image: str | None
+) -> Iterator[Finding]:
+    from hocket.cli.tap_trial import run_trial, trial_job
+    from hocket.client import Client
+    from hocket.gate.tap_file import ANY_NCCL, GLOO
+
+    with Client.for_site(site) as client:
+        spec = trial_job(client, GLOO if is_gloo else ANY_NCCL, command, pool, image)
+        verdict, outcome = run_trial(client, spec)
+    yield from (Finding("problem", fault) for fault in verdict.faults)
+    if not verdict.faults:
+        steps = f"a step took {verdict.plain_ms:.1f} ms plain, and {verdict.watched_ms:.1f} watched"
+        held = f"{verdict.held_ms:.1f} when held to a period of {verdict.period_ms:.1f}"
+        yield Finding("ok", f"the weights are the same; {steps}, and {held}")
+    yield Finding("problem" if verdict.faults else "ok", outcome)
 
 
 def _racks(view: ClusterView) -> Iterator[Finding]:

@@ -245,6 +245,7 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "Uses": job.use and job.use.in_words,
         "Has used": job.used and job.used.in_words,
         "Image": spec.image,
+        "Tap": job.tap and job.tap.in_words,
         "Time limit": spec.time_limit_s
         and words.duration(spec.time_limit_s / scale) + ", then requeued" * spec.requeue_at_limit,
         "Servers": words.listing([task.server_name for task in job.tasks], most=12),

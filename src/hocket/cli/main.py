@@ -55,6 +55,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
             "trust-machines",
             "handover",
         ],
+        "tap": ["tap"],
         "pools": ["pool"],
         "calendar": ["reservation"],
     },

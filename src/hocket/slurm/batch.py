@@ -124,7 +124,7 @@ def job_fields(
     files = {"output": _file_pattern(options.get("output", usual_output))}
     if options.get("error"):
         files["error"] = _file_pattern(options["error"])
-    return fields | files | {"batch": batch}
+    return fields | files | {"batch": batch} | ({"tap": False} if "no-tap" in options else {})
 
 
 def _file_pattern(text: str) -> str:

@@ -1,7 +1,7 @@
 """Every option and input variable of Slurm's `sbatch` and `srun`, and what Hocket does with it.
 
 The list is that of Slurm 22.05 and 26.05, of its development branch for 27.05, and of the Pyxis
-plugin. `--after-save` is Hocket's own.
+plugin. `--after-save` and `--no-tap` are Hocket's own.
 """
 
 from typing import Literal, NamedTuple
@@ -182,6 +182,7 @@ TABLE = (
     Row("time-min=", HARMLESS, OF_THE_JOB),
     Row("signal=", HONOURED, OF_THE_JOB, "SBATCH_SIGNAL SLURM_SIGNAL"),
     Row("after-save=", HONOURED, None, "SBATCH_AFTER_SAVE"),
+    Row("no-tap", HONOURED, None, "SBATCH_NO_TAP"),
     Row("requeue[=]", _only(""), None, "SBATCH_REQUEUE"),
     Row("no-requeue", HONOURED, None, "SBATCH_NO_REQUEUE"),
     Row(

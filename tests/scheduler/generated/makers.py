@@ -21,6 +21,7 @@ from hocket.model.planning import Stop
 from hocket.model.resources import Machine
 from hocket.model.sharing import FairShareSettings
 from hocket.model.spec import LONGEST_LIMIT_S, JobSpec
+from hocket.model.tap_api import TapSwitches, TapTrial
 from hocket.scheduler.core.jobs import history
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands as c
@@ -172,6 +173,14 @@ class Makers:
             c.SetShares: (1, lambda: (one(*TENANTS), one(None, 1, 1000))),
             c.SetFairShare: (1, lambda: (FairShareSettings(one(False, True), one(None, 60.0)),)),
             c.SetStops: (2, lambda: (StopSettings(one(True, True, False), one(None, 0.0)),)),
+            c.SwitchTap: (
+                1,
+                lambda: (TapSwitches(one(None, True, False), one(None, True, False)),),
+            ),
+            c.RecordTapTrial: (
+                2,
+                lambda: (TapTrial(one("2.28.9", "gloo"), one((), (), ("no",))), "root"),
+            ),
             c.SetMaxFlows: (1, lambda: (one(1, 4),)),
             c.SetMaxDelay: (1, lambda: (one(0.0, 60.0, 86_400.0),)),
             c.Reserve: (8, self._reservation),

@@ -379,6 +379,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         tasks=[_task_view(replica.state, job, number) for number in job.placement.servers],
         slots=job.placement.slots,
         timing=job.timing,
+        tap=job.latest.tap,
         version=job.version,
         plan=job.plan,
         profile=job.profile,

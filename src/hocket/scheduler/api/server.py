@@ -29,6 +29,7 @@ from hocket.scheduler.api import (
     sharing,
     site,
     steps,
+    tap,
     wait_phrases,
 )
 from hocket.scheduler.api.calls import Call, Services
@@ -48,6 +49,7 @@ HANDLERS = (
     | sharing.handlers
     | site.handlers
     | steps.handlers
+    | tap.handlers
     | wait_phrases.handlers
 )
 HANDLERS |= calendar.handlers

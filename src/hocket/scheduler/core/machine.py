@@ -18,6 +18,7 @@ from hocket.scheduler.core.attempts import (
     sick_servers,
     standby,
     stop_proposals,
+    taps,
     validator,
 )
 from hocket.scheduler.core.calendar import changes as calendar_changes
@@ -127,6 +128,8 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.SetMembers: operations.set_members,
     commands.SwitchTiming: operations.switch_timing,
     commands.SetStops: operations.set_stops,
+    commands.SwitchTap: taps.switch,
+    commands.RecordTapTrial: taps.record_trial,
     commands.SetMaxFlows: operations.set_max_flows,
     commands.SetMaxDelay: operations.set_max_delay,
     commands.SetFairShare: operations.set_fair_share,

@@ -24,6 +24,7 @@ from hocket.scheduler.core.attempts import (
     outages,
     rooms,
     save_advice,
+    taps,
     vacating,
 )
 from hocket.scheduler.core.attempts.transitions import (
@@ -101,7 +102,7 @@ def _run_again(state: State, job: Job, batch: Batch, by: str) -> Done:
 
 def end_attempt(state: State, job: Job) -> None:
     keeps_servers = rooms.is_earned(state, job)
-    job = crowding.with_backoff(state, job)
+    job = crowding.with_backoff(state, taps.note_end(state, job))
     job = backoff.after_attempt(_settle(state, job), keeps_servers)
     if hardware.has_ended_soundly(state, job):
         job = job.with_backoff(soon_faults=0, wait_s=0.0)

@@ -29,6 +29,7 @@ from hocket.model.messages import Status
 from hocket.model.planning import Decision
 from hocket.model.sharing import FairShareSettings
 from hocket.model.spec import JobSpec
+from hocket.model.tap_api import TapSwitches, TapTrial
 from hocket.scheduler.core.state.announcements import Announcements
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.core.state.server import PowerOrder
@@ -203,6 +204,15 @@ class SwitchTiming(_Command, frozen=True):
 
 class SetStops(_Command, frozen=True):
     settings: StopSettings
+
+
+class SwitchTap(_Command, frozen=True):
+    switches: TapSwitches
+
+
+class RecordTapTrial(_Command, frozen=True):
+    trial: TapTrial
+    by: str
 
 
 class SetMaxFlows(_Command, frozen=True):
@@ -516,6 +526,8 @@ Command = (
     | SwitchTiming
     | SetStops
     | SetMaxDelay
+    | SwitchTap
+    | RecordTapTrial
     | SetMaxFlows
     | Decided
     | AbortGang

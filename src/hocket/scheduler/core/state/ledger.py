@@ -8,6 +8,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.detours import links_of
 from hocket.model.job import RecipeStats
 from hocket.model.resources import ServerSize
+from hocket.model.tap_api import SiteTap
 from hocket.model.topology import Link
 from hocket.model.usage import FairShare
 from hocket.scheduler.core.state.announcements import Announcements
@@ -99,6 +100,7 @@ class Ledger(Struct):
     past_calendar: tuple[Reservation, ...] = ()  # the last to end, in case the clock was wrong
     former_sizes: FormerSizes | None = None
     unanswered: tuple[Unanswered, ...] = ()
+    tap: SiteTap = field(default_factory=SiteTap)
 
     @property
     def restored_s(self) -> int:
