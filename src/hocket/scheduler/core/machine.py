@@ -11,7 +11,6 @@ from hocket.scheduler.core.attempts import (
     bad_servers,
     hangs,
     lifecycle,
-    loans,
     measuring,
     resources,
     save_advice,
@@ -178,6 +177,7 @@ def apply(state: State, entry: Entry) -> Changes:
     bad_servers.try_again(state)
     bad_links.try_again(state)
     agenda.work(state)
+    validator.settle_claims(state)
     for proposal in entry.proposals:
         try:
             result = HANDLERS[type(proposal.command)](state, proposal.command)
@@ -190,8 +190,8 @@ def apply(state: State, entry: Entry) -> Changes:
         changes.results[proposal.ticket] = result
         if ledger.agenda:
             agenda.work(state)
-    for name in loans.touched(state):
-        validator.settle_claim(state, state.jobs[name])
+        if changes.claimed:
+            validator.settle_claims(state)
     if resources.note_growth(state):
         agenda.work(state)
     ledger.recovery.quotas_in_doubt = (

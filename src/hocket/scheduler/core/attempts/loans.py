@@ -10,7 +10,8 @@ A claim is given up if one of its servers fails, or a borrower's task outlasts i
 then waits like any other job, and the planner places it anew.
 """
 
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
@@ -89,15 +90,22 @@ def claim(state: State, job: Job, start: Start, untimed: bool, where: str) -> No
     state.put_job(replace(job.with_backoff(room_until_s=0.0, claim=claimed), room=()), event)
 
 
-def touched(state: State) -> list[str]:
-    """The jobs that claim a server which this entry has changed."""
-    changed = state.changes.replaced_servers if state.claims_on else ()
-    return sorted({name for number in changed for name in state.claims_on.get(number, ())})
+def touched(state: State) -> Iterator[tuple[str, bool]]:
+    """The jobs whose claimed servers have changed, each with whether one of those is unusable."""
+    while numbers := state.changes.claimed:
+        state.changes.claimed, has_failed = [], defaultdict[str, bool](bool)
+        for number in numbers:
+            for name in state.claims_on.get(number, ()):
+                has_failed[name] |= not state.servers[number].usable
+        yield from sorted(has_failed.items())
 
 
-def is_ready(state: State, claimed: Claim) -> bool:
-    are_usable = all(state.servers[number].usable for number in claimed.placement.servers)
-    return are_usable and not in_the_way(state, claimed.placement)
+def with_emptied_counted(state: State, claimed: Claim) -> Claim:
+    """It goes on from the last count, so that a wide job's many exits cost little each."""
+    emptied, servers, slots = claimed.emptied, claimed.placement.servers, claimed.placement.slots
+    while emptied < len(servers) and not in_the_way(state, Placement((servers[emptied],), slots)):
+        emptied += 1
+    return replace(claimed, emptied=emptied) if emptied > claimed.emptied else claimed
 
 
 def wait_or_give_up(state: State, job: Job, claimed: Claim) -> None:
@@ -110,13 +118,13 @@ def wait_or_give_up(state: State, job: Job, claimed: Claim) -> None:
                 return
     if until_s <= now_s:
         _give_up_overdue(state, job, claimed.placement)
-    elif until_s != claimed.until_s:
+    else:
         state.put_job(job.with_claim(replace(claimed, until_s=until_s)))
 
 
 def _give_up_overdue(state: State, job: Job, placement: Placement) -> None:
     stuck = [n for n in placement.servers if in_the_way(state, Placement((n,), placement.slots))]
-    for number in stuck:
+    for number in stuck[: backoff.MOST_AVOIDED]:
         job = backoff.avoiding(job, number)
     job = job.with_backoff(avoid_until_s=state.ledger.uptime_s + backoff.AVOID_S)
     _give_up(state, job, f"a borrower has not left {state.server_name(stuck[0])}")

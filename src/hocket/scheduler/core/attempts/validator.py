@@ -85,15 +85,24 @@ def carry_out(state: State, command: Decided) -> None:
             state.put_job(replace(job, standing=standing), _putting_off(state, job, standing))
 
 
-def settle_claim(state: State, job: Job) -> None:
+def settle_claims(state: State) -> None:
+    for name, has_failed in loans.touched(state):
+        settle_claim(state, state.jobs[name], is_in_doubt=has_failed)
+
+
+def settle_claim(state: State, job: Job, is_in_doubt: bool = True) -> None:
     """Starts a job whose borrowers have left. Much may have changed, so it is checked again."""
-    if not (claim := job.claim):
+    if not job.claim:
         return
-    if loans.is_ready(state, claim):
+    claim = loans.with_emptied_counted(state, job.claim)
+    is_empty = claim.emptied == len(claim.placement.servers)
+    if is_empty and all(state.servers[number].usable for number in claim.placement.servers):
         job = state.put_job(job.with_claim(None))
         _start(state, job, Start(job.id, claim.placement, claim.plan, claim.profile), claim.untimed)
-    else:
+    elif is_empty or is_in_doubt:
         loans.wait_or_give_up(state, job, claim)
+    elif claim is not job.claim:
+        state.put_job(job.with_claim(claim))
 
 
 def _putting_off(state: State, job: Job, standing: Standing) -> str | None:

@@ -39,6 +39,7 @@ class Claim(Struct, frozen=True, omit_defaults=True, gc=False):
     untimed: bool  # as in `Attempt`
     ready_s: float  # when the last borrower's grace ends
     until_s: float  # when it is given up, unless something changes
+    emptied: int = 0  # so many of its first servers are known to be rid of borrowers
 
     @property
     def accelerators(self) -> int:

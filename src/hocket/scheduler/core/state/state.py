@@ -52,6 +52,7 @@ class Changes:
     has_grown: bool = False  # the smallest server of some pool may have
     heard: list[int] = field(default_factory=list)  # servers that have ceased to be unheard
     doubted: list[str] = field(default_factory=list)  # held jobs that may now be known not to run
+    claimed: list[int] = field(default_factory=list)  # changed servers whose claims await a look
     side_effects: int = 0  # about how many jobs it changed that no command named
 
 
@@ -250,6 +251,8 @@ class State:
             self.changes.replaced_servers.setdefault(number, old)
             self.servers[number] = server
             self._index_server(number, old, server)
+            if number in self.claims_on:
+                self.changes.claimed.append(number)
 
     def _index_server(self, number: int, old: Server, server: Server) -> None:
         if old.replica is not None:
