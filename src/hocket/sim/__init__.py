@@ -33,6 +33,18 @@ SimulatedPolicy = Literal[
     "switches-16h-expedite",
     "tidy-expedite",
     "tidy-8h-expedite",
+    "reserve-any-any",
+    "reserve-any-racks",
+    "reserve-any-1h",
+    "reserve-racks-any",
+    "reserve-racks-racks",
+    "reserve-racks-1h",
+    "skip-any-any",
+    "skip-any-racks",
+    "skip-any-1h",
+    "skip-racks-any",
+    "skip-racks-racks",
+    "skip-racks-1h",
 ]
 
 DEFAULT_STRIDE = 8

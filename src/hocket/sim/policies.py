@@ -15,6 +15,7 @@ from hocket.planner.policies.nested import Block, Nested
 from hocket.planner.policies.switches import Switches, Tidy
 from hocket.sim import SimulatedPolicy
 from hocket.sim.expedite import ExpeditedBestFit, ExpeditedSwitches, ExpeditedTidy
+from hocket.sim.scavengers import SETTINGS, Scavenging
 from hocket.sim.score import Score, guard_use
 from hocket.sim.workload import Workload
 
@@ -33,10 +34,13 @@ _EXPEDITED: dict[type[Switches], type[Switches]] = {
     Switches: ExpeditedSwitches,
     Tidy: ExpeditedTidy,
 }
+GUARD_BASE: SimulatedPolicy = "reserve-any-any"  # on a site with teams, less its borrowers
 _SAME_PLANNER: dict[SimulatedPolicy, Policy] = {"ideal": "best-fit", "hocket-no-stops": "hocket"}
 
 
 def plain_of(policy: SimulatedPolicy) -> SimulatedPolicy:
+    if policy in SETTINGS:
+        return policy
     plain = without_levers(policy).removesuffix(EXPEDITE).removesuffix(BY_RACKS)
     return cast(SimulatedPolicy, plain)
 
@@ -59,7 +63,9 @@ def planner_for(policy: SimulatedPolicy, cluster: Cluster, seed: int) -> Planner
     planner: Planner
     policy = without_levers(policy)
     plain, by_racks = plain_of(policy), policy.endswith(BY_RACKS)
-    if plain in _PATIENT:
+    if policy in SETTINGS:
+        planner = Scavenging(cluster, *policy.split("-"))
+    elif plain in _PATIENT:
         kind, hours = _PATIENT[plain]
         kind = _EXPEDITED[kind] if policy.endswith(EXPEDITE) else kind
         planner = kind(cluster, hours * 3600, by_racks)
@@ -87,6 +93,8 @@ def slurm_settings(stops: bool, faults: bool = False, pods: bool = False) -> lis
 
 def settings_for(workload: Workload) -> list[SimulatedPolicy]:
     """Each also with every choice of the workload's levers that could make a difference."""
+    if workload.quotas:
+        return cast(list[SimulatedPolicy], SETTINGS)
     cluster, levers = workload.cluster, [""]
     if len(cluster.flow_counts) > 1 and cluster.spines > 1:
         levers.append(FLOWS)
@@ -94,6 +102,16 @@ def settings_for(workload: Workload) -> list[SimulatedPolicy]:
         levers += [each + RANGES for each in levers]
     names = slurm_settings(workload.has_stops, workload.faults is not None, bool(cluster.pod_of))
     return [cast(SimulatedPolicy, name + each) for each in levers for name in names]
+
+
+def tuned_for_teams(
+    scores: Mapping[SimulatedPolicy, Score],
+    base: Score,
+    merit: Callable[[Score], float] = attrgetter("goodput"),
+) -> SimulatedPolicy:
+    """The best setting that keeps the owners' guard or, if none does, the nearest."""
+    settings = (each for each in scores if each in SETTINGS)
+    return max(settings, key=lambda it: (-max(1.0, guard_use(scores[it], base)), merit(scores[it])))
 
 
 def tuned_slurm(

@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from hocket.sim.events import Event, Failed, Finished, Planned, Started, Stopped
+from hocket.sim.events import Event, Evicted, Failed, Finished, Planned, Started, Stopped
 from hocket.sim.json_lines import read_lines
 from hocket.sim.playback import BadDecision, Playback
 from hocket.sim.score import Score, Spread, score
@@ -49,6 +49,8 @@ def replay(
             playback.replan(job, event.plan)
         elif isinstance(event, Stopped):
             playback.stop(job)
+        elif isinstance(event, Evicted):
+            playback.evict(job)
         elif isinstance(event, Failed):
             playback.fail(job)
         else:

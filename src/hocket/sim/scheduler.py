@@ -12,12 +12,22 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.messages import FAILED_CHECK, Exit, Status, TaskStatus
-from hocket.model.planning import Decision, Fact, JobView, RecipeLearned, SiteView, Start, Stop
+from hocket.model.planning import (
+    Decision,
+    Fact,
+    JobView,
+    RecipeLearned,
+    SiteView,
+    Standing,
+    Start,
+    Stop,
+)
 from hocket.model.spec import JobSpec
 from hocket.model.usage import FairShare
 from hocket.scheduler.core.attempts import (
     backoff,
     lifecycle,
+    loans,
     rooms,
     save_advice,
     sick_servers,
@@ -25,7 +35,7 @@ from hocket.scheduler.core.attempts import (
     tasks,
     transitions,
 )
-from hocket.scheduler.core.attempts.validator import carry_out, objection
+from hocket.scheduler.core.attempts.validator import carry_out, objection, settle_claim
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.servers import operations, presence
 from hocket.scheduler.core.state.commands import (
@@ -38,6 +48,7 @@ from hocket.scheduler.core.state.commands import (
     PartialRelease,
     Reported,
     SetLink,
+    SetQuota,
 )
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.ledger import Account, Ledger
@@ -60,6 +71,7 @@ class Scheduler:
         self.state = state = State(Ledger(fair_share=fair_share))
         self._ids: dict[str, str] = {}  # by name
         self._requests: dict[str, Request] = {}  # by id
+        self._saved_s: dict[str, float] = {}  # likewise, when a borrower's hosts last saw it save
         operations.bootstrap(state, Bootstrap(cluster))
         for server in range(cluster.servers):
             presence.report(state, Reported(server, 0, Status("boot", "", "simulated", 1)))
@@ -77,12 +89,17 @@ class Scheduler:
         self._note_changes()
         apply(self.state, Entry(ledger.epoch, ledger.position + 1, 0, now_s, (), now_s))
 
+    def set_quota(self, tenant: str, accelerators: int) -> None:
+        operations.set_quota(self.state, SetQuota(tenant, accelerators))
+
     def submit(self, request: Request) -> None:
         state, user = self.state, request.user
         job_id = self._ids[request.name] = str(len(self._ids) + 1)
         self._requests[job_id] = request
         spec = JobSpec(("simulated",), request.accelerators, tenant=request.tenant, restarts=1)
         spec = replace(spec, segment=request.segment)
+        if request.borrow:
+            spec = replace(spec, borrow=True, grace_s=request.grace_s)
         if fewest := request.min_accelerators:
             spec = replace(
                 spec, min_accelerators=fewest, size_step=request.size_step, resizable=True
@@ -102,17 +119,38 @@ class Scheduler:
             return False
         return backoff.steer_away(state, job, placement)
 
+    def borrowers_under(self, start: Start) -> list[str]:
+        """Those that must leave for a start that is otherwise sound."""
+        state, job = self.state, self.state.jobs.get(self._ids.get(start.job, ""))
+        if not (job and state.borrowed_by.total()) or objection(state, job, start.placement):
+            return []
+        return [self._requests[each.id].name for each in loans.in_the_way(state, start.placement)]
+
+    def is_placed(self, name: str) -> bool:
+        return self._job(name).is_placed
+
+    def is_evicted(self, name: str) -> bool:
+        return self._job(name).latest.order("eviction") is not None
+
+    def is_claiming(self, name: str) -> bool:
+        """Whether its start waits for borrowers to leave."""
+        return self._job(name).claim is not None
+
+    def launch(self, name: str) -> bool:
+        """Starts the job's tasks, if it has been placed or its borrowers have now left."""
+        settle_claim(self.state, self._job(name))
+        for task in (placed := self._tasks(name) if self._job(name).is_placed else []):
+            tasks.started(self.state, task)
+        return bool(placed)
+
     def carry_out(self, decision: Decision) -> None:
-        state, own = self.state, decision
+        own = decision
         if not isinstance(own, RecipeLearned):
             own = replace(own, job=self._ids.get(own.job, ""))
         self.commit(own)
-        if isinstance(decision, Start):
-            if not (placed := self._tasks(decision.job)):
-                raise BadDecision(f"{decision.job} cannot have the slots of {decision.placement}")
-            for task in placed:
-                tasks.started(state, task)
-        elif isinstance(decision, Stop) and not self.accept_stop(decision.job):
+        if not isinstance(decision, Stop) or self.is_evicted(decision.job):
+            return
+        if not self.accept_stop(decision.job):
             raise BadDecision(f"{decision.job} may not be stopped")
 
     def commit(self, decision: Decision) -> None:
@@ -152,6 +190,16 @@ class Scheduler:
         end = replace(FINISHED, save="in_time", checkpoint_changed=True, ran_s=looped_s)
         for task in self._tasks(name):
             tasks.gone(self.state, task, end)
+
+    def killed(self, name: str) -> None:
+        """An evicted job has not saved in its grace."""
+        end = replace(KILLED, save="too_late") if self._job(name).spec.stoppable else KILLED
+        for task in self._tasks(name):
+            tasks.gone(self.state, task, end)
+
+    def note_save(self, name: str, at_s: float) -> None:
+        self._saved_s[job_id := self._ids[name]] = at_s
+        self._feed.decided([Standing(job_id)])
 
     def report_health(self, number: int, is_healthy: bool) -> None:
         server = self.state.servers[number]
@@ -228,7 +276,9 @@ class Scheduler:
 
     def requeue_at_once(self, name: str) -> None:
         """As Slurm does with a failed job: no server or recipe is blamed, and nothing waits."""
-        if self._job(name).state == "stopping":
+        if self._job(name).stop_cause == "eviction":
+            self.killed(name)
+        elif self._job(name).state == "stopping":
             self.saved(name, looped_s=0.0)
         else:
             self.stop_hung(name)
@@ -273,4 +323,5 @@ class Scheduler:
             is_first_attempt=now.is_first_attempt,
         )
         standing = fact.standing and replace(fact.standing, job=asked.name)
-        return replace(fact, job=asked.name, request=request, standing=standing)
+        placed = fact.placed and replace(fact.placed, saved_s=self._saved_s.get(fact.job))
+        return replace(fact, job=asked.name, request=request, standing=standing, placed=placed)

@@ -106,7 +106,7 @@ class Lender:
         slots, vacant = self._slots, self.borrowers.vacant()
         vacant_slots = self.borrowers.vacant_slots()
         most = max(int(vacant.sum()) * slots.width, int(vacant_slots.max()))
-        front = self.queue.front(DEPTH) if most else []
+        front = self._front() if most else []
         sized = (it.up_to(min(most, self._allowance(it))) for it in front if it.fewest <= most)
         allowed = [
             each
@@ -114,6 +114,9 @@ class Lender:
             if each.accelerators <= self._allowance(each) and each.grace_s <= most_grace_s
         ]
         return self._start_one(sorted(allowed, key=self._rank), vacant, vacant_slots)
+
+    def _front(self) -> list[Request]:
+        return self.queue.front(DEPTH)
 
     def _rank(self, request: Request) -> tuple[float, ...]:
         return -request.priority, -request.accelerators, self.borrowers.held[request.tenant]
