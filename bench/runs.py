@@ -17,6 +17,7 @@ from hocket.sim.habits import with_levers
 from hocket.sim.presets import PRESETS, VARIED
 from hocket.sim.simulation import Summary, simulate
 from hocket.sim.sites import random_site
+from hocket.sim.team_sites import team_site
 from hocket.sim.workload import Workload, load_workload
 
 
@@ -57,7 +58,9 @@ def seeds_of(options: argparse.Namespace) -> range:
 
 
 def workload_for(name: str, seed: int) -> Workload:
-    """A preset is drawn anew for each seed. `random-N` and a folder are the same for all."""
+    """A preset is drawn anew for each seed. `random-N`, `teams-N` and a folder are not."""
+    if drawn := re.fullmatch(r"teams-(\d+)", name):
+        return team_site(int(drawn[1]))
     if drawn := re.fullmatch(r"random-(\d+)", name):
         return random_site(int(drawn[1]))
     return generate(PRESETS[name], seed) if name in PRESETS else load_workload(Path(name))

@@ -2,7 +2,7 @@
 
 Jobs are split, stopped and moved for free, so at every moment the accelerators go to the unfinished
 jobs in order of arrival, and the last job served may get only a part of what it asked for.
-With teams, owners get their quotas first, and borrowers the rest of the servers that are not broken.
+With teams, owners get their quotas first, and borrowers the rest of the sound servers.
 """
 
 import math

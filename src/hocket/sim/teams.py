@@ -44,7 +44,7 @@ def evicting_s(playback: Playback) -> float:
 
 
 def delays_s(playback: Playback) -> dict[str, float]:
-    """By owner, how long it was the first of its tenant's queued owners while its quota had room."""
+    """By owner, how long it was its tenant's first queued owner while the quota had room."""
     workload, due_s = playback.workload, defaultdict[str, float](float)
     changes = defaultdict[str, list[tuple[float, int, int, float]]](list)
     for index, (job, attempts) in enumerate(zip(workload.jobs, playback.attempts, strict=True)):

@@ -1,0 +1,127 @@
+"""Sites with quotas and borrowers: what an eviction costs, and the owners' guard."""
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.cluster import Cluster
+from hocket.sim.events import Evicted, Finished, Started
+from hocket.sim.faults import Fault
+from hocket.sim.limit import goodput_limit
+from hocket.sim.playback import BadDecision
+from hocket.sim.policies import GUARD_BASE
+from hocket.sim.presets import PRESETS
+from hocket.sim.replay import replay
+from hocket.sim.score import guard_use
+from hocket.sim.simulation import simulate
+from hocket.sim.team_sites import with_teams
+from hocket.sim.workload import JobSpec, Workload, load_workload, save_workload
+from hocket.site.cluster_file import load_cluster
+from hocket.site.files import BadFile
+
+OWNER = JobSpec("owner", 1000, 8, 500, 1000, 0.1, 100, jitter=0, checkpoint_s=None, load_s=50)
+BORROWER = replace(OWNER, name="borrower", submit_s=0, iterations=10**6, borrow=True, grace_s=100)
+
+
+def site(*jobs, servers=1, quota=8, faults=None):
+    return Workload(Cluster.regular(1, servers), jobs, 0, 2000, faults, quotas={"default": quota})
+
+
+def moments(result):
+    events = (it for it in result.playback.events if isinstance(it, Started | Evicted | Finished))
+    return [(round(each.t), type(each), each.job) for each in events]
+
+
+@pytest.mark.parametrize("policy", ["hocket", "reserve-racks-racks", "skip-any-any", "best-fit"])
+@pytest.mark.parametrize(
+    ("habits", "leaves_s", "kept_s"),
+    [
+        ({}, 100, 0),
+        ({"checkpoint_s": 300, "stall_s": 0}, 100, 900),
+        ({"save_s": 40}, 40, 1000),
+        ({"save_s": 101}, 100, 0),
+    ],
+)
+def test_an_evicted_job_keeps_only_what_it_has_saved(policy, habits, leaves_s, kept_s):
+    workload = site(replace(BORROWER, **habits), OWNER)
+    result = simulate(workload, policy, stride=1)
+    assert moments(result) == [
+        (0, Started, "borrower"),
+        (1000, Evicted, "borrower"),
+        (1000 + leaves_s, Started, "owner"),
+        (1500 + leaves_s, Finished, "owner"),
+        (1500 + leaves_s, Started, "borrower"),
+    ]
+    summary = result.summary
+    assert summary.goodput == pytest.approx((kept_s + 950 - leaves_s) / 2000, abs=0.002)
+    assert summary.losses.evicted_work == pytest.approx((1000 - kept_s) / 2000, abs=0.002)
+    assert summary.losses.evictions == pytest.approx((leaves_s + 50) / 2000)
+    assert summary.waits["owners' delay"]["all"].mean_s == leaves_s
+    assert replay(workload, result.playback.events).score.goodput == pytest.approx(summary.goodput)
+
+
+def test_the_planner_hears_of_saves_and_evicts_by_them():
+    saver = replace(BORROWER, name="saver", checkpoint_s=990)
+    younger = replace(BORROWER, submit_s=500)
+    result = simulate(site(saver, younger, OWNER, servers=2), "hocket", stride=1)
+    assert (1000, Evicted, "saver") in moments(result)
+
+
+def test_a_borrower_that_is_hit_while_it_leaves_holds_its_slots_until_it_fails():
+    wide, fault = (
+        replace(BORROWER, accelerators=16),
+        Fault(server=1, how="hang", out_s=1090, back_s=5000),
+    )
+    result = simulate(site(wide, OWNER, servers=2, faults=(fault,)), "hocket", stride=1)
+    assert (1150, Started, "owner") in moments(result)
+
+
+def test_a_wait_for_the_quota_is_no_delay():
+    result = simulate(site(OWNER, replace(OWNER, name="next"), servers=2), "hocket", stride=1)
+    waits = result.summary.waits
+    assert waits["owners' wait"]["tenant default"].mean_s == pytest.approx(250)
+    assert waits["owners' delay"]["all"].p99_s == 0
+
+
+@pytest.mark.parametrize(
+    ("events", "problem"),
+    [
+        ([Started(1000, "owner", (0,)), Evicted(1001, "owner")], "does not borrow"),
+        ([Started(1000, "owner", (0,)), Started(1000, "next", (1,))], "over its quota"),
+        (
+            [Started(0, "borrower", (0,)), Evicted(1000, "borrower"), Started(1099, "owner", (0,))],
+            "does not fit",
+        ),
+    ],
+)
+def test_a_log_that_breaks_the_rules_is_refused(events, problem):
+    with pytest.raises(BadDecision, match=problem):
+        replay(site(BORROWER, OWNER, replace(OWNER, name="next"), servers=2), events)
+
+
+def test_the_limit_gives_owners_no_more_than_their_quotas():
+    owners = (replace(OWNER, name=name, submit_s=0, iterations=10**6) for name in "ab")
+    workload = site(*owners, BORROWER, servers=4)
+    assert goodput_limit(workload) == pytest.approx(0.5)
+
+
+def test_a_site_with_teams_is_saved_and_read_back_but_is_no_live_cluster(tmp_path):
+    workload = replace(site(BORROWER, OWNER), quotas={"default": 8, "a team": 0})
+    save_workload(workload, tmp_path)
+    loaded = load_workload(tmp_path)
+    assert (loaded.jobs, loaded.quotas) == (workload.jobs, workload.quotas)
+    with pytest.raises(BadFile, match="hocket quota"):
+        load_cluster(tmp_path / "cluster.toml")
+
+
+def test_an_owner_that_its_quota_could_never_hold_is_refused(tmp_path):
+    save_workload(site(OWNER, quota=4), tmp_path)
+    with pytest.raises(BadFile, match="quota of default is only 4"):
+        load_workload(tmp_path)
+
+
+def test_loans_fill_a_site_and_keep_the_owners_guard_under_new_leaders():
+    workload = with_teams(PRESETS["tiny"], seed=0, has_faults=True)
+    base = simulate(workload.without_borrowers(), GUARD_BASE, stride=64).summary
+    ours = simulate(workload, "hocket", stride=64, new_leader_s=500).summary
+    assert ours.loans.evictions and ours.goodput > base.goodput + 0.1
+    assert guard_use(ours, base) <= 1
