@@ -9,9 +9,12 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.mesh import Dimension
+from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Waiting
+from tests.known_bugs import known_bug, the_bug
 from tests.planner.driver import Driver, loop, with_pods
 from tests.planner.views import (
+    adopted,
     gone,
     queued,
     server_is,
@@ -102,3 +105,45 @@ def test_segments_are_whole_in_the_order_of_a_job_that_sorts_wherever_they_can_b
     driver.tell(queued(wide(6, 2, sorted_ranks=True)))
     can_be = any(is_whole_by_name(cluster, some, 2) for some in combinations(range(12), 6))
     assert is_whole_by_name(cluster, driver.placements["wide"].servers, 2) == can_be
+
+
+def unpadded(policy="hocket"):
+    """As text, n2 comes between n19 and n20."""
+    names = tuple(f"n{n}" for n in range(1, 25))
+    return Driver(replace(Cluster.regular(6, 4), server_names=names), policy)
+
+
+def leave_idle(driver, *numbers, stoppable=()):
+    for server in set(range(24)) - {number - 1 for number in numbers}:
+        placement = Placement((server,), tuple(range(8)))
+        request = Request(f"on {server}", 8, stoppable=server + 1 in stoppable)
+        driver.tell(adopted(request, placement, 0.0, Plan(), None))
+
+
+@pytest.mark.parametrize("policy", ["hocket", "best-fit", "backfill"])
+def test_a_job_that_sorts_waits_for_servers_that_sort_into_whole_segments(policy):
+    leave_idle(driver := unpadded(policy), 1, 2, 13, 14)
+    driver.tell(queued(wide(4, 2, sorted_ranks=True)))
+    assert "wide" not in driver.placements
+    driver.tell(gone("on 16", 0.0), gone("on 17", 0.0))
+    assert driver.placements["wide"].servers == (12, 13, 16, 17)
+
+
+@pytest.mark.parametrize(("stoppable", "stops"), [((13, 14, 20), 0), ((13, 14, 20, 21, 22), 4)])
+def test_jobs_are_stopped_only_for_such_servers(stoppable, stops):
+    leave_idle(driver := unpadded(), 2, 3, 19, stoppable=stoppable)
+    driver.tell(queued(wide(4, 2, sorted_ranks=True, priority=1)), after_s=HOUR_S)
+    driver.tell(*(gone(stop.job, driver.now_s) for stop in driver.stops))
+    placed = driver.placements.get("wide")
+    assert (len(driver.stops), bool(placed)) == (stops, bool(stops))
+    assert not placed or is_whole_by_name(driver.cluster, placed.servers, 2)
+
+
+@known_bug("it would otherwise wait until servers are repaired or renamed")
+def test_nor_is_one_split_if_no_usable_servers_sort_well():
+    leave_idle(driver := unpadded(), 1, 2, 13, 14)
+    driver.tell(queued(wide(4, 2, sorted_ranks=True)))
+    driver.tell(*(server_is(n, usable=False) for n in set(range(24)) - {0, 1, 12, 13}))
+    servers = driver.placements["wide"].servers
+    with the_bug():
+        assert is_whole_by_name(driver.cluster, servers, 2)

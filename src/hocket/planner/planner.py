@@ -30,6 +30,7 @@ from hocket.model.planning import (
 from hocket.planner.island_search import Want
 from hocket.planner.job import Job
 from hocket.planner.lending.lender import Lender
+from hocket.planner.name_order import NameOrder
 from hocket.planner.queueing.calendar import Calendar
 from hocket.planner.queueing.contenders import contenders
 from hocket.planner.queueing.promise import Promises
@@ -83,7 +84,9 @@ class Planner(ABC):
         self._lingering: dict[str, _Lingering] = {}  # by job
         self._ending: dict[int, tuple[str, float]] = {}  # by such a server: the tenant, until when
         self._in_backoff: dict[str, Request] = {}  # jobs that keep servers, and so their quota
-        self._with_needs: dict[str, None] = {}  # jobs to which the servers' equipment matters
+        self._name_order = NameOrder(cluster, self.slots)
+        # Jobs to which the servers' equipment or names matter, and whether it is the names.
+        self._with_needs: dict[str, bool] = {}
         self._is_resized = False  # since those were last compared with the servers
 
     @abstractmethod
@@ -102,7 +105,7 @@ class Planner(ABC):
         """Works out where jobs could go, once for many facts. `decide` begins with this."""
         for name in self._with_needs if self._is_resized else ():
             request = self.queue.get(name) or self.running[name].request
-            if (too_small := fit.barred(request, self._scene, "equipment")) != request.too_small:
+            if (too_small := self._unfit_for(request)) != request.too_small:
                 self._bar(name, too_small=too_small)
         self._is_resized = False
         self._promises.evicting_s = self.lender.longest_grace_s
@@ -210,6 +213,7 @@ class Planner(ABC):
             self._promises.note_silence(server, view.silent_s)
             if view.usable == (server in self.slots.unusable):
                 self.slots.set_usable(server, view.usable)
+                self._is_resized = self._is_resized or any(self._with_needs.values())
 
     def _follow_site(self, view: SiteView) -> None:
         self._has_news = True
@@ -279,6 +283,7 @@ class Planner(ABC):
     def _grow(self, cluster: Cluster) -> None:
         self.cluster = cluster
         self.slots.grow(cluster)
+        self._name_order = NameOrder(cluster, self.slots)
         self._promises.grow(cluster.servers)
         self.lender.grow()
         self.calendar.note(self.calendar.entries)
@@ -427,10 +432,14 @@ class Planner(ABC):
 
     def _marked(self, request: Request) -> Request:
         request = self.calendar.marked(request)
-        if not fit.depends_on(request, "equipment"):
+        sorts = self._name_order.bears_on(request)
+        if not (sorts or fit.depends_on(request, "equipment")):
             return request
-        self._with_needs[request.name] = None
-        return replace(request, too_small=fit.barred(request, self._scene, "equipment"))
+        self._with_needs[request.name] = sorts
+        return replace(request, too_small=self._unfit_for(request))
+
+    def _unfit_for(self, request: Request) -> frozenset[int]:
+        return self._name_order.with_strays(request, fit.barred(request, self._scene, "equipment"))
 
     def _bar(self, name: str, **fields: object) -> None:
         """Amends what bears on the servers that a job may have."""
