@@ -32,6 +32,7 @@ from hocket.scheduler.core.attempts import (
     rooms,
     save_advice,
     stale_plans,
+    taps,
     transitions,
     vacating,
 )
@@ -273,6 +274,7 @@ def new_attempt(
         untimed=untimed,
         has_interfaces=bool(placement.flows) and len(interfaces) == 1 and all(interfaces),
         detours=detours.of(state, peers) if is_gang and placement.slots else (),
+        tap=taps.for_attempt(state, job, placement),
         advice=save_advice.advise(state, job, len(placement.servers)),
         placed_s=ledger.at_s,
         placed_uptime_s=ledger.uptime_s,
