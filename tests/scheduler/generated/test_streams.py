@@ -38,7 +38,7 @@ def sound_report(state, number):
     ready = tuple(TaskStatus(it.job, it.attempt) for it in launches if it.standby and not it.stop)
     begun = (it for it in launches if it.stop or not it.standby)
     tasks = tuple(TaskStatus(it.job, it.attempt, OK) for it in begun)
-    boot = server.incarnation or "boot"
+    boot = server.incarnation.replace(" ", "-") or "boot"  # a void one is no agent's name
     status = Status(boot, server.incarnation, f"host{number}", 9000, tasks, ready=ready)
     return c.Reported(number, 0, replace(status, machine=Machine(64, 512.0)), issued_ms=1)
 
