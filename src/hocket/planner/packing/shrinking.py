@@ -24,9 +24,8 @@ def shrunk(entry: Entry, window: Window, loans: Loans, promise: Promise, lane: L
     fitted = slots.fitted(request).up_to(room * slots.width or request.accelerators)
     if fitted is request or not slots.has_wanted_room(fitted):
         return entry
-    barred = slots.barred(request)
-    no_end_helps = (slots.usable_counts_but(barred) == slots.idle_counts_but(barred)).all()
-    if no_end_helps or (promise.is_overdue and promise.first.name == request.name):
+    is_overdue = promise.is_overdue and promise.first.name == request.name
+    if is_overdue or not slots.may_come_free_for(request):
         return window.up_to(entry, slots.servers_for(fitted.accelerators))
     if left := lane.left_by(entry):
         fitted = fitted.up_to(most := (slots.room - left) * slots.width)
