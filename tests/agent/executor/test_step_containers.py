@@ -181,6 +181,21 @@ def test_a_trainer_there_saves_and_no_script_goes_on(server, scheduler, parks):
 
 
 @either_runtime
+@pytest.mark.parametrize(("parks", "how"), [("1", "stop"), ("", "stop"), ("", "cancel")])
+def test_after_save_runs_in_the_trainers_container_and_no_later_one(server, scheduler, parks, how):
+    mounts = ",".join(f"{outside}:{inside}:ro" for outside, inside in LENT.items())
+    script = f"""srun --overlap $IN --container-mounts={mounts} --container-workdir=$PWD \\
+        bash -c 'export TO=kept; python3 train.py "Path(\\"/tmp/own\\").touch()"; :' &
+        until ls ready-* 2>&-; do sleep 0.1; done
+        srun --overlap $IN sh -c ': >~/later'; wait; touch published"""
+    fields = batch_fields(server, script, PARKS=parks, PYTHONPATH="/packages")
+    job = Script(scheduler, server.home, "", after_save="tar c /tmp/own | cat >$TO", **fields)
+    eventually(lambda: job.has("later") and not job.status.objection.startswith("none of"))
+    assert job.saves(how) and b"tmp/own" in (server.home / "kept").read_bytes(), job.log
+    assert not job.end().fault and not server.processes()
+
+
+@either_runtime
 def test_a_job_with_an_image_takes_the_same_options(server, scheduler):
     (server.home / "file").write_text("mounted")
     options = ContainerOptions(f"{server.home}:/data:ro", "/data", as_root=True)
