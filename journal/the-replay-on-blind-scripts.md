@@ -46,4 +46,4 @@ A false alarm names its cure and keeps the checkpoint, while a miss gives a wron
 | limit | attempt | why it stays |
 | --- | --- | --- |
 | A script that names a clock gets only a warning. | Give the replay the first step's readings of the clock. Not built. | Time would run backwards for the script, and `from time import time` or native code would escape it. |
-| Hooks give back as many values, but others. | Compare the values after the trial load. Not built. | A load may rightly convert, sum or deal out its values. |
+| Hooks give back as many values, but others. | Compare the numbers and strings after the trial load. Under Lightning that now declines. | Tensors and other objects are only counted, since a load may rightly convert them. A trial that could open files could change them. |

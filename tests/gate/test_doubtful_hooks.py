@@ -53,9 +53,15 @@ def test_hooks_that_lose_values_decline_until_those_are_kept(tmp_path, load, ran
     assert judge(tmp_path, kept, [[3, 5]], ranks=ranks) == ("exact", "")
 
 
-@known_bug("a load that gives other values looks like one that converts them")
-def test_hooks_that_give_back_as_many_values_but_others_decline_too(tmp_path):
+def test_so_do_hooks_that_give_back_as_many_values_but_others(tmp_path):
     case = TAIL | {"save": "len(self.parts)", "load": "self.parts = [1] * saved"}
+    verdict, why = judge(tmp_path, lightning(case).replace(*ALONE), [[3]])
+    assert verdict == "declined" and "Holder.parts gets back fewer" in why
+
+
+@known_bug("a trial load that could open files could also change them")
+def test_and_those_whose_load_needs_a_file(tmp_path):
+    case = TAIL | {"load": "open(os.devnull).close(); self.parts = saved"}
     verdict, _ = judge(tmp_path, lightning(case).replace(*ALONE), [[3]])
     with the_bug():
         assert verdict != "wrong"

@@ -6,8 +6,8 @@ import re
 import resource
 import sys
 import zlib
-from collections import deque
-from collections.abc import Callable, Collection, Iterable
+from collections import Counter, deque
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -20,7 +20,7 @@ from hocket.gate.checks.packages import is_of_library
 from hocket.gate.checks.parts import checksum
 from hocket.gate.checks.snapshot import bookkeeping_of
 
-LOSSY = "gets back fewer values than it had; save all of it, or name it in `keep` or `harmless`"
+LOSSY = "gets back fewer of its values than it had; save all, or name it in `keep` or `harmless`"
 
 _CONTAINERS = list, deque, set, dict
 _COLLECTIVE = re.compile("_?(all|barrier|broadcast|gather|monitored|reduce|scatter|send|recv)")
@@ -62,7 +62,7 @@ class Hooked:
     def lost_by(
         self, prepare: Callable[[], Callable[[], None]], empty: set[str]
     ) -> list[str] | None:
-        """Those that a trial load leaves smaller, or None if the load finds fault with its input.
+        """Those that lose values in a trial load, or None if that finds fault with its input.
 
         `prepare` gives the load, and `empty` names what a new attempt begins with empty. The trial
         runs in a fork, and shows nothing if it needs a file, another rank or an accelerator.
@@ -70,15 +70,21 @@ class Hooked:
 
         def trial() -> list[str] | str:
             before, load = {name: size(it) for name, it in self.values().items()}, prepare()
+            plain: dict[str, Counter[Any] | None] = {}
             for name, it in self.values().items():
                 if name in empty and isinstance(it, _CONTAINERS):
+                    plain[name] = _plain_values(it)
                     it.clear()
             _shut_in()
             try:
                 load()
             except (LookupError, TypeError, AttributeError, AssertionError, ValueError):
                 return "failed"
-            return [name for name, it in self.values().items() if size(it) < before.get(name, 0)]
+            return [
+                name
+                for name, it in self.values().items()
+                if size(it) < before.get(name, 0) or _lacks_some_of(plain.get(name), it)
+            ]
 
         found = in_a_fork(trial) or []
         return None if found == "failed" else list(found)
@@ -109,18 +115,37 @@ def digest(value: Any) -> Digest:
 
 def size(value: Any) -> int:
     """How many values it holds, in containers, arrays and the script's own objects."""
-    count, seen, due = 0, set(), [value]
+    arrays = _arrays()
+    return sum(torch.Size(it.shape).numel() if isinstance(it, arrays) else 1 for it in _in(value))
+
+
+def _arrays() -> tuple[Any, ...]:
+    return torch.Tensor, sys.modules["numpy"].ndarray
+
+
+def _plain_values(value: Any) -> Counter[Any] | None:
+    """None if it has others, such as tensors, to which a load may rightly convert them."""
+    found = list(_in(value))
+    is_plain = all(type(it) in (int, float, bool, str, bytes, type(None)) for it in found)
+    return Counter(it for it in found if it == it) if is_plain else None  # NaN equals nothing
+
+
+def _lacks_some_of(before: Counter[Any] | None, value: Any) -> bool:
+    after = _plain_values(value) if before else None
+    return bool(before and after is not None and before - after)
+
+
+def _in(value: Any) -> Iterator[Any]:
+    seen, due = set(), [value]
     while due:
         it = due.pop()
-        if isinstance(it, (torch.Tensor, sys.modules["numpy"].ndarray)):
-            count += torch.Size(it.shape).numel()
-        elif not (isinstance(it, (*_CONTAINERS, tuple)) or _is_the_script_s(it)):
-            count += 1
+        is_whole = isinstance(it, _arrays())
+        if is_whole or not (isinstance(it, (*_CONTAINERS, tuple)) or _is_the_script_s(it)):
+            yield it
         elif id(it) not in seen:
             seen.add(id(it))
             inner = it if isinstance(it, (*_CONTAINERS, tuple)) else vars(it)
             due += inner.values() if isinstance(inner, dict) else inner
-    return count
 
 
 def _checksum(tensor: Any) -> int:
