@@ -180,6 +180,32 @@ def test_after_a_reboot_the_disk_tells_what_ended_and_what_was_lost(
     assert scheduler.exit_of("2").cause == "lost"
 
 
+def test_also_of_tasks_that_outlived_an_emptied_disk(
+    agent: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    later = f"until [ -e {tmp_path}/go ]; do sleep 0.1; done; exit 7"
+    scripts = "exit 6", later, "sleep 600"
+    scheduler.desire(*(launch(str(n), it, slots=(n,)) for n, it in enumerate(scripts, 1)))
+    eventually(lambda: scheduler.exit_of("1") and scheduler.task("2") and scheduler.task("3"))
+    shims = psutil.Process(agent.process.pid).children()
+    agent.kill()
+    shutil.rmtree(agent.data)
+    agent.start(scheduler)
+
+    def count(text: bytes, pattern: str) -> int:
+        return sum(text in path.read_bytes() for path in agent.data.glob(pattern))
+
+    eventually(lambda: count(b"[", "held/ran-*") == 2)
+    (tmp_path / "go").touch()
+    eventually(lambda: count(b"exited", "held/[0-9]*") == 2)
+    agent.kill()
+    for shim in shims:
+        shim.kill()
+    agent.start(scheduler)
+    assert [scheduler.exit_of(job).code for job in "123"] == [6, 7, None]
+    assert (lost := scheduler.task("3")) and lost.ran_s
+
+
 @pytest.mark.parametrize("table", ["kept", "lost"])
 def test_orphans_of_a_killed_shim_end_before_a_wiped_agent_registers(
     either_way: None, agent: AgentProcess, scheduler: Scheduler, table: str

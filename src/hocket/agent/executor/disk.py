@@ -16,6 +16,7 @@ only if that place is unsafe, or is on another disk that has too little room.
 """
 
 import hashlib
+import json
 import logging
 import os
 import shutil
@@ -127,11 +128,30 @@ class AgentDisk:
             _remove_as_root(Path(folder))
             make_work_folder(Path(folder), owner_of(orders))
         record_file = Path(orders["record_file"])
-        # The environment may hold secrets, and nothing is ever started from this copy.
-        record_file.write_bytes(format_record({**orders, "environment": {}}))
+        record_file.write_bytes(_without_secrets(orders))
         Path(orders["stopwatch_file"]).write_bytes(b"")
         _sync(record_file)
         _sync(record_file.parent)
+
+    def copy_record(self, tag: int, original: int) -> None:
+        """Puts back what an old or empty disk lacks of a live shim's record, an open file.
+
+        The shim adds each line to its own first. So one that misses this copy is seen afterwards.
+        """
+        file, draft = self.record_file(tag), self.folder / "held" / f"draft-{tag}"
+        with suppress(OSError):
+            self.create()
+            if not self.stopwatch_file(tag).exists():
+                self.stopwatch_file(tag).touch()
+            while True:
+                orders, lines = os.pread(original, os.fstat(original).st_size, 0).split(b"\n", 1)
+                if file.exists() and file.read_bytes().endswith(b"\n" + lines):
+                    return
+                draft.write_bytes(_without_secrets(json.loads(orders)) + lines)
+                _sync(draft)
+                _sync(draft.rename(file).parent)
+        with suppress(OSError):
+            draft.unlink()
 
     def claim_log(self, task: TaskId, submission: Submission) -> None:
         """Marks a log's folder that a shim has made again, after the disk was emptied."""
@@ -306,6 +326,11 @@ def check_format(folder: Path) -> None:
         digits = file.name.removeprefix("format-")
         if (found := int(digits) if digits.isdecimal() else None) not in AGENT_DISK.earlier:
             AGENT_DISK.check(f"the folder {folder}", found)
+
+
+def _without_secrets(orders: Orders) -> bytes:
+    """The environment may hold some, and nothing is ever started from a record's copy."""
+    return format_record({**orders, "environment": {}})
 
 
 def _name(task: TaskId) -> str:

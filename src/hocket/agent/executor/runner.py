@@ -165,6 +165,8 @@ class ProcessRunner:
         # Nothing below may wait, or the core would hear of tasks before it has the survivors.
         for name, found in inventory.items():
             (task := self._tasks[name]).stops.exchange()
+            if found.shim:
+                self._group.create_task(self._copy_record(task, os.dup(found.shim.record)))
             self._group.create_task(self._retire(task) if found.exit else self._watch(task))
             log.info("Adopted %s, which %s.", name, "has ended" if found.exit else "still runs")
         self._group.create_task(asyncio.to_thread(remove_channels, self._host.tags, self._is_live))
@@ -337,6 +339,11 @@ class ProcessRunner:
     async def _give_plan(self, channel: Channel, launch: Launch) -> None:
         await self._audited()
         channel.give(timing_of(launch))
+
+    async def _copy_record(self, task: _Task, record: int) -> None:
+        async with task.writing:
+            await in_own_thread(partial(self._host.disk.copy_record, task.entry.tag, record))
+        os.close(record)
 
     async def _keep_ticket(self, task: _Task, ticket: bytes) -> None:
         async with task.writing:
