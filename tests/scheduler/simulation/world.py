@@ -125,7 +125,8 @@ class World:
         if self._stops:  # until nothing is set aside
             timeline.run_until(timeline.now_s + self._set_aside_for_s())
         timeline.run_until(timeline.now_s + 5.0)
-        timeline.run_until(max(timeline.now_s, self.checks.written_s + FOLLOWING_S))
+        for _ in range(10):  # a further entry may be written meanwhile
+            timeline.run_until(max(timeline.now_s, self.checks.written_s + FOLLOWING_S))
         self.checks.at_rest([node.replica.state for node in self.network.nodes if node.replica])
         assert not any(each.comparison.divergences for each in self.network.replicas), "P9"
         self.checks.counts["epochs"] = self.checks.truth.ledger.epoch
