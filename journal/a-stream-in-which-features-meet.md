@@ -69,12 +69,20 @@ While a quota, fair share, the calendar or a bad link is in force, the stream do
 
 ## A long run of fresh seeds
 
-`bench/run simulation --stream --fresh --seeds 2000` was cut off after 11 minutes, some 1,300 seeds in. Ten had failed. None is traced yet, so each may be the product's error or a referee's.
+At 512f0ab1, `bench/run simulation --stream --fresh` failed on 10 of some 1,300 seeds. They had six causes, of which five were the product's. All ten pass at that commit with these mends added.
 
-| what failed | seeds |
-| --- | --- |
-| P7: a sound job was stopped, since a task was not started | 454826732, 454826970, 454828015 |
-| A job waits beside room that it may use | 454827001, 454827306, 454827498, 454827869 |
-| A job ran on after the date of its end | 454826936 |
-| P14: a promise is later than limits give | 454827405 |
-| P14: a job gathered age outside the queue | 454827615 |
+| seeds | cause | mend |
+| --- | --- | --- |
+| 454826732, 454826970, 454828015 | A leader that reached only one other replica had a clock days ahead. A launch of a second ago looked late, and was called off. | A launch's delay goes by the slowest clock. |
+| 454827001, 454827498, 454827869 | Best-fit counted all servers for the first job, so a job waited in its own empty reservation. | Backfill first starts jobs on the servers that the first may not use. |
+| 454827306 | A range was fitted to idle servers that were kept for the first job, so it neither shrank nor started. | It is fitted to what it is offered, and shrinks at once if no job's end can give it more. |
+| 454826936 | An agent that registers lists tasks that it is still starting. The log took that for their start, and dated their ends too early. | The status says so, and such a start bounds no end. |
+| 454827615 | An adopted job forgot its dependencies. Once released it could start beside one of them, as 214400699 then did. | A release makes it wait for them again. |
+| 454827405 | The referee: P14 lets a promise count a job with no limit that keeps its servers, and the referee did not. | The referee's bound counts those servers. |
+
+A later seed, 399186315, compared the replicas 2 ms after an entry was written. The final check now waits for the last entry, and not for the one that was last when it began to wait.
+Seed 70054 fails before 56cdd4fd and passes with it. That commit let the referee accept a charge that two logs had each guessed.
+
+**A wrong guess.** For 454826936, any start that no server had measured was at first distrusted. But such a start still bounds the end of a task whose report was delayed, and a test showed that.
+
+**Left open.** If a job is placed by a clock that is far behind and is then set right, its launch still looks late. It is called off only if the calendar has also closed its servers since.

@@ -53,7 +53,25 @@ ahead of any submission. So a replica has only four pages on their way at a time
 - A removal leaves a mark among the revocations. So a server that was moved since the backup can be added again, which also removes its old number. Matching machines by their launch tables would fail at any reboot.
 - After a give-up, older records of the history count only if one of the state's marks is among them or just before them. That alone gave up a young site's own first records when one after them was damaged, so a run also counts if it led up to a record that this disk set aside. Otherwise up to a day more is given up.
 
+## A job that is shown as finished while it runs
+
+Two ways led there.
+
+**It ran on a server that the backup lacks.** All known servers had reported, so the job was ended, and that server's agent called later. The number of servers is now a mark among the revocations, which outlast a restore.
+So the log awaits those servers from the start. The price is that an operator must add and fence one that has since died, before anything is released.
+
+**It was released, and a later backup had it as finished.**
+
+| option | verdict |
+| --- | --- |
+| Open its record again | Not built. The history's serials count the finished jobs in order, and its records are never rewritten. A job would have two records, and its array and dependents have acted on the first. |
+| Let it run, with a warning in its status | Not built. The status would still be wrong, and the run uncharged. |
+| **End the run** | Chosen. The log has forgotten the only release that allowed it, and a cancelled job's run was ended already. The run's work is lost, and it may leave its output half written. |
+
+A job that has left for the history is known only by its number. So the log keeps the ranges of numbers that restores jumped over, and spares those: after three restores, one of them can be a job that this log never knew.
+
 ## What is left
 
 - A job that was submitted after the backup cannot run again, since a ticket has no environment or script. If it was saving for a stop, it fails with that reason.
-- The rules of holds and releases still name restores across the core: about 40 files do, where the aim was 10. Most read `Job.restored` once, or have the word in a sentence.
+- The rules of holds and releases still name restores across the core: about 40 files do, where the aim was 10. The doubts about an end are now in `attempts/doubts.py`, and those about a release in `recovery/releases.py`.
+  About ten other files read `Job.restored` for a rule of their own, and most of the rest have the word in a comment or a message.
