@@ -85,3 +85,4 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [one-reader-of-tables](one-reader-of-tables.md) | An import gives jobs their real sizes and pools. |
 | [comparing-with-the-newest-slurm](comparing-with-the-newest-slurm.md) | The tests compare with two releases of Slurm. |
 | [dashboard-logs-and-outages](dashboard-logs-and-outages.md) | What the dashboard shows of long logs, silent servers and a lost quorum. |
+| [the-last-wrong-answers](the-last-wrong-answers.md) | A script's end, a wrong clock, an old disk, foreign RDMA, sorted names and `MASTER_ADDR`: what was mended, and what was not. |
