@@ -12,5 +12,5 @@ The calendar's two filters ask each of them, so the planner and the validator ag
 | Ask only clocks that are not outvoted | It keeps the case of two wrong clocks. |
 | Refuse in the validator alone | The planner would offer the same start again and again. |
 
-The cost: one wrong clock now keeps jobs off an entry's servers for longer, and can keep a reservation's own jobs waiting. `hocket why` names the clocks in the first case.
+The cost: one wrong clock now keeps jobs off an entry's servers for longer, and at first kept a reservation's own jobs waiting, which [has been mended](the-last-wrong-answers.md). `hocket why` names the clocks.
 With a bare majority and a wrong leader, the dates of events are the leader's until the third replica is back. Jobs still leave for an entry by most clocks, since that can cost work.

@@ -92,7 +92,6 @@ The outside check changed in two functions, and in their planted violations. To 
 
 - `totals_are_true` demands that the sums of `booked_accelerator_hours` and `booked_core_hours` never fall, in place of `accelerator_hours`, and that no total is below its booked part.
   At the end all four figures must equal the jobs' `accelerator_s` and `core_s` within 0.01 s, where it was 1 s and only for accelerators.
-- `jobs_are_charged_for_their_time` takes in CPU jobs. Its lower bound is each task's life less 1 s, as before. If the task met a deadly fault and an old or full disk, it is 0. If it met a deadly fault and
-  a fence, an empty disk or a killed shim, the life ends at the first fault of its server, its relays or the replicas, or at the end of a restart of all replicas.
+- `jobs_are_charged_for_their_time` takes in CPU jobs. Its lower bound is each task's life less 1 s, as before. It at first excused tasks whose records were lost, and [no longer does](checking-release-0.5.md#a-second-reading-of-the-check).
 - It gains an upper bound: from each placement until that attempt was over. If all its processes exited, with no orphan, step, script, or deadly fault, freeze or full disk
   of its servers, then until 6 s after that, plus any pause for copying a disk.

@@ -8,6 +8,7 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import OK, Driver
 from tests.scheduler.core.test_evictions import TOLD
 
@@ -76,7 +77,7 @@ def test_a_restart_needs_restarts() -> None:
         JobSpec(("true",), restart_if_hung=True)
 
 
-def test_a_restart_that_may_still_be_starting_is_shown_as_hung_and_not_ended(site: Driver) -> None:
+def stall_a_restart_before_it_loops(site: Driver) -> str:
     job = site.run(JobSpec(("true",), accelerators=16, restarts=5, restart_if_hung=True), 0, 1)
     site.wait(10)
     site.say(0, job, looped=True)
@@ -90,7 +91,19 @@ def test_a_restart_that_may_still_be_starting_is_shown_as_hung_and_not_ended(sit
         site.say(server, job, stalled_s=80)
     site.wait(3600)
     watch(site, 12)
+    return job
+
+
+def test_a_restart_that_may_still_be_starting_is_shown_as_hung_and_not_ended(site: Driver) -> None:
+    job = stall_a_restart_before_it_loops(site)
     assert site.state.hung == {job} and site.state_of(job) == "running"
+
+
+@known_bug("one that only computes would look the same")
+def test_one_that_really_hangs_is_ended(site: Driver) -> None:
+    job = stall_a_restart_before_it_loops(site)
+    with the_bug():
+        assert site.state_of(job) == "stopping"
 
 
 def test_a_job_that_finishes_before_the_order_reaches_it_has_succeeded(site: Driver) -> None:

@@ -8,6 +8,7 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.attempt import Attempt
 from hocket.scheduler.core.state.costs import cost_of
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import OK, START_S, Driver
 from tests.scheduler.core.test_cpu_jobs import CLUSTER
 
@@ -267,3 +268,16 @@ def test_a_true_reading_stands_though_outages_in_a_row_put_off_the_silence(site)
     seen = TaskStatus(job, 1, LOST, ran_s=95, ended_ago_s=3 * HOUR_S + 80, ended_unseen=True)
     report(site, seen, incarnation="new")
     assert charged_s(site, job) == 95
+
+
+@known_bug("its record comes after its job has finished")
+def test_a_task_that_ran_on_behind_a_cut_pays_for_that_though_its_server_was_fenced(site):
+    job = site.run(TRAIN, 0)
+    site.wait(100)
+    site.do(commands.Detached(0, (0,)))
+    site.wait(200)
+    site.fence(0)
+    report(site, TaskStatus(job, 1, LOST, ran_s=290, ended_unseen=True), incarnation="new")
+    paid_s = charged_s(site, job)
+    with the_bug():
+        assert paid_s == 290
