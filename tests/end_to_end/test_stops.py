@@ -178,6 +178,24 @@ if os.environ["HOCKET_ATTEMPT"] == "1":
 """
 
 
+COUNTS_DOWN = """import time
+from hocket.gate import pace
+from hocket.gate.stops import Stops
+pace.SHORTEST_S, stops, ends_s = 0.5, Stops(), time.monotonic() + 36_000
+while True:
+    stops.note_steps_left(ends_s - time.monotonic())
+    time.sleep(0.1)
+"""
+
+
+def test_the_status_shows_when_a_trainer_s_steps_will_end(hocket: Terminal, tmp_path: Path) -> None:
+    (tmp_path / "train.py").write_text(COUNTS_DOWN)
+    job = hocket.run(f"submit --workdir {tmp_path} -- {sys.executable} train.py")
+    eventually(lambda: 18_000 < hocket.json(f"status {job}").get("expected_left_s", 0) < 72_000)
+    assert "Its steps end" in hocket.run(f"status {job}")
+    hocket.run(f"cancel {job}")
+
+
 def test_a_restart_is_advised_by_the_stall_that_the_library_measured(
     hocket: Terminal, tmp_path: Path
 ) -> None:

@@ -106,3 +106,13 @@ def test_a_run_with_ranges_scores_the_same_from_its_log(policy):
     replayed = replay(workload, result.playback.events)
     assert replayed.score.goodput == pytest.approx(result.summary.goodput, abs=0.002)
     assert replayed.finish_error.p99 < 0.01
+
+
+@pytest.mark.parametrize("says", [False, True])
+def test_a_job_waits_for_its_full_size_if_another_says_that_it_ends_soon(says):
+    other = replace(JOB, name="other", accelerators=16, says_steps_left=says)
+    ranged = replace(RANGED, submit_s=2900.0, save_s=None, time_limit_s=1000.0)
+    workload = Workload(Cluster.regular(1, 4), (other, ranged), 0, 3100)
+    events = simulate(workload, "hocket", stride=1).playback.events
+    sizes = {each.job: len(each.servers) for each in events if isinstance(each, Started)}
+    assert sizes == {"other": 2, "a": 4 if says else 2}

@@ -295,6 +295,7 @@ def _stop_fields(job: JobDetail) -> dict[str, object]:
         and f"{job.flows_per_pair} between two of its servers (assumed)",
         "Advice": job.save_every_s and f"save every {words.duration(job.save_every_s)}",
         "A save takes": job.save_stall_s and words.duration(job.save_stall_s),
+        "Its steps end": job.expected_left_s and f"in about {words.duration(job.expected_left_s)}",
         "Spared": job.failed_save
         and f"until a job of its recipe saves, because job {job.failed_save} did not",
         **{f"Stop {stop.number}": f"because {stop.reason}. {stop.cost}" for stop in job.stops},

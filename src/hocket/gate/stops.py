@@ -27,6 +27,7 @@ from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple, NoReturn
 
 from hocket.gate.flushing import close_archives, find_archives, flush_output
+from hocket.gate.pace import Pace
 from hocket.gate.save_timer import SaveTimer
 from hocket.gate.saving import AnyOf, collective
 from hocket.gate.shim_socket import ShimSocket, connect
@@ -61,6 +62,7 @@ class _Said(NamedTuple):
     saved_from_s: float = 0.0
     must_close: bool = False
     stranded: bool = False
+    ends_s: float = 0.0
 
 
 class Stops:
@@ -77,6 +79,7 @@ class Stops:
         self._seen_ask = 0  # the shim's number for the last that `asked` has returned
         self._is_forced = False  # likewise
         self._timer, self._is_saving = SaveTimer(), False
+        self._pace = Pace()
         self._saved_from_s = 0.0  # while it is parked after a save that began unasked
         self._archives: list[Any] = []  # which it has open while it is parked
         self._signal = WarningSignal()
@@ -122,6 +125,17 @@ class Stops:
     def note_saved(self) -> None:
         """Every process calls this after a save of the job's own, which puts the next off."""
         self._timer.restart()
+
+    def note_steps_left(self, steps: float) -> None:
+        """Lets Hocket plan for the job's end. Call it after each step, at least in rank 0.
+
+        It is no collective, and a wrong figure only makes the plans worse.
+        """
+        said_s = self._pace.ends_s
+        with suppress(TypeError, ValueError, OverflowError):  # such as None, for "not known"
+            self._pace.note(float(steps), time.monotonic())
+        if self._pace.ends_s != said_s:
+            self._say(*self._said[:3])
 
     def put_off(self, most_s: float) -> None:
         """Every process calls this if it does not make the advised save now."""
@@ -228,6 +242,7 @@ class Stops:
     def _say(self, state: str, ask: int = 0, error: str = "", stranded: bool = False) -> None:
         of_saves = self._is_saving, self._timer.stall_s, self._saved_from_s
         news = _Said(state, ask, error, self._objection, *of_saves, bool(self._archives), stranded)
+        news = news._replace(ends_s=self._pace.ends_s)
         if self._shim and not self._is_closed and news != self._said:
             self._said = news
             self._shim.send(**news._asdict())

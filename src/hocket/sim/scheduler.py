@@ -26,6 +26,7 @@ from hocket.model.spec import JobSpec
 from hocket.model.usage import FairShare
 from hocket.scheduler.core.attempts import (
     backoff,
+    expected_ends,
     lifecycle,
     loans,
     rooms,
@@ -168,6 +169,11 @@ class Scheduler:
         task = self._tasks(name)[0]
         status = TaskStatus(task.job, task.attempt, save_stall_s=stall_s)
         save_advice.note_report(self.state, task, status)
+
+    def report_expected_run(self, name: str, run_s: float) -> None:
+        task = self._tasks(name)[0]
+        status = TaskStatus(task.job, task.attempt, expected_run_s=run_s)
+        expected_ends.note_report(self.state, task, status)
 
     def asked_to_stop(self) -> list[str]:
         """The jobs that the state machine itself wants to save and leave."""
@@ -321,6 +327,7 @@ class Scheduler:
             stops=now.stops,
             avoid=now.avoid,
             is_first_attempt=now.is_first_attempt,
+            expected_s=now.expected_s,
         )
         standing = fact.standing and replace(fact.standing, job=asked.name)
         placed = fact.placed and replace(fact.placed, saved_s=self._saved_s.get(fact.job))

@@ -110,11 +110,12 @@ class TaskWarns(Struct, frozen=True):
     warning: str
 
 
-class TaskSaves(Struct, frozen=True):
-    """Each save after which it trains on stalls it for about this long."""
+class TaskTimes(Struct, frozen=True):
+    """What its trainer has measured. Each is 0 until that is known."""
 
     task: TaskId
-    stall_s: float
+    save_stall_s: float = 0.0  # for each save after which it trains on
+    expected_run_s: float = 0.0  # in all, by the steps that are left
 
 
 class TaskTookLimit(Struct, frozen=True):
@@ -154,7 +155,7 @@ class HealthChecked(Struct, frozen=True):
 
 
 HealthEvent = HealthCheckDue | HealthChecked
-StopEvent = TaskAnswered | TaskObjects | TaskWarns | TaskSaves | TaskHeld | TaskTookLimit
+StopEvent = TaskAnswered | TaskObjects | TaskWarns | TaskTimes | TaskHeld | TaskTookLimit
 TaskEvent = TaskStarted | TaskLasted | TaskPutOff | TaskLooped | TaskStalled | StopEvent | TaskGone
 Event = Desired | Pong | NewEpoch | Disconnected | TaskEvent | Unready | Unaccounted | HealthEvent
 

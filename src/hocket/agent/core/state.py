@@ -53,9 +53,9 @@ from hocket.agent.core.events import (
     TaskLooped,
     TaskObjects,
     TaskPutOff,
-    TaskSaves,
     TaskStalled,
     TaskStarted,
+    TaskTimes,
     TaskTookLimit,
     TaskWarns,
     Unaccounted,
@@ -113,6 +113,7 @@ class _Task:
     answer: TaskAnswered | None = None  # to that stop
     taken_limit: int = 0  # the version that its shim is known to have
     save_stall_s: float = 0.0
+    expected_run_s: float = 0.0
     objection: str | None = None
     warning: str | None = None
     lifetime: Lifetime | None = None
@@ -133,6 +134,7 @@ class _Task:
             held=self.held,
             limit_version=self.taken_limit if self.taken_limit > 1 else 0,
             save_stall_s=self.save_stall_s,
+            expected_run_s=self.expected_run_s,
             answered_stop=self.answer.stop if self.answer else 0,
             declined=as_line(self.answer.declined, MAX_OBJECTION_LETTERS) if self.answer else "",
             objection=self.objection and as_line(self.objection, MAX_OBJECTION_LETTERS),
@@ -283,8 +285,8 @@ class AgentState:
                 self._tasks[name].held = True
             case TaskAnswered(name, stop) if stop and stop == self._tasks[name].proposed_stop:
                 self._tasks[name].answer = event
-            case TaskSaves(name, stall_s):
-                self._tasks[name].save_stall_s = stall_s
+            case TaskTimes(name, stall_s, run_s):
+                self._tasks[name].save_stall_s, self._tasks[name].expected_run_s = stall_s, run_s
             case TaskTookLimit(name, version):
                 self._tasks[name].taken_limit = version
             case TaskObjects(name, why):

@@ -12,7 +12,7 @@ from hocket.agent.core.events import (
     TaskHeld,
     TaskId,
     TaskObjects,
-    TaskSaves,
+    TaskTimes,
     TaskTookLimit,
     TaskWarns,
 )
@@ -65,8 +65,9 @@ class StopLink:
             if report.answered != last.answered:
                 what = f"declines it: {report.declined}" if report.declined else "has prepared"
                 log.info("Stop %d of %s is proposed, and it %s.", report.answered, name, what)
-            if report.save_stall_s != last.save_stall_s:
-                tell(TaskSaves(name, report.save_stall_s))
+            times = TaskTimes(name, report.save_stall_s, report.expected_run_s)
+            if times != TaskTimes(name, last.save_stall_s, last.expected_run_s):
+                tell(times)
             if report.warning is not None and report.warning != last.warning:
                 tell(TaskWarns(name, report.warning))
             last, self.is_saving = report, report.is_saving

@@ -32,6 +32,7 @@ class Report(NamedTuple):
     warning: str | None = None  # what may be a mistake of its submitter's; none: it never had one
     is_saving: bool = False  # unasked, and within its save limit
     save_stall_s: float = 0.0  # what such a save takes; 0 until that is known
+    expected_run_s: float = 0.0  # by the steps that its trainer says are left; 0: it has not said
     limit_version: int | None = None  # of its time limit; none: a shim of release 0.3 does not say
 
 

@@ -36,6 +36,10 @@ class TimeLimit:
     def ran_s(self) -> float:
         return time.monotonic() - self._began_s
 
+    def run_s_at(self, at_s: float) -> float:
+        """How long the task will have run by then, on the monotonic clock."""
+        return min(max(1.0, at_s - self._began_s), _FOREVER_S)
+
     @property
     def left_s(self) -> float:
         return (self.limit_s or _FOREVER_S) - self.ran_s

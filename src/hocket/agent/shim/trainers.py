@@ -13,6 +13,7 @@ JSON. A line is the sender's whole state, and nothing is acknowledged.
               "saved_from_s": ...                           it parked after one that began then
               "must_close": true                            it has files that a kill would spoil
               "stranded": true                              it lost a peer, and cannot train on
+              "ends_s": ...                                 when it expects to end, if it knows
     shim      {"ask": N, "force": ..., "left_s": ...}       save and park; with 0, train on
               "save_limit_s": ...                           what any save may take
               "is_final": true                              it is about to be killed
@@ -39,6 +40,7 @@ from hocket.agent.timeouts import ENDING_POLL_S, LONGEST_STALL_S, PEERS_WAIT_S
 TRAINERS_VARIABLE = "HOCKET_STOPS"
 MOST_TRAINERS = 256
 MOST_LINE_BYTES = 1 << 16
+END_NEWS_S = 60.0  # between two expected ends, since each is an entry in the scheduler's log
 _CREDENTIALS = struct.Struct("3i")  # a process id, and its account and group
 
 
@@ -52,6 +54,7 @@ class Registration(NamedTuple):
     saved_from_s: float = 0.0  # by the monotonic clock
     must_close: bool = False
     is_stranded: bool = False
+    ends_s: float = 0.0  # likewise
 
 
 @dataclass
@@ -66,6 +69,7 @@ class Trainers:
     def __init__(self) -> None:
         self.has_news, self.save_limit_s = False, 0.0
         self._due_s, self._is_final = 0.0, False
+        self._ends_s = self._next_end_news_s = 0.0
         self._ask = self._last_ask = 0
         self._is_forcing, self._asked_s = False, 0.0
         self._trainers: dict[socket.socket, _Trainer] = {}
@@ -104,6 +108,14 @@ class Trainers:
             known = [(each.said, each.said_s) for each in self._trainers.values() if each.said]
         is_saving = any(said.is_saving and said_s > since_s for said, said_s in known)
         return is_saving, max((said.stall_s for said, _ in known), default=0.0)
+
+    def ends_s(self) -> float:
+        """When the last of them expects to end, by the monotonic clock. 0 until any has said."""
+        with self._lock:
+            said_s = max((it.said.ends_s for it in self._trainers.values() if it.said), default=0.0)
+        if said_s not in (0.0, self._ends_s) and time.monotonic() >= self._next_end_news_s:
+            self._ends_s, self._next_end_news_s = said_s, time.monotonic() + END_NEWS_S
+        return self._ends_s
 
     def answer_of(self, pid: int) -> Registration | None:
         """To the present request.
@@ -200,6 +212,7 @@ class Trainers:
                     float(said.get("saved_from_s", 0)),
                     bool(said.get("must_close")),
                     bool(said.get("stranded")),
+                    ends_s if (ends_s := float(said.get("ends_s", 0))) > 0 else 0.0,
                 )
                 trainer.said_s = time.monotonic()
             return bool(data) and len(trainer.unfinished) < MOST_LINE_BYTES

@@ -29,6 +29,7 @@ from hocket.scheduler.api.reasons import Circumstances, explain
 from hocket.scheduler.api.sharing import estimated_starts
 from hocket.scheduler.core.attempts import (
     checkpoints,
+    expected_ends,
     holds,
     resources,
     rooms,
@@ -400,6 +401,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         flows_per_pair=own_flows or job.placement.flows,
         save_every_s=job.latest.advice.every_s if job.latest.advice else 0,
         save_stall_s=job.habits.save_stall_s,
+        expected_left_s=expected_ends.left_s(replica.state, job),
         failed_save=replica.state.ledger.failed_save(job),
         backoff_s=max(0.0, job.backoff.until_s - replica.state.ledger.uptime_s),
         avoids=tuple(

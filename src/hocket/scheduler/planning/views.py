@@ -32,6 +32,7 @@ def job_view(name: str, job: Job | None, ledger: Ledger) -> JobView:
 def _request(job: Job, ledger: Ledger) -> Request:
     stoppable = is_sure_to_save(ledger, job)
     request = replace(job.request, stoppable=stoppable, mesh=job.mesh(ledger.cluster))
+    request = replace(request, expected_s=job.habits.expected_s)
     if not job.spec.min_accelerators:
         return request
     if len(sizes := job.sizes(ledger.cluster)) == 1:

@@ -1,7 +1,11 @@
-"""Long jobs of several low priorities, and short urgent ones that stop them."""
+"""Long jobs of several low priorities, and short urgent ones that stop them.
+
+Their trainers say when they will end, and are mostly wrong.
+"""
 
 from msgspec.structs import replace
 
+from hocket.agent.core.events import TaskId, TaskTimes
 from hocket.model.planning import RoomKept, Start, Stop
 from hocket.scheduler.core.state.commands import Decided
 from tests.scheduler.simulation.features import Feature
@@ -12,11 +16,12 @@ SCENES = (
     "stops that spare a higher priority",
     "rooms that share a server",
     "restarts at a smaller size",
+    "expected ends",
 )
 
 
 class Priorities(Feature):
-    fields, stage = ("priority", "stoppable", "checkpoint"), 2
+    fields, stage, actions = ("priority", "stoppable", "checkpoint"), 2, 20
 
     def __init__(self, stream):
         super().__init__(stream)
@@ -31,6 +36,12 @@ class Priorities(Feature):
         spec = replace(spec, command=("sleep", str(self.random.uniform(4, 20))))
         spec = replace(spec, priority=self.random.choice([-2, -1, 0]))
         return replace(spec, stoppable=True, checkpoint="/run", save_limit_s=8.0)
+
+    def act(self):
+        if job := self.pick(it for it in self.state.placed() if it.placement.slots):
+            host, name = self.stream.hosts[job.placement.servers[0]], TaskId(job.id, job.attempt)
+            if name in host.processes:
+                host.hear(TaskTimes(name, 0.0, self.random.choice([1.0, 10.0, 1e4, 1e9])))
 
     def before(self, command):
         state = self.state
@@ -62,6 +73,10 @@ class Priorities(Feature):
 
     def _count(self, scene, is_reached):
         self.checks.counts[scene] += is_reached
+
+    def at_rest(self):
+        expecting = sum(job.habits.expected_s > 0 for job in self.state.jobs.values())
+        self._count("expected ends", expecting)
 
     def acts_on(self, job):
         return job.id in self._jobs

@@ -18,6 +18,7 @@ from hocket.model.relays import holder_name
 from hocket.model.resources import ServerSize
 from hocket.model.use import Consumed
 from hocket.scheduler.core.attempts import (
+    expected_ends,
     gang_ports,
     hangs,
     measuring,
@@ -173,6 +174,7 @@ def _differs(state: State, task: Task, seen: TaskStatus) -> bool:
     if (
         stop_proposals.has_news(*report)
         or save_advice.has_news(*report)
+        or expected_ends.has_news(*report)
         or task_warnings.has_news(*report)
     ):
         return True
@@ -280,6 +282,7 @@ def _note_progress(
     if seen.held and row.phase != "held":
         tasks.held(state, task)
     save_advice.note_report(state, task, seen)
+    expected_ends.note_report(state, task, seen)
     task_warnings.note_report(state, task, seen)
     stop_proposals.note_report(state, task, seen)
 

@@ -45,6 +45,7 @@ class Habits(Struct, frozen=True, omit_defaults=True, gc=False):
     """What a job is expected to do, because it has done so."""
 
     save_stall_s: float = 0.0  # for each save, as last measured; 0: no attempt has
+    expected_s: float = 0.0  # as `Request.expected_s`
     startup_s: float = 0.0  # until it loops, in the last attempt before the latest that did
     ungated: bool = False  # only traffic showed its latest loops
     died_tapped: bool = False  # of a signal, so it is tapped no more
