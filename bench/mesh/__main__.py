@@ -1,8 +1,8 @@
 """Real PyTorch jobs with parallel layouts, on the kernel's ECMP with the agents' sockets off.
 
 There are 8 flows between two servers. Jobs are batch scripts with srun, torchrun and its c10d
-rendezvous. They declare nothing, and only call `take_turns` or `report_traffic`.
-Each part has a lab of its own, and is described in `matrix.py`, `placing.py` or
+rendezvous. They declare nothing, and only call `take_turns` or `report_traffic`. A tapped one
+calls neither. Each part has a lab of its own, and is described in `matrix.py`, `placing.py` or
 `turns.py`. Steps are timed by the jobs themselves. Each headline is that of its worst kind of job.
 """
 
@@ -25,6 +25,7 @@ def runs_for(parts: list[str], seed: int, steps: int) -> dict[str, Callable[[], 
         runs["turns"] = partial(turns.run, seed, 3 * steps)
     if "placing" in parts:
         runs["hocket"] = partial(placing.run, "hocket", seed, steps)
+        runs["tapped"] = partial(placing.run, "hocket", seed, steps, tapped=True)
         runs["best_fit"] = partial(placing.run, "best-fit", seed, steps)
     if "matrix" in parts:
         runs["matrix"] = partial(matrix.run, seed, steps)
@@ -36,8 +37,9 @@ def headlines(results: dict[str, Figures]) -> Figures:
     if "matrix" in results:
         figures["matrix_right"] = min(results["matrix"].values())
     if "hocket" in results:
-        seconds = (f"{name}_second_ms" for name in placing.JOBS)
-        figures["placed_gain"] = min(results["best_fit"][k] / results["hocket"][k] for k in seconds)
+        seconds = [f"{name}_second_ms" for name in placing.JOBS]
+        for figure, arm in ("placed_gain", "hocket"), ("tapped_gain", "tapped"):
+            figures[figure] = min(results["best_fit"][k] / results[arm][k] for k in seconds)
     if "turns" in results:
         figures["timed_gain"] = results["turns"]["gain"]
     return figures

@@ -11,6 +11,7 @@ from hocket.client import Client
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.model.planning import Policy
 from hocket.model.spec import to_spec
+from hocket.model.tap_api import TapTrial
 from hocket.slurm.batch import job_fields, options_of
 
 TRAIN = Path(__file__).with_name("train.py")
@@ -43,6 +44,12 @@ def unseen_lab(
         assert lab.fabric
         lab.fabric.limit_servers()
         yield lab, client
+
+
+def tap_gloo(client: Client, holding: bool) -> None:
+    """As a site does once `hocket doctor --gloo` has passed."""
+    client.record_tap_trial(TapTrial(library="gloo"))
+    client.switch_tap(holding=holding)
 
 
 def submit(client: Client, servers: int, options: str) -> str:

@@ -7,7 +7,7 @@ With nothing in its way, each job sends for about 45% of a step.
 
 from statistics import fmean
 
-from bench.mesh.jobs import WARM_UP_STEPS, submit, unseen_lab
+from bench.mesh.jobs import WARM_UP_STEPS, submit, tap_gloo, unseen_lab
 from bench.torch import steps_ms
 from hocket.model.planning import Policy
 
@@ -18,13 +18,15 @@ JOBS = {
 }
 
 
-def run(policy: Policy, seed: int, steps: int) -> dict[str, float]:
-    """The mean step of each job's first and second run."""
+def run(policy: Policy, seed: int, steps: int, tapped: bool = False) -> dict[str, float]:
+    """The mean step of each job's first and second run. A `tapped` job has no line added."""
     figures = {}
     with unseen_lab(2, SERVERS // 2, policy) as (_, client):
+        if tapped:
+            tap_gloo(client, holding=False)
         for name, options in JOBS.items():
             for which in ("first", "second"):
-                length = f"--steps={WARM_UP_STEPS + steps} --seed={seed}"
+                length = f"--steps={WARM_UP_STEPS + steps} --seed={seed}" + " --unmodified" * tapped
                 job = submit(client, SERVERS, f"{options} {length}")
                 status = client.wait(job)
                 its_steps_ms = steps_ms(client, job, may_have_succeeded=True)

@@ -35,6 +35,7 @@ SLOW = {
     "store",
     "stream",
     "torch",
+    "unmodified",
     "upgrade_site",
     "use",
 }
@@ -51,6 +52,7 @@ IN_NAMESPACES = {
     "steps",
     "stream",
     "torch",
+    "unmodified",
 }
 PACKAGES = {
     "framework_scripts": ["lightning", "transformers"],
@@ -59,6 +61,7 @@ PACKAGES = {
     "pods": ["torch"],
     "recipes": ["torch"],
     "torch": ["torch"],
+    "unmodified": ["torch"],
     "gpu": ["torch", "torchvision"],
 }
 PACKAGES["framework_checks"] = ["datasets", "peft"]
