@@ -50,7 +50,7 @@ class _Tap:
         self._world = b""
         if world is None or world.size() < 2:
             return
-        if "cpu:gloo" not in distributed.get_backend_config(world):
+        if not all(it.endswith(":gloo") for it in distributed.get_backend_config(world).split(",")):
             return
         if self._writer is None:
             self._writer = TapWriter(os.environ[FOLDER_VARIABLE])
@@ -98,16 +98,16 @@ class _Tap:
         return partial(self._when_done, call, write)
 
     def _when_done(self, call: Call, write: Callable[[], None], result: Any) -> None:
-        """Sends and reduce-scatters have no future. Unless awaited, they seem to take no time."""
+        """Sends and reduce-scatters have no future, so unless awaited they seem to take no time."""
         with suppress(Exception):  # the job learns of a failure from its own wait
             work = distributed.Work.unbox(result[-1] if type(result) is tuple else result)
-            if call.name != "send" and "reduce_scatter" not in call.name:
+            if call.is_awaited:
+                work.wait()
+            elif call.name != "send" and "reduce_scatter" not in call.name:
                 future = work.get_future()
                 self._under_way.add(write)
                 future.add_done_callback(write)
                 return
-            if call.is_awaited:
-                work.wait()
         write()
 
     def _let_callbacks_end(self) -> None:

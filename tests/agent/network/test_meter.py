@@ -18,7 +18,7 @@ from hocket.agent.network.packets import Ends
 from hocket.agent.network.paths import FIRST_PROBES, REPEATED_PROBES, Paths
 from hocket.agent.network.reports import TrafficReports
 from hocket.agent.shim.cgroups import own_cgroup
-from hocket.gate.channel import CHANNEL_BYTES
+from hocket.gate.channel import CHANNEL_BYTES, FOLLOWER_BYTES, FOLLOWER_SENT, Sent, pack_sent
 from hocket.gate.sent_counter import SentCounter
 from hocket.model.job import Outflows, Report
 from hocket.model.messages import Peer
@@ -118,3 +118,36 @@ def test_nor_are_its_bytes_where_flows_are_unseen() -> None:
         stack.enter_context(socket.create_connection(listener.getsockname())).sendall(bytes(9000))
         with the_bug():
             assert asyncio.run(counter.survey()) == before
+
+
+@pytest.mark.parametrize("tapped_share", [1.0, 0.1])
+def test_taps_speak_for_a_job_only_if_they_see_most_of_its_bytes(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, tapped_share: float
+) -> None:
+    loop = Loop(timeline := Timeline(0))
+    monkeypatch.setattr(
+        "hocket.agent.network.meter.time", Mock(monotonic=loop.time, time=loop.time)
+    )
+    counter = tmp_path / "mlx5_0/ports/1/counters/port_xmit_data"
+    counter.parent.mkdir(parents=True)
+    counter.write_text("0")
+    job = launch(peers=(Peer(0, "here", 1), Peer(7, "there", 1)))
+    part = bytearray(FOLLOWER_BYTES)
+    reports = TrafficReports(job, lambda: bytes(CHANNEL_BYTES) + part)
+    meter = Meter(0, reports, [PortCounters(tmp_path)], Mock())
+
+    async def has_a_rhythm() -> bool:
+        measuring, seen = asyncio.create_task(meter.run()), []
+        for step in range(1, 60):
+            await asyncio.sleep(0.5)
+            counter.write_text(str(step * 10**6))  # in words of four bytes
+            sent_bytes = tapped_share * step * 4e6
+            part[FOLLOWER_SENT] = pack_sent(Sent(sent_bytes, 0, {1: sent_bytes}))
+            seen.append(meter.report())
+        measuring.cancel()
+        return any(seen)
+
+    training = loop.create_task(has_a_rhythm())
+    timeline.run_until(40)
+    by_counters = training.result()
+    assert (bool(meter.outflows), by_counters) == (tapped_share == 1, tapped_share < 1)

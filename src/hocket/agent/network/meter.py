@@ -7,6 +7,7 @@ sockets if those carry its bytes, and otherwise from its own report, if it makes
 
 import asyncio
 import heapq
+import math
 import time
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Mapping, Sequence
@@ -25,6 +26,9 @@ SAMPLES_A_LOOP = 40
 FASTEST_SAMPLE_S, SLOWEST_SAMPLE_S = 0.02, 0.05
 IDLE_SAMPLE_S = 0.25
 COUNTERS_SAMPLED = 2
+# A shim finds the loop later than the counters do. They may take a layer for it, and the planner
+# would keep that short burst as the fastest ever seen.
+TAP_AWAITED_S, TAP_AWAITED_LOOPS = 60.0, 16
 
 Counts = Mapping[Hashable, float]
 
@@ -48,6 +52,7 @@ class Meter:
         self._connections = Window[Hashable](time.monotonic(), {})
         self._rhythm = Rhythm(time.monotonic())
         self._sampled: dict[tuple[Counters, Hashable], int] = {}  # with their latest counts
+        self._withheld_loops, self._awaits_tap_s = 0, math.inf
         self._scale = 1.0
         self._sent_bytes = 0.0
         self._paced = time.monotonic(), 0.0  # when that rate was worked out, and the bytes by then
@@ -63,6 +68,11 @@ class Meter:
         if not (self.wants_rhythm and (seen := self._rhythm.report(self._scale))):
             return None
         report, began_s = seen
+        if self.reports.tapped_bytes() and not self._bypasses_taps():
+            self._withheld_loops += report.loops
+            self._awaits_tap_s = min(self._awaits_tap_s, time.monotonic() + TAP_AWAITED_S)
+            if self._withheld_loops < TAP_AWAITED_LOOPS or time.monotonic() < self._awaits_tap_s:
+                return None
         return report, began_s + time.time() - time.monotonic()
 
     def progress(self) -> Progress:
@@ -72,6 +82,11 @@ class Meter:
         """
         token = int(self._sent_bytes // LEAST_BYTES)
         return Progress(token, is_habit=self._rhythm.loop_s is not None)
+
+    def _bypasses_taps(self) -> bool:
+        """Whether most of the job's bytes go some other way, as with DeepEP."""
+        tapped_bytes = self.reports.tapped_bytes()
+        return tapped_bytes is not None and 2 * tapped_bytes < self._sent_bytes
 
     async def _keep_looking(self) -> NoReturn:
         pause_s = FIRST_LOOK_S
@@ -95,6 +110,8 @@ class Meter:
             self._choose_samples(busiest, counts[busiest])
         told = self.reports.survey()
         told_rates = self._reported.rates(time.monotonic(), told)
+        if self._bypasses_taps():
+            told, told_rates = {}, {}
         if isinstance(busiest, TcpCounters) and 2 * self._sent_bytes >= sum(told.values()):
             if rates := self._connections.rates(time.monotonic(), counts[busiest]):
                 self._note(await self._by_flow(rates), self._connections.has_doubled)

@@ -37,6 +37,11 @@ class TrafficReports:
         """What this server sends in a loop. 0 unless a gate or a tap shows the loop."""
         return sum(sent.loop_bytes for sent in self._read().values())
 
+    def tapped_bytes(self) -> float | None:
+        """All that its taps have seen this server send. None unless they speak for the job."""
+        tapped = self._read().get(SENT_RECORDS)
+        return tapped.all_bytes if tapped else None
+
     def survey(self) -> dict[int, float]:
         """The bytes to each server, and to `UNLISTED`, since each process was first seen."""
         for local_rank, now in self._read().items():

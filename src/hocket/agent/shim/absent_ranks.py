@@ -13,10 +13,10 @@ from typing import NamedTuple
 from hocket.agent.shim.orders import Json
 from hocket.agent.shim.rank_directory import BLOCK, Ask, Rank
 from hocket.agent.shim.signals import wake_main_thread
+from hocket.agent.timeouts import COMPARE_RANKS_S, STANDSTILL_S
 from hocket.gate.tap_file import Communicator
 
-STILL_S, STILL_LOOPS = 20.0, 4
-ASKED_AFTER_S = 0.0, 3.0, 8.0  # from then, since the servers notice at different times
+STILL_LOOPS = 4
 
 _FRESH_S = 15.0  # an older count may be from an earlier pause
 _MOST_COUNTS = 65_536
@@ -46,8 +46,8 @@ class AbsentRanks:
     def look(self, transfers: int, loop_s: float, processes: Processes) -> None:
         self._processes = processes
         if transfers != self._transfers:
-            from_s = time.monotonic() + max(STILL_S, STILL_LOOPS * loop_s)
-            self._transfers, self._due_s = transfers, [from_s + s for s in ASKED_AFTER_S]
+            from_s = time.monotonic() + max(STANDSTILL_S, STILL_LOOPS * loop_s)
+            self._transfers, self._due_s = transfers, [from_s + s for s in COMPARE_RANKS_S]
             self._warn("")
 
     def hear(self, body: Json) -> Json:

@@ -25,15 +25,21 @@ from hocket.agent.shim.peers import calling
 from hocket.agent.shim.rank_directory import RankDirectory, Requests, ask_homes
 from hocket.agent.shim.tapped_traffic import TappedTraffic
 from hocket.agent.shim.taps import TapOrders
-from hocket.agent.timeouts import PEER_ANSWERS_S
+from hocket.agent.timeouts import (
+    FASTEST_TAP_LOOK_S,
+    FIRST_WORD_S,
+    MARKER_REVIEW_S,
+    MARKER_SEARCH_S,
+    PEER_ANSWERS_S,
+    RAREST_WORD_S,
+    TAP_LOOK_S,
+)
 from hocket.gate import channel
 from hocket.gate.channel import Followed, Loop
 from hocket.gate.finder import LEAST_LOOPS, SAME_LOOP, Marker, Runs, confirm_marker, find_marker
 from hocket.gate.tap_file import Order
 
-SLOW_LOOK_S, FASTEST_LOOK_S, LOOKS_A_LOOP = 0.25, 0.005, 12
-SEARCH_EVERY_S, REVIEW_EVERY_S = 0.5, 20.0  # without a marker that works, and with one
-FIRST_WORD_S, RAREST_WORD_S = 1.0, 60.0  # between two from the first server
+LOOKS_A_LOOP = 12
 
 _SEARCH_SHARE = 0.01  # of a core, at most
 _CLOCK_STEP_S = 0.05
@@ -80,18 +86,18 @@ class Follower:
         return {}
 
     def _keep_following(self) -> None:
-        slow_s, pause_s = 0.0, SLOW_LOOK_S
+        slow_s, pause_s = 0.0, TAP_LOOK_S
         try:
             while not self._clock.is_over.wait(pause_s):
                 order = self._follow()
                 self._traffic.give(order)
                 if time.monotonic() >= slow_s:
-                    slow_s = time.monotonic() + SLOW_LOOK_S - FASTEST_LOOK_S
+                    slow_s = time.monotonic() + TAP_LOOK_S - FASTEST_TAP_LOOK_S
                     self._look_around()
-                pause_s = SLOW_LOOK_S
+                pause_s = TAP_LOOK_S
                 if order.windows and self._loops:
                     look_s = self._loops.marker.loop_us / 1e6 / LOOKS_A_LOOP
-                    pause_s = max(FASTEST_LOOK_S, min(look_s, SLOW_LOOK_S))
+                    pause_s = max(FASTEST_TAP_LOOK_S, min(look_s, TAP_LOOK_S))
         finally:
             self._traffic.give(Order())
 
@@ -137,7 +143,7 @@ class Follower:
     def _search_if_due(self) -> None:
         searched_s, took_s, transfers = self._searched
         pause_s = max(
-            REVIEW_EVERY_S if self._is_settled() else SEARCH_EVERY_S, took_s / _SEARCH_SHARE
+            MARKER_REVIEW_S if self._is_settled() else MARKER_SEARCH_S, took_s / _SEARCH_SHARE
         )
         if transfers == self._traffic.transfers or time.monotonic() < searched_s + pause_s:
             return

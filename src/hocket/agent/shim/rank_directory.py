@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 from hocket.agent.shim.orders import Json
+from hocket.agent.timeouts import ASK_PEERS_S, RAREST_ASK_PEERS_S
 
 Rank = tuple[int, int]  # a communicator's name, and a rank of it
 Row = tuple[int, ...]  # which begins with those two
@@ -18,7 +19,6 @@ Requests = Mapping[int, Json]  # by node rank
 Ask = Callable[[Lists, Callable[[Json], Json]], Iterator[tuple[Lists, Json]]]  # see `ask_homes`
 
 MOST_RANKS = 65_536  # in each of the tables
-FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.5, 60.0
 
 BLOCK = 64
 
@@ -33,7 +33,7 @@ class RankDirectory:
         self._known: dict[Rank, int] = {}
         self._at_home: dict[Rank, int] = {}
         self._untold, self._wanted = set[Rank](), set[Rank]()
-        self._ask_at_s, self._pause_s = 0.0, FIRST_PAUSE_S
+        self._ask_at_s, self._pause_s = 0.0, ASK_PEERS_S
 
     def add_own(self, ranks: Iterable[Rank]) -> None:
         for rank in ranks:
@@ -62,7 +62,7 @@ class RankDirectory:
 
     def exchange(self, ask: Ask) -> None:
         self._ask_at_s = time.monotonic() + self._pause_s
-        self._pause_s = min(2 * self._pause_s, LONGEST_PAUSE_S)
+        self._pause_s = min(2 * self._pause_s, RAREST_ASK_PEERS_S)
         self._wanted.difference_update(self._known.copy())
         own = [(*rank, self._node_rank) for rank in self._untold.copy()]
         for asked, answer in ask({"own": own, "wanted": list(self._wanted.copy())}, self.hear):
@@ -78,8 +78,8 @@ class RankDirectory:
     def _add(self, pending: set[Rank], rank: Rank) -> None:
         if rank not in pending:
             pending.add(rank)
-            self._ask_at_s = min(self._ask_at_s, time.monotonic() + FIRST_PAUSE_S)
-            self._pause_s = FIRST_PAUSE_S
+            self._ask_at_s = min(self._ask_at_s, time.monotonic() + ASK_PEERS_S)
+            self._pause_s = ASK_PEERS_S
 
 
 def ask_homes(

@@ -10,11 +10,11 @@ from operator import itemgetter
 from pathlib import Path
 
 from hocket.agent.shim.rank_directory import MOST_RANKS, Rank, RankDirectory
+from hocket.agent.timeouts import PEERS_AWAITED_S
 from hocket.gate.channel import SENT_DESTINATIONS, Sent
 from hocket.gate.tap_file import FILE_PREFIX, Communicator, Order, TapReader, Transfer
 
 MOST_TAPS = 64  # at once
-PEERS_AWAITED_S = 10.0  # after which bytes for an unknown peer are reported with no destination
 
 _MOST_FILES = 4096
 
