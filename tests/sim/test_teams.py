@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from hocket.cli.main import run
 from hocket.model.cluster import Cluster
 from hocket.sim.events import Evicted, Finished, Started
 from hocket.sim.faults import Fault
@@ -125,3 +126,50 @@ def test_loans_fill_a_site_and_keep_the_owners_guard_under_new_leaders():
     ours = simulate(workload, "hocket", stride=64, new_leader_s=500).summary
     assert ours.loans.evictions and ours.goodput > base.goodput + 0.1
     assert guard_use(ours, base) <= 1
+
+
+def imported(tmp_path, *options, preemptible="no"):
+    rows = (
+        f"{600 * n},3000,{8 + 8 * (n % 2)},{'ab'[n % 2]},{'normal' if n % 3 else 'spare'},"
+        + (preemptible if n == 1 else "")
+        for n in range(30)
+    )
+    log = tmp_path / "log.csv"
+    log.write_text("submit_s,run_s,gpus,account,QOS,Preemptible\n" + "\n".join(rows))
+    return run(["import", str(log), "--out", str(tmp_path), "--servers-per-rack", "4", *options])
+
+
+def test_an_import_takes_quotas_and_preemptible_jobs_and_compare_knows_them(tmp_path, capsys):
+    options = "--borrow", "spare", "--quota", "a=16", "--quota", "b=32", "--grace-s", "30"
+    assert not imported(tmp_path, *options, preemptible="TRUE")
+    workload = load_workload(tmp_path)
+    assert workload.quotas == {"a": 16, "b": 32}
+    borrowing = [n for n, job in enumerate(workload.jobs) if job.borrow and job.grace_s == 30]
+    assert borrowing == [0, 1, *range(3, 30, 3)]
+    page = tmp_path / "page.html"
+    options = "--seeds", "1", "--stride", "64", "--policy", "hocket", "--out", str(page)
+    assert not run(["compare", str(tmp_path), *options])
+    said = " ".join(capsys.readouterr().out.split())
+    assert "Slurm with quotas and a scavenger QOS" in said and "Borrowers turn" in said
+    assert "delay: tenant a" in page.read_text()
+
+
+def test_quotas_are_assumed_where_jobs_borrow_and_none_is_given(tmp_path, capsys):
+    assert not imported(tmp_path, "--borrow", "spare")
+    quotas = load_workload(tmp_path).quotas
+    assert quotas["b"] == pytest.approx(2 * quotas["a"], abs=2)
+    assert "assumed from their work" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize(
+    ("option", "problem"),
+    [
+        ("--borrow=scavenger", "it has normal and spare"),
+        ("--quota=c=8", "there are a and b"),
+        ("--quota=b=8", "ran a job of 16"),
+        ("--quota=b", "a tenant and a number"),
+    ],
+)
+def test_an_import_refuses_teams_that_the_log_cannot_have(tmp_path, capsys, option, problem):
+    assert imported(tmp_path, option)
+    assert problem in capsys.readouterr().err

@@ -11,7 +11,7 @@ from hocket.sim.importing import LogFormat
 from hocket.sim.importing.assumptions import Assumptions
 
 _USUAL = Assumptions()
-_LOG, _FABRIC, _JOBS = "The log", "The fabric", "The jobs"
+_LOG, _FABRIC, _TEAMS, _JOBS = "The log", "The fabric", "The teams", "The jobs"
 
 
 def _option(panel: str, text: str, least: float | None = None, most: float | None = None) -> object:
@@ -66,6 +66,15 @@ def import_(
     flows_seen: Annotated[
         bool, _option(_FABRIC, "Whether hosts see where flows go. On RoCE they do not.")
     ] = _USUAL.flows_seen,
+    quota: Annotated[
+        list[str] | None, _option(_TEAMS, "TENANT=ACCELERATORS: what it is guaranteed. Repeat it.")
+    ] = None,
+    borrow: Annotated[
+        list[str] | None, _option(_TEAMS, "A QOS or partition of preemptible jobs. Repeat it.")
+    ] = None,
+    grace_s: Annotated[
+        float, _option(_TEAMS, "The seconds that those have to leave.", 0, 600)
+    ] = _USUAL.grace_s,
     unusual_share: Annotated[
         float,
         _option(_JOBS, "Of recipes, those with layouts that are no framework's default.", 0, 1),
@@ -86,12 +95,18 @@ def import_(
     columns = dict(pair.partition("=")[::2] for pair in column or ())
     if unknown := set(columns).difference(COLUMNS):
         raise typer.BadParameter(f"{min(unknown)} is no field; there are {', '.join(COLUMNS)}")
+    quotas = dict(pair.rpartition("=")[::2] for pair in quota or ())
+    if "" in quotas or not all(most.isdecimal() and len(most) < 15 for most in quotas.values()):
+        raise typer.BadParameter("a quota is a tenant and a number, as in --quota vision=512")
     assumed = Assumptions(
         from_day=from_day,
         days=days,
         scale=scale,
         time_limits=time_limits,
         pool=pool,
+        quotas={tenant: int(most) for tenant, most in quotas.items()},
+        borrowing=tuple(borrow or ()),
+        grace_s=grace_s,
         cluster=load_cluster(cluster, is_live=False) if cluster else None,
         load=load,
         servers_per_rack=servers_per_rack,

@@ -276,7 +276,7 @@ def _print_comparison(compared: "Comparison", caveat: str) -> None:
 
 
 def _print_score(score: "Score", **more: str) -> None:
-    from hocket.sim.score import GUARDED
+    from hocket.sim.score import GUARDED, OWNERS_GUARDED
 
     lost, stops = score.losses.by_cause().items(), score.stops
     print_fields(
@@ -291,12 +291,14 @@ def _print_score(score: "Score", **more: str) -> None:
             **more,
         }
     )
+    if loans := score.loans:
+        print_fields({"borrowed": f"{loans.borrowed:.2%}, with {loans.evictions:,} evictions"})
     if score.faults:
         typer.echo()
         print_fields(score.faults.in_words())
     waits = {"all jobs": score.wait} | {
         f"{kind}: {group}": wait
-        for kind in GUARDED
+        for kind in (*GUARDED, *OWNERS_GUARDED)
         for group, wait in score.waits.get(kind, {}).items()
     }
     typer.echo()

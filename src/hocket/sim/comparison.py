@@ -12,7 +12,7 @@ from msgspec import Struct
 from hocket.sim import SimulatedPolicy
 from hocket.sim.limit import goodput_limit, loss_won_back
 from hocket.sim.playback import Playback
-from hocket.sim.policies import settings_for, tuned_slurm
+from hocket.sim.policies import GUARD_BASE, settings_for, tuned_for_teams, tuned_slurm
 from hocket.sim.score import Wait, guard_breaches, guard_use, median_of, slowdowns
 from hocket.sim.simulation import Summary, simulate
 from hocket.sim.workload import Workload
@@ -32,13 +32,19 @@ class Standing(Struct, frozen=True):
     guard_breaches: list[str]
 
     @classmethod
-    def of(cls, runs: Sequence[Summary], best_fit: Sequence[Summary], limit: float) -> "Standing":
-        median, base = median_of(runs), median_of(best_fit)
+    def of(
+        cls,
+        runs: Sequence[Summary],
+        best_fit: Sequence[Summary],
+        limit: float,
+        guard_base: Sequence[Summary] = (),  # if that is not best-fit
+    ) -> "Standing":
+        median, base = median_of(runs), median_of(guard_base or best_fit)
         return cls(
             median=median,
             goodputs=[run.goodput for run in runs],
             efficiencies=[run.efficiency for run in runs],
-            loss_won_back=loss_won_back(median.goodput, base.goodput, limit),
+            loss_won_back=loss_won_back(median.goodput, median_of(best_fit).goodput, limit),
             guard_use=guard_use(median, base),
             guard_breaches=guard_breaches(median, base),
         )
@@ -71,16 +77,19 @@ def compare(
     on_progress: Callable[[float], object] = lambda share: None,
 ) -> Comparison:
     """Tuned Slurm is always among them, and so is `best-fit`, which the wait guard goes by.
+    With teams the guard goes by `GUARD_BASE`, with the borrowers taken out.
 
     On a cluster that is not full, Slurm is tuned for efficiency instead of goodput.
     """
-    everyone = dict.fromkeys([*policies, *settings_for(workload)])
+    everyone = dict.fromkeys([*policies, "best-fit", *settings_for(workload)])
     processes = min(len(everyone) * len(seeds), len(os.sched_getaffinity(0)))
     with ProcessPoolExecutor(processes, get_context("spawn")) as pool:
         runs = {
             policy: [pool.submit(_run, workload, policy, seed, stride) for seed in seeds]
             for policy in everyone
         }
+        owners, base_seeds = workload.without_borrowers(), seeds if workload.quotas else ()
+        base_runs = [pool.submit(_run, owners, GUARD_BASE, seed, stride) for seed in base_seeds]
         limit = goodput_limit(workload)
         futures = [run for by_seed in runs.values() for run in by_seed]
         for done, _ in enumerate(as_completed(futures), 1):
@@ -88,13 +97,19 @@ def compare(
     summaries = {policy: [run.result()[0] for run in runs[policy]] for policy in runs}
     scores = {policy: median_of(summaries[policy]) for policy in runs}
     merit = attrgetter("goodput" if limit >= BUSY else "efficiency")
-    slurm = tuned_slurm(scores, workload.has_stops, merit)
-    without_stops = tuned_slurm(scores, False, merit)
+    if base := [run.result()[0] for run in base_runs]:
+        slurm = without_stops = tuned_for_teams(scores, median_of(base), merit)
+    else:
+        slurm = tuned_slurm(scores, workload.has_stops, merit)
+        without_stops = tuned_slurm(scores, False, merit)
     shown = dict.fromkeys([*policies, slurm, "best-fit"])
     return Comparison(
         workload,
         limit,
-        {policy: Standing.of(summaries[policy], summaries["best-fit"], limit) for policy in shown},
+        {
+            policy: Standing.of(summaries[policy], summaries["best-fit"], limit, base)
+            for policy in shown
+        },
         slurm,
         {policy: runs[policy][0].result()[1] for policy in shown},
         (without_stops, scores[without_stops]),

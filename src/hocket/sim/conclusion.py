@@ -7,6 +7,7 @@ from statistics import median
 from hocket.sim import SimulatedPolicy
 from hocket.sim.comparison import BUSY, Comparison, Standing
 from hocket.sim.policies import BY_RACKS, EXPEDITE, FLOWS, RANGES, plain_of
+from hocket.sim.scavengers import SETTINGS
 from hocket.sim.score import Score, Wait
 
 HOUR_S = 3600
@@ -34,6 +35,23 @@ TERMS = {
     " that keep the wait guard",
     "stops": "how often a job was told to save a checkpoint and start again, per day that it ran",
 }
+TEAM_TERMS = {
+    "wait guard": "kept if no team or size of job that does not borrow waits much longer than under"
+    " Slurm with quotas and no borrowers: a quarter more plus 5 minutes on average, and half more"
+    " plus 30 minutes at the 99th percentile. So too for the time in which its quota has room",
+}
+_SCAVENGING = (
+    {
+        "reserve": "with backfill in each quota",
+        "skip": "where any job starts that its quota allows",
+    },
+    {"any": "", "racks": ", evicts borrowers until a job has the fewest racks"},
+    {
+        "any": "",
+        "racks": ", and has borrowers wait for the fewest racks",
+        "1h": ", and has borrowers wait an hour for the fewest racks",
+    },
+)
 LOG_TERM = (
     "the waits that your log records. They may include holds, dependencies and quotas, which are"
     " not simulated"
@@ -91,10 +109,14 @@ def fault_rows(comparison: Comparison) -> list[list[str]]:
 
 def terms(comparison: Comparison) -> dict[str, str]:
     policies: dict[str, str] = {policy: _meaning(policy) for policy in comparison.standings}
-    return TERMS | policies | ({"log": LOG_TERM} if comparison.logged_wait else {})
+    terms = TERMS | TEAM_TERMS if comparison.workload.quotas else TERMS
+    return terms | policies | ({"log": LOG_TERM} if comparison.logged_wait else {})
 
 
 def _meaning(policy: SimulatedPolicy) -> str:
+    if policy in SETTINGS:
+        words = (said[word] for said, word in zip(_SCAVENGING, policy.split("-"), strict=True))
+        return f"Slurm with quotas and a scavenger QOS, {''.join(words)}"
     further = {
         BY_RACKS: "In one pod it also seeks the fewest racks",
         EXPEDITE: "A failed job keeps its sound servers",
@@ -119,6 +141,12 @@ def _sentences(comparison: Comparison) -> Iterator[str]:
         yield _by_lever("goodput" if full else "efficiency", *map(by_seed, (rival, untimed, ours)))
     ours_s, rival_s = ours.median.wait.mean_s, rival.median.wait.mean_s
     yield f"Jobs wait {_time(ours_s)} on average, against {_time(rival_s)}."
+    if (loans := ours.median.loans) and (theirs := rival.median.loans):
+        yield (
+            f"Borrowers turn {loans.borrowed:.1%} of the cluster's time into training and lose"
+            f" {ours.median.losses.evicted_work:.1%} to evictions, against {theirs.borrowed:.1%}"
+            f" and {rival.median.losses.evicted_work:.1%}."
+        )
     if logged := comparison.logged_wait:
         yield f"In your log they waited {_time(logged.mean_s)}."
     yield from _guard("It", ours)

@@ -14,7 +14,7 @@ from matplotlib.ticker import PercentFormatter
 from hocket.sim.comparison import Comparison
 from hocket.sim.conclusion import COLUMNS, HOUR_S, conclusion, fault_rows, rows, terms
 from hocket.sim.policies import EXPEDITE
-from hocket.sim.score import GUARDED
+from hocket.sim.score import GUARDED, OWNERS_GUARDED
 
 POLICY_COLOURS = {
     "hocket": "#0072b2",
@@ -45,6 +45,8 @@ LOSS_COLOURS = {
     "lost work": "#d55e00",
     "checkpoints": "#332288",
     "slow servers": "#e69f00",
+    "evictions": "#117733",
+    "evicted work": "#cc6677",
 }
 STYLE = """
 body { font: 16px/1.5 system-ui, sans-serif; color: #222; max-width: 56rem; margin: 2rem auto;
@@ -65,6 +67,7 @@ def report_html(name: str, comparison: Comparison, assumptions: str) -> str:
     workload, standings = comparison.workload, comparison.standings
     cluster, seeds = workload.cluster, len(standings["best-fit"].goodputs)
     assumed = f"<h2>What the import assumed</h2>{_list(assumptions.splitlines())}"
+    base = "Slurm's with no borrowers" if workload.quotas else "best-fit's"
     breaches = (
         f"{policy} breaks the guard for {breach}."
         for policy, standing in standings.items()
@@ -93,7 +96,7 @@ def report_html(name: str, comparison: Comparison, assumptions: str) -> str:
 {_picture(_plot_queue, comparison, "Jobs waiting, over time")}
 <h2>Waits</h2>
 <p>Mean / 99th percentile, in minutes. Goodput that is won by starving someone does not count, so
-the guard holds each of these close to best-fit's.</p>
+the guard holds each of these close to {base}.</p>
 {_table(["jobs", *standings], _wait_rows(comparison))}
 {_list(breaches)}
 </body></html>
@@ -141,7 +144,11 @@ def _plot_queue(axes: Axes, comparison: Comparison) -> None:
 def _line(policy: str) -> dict[str, Any]:
     plain = policy.removesuffix(EXPEDITE)
     style = "solid" if policy == plain else "dashed"
-    return {"label": policy, "color": POLICY_COLOURS[plain], "linestyle": style}
+    return {
+        "label": policy,
+        "color": POLICY_COLOURS.get(plain, POLICY_COLOURS["switches"]),
+        "linestyle": style,
+    }
 
 
 def _picture(plot: Callable[[Axes, Comparison], None], comparison: Comparison, alt: str) -> str:
@@ -158,7 +165,7 @@ def _picture(plot: Callable[[Axes, Comparison], None], comparison: Comparison, a
 
 def _wait_rows(comparison: Comparison) -> Iterable[list[str]]:
     medians = {policy: each.median for policy, each in comparison.standings.items()}
-    for kind in GUARDED:
+    for kind in OWNERS_GUARDED if comparison.workload.quotas else GUARDED:
         for group in medians["best-fit"].waits.get(kind, {}):
             waits = (each.waits.get(kind, {}).get(group) for each in medians.values())
             cells = (f"{w.mean_s / 60:.0f} / {w.p99_s / 60:.0f}" if w else "-" for w in waits)

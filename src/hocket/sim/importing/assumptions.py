@@ -12,6 +12,10 @@ class Assumptions(Struct, frozen=True):
     time_limits: bool = True  # false: leave out those that the log has
     pool: str | None = None  # or a partition, a type of GPU or a cluster in the log
 
+    quotas: dict[str, int] = {}  # accelerators, by tenant
+    borrowing: tuple[str, ...] = ()  # the QOSs and partitions whose jobs borrow
+    grace_s: float = 120.0  # of those
+
     cluster: Cluster | None = None  # the site's own, in place of the next eight
     load: float = 1.05  # work offered over capacity, which sets the number of racks
     servers_per_rack: int = 25

@@ -29,6 +29,8 @@ COLUMNS = {
     "partition": ("partition", "pool", "queue"),
     "gpu_type": ("gputype", "gpumodel", "acceleratortype"),
     "cluster": ("cluster",),
+    "qos": ("qos",),
+    "preemptible": ("preemptible", "preemptable", "ispreemptible", "borrow", "spot"),
 }
 # Each of these is needed, unless the table has all that can stand for it.
 _REQUIRED = {"submit_s": (), "run_s": ("start_s", "end_s"), "accelerators": ("resources",)}

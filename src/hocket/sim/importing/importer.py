@@ -20,6 +20,7 @@ from hocket.sim.importing.assumptions import Assumptions
 from hocket.sim.importing.pools import chosen_pool, of_one_pool
 from hocket.sim.importing.rows import Log, LoggedJob
 from hocket.sim.importing.sizes import held_by, width_in
+from hocket.sim.importing.teams import borrows, check_borrowing, with_quotas
 from hocket.sim.layouts import draw_layout
 from hocket.sim.score import Wait
 from hocket.sim.workload import JobSpec, Workload
@@ -38,6 +39,7 @@ class Imported(NamedTuple):
 
 
 def import_log(log: Log, assumed: Assumptions) -> Imported:
+    check_borrowing(log.jobs, assumed)
     log, pool_note = of_one_pool(log, assumed.cluster, assumed.pool)
     if assumed.cluster:
         own = _one_pool(assumed.cluster, assumed.pool)
@@ -60,6 +62,7 @@ def import_log(log: Log, assumed: Assumptions) -> Imported:
     in_period = [job for job in log.cpu_jobs if 0 <= job.submit_s - begin_s <= to_s]
     cpu_jobs = tuple(it for job in in_period if (it := _cpu_job(job, begin_s)).fits(cluster))
     workload = Workload(cluster, tuple(jobs), to_s * WARM_UP_SHARE, to_s, cpu_jobs=cpu_jobs)
+    workload, teams_note = with_quotas(workload, assumed)
     left_out = log.skipped + Counter(
         {
             "outside the period": len(log.jobs) - len(logged) + len(log.cpu_jobs) - len(in_period),
@@ -75,6 +78,7 @@ def import_log(log: Log, assumed: Assumptions) -> Imported:
         "columns": log.columns,
         "pool": pool_note,
         "jobs": _jobs_note(workload, (begin_s - log.jobs[0].submit_s) / DAY_S),
+        "teams": teams_note,
         "sizes": f"each {log.unit} in the log is taken as {scale:g} of the accelerators, {width} to"
         f" a server; {_rounding_note(logged, sized, scale)}",
         "fabric": _fabric_note(cluster, _load(fitting, cluster.accelerators, to_s), assumed),
@@ -217,6 +221,8 @@ def _with_traffic(
             recipe=f"{owner}/{job.recipe}" if job.recipe else None,
             tenant=job.tenant or job.user or "default",
         )
+        if borrows(job, assumed):
+            spec = replace(spec, borrow=True, grace_s=assumed.grace_s)
         yield habits.shaped(spec, traffic.shape, servers)
 
 

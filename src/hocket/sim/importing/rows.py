@@ -32,6 +32,8 @@ class LoggedJob(NamedTuple):
     partition: str = ""
     gpu_type: str = ""
     cluster: str = ""
+    qos: str = ""
+    preemptible: bool = False
 
 
 class Run(NamedTuple):

@@ -18,13 +18,15 @@ from hocket.site.gpu_names import is_a_slice
 
 SACCT_COMMAND = (
     "sacct --allusers --allocations --duplicates --parsable2 --noconvert --starttime now-4weeks"
-    " --format JobID,User,Account,Partition,Submit,Eligible,Start,Elapsed,Timelimit,AllocTRES,"
-    "JobName"
+    " --format JobID,User,Account,Partition,QOS,Submit,Eligible,Start,Elapsed,Timelimit,"
+    "AllocTRES,JobName"
 )
 MOST_OVERRUN_SHARE = 0.25  # with more, limits and durations are likelier to differ in their units
 LEAST_USE_OF_A_LIMIT = 0.02  # likewise if no job uses more, though a site may allow a year
 
 _NO_TIME = ("", "None", "Unknown")
+_TRUTH = dict.fromkeys(["1", "true", "yes", "y", "t"], True)
+_TRUTH |= dict.fromkeys(["", "0", "false", "no", "n", "f"], False)
 _AS_PRINTED = "import the log as sacct printed it"
 _WITHOUT_ELIGIBLE = (
     "there is none for Eligible, so a job that was held, or waited for another, arrives when it"
@@ -194,8 +196,16 @@ def _job(fields: _Fields, size: _Size) -> LoggedJob:
         recipe=name.rstrip(digits) if header.is_slurms else name,  # run7 is another go at run6
         partition=fields.get("partition", ""),
         cluster=fields.get("cluster", ""),
+        qos=fields.get("qos", ""),
+        preemptible=_is_true(fields.get("preemptible", "")),
         **size._asdict(),
     )
+
+
+def _is_true(text: str) -> bool:
+    if text.lower() not in _TRUTH:
+        raise ValueError(f"{text!r} does not say whether it is preemptible; write true or false")
+    return _TRUTH[text.lower()]
 
 
 def _size(fields: _Fields, unit: str) -> _Size | None:
