@@ -8,6 +8,9 @@ time limits 60 times shorter. Loops keep their length. It offers more work than 
 Every policy may use up to 16 flows a pair, and a third of the recipes have ranges of sizes.
 Most jobs are stoppable, and a run is so short that each stop is an early one.
 
+With `--teams` there are no ranges, and two teams have quotas. A third of the jobs borrow. Any that
+are not stoppable begin again after an eviction, and their loops until then are taken off goodput.
+
 The simulator runs the very same workload, with another hash and other jitter. `sim_error` is how
 far its median goodput under `hocket` is from the lab's, and `worst_sim_error` takes in the other
 policies. With several streams, each headline is their median.
@@ -21,12 +24,14 @@ import time
 import zlib
 from collections.abc import Mapping
 from functools import partial
+from random import Random
 from typing import cast
 
 from msgspec.structs import replace
 
 from bench.lab import Figures, open_trial, side_by_side
 from bench.tiny import add_tiny
+from hocket.lab.emulated.record import Record
 from hocket.lab.lab import lab_cluster
 from hocket.lab.trial import GBPS, Emulation, Trial
 from hocket.model.planning import Policy
@@ -44,6 +49,9 @@ RATE_SCALE = GBPS / 300
 TIME_SCALE = 1 / 60
 GAINS: dict[Policy, str] = {"best-fit": "goodput_gain", "switches": "switches_gain"}
 SIMULATIONS = 5
+QUOTAS = {"vision": 176, "speech": 144}
+BORROWING = 1 / 3  # of the jobs
+GRACE_S, GRACE_TO_SAVE_S = 1.0, 10.0
 
 
 def draw_workload(seed: int, warm_up_minutes: float, minutes: float) -> Workload:
@@ -63,6 +71,21 @@ def draw_workload(seed: int, warm_up_minutes: float, minutes: float) -> Workload
     return Workload(CLUSTER, jobs, full.from_s * TIME_SCALE, full.to_s * TIME_SCALE)
 
 
+def with_two_teams(workload: Workload, seed: int) -> Workload:
+    random = Random(seed)
+
+    def of_a_team(job: JobSpec) -> JobSpec:
+        [tenant] = random.choices(list(QUOTAS), list(QUOTAS.values()))
+        job = replace(job, tenant=tenant, priority=0, checkpoint_s=None, min_accelerators=None)
+        if random.random() >= BORROWING:
+            return job
+        if job.save_s is not None and random.random() < 0.5:
+            return replace(job, borrow=True, grace_s=GRACE_TO_SAVE_S)
+        return replace(job, borrow=True, grace_s=GRACE_S, save_s=None, load_s=0.0)
+
+    return replace(workload, jobs=tuple(map(of_a_team, workload.jobs)), quotas=QUOTAS)
+
+
 def _shrunk(job: JobSpec) -> JobSpec:
     has_range = zlib.crc32(f"{job.recipe}".encode()) % 3 == 0
     return replace(
@@ -77,7 +100,7 @@ def _shrunk(job: JobSpec) -> JobSpec:
     )
 
 
-def _emulation(job: JobSpec, seed: int) -> Emulation:
+def _emulation(job: JobSpec, seed: int, has_teams: bool) -> Emulation:
     return Emulation(
         name=job.name,
         servers=CLUSTER.servers_for(job.accelerators),
@@ -91,24 +114,31 @@ def _emulation(job: JobSpec, seed: int) -> Emulation:
         sizes=job.sizes(CLUSTER),
         save_s=job.save_s,
         load_s=job.load_s or 0.0,
+        tenant=job.tenant if has_teams else "default",
+        grace_s=job.grace_s if job.borrow else None,
     )
 
 
 def run(policy: Policy, workload: Workload) -> dict[str, float]:
     with open_trial(CLUSTER, policy) as trial:
+        for tenant, accelerators in workload.quotas.items():
+            trial.set_quota(tenant, accelerators)
         origin_s = time.time()
         for seed, job in enumerate(workload.jobs):
             time.sleep(max(0, origin_s + job.submit_s - time.time()))
-            trial.submit(_emulation(job, seed))
+            trial.submit(_emulation(job, seed, bool(workload.quotas)))
         time.sleep(max(0, origin_s + workload.to_s - time.time()))
         window_s = (origin_s + workload.from_s, origin_s + workload.to_s)
         return _from_records(trial, *window_s) | _from_scheduler(trial, *window_s)
 
 
 def _from_records(trial: Trial, from_s: float, to_s: float) -> dict[str, float]:
-    worth_s = held_s = shrunk = 0.0
+    worth_s = held_s = lost_s = shrunk = 0.0
     for job in trial.ids:
-        for record in trial.attempts(job):
+        records = sorted(trial.attempts(job), key=lambda record: record.started.attempt)
+        if job.grace_s is not None and job.save_s is None:
+            lost_s += job.servers * job.profile.iteration_ms / 1000 * _lost(records, from_s, to_s)
+        for record in records:
             shrunk += (servers := len(record.started.servers)) < job.servers
             ends_s = ((loop.began_ms + loop.burst_ms) / 1000 for loop in record.loops)
             loops = sum(from_s <= end_s < to_s for end_s in ends_s)
@@ -118,11 +148,20 @@ def _from_records(trial: Trial, from_s: float, to_s: float) -> dict[str, float]:
             held_s += servers * max(0, inside_s)
     all_s = CLUSTER.servers * (to_s - from_s)
     return {
-        "goodput": worth_s / all_s,
+        "goodput": (worth_s - lost_s) / all_s,
+        "evicted_work": lost_s / all_s,
         "occupancy": held_s / all_s,
-        "efficiency": worth_s / held_s,
+        "efficiency": (worth_s - lost_s) / held_s,
         "shrunk_starts": shrunk,
     }
+
+
+def _lost(records: list[Record], from_s: float, to_s: float) -> int:
+    """The loops of the attempts that were cut short in the window, if a job never saves."""
+    cut = (it for it in records if (it.exited.code if it.exited else it is not records[-1]))
+    return sum(
+        len(it.loops) for it in cut if it.loops and from_s <= it.loops[-1].began_ms / 1000 < to_s
+    )
 
 
 def _from_scheduler(trial: Trial, from_s: float, to_s: float) -> dict[str, float]:
@@ -153,6 +192,7 @@ def live_and_simulated(policy: Policy, workload: Workload) -> Figures:
     return measured | {
         "simulated_goodput": statistics.median(goodputs),
         "simulated_efficiency": statistics.median(each.efficiency for each in summaries),
+        "simulated_evicted_work": statistics.median(it.losses.evicted_work for it in summaries),
         "simulated_least": min(goodputs),
         "simulated_most": max(goodputs),
     }
@@ -175,11 +215,14 @@ def main() -> None:
     parser.add_argument("--rivals", nargs="*", choices=GAINS, default=list(GAINS))
     parser.add_argument("--minutes", type=float, default=13, help="measured, after a warm-up")
     parser.add_argument("--warm-up", type=float, default=2, help="in minutes")
+    parser.add_argument("--teams", action="store_true", help="with two quotas, and borrowers")
     add_tiny(parser, minutes=0.4, warm_up=0.1)
     options = parser.parse_args()
     seeds = range(options.seed, options.seed + options.streams)
     policies: list[Policy] = ["hocket", *options.rivals]
     workloads = [draw_workload(seed, options.warm_up, options.minutes) for seed in seeds]
+    if options.teams:
+        workloads = list(map(with_two_teams, workloads, seeds))
     runs = (partial(live_and_simulated, policy, each) for each in workloads for policy in policies)
     in_order = iter(side_by_side(*runs))
     results = [{policy: next(in_order) for policy in policies} for _ in seeds]

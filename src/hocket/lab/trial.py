@@ -11,10 +11,11 @@ from msgspec.structs import replace
 from hocket.client import JobSpec
 from hocket.lab.emulated.record import Looped, Record, read_records
 from hocket.lab.lab import Lab
-from hocket.model.api import FINISHED, JobDetail, JobFlows
+from hocket.model.api import FINISHED, JobDetail, JobFlows, Quota
 from hocket.model.errors import HocketError
 from hocket.model.job import Profile
 from hocket.model.mesh import Mesh, mesh_of
+from hocket.model.routes import SET_QUOTA
 
 GBPS = 0.05  # for links and jobs alike: slow enough that two cores carry 36 servers with ease
 PATIENCE_S = 300.0  # for a job to be placed, or to finish its next loop
@@ -35,6 +36,8 @@ class Emulation(NamedTuple):
     sizes: range = range(0)  # the accelerators with which it may start, the most first
     save_s: float | None = None  # it is stoppable
     load_s: float = 0.0
+    tenant: str = "default"
+    grace_s: float | None = None  # it borrows, and has so long to leave
 
     @property
     def layout(self) -> Mesh:
@@ -91,12 +94,18 @@ class Trial:
             recipe=job.recipe or job.name,
             stoppable=bool(checkpoint),
             checkpoint=checkpoint,
+            tenant=job.tenant,
         )
+        if job.grace_s is not None:
+            spec = replace(spec, borrow=True, grace_s=job.grace_s)
         if len(sizes := job.sizes) > 1:
             spec = replace(spec, min_accelerators=sizes[-1], size_step=-sizes.step, resizable=True)
         if job.declared:
             spec = replace(spec, declared=job.profile, pattern=None if job.mesh else "ring")
         self.ids[job] = self._client.submit(spec).job
+
+    def set_quota(self, tenant: str, accelerators: int) -> None:
+        self._client.call(SET_QUOTA, Quota(accelerators), tenant=tenant)
 
     def start(self, jobs: Iterable[Emulation]) -> None:
         """Submit them one by one, each once the last has been placed."""
