@@ -1,4 +1,4 @@
-"""What the planner takes for a start, and for one very wide job, on a site of 100,000 servers.
+"""What the planner takes for a start, an eviction and a very wide job, at 100,000 servers.
 
 The site is filled at random with one-server jobs. Times are processor time.
 """
@@ -7,7 +7,9 @@ import argparse
 import json
 import random
 import time
+from itertools import chain
 
+import numpy as np
 from msgspec.structs import replace
 
 from bench.runs import workload_for
@@ -16,12 +18,13 @@ from hocket.cli.output import print_table
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.plan import Placement
-from hocket.model.planning import JobView, Placed, Start
+from hocket.model.planning import JobView, Placed, SiteView, Start
 from hocket.planner.planner import Planner
 from hocket.planner.policies import make_planner
 from hocket.planner.warm import warm_up
 
 RACK, POD, CORES, CORE_OVERSUBSCRIPTION = 32, 16, 32, 7
+BORROWED = 1, 1, 1, 1, 2, 4, 8, 32  # servers
 WAITS_S = 1.0, 3600.0, 100_000.0  # after the last, a job takes any room
 
 
@@ -67,6 +70,39 @@ def stream(cluster: Cluster, queued: int) -> dict[str, float]:
     return {"starts": sum(starts), "start_ms": 1000 * sum(took_s) / sum(starts)}
 
 
+def lent(cluster: Cluster, jobs: int) -> dict[str, float]:
+    """A third of the site is lent, and the rest is full. One job comes at a time.
+
+    Each owner evicts borrowers. They wait, and start again on its servers once it has ended.
+    """
+    planner, draw = filled(cluster, cluster.servers // 3), random.Random(1)
+    vacant = list(chain.from_iterable(planner.slots.idle))
+    planner.tell(SiteView(quotas={"a": cluster.accelerators // 3}))
+    while vacant:
+        servers = tuple(vacant.pop() for _ in range(min(len(vacant), draw.choice(BORROWED))))
+        request = Request(f"borrower{servers[0]}", 8 * len(servers), borrow=True, grace_s=120.0)
+        placed = Placed(Placement(servers, tuple(range(8))), -draw.uniform(0, 3600))
+        planner.tell(JobView(request.name, request, placed))
+    planner.decide(now_s := 0.0)
+    owners_ms, borrowers_ms, borrowers = [], [], planner.lender.borrowers
+    for job in workload_for("tallow-mesh", 0).jobs[:jobs]:
+        planner.tell(JobView(job.name, replace(job.request(cluster), submit_s=now_s, tenant="a")))
+        starts, took_s = decided(planner, now_s := now_s + 1)
+        owners_ms.append(1000 * took_s)
+        if not starts:
+            raise RuntimeError(f"{job.name} did not start")
+        for evicted in borrowers.jobs_in(borrowers.rows_at(planner.running[job.name].placement)):
+            planner.tell(JobView(evicted.request.name, evicted.request))
+        planner.tell(JobView(job.name))
+        while (call := decided(planner, now_s))[0]:
+            borrowers_ms.append(1000 * call[1] / call[0])
+    return {
+        f"{whose}_{name}_ms": float(np.percentile(times_ms, rank))
+        for whose, times_ms in (("evicting", owners_ms), ("lending", borrowers_ms))
+        for name, rank in (("p50", 50), ("p99", 99))
+    }
+
+
 def wide_s(cluster: Cluster, width: int, idle: int) -> float:
     """The longest call, for a job that declares nothing."""
     planner, longest_s = filled(cluster, idle), 0.0
@@ -90,7 +126,7 @@ def main() -> None:
     measured, width = {}, options.width
     for name in "two_tiers", "pods":
         cluster = site(options.servers, name == "pods")
-        figures = stream(cluster, options.queued)
+        figures = stream(cluster, options.queued) | lent(cluster, options.queued // 10)
         figures["wide_scattered_s"] = wide_s(cluster, width, width * 5 // 4)
         figures["wide_empty_s"] = wide_s(cluster, width, cluster.servers)
         measured[name] = {key: round(value, 2) for key, value in figures.items()}

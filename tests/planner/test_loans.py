@@ -89,7 +89,7 @@ def test_an_owner_gets_a_whole_rack_though_vacant_servers_are_enough():
     [
         lent("cheap", [2], started_s=4.9 * HOUR_S),
         lent("cheap", [2], saved_s=4.9 * HOUR_S),
-        lent("cheap", [2], stoppable=True),
+        lent("cheap", [2], stoppable=True, save_limit_s=120.0),
     ],
     ids=["young", "lately saved", "saves when told"],
 )
@@ -125,6 +125,13 @@ def test_a_borrower_is_spared_again_if_the_start_on_it_is_refused():
     site.tell(JobView("owner"), lent("a", [0], saved_s=120))
     site.tell(queued(Request("next", 8)))
     assert site.evicted == ["b", "a"]
+
+
+def test_a_borrower_waits_for_no_better_place_if_all_that_it_may_use_is_vacant():
+    site = Driver(one_spine(2, 4))
+    exclude = ",".join(map(site.cluster.server_name, (0, 1, 4, 5)))
+    site.tell(queued(replace(ring("a", 4), borrow=True, exclude=exclude)))
+    assert sorted(site.placements["a"].servers) == [2, 3, 6, 7]
 
 
 def test_a_latest_start_leaves_time_for_an_eviction():

@@ -20,7 +20,8 @@ _ROW = np.dtype(
         ("servers", np.int64),
         ("leave_s", float),  # that it is expected to take to leave
         ("load_s", float),  # and to load at its next start
-        ("saved_s", float),  # it loses its work since then; infinite if it saves when evicted
+        ("saved_s", float),  # it loses its work since then,
+        ("risk", float),  # with this chance, which is 1 unless it may save when it is evicted
         ("is_leaving", np.bool_),  # by the log
         ("claims", np.int64),  # owners that have been started on its slots
     ]
@@ -54,7 +55,7 @@ class Borrowers:
         request, at, row = job.request, job.placement, self._spare_rows.pop()
         self.running[request.name], self._row_of[request.name], self._job_in[row] = job, row, job
         size = request.accelerators / self._slots.width
-        self.rows[row] = size, len(at.servers), request.grace_s, 0.0, job.started_s, False, 0
+        self.rows[row] = size, len(at.servers), request.grace_s, 0.0, job.started_s, 1.0, False, 0
         self._hold(job, row, +1)
 
     def remove(self, job: Job) -> None:
@@ -105,7 +106,7 @@ class Borrowers:
     def costs_s(self, now_s: float) -> Floats:
         """By row, in server-seconds: its time to leave and to load again, and its lost work."""
         rows = self.rows
-        lost_s = (now_s - rows["saved_s"]).clip(0) + rows["leave_s"] + rows["load_s"]
+        lost_s = rows["risk"] * (now_s - rows["saved_s"]).clip(0) + rows["leave_s"] + rows["load_s"]
         stays = ~rows["is_leaving"] & (rows["claims"] == 0)
         return np.asarray(rows["size"] * lost_s * stays)
 

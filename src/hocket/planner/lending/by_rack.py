@@ -1,19 +1,20 @@
 """Some of a site's servers, listed by rack only for the few racks that are asked about."""
 
 from collections.abc import Sequence
+from copy import copy
 from typing import Any
 
 import numpy as np
 
-from hocket.planner.compiled import Flags, Floats, Ints
+from hocket.planner.compiled import Flags, Floats, Ints, compiled
 from hocket.planner.slots import Slots
 
 
 class ByRack(Sequence[list[int]]):
     def __init__(self, slots: Slots, among: Flags, prices: Floats | None = None) -> None:
         """With `prices`, which are by server, each rack's cheapest come first."""
-        self._prices, self.servers = prices, slots.by_rack[among[slots.by_rack]]
-        self.counts: Ints = np.bincount(slots.rack_of[self.servers], minlength=len(slots.idle))
+        self._prices = prices
+        self.servers, self.counts = _listed(slots.by_rack, slots.rack_of, among, len(slots.idle))
         self._ends = self.counts.cumsum()
 
     def __len__(self) -> int:
@@ -24,3 +25,18 @@ class ByRack(Sequence[list[int]]):
         if self._prices is not None:
             own = own[self._prices[own].argsort(kind="stable")]
         return own.tolist()
+
+    def by_price(self, prices: Floats) -> "ByRack":
+        same = copy(self)
+        same._prices = prices
+        return same
+
+
+@compiled
+def _listed(by_rack: Ints, rack_of: Ints, among: Flags, racks: int) -> tuple[Ints, Ints]:
+    servers, counts, found = np.empty(len(by_rack) + 1, np.int64), np.zeros(racks, np.int64), 0
+    for server in by_rack:
+        servers[found] = server
+        counts[rack_of[server]] += among[server]
+        found += among[server]
+    return servers[:found], counts

@@ -31,6 +31,9 @@ from hocket.planner.tracking import Tracker
 PRICED = 12  # borrowers whose places are priced for one start
 TOLERANCE = 0.05  # of its time: what a borrower accepts to lose and inflict, beyond its least
 GROWTH = 1.0  # and so much more once the servers have stood idle for as long as it would run
+SHARPNESS = 4.0  # one expected to need half its grace to save fails to once in 2**this times
+SLACK_S = 0.5  # a save that ends so near its limit was cut short
+SAVER = 4.0  # times its size, in the order of starts: one that can save is cheap to evict
 REST_S = 240.0  # for which nothing is tried again while nothing changes
 
 
@@ -49,6 +52,7 @@ class PlacingLender(Lender):
         self.window = Window(self.queue, slots, estimator, placer)
         self.departures = placer.borrowed = Departures(len(slots.rack_of), slots.width)
         self._vacant_since_s = np.zeros(0)  # by server; infinite unless it is vacant
+        self._has_saved: dict[str, bool] = {}  # by job, whether its last save was in time
         self._priced = self._told = 0
         self._tried: tuple[object, float] = None, -math.inf  # where and when nobody could start
 
@@ -58,6 +62,7 @@ class PlacingLender(Lender):
         self.window.forget(view.job)
         if not view.request:
             self._estimator.forget(view.job)
+            self._has_saved.pop(view.job, None)
 
     def grow(self) -> None:
         super().grow()
@@ -79,6 +84,10 @@ class PlacingLender(Lender):
         others = dict(self.limits), dict(self.lent_elsewhere), self._calendar.entries
         return self._slots.changes, self._told, others
 
+    def _rank(self, request: Request) -> tuple[float, ...]:
+        priority, size, *rest = super()._rank(request)
+        return priority, size * (SAVER if request.save_limit_s else 1.0), *rest
+
     def _start_one(self, jobs: list[Request], vacant: Flags, vacant_slots: Ints) -> Job | None:
         self._priced = 0
         self.window.hold(jobs, self._now_s)
@@ -97,14 +106,18 @@ class PlacingLender(Lender):
             return None
         shape = window.shape(entry)
         drafts = placer.drafts(shape, placer.holes(offered.counts), CANDIDATES)
-        if not drafts or not self._accepts(entry, drafts[0].lost):
+        if not drafts or not self._accepts(entry, offered, drafts[0].lost):
             return None
         candidate = placer.sortable(
             shape, placer.best(shape, drafts, offered), offered.counts, offered
         )
         return self._start_as(request, shape.job, candidate)
 
-    def _accepts(self, entry: Entry, lost: float) -> bool:
+    def _accepts(self, entry: Entry, offered: ByRack, lost: float) -> bool:
+        if offered.counts.sum() == np.count_nonzero(
+            self._open_to(entry.request) & self._slots.usable()
+        ):
+            return True  # no better place can come
         since_s = np.partition(self._vacant_since_s, entry.servers // 2)[entry.servers // 2]
         excess = lost / entry.servers - self.window.fair(entry).sure_loss
         return bool(
@@ -135,16 +148,29 @@ class PlacingLender(Lender):
 
     def _price(self, job: Job, saved_s: float) -> None:
         request, save_s = job.request, self._estimator.save_s(job.request)
-        saves = request.stoppable and save_s <= request.grace_s
         self.borrowers.note(
             request.name,
-            leave_s=save_s if saves else request.grace_s,
+            leave_s=min(save_s, request.grace_s) if request.save_limit_s else request.grace_s,
             load_s=self._estimator.stop_s(request) - save_s,
-            saved_s=math.inf if saves else saved_s,
+            saved_s=saved_s,
+            risk=self._risk(request),
         )
+
+    def _risk(self, request: Request) -> float:
+        """The chance that it would not save in time. That is a guess until it has been evicted."""
+        if not request.save_limit_s:
+            return 1.0
+        needed = self._estimator.save_s(request) / request.save_limit_s
+        if request.name in self._has_saved:
+            return 0.0 if self._has_saved[request.name] else 1.0
+        return float(1 / (1 + needed**-SHARPNESS))
 
     def _end(self, job: Job, ended: Ended | None) -> None:
         super()._end(job, ended)
         self._tracker.gone(job.request.name)
         self.departures.ended(job.placement, ended.at_s if ended else self._now_s)
+        if ended and ended.how == "saved":
+            is_in_time = ended.at_s - ended.stopping_s < job.request.save_limit_s - SLACK_S
+            self._has_saved[job.request.name] = is_in_time
+            ended = ended if is_in_time else None  # which says only that it needs longer
         self._estimator.learn_end(job.request, job.started_s, ended)

@@ -7,7 +7,7 @@ of each rack's servers in all of that cost. Each gives a set of borrowers, and s
 that would free enough. The job is placed as if each set had left, and the true costs are compared.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import islice
 from typing import NamedTuple
 
@@ -22,8 +22,9 @@ from hocket.planner.placement.placer import CANDIDATES, Candidate, Placer, Shape
 from hocket.planner.slots import Slots
 
 SHARED_TRIED = 32  # part-used servers, for a job that is smaller than one
-AS_GOOD = 0.01  # of its time: a place that loses no more than this beyond the best
+AS_GOOD = 0.05  # of its time: a place that loses no more than this beyond the best
 WEIGHT = 1.0
+TIE = 0.01  # of the prices, in the draft that seeks the best place for the network
 ALONE = 2  # borrowers that are tried, of those that would free enough alone
 
 
@@ -63,9 +64,17 @@ class Sparer:
         costs_s = self._borrowers.costs_s(now_s)
         return tuple(self._borrowers.cheapest_slots(server, accelerators, costs_s)[1])
 
-    def cost_s(self, servers: tuple[int, ...], now_s: float) -> float:
+    def cost_s(self, servers: Sequence[int], now_s: float) -> float:
         """Of evicting all that borrow these."""
+        if not self:
+            return 0.0
         return float(self._borrowers.costs_s(now_s)[self._borrowers.rows_on(servers)].sum())
+
+    def prices_s(self, wanted: int, now_s: float) -> Floats | None:
+        """By server, for a job that wants so many of the idle ones. None if none is lent."""
+        if not self:
+            return None
+        return self._prices_s(self._slots.is_idle, self._borrowers.costs_s(now_s), wanted)[0]
 
     def place(
         self, shape: Shape, accelerators: int, is_open: Flags, most: Ints, now_s: float
@@ -151,15 +160,11 @@ class Sparer:
             return
         offered = ByRack(slots, is_open)
         holes = self._placer.holes(offered.counts)
-        for weight, by_server in [
-            (WEIGHT, prices_s[0]),
-            (WEIGHT, prices_s[1]),
-            (0.01, prices_s[0]),
-        ]:
-            most = min(job.servers, int(offered.counts.max()))
-            surcharge = _cheapest(by_server[offered.servers], holes.idle, most) * weight / job.run_s
-            for draft in self._placer.drafts(shape, holes, 1, surcharge):
-                yield self._evicted(draft, ByRack(slots, is_open, by_server))
+        most = min(job.servers, int(offered.counts.max()))
+        low, high = (_cheapest(each, offered.servers, holes.idle, most) for each in prices_s)
+        for by_server, by_hole in (prices_s[0], low), (prices_s[1], high), (prices_s[0], low * TIE):
+            for draft in self._placer.drafts(shape, holes, 1, by_hole * (WEIGHT / job.run_s)):
+                yield self._evicted(draft, offered.by_price(by_server))
         missing = max(1, job.servers - int(is_open.sum()) + len(lent))
         freed = np.bincount(borrowers.holder[lent, 0], minlength=len(costs_s))
         enough = np.flatnonzero((freed >= missing) & (borrowers.rows["size"] >= 1))
@@ -169,7 +174,7 @@ class Sparer:
     def _prices_s(self, is_open: Flags, costs_s: Floats, wanted: int) -> tuple[Floats, Floats]:
         """By server, the low and the high bound."""
         borrowers, slots = self._borrowers, self._slots
-        order = slots.by_rack[(is_open & (borrowers.lent > 0))[slots.by_rack]]
+        order = ByRack(slots, is_open & (borrowers.lent > 0)).servers
         return _bounds(
             borrowers.holder,
             order,
@@ -205,12 +210,18 @@ def _bounds(
 
 
 @compiled
-def _cheapest(prices_s: Floats, counts: Ints, most: int) -> Floats:
-    """By hole and servers taken, the least that they cost. The prices are hole by hole."""
+def _cheapest(prices_s: Floats, servers: Ints, counts: Ints, most: int) -> Floats:
+    """By hole and servers taken, the least that they cost. `servers` are hole by hole."""
     total_s, first = np.zeros((len(counts), most + 1)), 0
     for hole, count in enumerate(counts):
-        own_s = np.sort(prices_s[first : first + count])
-        for taken in range(1, min(count, most) + 1):
-            total_s[hole, taken] = total_s[hole, taken - 1] + own_s[taken - 1]
+        own_s, kept = total_s[hole], 0
+        for server in servers[first : first + count]:
+            if kept < most or prices_s[server] < own_s[most]:
+                place = kept = min(kept + 1, most)
+                while place > 1 and own_s[place - 1] > prices_s[server]:
+                    own_s[place], place = own_s[place - 1], place - 1
+                own_s[place] = prices_s[server]
+        for taken in range(2, kept + 1):
+            own_s[taken] += own_s[taken - 1]
         first += count
     return total_s

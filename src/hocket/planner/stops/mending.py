@@ -130,7 +130,8 @@ class Mender:
         occupants = self._occupants(entry, sound) if is_thorough else []
         idle = self._slots.idle_but(self._rooms.avoided(entry.request))
         cluster, servers = self._network.cluster, self._rooms.servers_of(name)
-        offers, segment = Offers(cluster, idle, occupants), entry.request.segment
+        lent_s = self._selector.sparer.prices_s(len(vacant), window.now_s)
+        offers, segment = Offers(cluster, idle, occupants, lent_s), entry.request.segment
         options = self._swapped(entry, offers, vacant)
         is_worth_it = bool(options) or (is_thorough and len(offers) >= len(vacant))
         if is_worth_it and not any(self._is_fair(entry, each) for each in options):
@@ -214,6 +215,7 @@ class Mender:
             if (candidate := self._placer.as_ordered(shape, servers)) is None:
                 return None
         stops_s = sum(each.cost_s for each in occupants) + entry.servers * self._save_s(occupants)
+        stops_s += self._selector.sparer.cost_s(servers, self._window.now_s)
         return _Option(candidate.draft.cost * shape.job.run_s + stops_s, candidate, occupants)
 
     def _is_fair(self, entry: Entry, option: _Option) -> bool:

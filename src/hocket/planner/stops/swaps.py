@@ -9,7 +9,7 @@ import numpy as np
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
-from hocket.planner.compiled import Ints
+from hocket.planner.compiled import Floats, Ints
 from hocket.planner.slots import Slots
 from hocket.planner.stops.occupants import Occupant
 from hocket.planner.stops.rooms import Rooms
@@ -30,8 +30,13 @@ class Offers:
     """The idle servers, and those that stops would empty."""
 
     def __init__(
-        self, cluster: Cluster, idle: Sequence[list[int]], occupants: Sequence[Occupant] = ()
+        self,
+        cluster: Cluster,
+        idle: Sequence[list[int]],
+        occupants: Sequence[Occupant] = (),
+        lent_s: Floats | None = None,
     ) -> None:
+        """`lent_s` has what evicting its borrowers costs, by server."""
         self._rack_of, self._occupants = cluster.rack_of, occupants
         self._pod_of = np.array(cluster.topology.pod_of or [0] * len(idle))
         self._idle_counts = np.array([len(servers) for servers in idle])
@@ -41,6 +46,7 @@ class Offers:
         self._owners = np.arange(len(sizes)).repeat(sizes)  # 0 for idle, or an occupant from 1
         self._sizes = np.array(sizes)[self._owners]
         self._costs_s = np.array([0.0, *(each.cost_s for each in occupants)])[self._owners]
+        self._lent_s = np.zeros(len(self)) if lent_s is None else lent_s[self._servers]
 
     def __len__(self) -> int:
         return len(self._servers)
@@ -52,7 +58,8 @@ class Offers:
             damaged[rank // segment if segment > 1 else self._rack_of[servers[rank]]].append(rank)
         if len(damaged) > MOST_DAMAGED or not self._servers:
             return []
-        reaches = (_ELSEWHERE, _SAME_POD, _SAME_RACK) if self._occupants else (_ELSEWHERE,)
+        has_prices = self._occupants or self._lent_s.any()
+        reaches = (_ELSEWHERE, _SAME_POD, _SAME_RACK) if has_prices else (_ELSEWHERE,)
         swaps = (self._swap(servers, list(damaged.values()), segment, each) for each in reaches)
         return list({swap.servers: swap for swap in swaps}.values())
 
@@ -64,7 +71,7 @@ class Offers:
         is_left, costs_s = np.ones(len(self), np.bool_), self._costs_s.copy()
         for ranks in damaged:
             distances = self._distances(self._rack_of[servers[ranks[0]]], own_racks)[self._racks]
-            each_s = costs_s / np.minimum(self._sizes, max(segment, len(ranks)))
+            each_s = costs_s / np.minimum(self._sizes, max(segment, len(ranks))) + self._lent_s
             hole = self._idle_counts[self._racks]  # so that the smallest is broken up
             order = np.lexsort((self._owners, hole, distances, each_s, distances > reach))
             order = order[is_left[order]]

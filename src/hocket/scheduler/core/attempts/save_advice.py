@@ -1,4 +1,4 @@
-"""How often an attempt is advised to save, from the site's rate of faults and the job's stall.
+"""How often an attempt is advised to save, from its stall and how often it may lose work.
 
 The advice is fixed at the placement, so that every process gets the same. `hocket.gate.save_timer`
 has the formula, and corrects the advice by the stalls that the attempt then measures.
@@ -14,13 +14,27 @@ from hocket.scheduler.core.state.state import State
 # A guess that is too low costs one early save, which corrects it. One that is too high would
 # leave the job unsaved for longer.
 UNKNOWN_STALL_S = 10.0
+EVICTED_EVERY_S = 7200.0  # a borrower, on a busy site. Twice or half of it costs 6% more
+UNKNOWN_SAVE_S = 45.0
+SAVE_SPREAD = 1.5  # one save may take so many times as long as another of the same recipe
 
 
 def advise(state: State, job: Job, servers: int) -> SaveAdvice | None:
     if not job.spec.stoppable:
         return None
-    fault_every_s = 1 / (state.ledger.fault_rate.a_server_second * servers)
+    rate = state.ledger.fault_rate.a_server_second * servers
+    fault_every_s = 1 / (rate + _may_be_cut_short(state, job) / EVICTED_EVERY_S)
     return SaveAdvice(round(best_interval_s(_stall_s(job), fault_every_s)), round(fault_every_s))
+
+
+def _may_be_cut_short(state: State, job: Job) -> bool:
+    """Whether it borrows, and may not save within its grace. An eviction is then like a fault."""
+    if not job.spec.borrow:
+        return False
+    if tried := [stop for stop in job.stops if stop.outcome in ("saved", "killed")]:
+        return tried[-1].outcome == "killed"
+    known = state.ledger.recipes.get(job.user, {}).get(job.recipe)
+    return SAVE_SPREAD * ((known and known.save_s) or UNKNOWN_SAVE_S) > job.spec.time_to_save_s
 
 
 def _stall_s(job: Job) -> float:
