@@ -155,6 +155,10 @@ class History:
         return {(one.job, one.attempt) for _, one in self._launches() if not one.standby}
 
     @cached_property
+    def told_to_stop(self) -> set[tuple[str, int]]:
+        return {(launch.job, launch.attempt) for _, launch in self._launches() if launch.stop}
+
+    @cached_property
     def told_to_save(self) -> set[tuple[str, int]]:
         return {(launch.job, launch.attempt) for _, launch in self._launches() if launch.save}
 

@@ -1,4 +1,4 @@
-"""The steady load: small jobs, gangs that take turns, cancellations, and reads on every replica."""
+"""The steady load: small jobs, gangs that take turns, borrowers, cancellations and reads."""
 
 import random
 import threading
@@ -20,6 +20,7 @@ SUBMITTERS = 3
 READERS = 4
 MOST_UNFINISHED = 80
 GANG_SERVERS = 3  # in racks of two, so that gangs must share links
+MOST_BORROWERS = 2  # unfinished at once
 TRIES = 4
 
 Habit = tuple[Callable[[], object], float]  # and about how many seconds it waits each time
@@ -110,6 +111,7 @@ class Load:
     def _habits(self) -> list[Habit]:
         habits: list[Habit] = [(self._submit_small, self._submit_every_s)] * SUBMITTERS
         habits += [(self._read_a_job, 0.08)] * READERS
+        habits.append((self._submit_borrower, 1.0))
         return [*habits, (self._submit_gang, 0.2), (self._switch, 1.0), (self._read_cluster, 0.1)]
 
     def _track(self, call: Call, order: Order, steady: bool) -> None:
@@ -145,10 +147,18 @@ class Load:
 
     def _submit_gang(self) -> None:
         draws = self._draws
-        if len(self.steady_gangs()) < self.gangs:
+        if sum(not job.order.borrow for job in self.steady_gangs()) < self.gangs:
             life_s, loop_ms = draws.uniform(2, 5), draws.uniform(196, 204)
             restarts = draws.choice([0, 0, 1])
             self._see_through(Order(life_s, GANG_SERVERS, loop_ms=loop_ms, restarts=restarts))
+
+    def _submit_borrower(self) -> None:
+        """It takes what the gangs leave, from which the next gang evicts it."""
+        draws, jobs = self._draws, list(self.unfinished.values())
+        if self.gangs and sum(job.steady and job.order.borrow for job in jobs) < MOST_BORROWERS:
+            servers, saves = draws.choice([1, 2, GANG_SERVERS]), draws.random() < 0.5
+            order = Order(draws.uniform(2, 6), servers, borrow=True, orphan=not saves)
+            self._see_through(replace(order, stoppable=saves, save_s=0.3, names_checkpoint=saves))
 
     def _see_through(self, order: Order) -> None:
         if (job := self._persist(order)) is None:

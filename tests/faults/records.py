@@ -97,6 +97,7 @@ class Order(Struct, frozen=True, omit_defaults=True):
     srun: bool = False  # it is a batch script, whose steps are its processes
     training: Training | None = None  # in place of `life_s`
     cores: int = 0  # on each server, in place of accelerators
+    borrow: bool = False  # if it is stoppable too, its grace is the save limit
 
 
 class Seen(Struct, frozen=True, omit_defaults=True):
@@ -176,7 +177,8 @@ class Challenge(Record, frozen=True):
     code: str = "done"  # or that of the problem
 
 
-SettingKind = Literal["drained", "revoked", "reserved", "quota"]  # a server's are 0 or 1
+# A server's are 0 or 1.
+SettingKind = Literal["drained", "revoked", "reserved", "quota", "borrow limit"]
 
 
 class Setting(Record, frozen=True):
@@ -399,6 +401,7 @@ WindowKind = Literal[
     "no power-offs",  # the limits of automatic fencing forbid any
     "dead server",  # from a server's death until its job loops again
     "stops",  # stoppable jobs may be told to save
+    "eviction",  # nothing is wrong, and a job that excludes servers may use only borrowers'
     "calm",  # no job of several servers arrives, leaves or is switched
     "storm",  # some gangs that take turns with each other stay throughout
     "lied to",  # gangs stay throughout, and some of them lie about their loops

@@ -48,6 +48,11 @@ class Settings:
         ask = partial(self._call, routes.SET_QUOTA, api.Quota(accelerators), first, tenant=tenant)
         return self._change("quota", tenant, accelerators, ask)
 
+    def set_borrow_limit(self, tenant: str, accelerators: int) -> Setting:
+        route, limit = routes.SET_BORROW_LIMIT, api.Quota(accelerators)
+        ask = partial(self._call, route, limit, None, tenant=tenant)
+        return self._change("borrow limit", tenant, accelerators, ask)
+
     def reserve(self, servers: range, tenant: str | None) -> Setting:
         """With no tenant, it removes the reservation."""
 

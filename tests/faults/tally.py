@@ -28,6 +28,12 @@ def tally(histories: Sequence[History]) -> dict[str, object]:
             for key in h.acknowledged
             for each in stops_shown(h, key).values()
         ),
+        "borrowers_told_to_end": sum(
+            h.orders[h.key_of[job]].borrow
+            for h in histories
+            for job, _ in h.told_to_stop
+            if h.key_of.get(job) in h.orders
+        ),
         "timed_jobs": len(timed),
         "plan_changes": sum(len(versions) - 1 for versions in timed),
         "elements": sum("_" in key for history in histories for key in history.acknowledged),

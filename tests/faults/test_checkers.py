@@ -89,6 +89,8 @@ OTHER = replace(FIRST, process="c", key="other", job="2", at_s=6.0)
 RESTARTABLE = replace(SUBMIT, order=Order(3.0, servers=2, restarts=1))
 WATCHED = replace(SUBMIT, order=Order(3.0, servers=2, restarts=1, restart_if_hung=True))
 STOPPABLE = replace(SUBMIT, order=Order(3.0, servers=2, stoppable=True))
+BORROWS, WARNED = replace(SUBMIT, order=Order(3.0, servers=2, borrow=True)), Exited("a", 5.0, 143)
+STRANDED = Call("submit", "owner", 6.1, 6.2, order=Order(exclude=(1,)), job="2")
 STOPS, SIGNALLED = Window("stops", 4.0, 9.0), Signalled("a", 4.6)
 SAVE = accept(4.5, stop=True, save=True)
 UNCONFIRMED: list[Line] = [STOPPABLE, shown_stop("unconfirmed")]
@@ -333,6 +335,11 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
         ],
     ),
     ("quotas", "to 2 accelerators", [], [QUOTA]),
+    ("quotas", "to 2 accelerators", [SUBMIT], [BORROWS, replace(QUOTA, kind="borrow limit")]),
+    ("loans", "does not borrow", [EXIT], [WARNED]),
+    ("loans", "waited inf s", [], [Window("eviction", 6.0, 7.0), STRANDED]),
+    ("P2", "allowed 1", [SUBMIT], [BORROWS, AGAIN]),
+    ("P2", "still ran", [SUBMIT], [BORROWS, accept(4.0, stop=True), replace(AGAIN, at_s=4.5)]),
 ]
 
 # What looks wrong, and is allowed.
@@ -377,6 +384,10 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("drains", [], [LATE_DRAIN]),
     ("drains", [], [DRAIN, UNDRAIN]),
     ("quotas", [], [replace(QUOTA, value=2)]),
+    ("quotas", [SUBMIT], [BORROWS, QUOTA]),
+    ("loans", [SUBMIT, EXIT], [BORROWS, WARNED]),
+    ("loans", [EXIT], [WARNED, CANCEL]),
+    ("P2", [SUBMIT], [BORROWS, accept(4.5, stop=True), AGAIN]),
 ]
 
 

@@ -9,6 +9,7 @@ from tests.faults.checkers import (
     hangs,
     jobs,
     limits,
+    loans,
     plans,
     power,
     progress,
@@ -65,6 +66,7 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "settings": settings.confirmed_settings_stay,
     "drains": settings.drained_servers_take_nothing,
     "hangs": hangs.only_the_still_are_hung,
+    "loans": loans.only_borrowers_are_evicted,
     "quotas": settings.quotas_hold,
 }
 

@@ -10,3 +10,4 @@ TOLERATING_S = 15.0  # from a tolerable fault until a new job runs
 PROGRESS_S = 30.0  # from a healing until a new job runs
 RECOVERY_S = 60.0  # from a healing until every replica, store member and agent is back
 ENDING_S = 120.0  # from the end of the load until every job has ended
+EVICTING_S = 10.0  # beyond a borrower's grace, until its owner runs

@@ -104,14 +104,23 @@ def _is_allowed(history: History, key: str, attempt: int, allowed: int) -> bool:
         _was_stopped(history, key, job, earlier)
         or _was_withdrawn(history, key, job, earlier)
         or was_sent_back(history, key, earlier)
+        or _was_evicted(history, key, job, earlier)
         or _may_have_lost_a_server(history, key, job, earlier)
         for earlier in range(1, attempt)
     )
     return attempt <= allowed or attempt - sum(free) <= allowed
 
 
+def _was_evicted(history: History, key: str, job: str, attempt: int) -> bool:
+    """It borrows and had not failed, and either was told to end or never began."""
+    gang, order = history.gang(key, attempt), history.orders.get(key)
+    if not (order and order.borrow) or any(it.exited and it.exited.code == 1 for it in gang):
+        return False
+    return not gang or (job, attempt) in history.told_to_stop
+
+
 def _outlives_faults(order: Order) -> bool:
-    return bool(order.restarts or (order.stoppable and order.names_checkpoint))
+    return bool(order.restarts or order.borrow or (order.stoppable and order.names_checkpoint))
 
 
 def _may_have_lost_a_server(history: History, key: str, job: str, attempt: int) -> bool:

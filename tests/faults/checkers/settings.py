@@ -12,7 +12,8 @@ from tests.faults.checkers.fine_print import not_refused, tell
 from tests.faults.history import History, Process, grouped
 from tests.faults.records import SettingKind
 
-_UNSET: dict[SettingKind, float] = {"drained": 0, "revoked": 0, "reserved": 0, "quota": math.inf}
+_UNSET: dict[SettingKind, float] = {"drained": 0, "revoked": 0, "reserved": 0}
+_UNSET |= {"quota": math.inf, "borrow limit": math.inf}
 
 
 class _Values:
@@ -54,23 +55,30 @@ def reservations_hold(history: History) -> Iterator[str]:
         span_s, order = _placed_between_s(history, process), history.orders.get(process.started.key)
         surely = {server for server in servers if 0 not in reserved.possible(server, *span_s)}
         is_inside = process.started.server in surely
-        if surely and is_inside != bool(order and order.reservation):
+        if (
+            surely
+            and not (order and order.borrow)
+            and is_inside != bool(order and order.reservation)
+        ):
             where = "in a strange" if is_inside else "outside its"
             yield f"{process} was placed {where} reservation"
 
 
 def quotas_hold(history: History) -> Iterator[str]:
-    """No process starts if that takes its tenant's live processes over the quota."""
-    quota = _Values(history, "quota")
-    tenant_of = {call.key: call.order.tenant for call in history.calls if call.order}
-    tenants = grouped(history.processes, lambda process: tenant_of.get(process.started.key, ""))
-    for tenant, processes in tenants.items():
+    """No process starts if that takes its tenant's live processes over the quota.
+
+    Borrowers are counted apart, against the limit on borrowing.
+    """
+    limits = {False: _Values(history, "quota"), True: _Values(history, "borrow limit")}
+    kinds = {c.key: (c.order.tenant, c.order.borrow) for c in history.calls if c.order}
+    tenants = grouped(history.processes, lambda it: kinds.get(it.started.key, ("", False)))
+    for (tenant, borrows), processes in tenants.items():
         for process in processes:
-            most = max(quota.possible(tenant, *_placed_between_s(history, process)))
+            most = max(limits[borrows].possible(tenant, *_placed_between_s(history, process)))
             at_s = process.started.at_s
             alive = (p for p in processes if p.started.at_s <= at_s <= p.last_sign_s)
             if most < math.inf and (held := sum(len(p.started.slots) for p in alive)) > most:
-                yield f"{process} took {tenant} to {held} accelerators, over its quota of {most:g}"
+                yield f"{process} took {tenant} to {held} accelerators, over its limit of {most:g}"
 
 
 def the_revoked_stay_out(history: History) -> Iterator[str]:

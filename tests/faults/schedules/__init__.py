@@ -20,6 +20,7 @@ from tests.faults.schedules import (
     hostility,
     leaders,
     links,
+    loans,
     mayhem,
     neighbours,
     operators,
@@ -89,6 +90,12 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "failed-saves": stops.failed_saves,
     "stop-at-the-end": stops.at_the_end,
     "stops-and-random": stops.in_mayhem,
+    "eviction": loans.in_time,
+    "eviction-and-failover": partial(loans.while_evicting, strike=stops.lose_leader),
+    "eviction-and-lost-agent": partial(loans.while_evicting, strike=stops.lose_agent),
+    "eviction-and-power-cut": partial(loans.while_evicting, strike=stops.lose_power),
+    "silent-borrower": loans.silent_borrower,
+    "eviction-and-restore": loans.restored,
     "wrong-fence": operators.wrong_fence,
     "restore": operators.restore,
     "recover": partial(operators.recover, behind=False),
@@ -189,7 +196,13 @@ WAIVES = {
     "wrong-fence": {"P1", "P9"},
     **{
         name: {"P1", "P9", "P10"}
-        for name in ("restore", "restore-twice", "recover", "recover-behind")
+        for name in (
+            "restore",
+            "restore-twice",
+            "recover",
+            "recover-behind",
+            "eviction-and-restore",
+        )
     },
 }
 
