@@ -55,3 +55,15 @@ def test_a_small_job_gives_way_only_to_a_higher_priority(priority, stops):
     driver.tell(after_s=HOUR_S)
     driver.tell(queued(Request("next", 8 * 16, driver.now_s, priority=priority)), after_s=60)
     assert [stop.job for stop in driver.stops] == stops
+
+
+def test_many_small_jobs_have_none():
+    driver = Driver(one_spine(1, 400))
+    driver.adopt("large", range(352), None, LONG_S)
+    for number in range(6):
+        driver.adopt(f"small{number}", range(352 + 8 * number, 360 + 8 * number), None)
+    driver.tell(after_s=HOUR_S)
+    driver.end("small0")
+    driver.end("small1")
+    driver.tell(queued(replace(RANGED, submit_s=driver.now_s)))
+    assert size(driver) == 16

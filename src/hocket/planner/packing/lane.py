@@ -20,7 +20,8 @@ from hocket.planner.slots import Slots
 SMALL = 1, 8  # servers: the jobs of up to each of these sizes have a lane
 MEMORY_S = 86_400.0
 NARROWEST = 0.02  # servers
-WIDEST = 0.2  # of the site. Jobs that want more end often enough to make room for each other
+# Small jobs that want more than either of these end often enough to make room for each other.
+WIDEST, WIDEST_SHARE = 32, 0.2  # servers, and of the site
 
 
 class Lane:
@@ -40,9 +41,9 @@ class Lane:
             self._sums[size] = kept * self._sums[size] + (1 - kept) * self._wanted[size]
             asked = sum(each.request.accelerators for each in waiting if each.servers <= size)
             self._wanted[size] = self._held(size) + asked / slots.width
-            mean = self._sums[size] / self._weight if self._weight else 0.0
-            if NARROWEST < mean < WIDEST * slots.usable_servers:
-                self._widths[size] = math.ceil(mean)
+        means = {size: total / self._weight for size, total in self._sums.items() if total}
+        if max(means.values(), default=0.0) < min(WIDEST, WIDEST_SHARE * slots.usable_servers):
+            self._widths = {size: math.ceil(it) for size, it in means.items() if it > NARROWEST}
 
     def left_by(self, entry: Entry) -> int:
         """The idle servers that a job leaves if it shrinks."""
