@@ -13,6 +13,7 @@ from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Waiting
 from tests.known_bugs import known_bug, the_bug
 from tests.planner.driver import Driver, loop, with_pods
+from tests.planner.test_stops import run
 from tests.planner.views import (
     adopted,
     gone,
@@ -46,6 +47,29 @@ def test_the_latest_start_is_when_whole_segments_are_free():
     why = driver.planner.explain("wide")
     assert isinstance(why, Waiting)
     assert (why.reason, why.latest_start_s) == ("slots", 2 * HOUR_S + driver.cluster.max_delay_s)
+
+
+@pytest.mark.parametrize("segment", [4, 8])
+def test_a_job_that_spans_racks_is_stopped_for_whole_segments(segment):
+    """Enough servers are idle, but each rack has one too few."""
+    racks = 8
+    driver = Driver(Cluster.regular(racks, segment))
+    low = Request("low", 8 * racks, stoppable=True, priority=-1)
+    run(driver, low, range(0, racks * segment, segment))
+    driver.tell(queued(wide(2 * segment, segment)), after_s=HOUR_S)
+    assert driver.planner.slots.room_for(wide(2 * segment, segment)) == 0
+    assert [(stop.job, stop.for_job) for stop in driver.stops] == [("low", "wide")]
+
+
+@pytest.mark.parametrize("movable", [0, 1])
+def test_a_job_that_can_start_again_on_the_odd_servers_is_stopped_first(movable):
+    driver = Driver(Cluster.regular(12, 10))
+    for rack in range(12):
+        segment, limit_s = 1 if rack == movable else 8, 500 * HOUR_S
+        job = Request(str(rack), 64, time_limit_s=limit_s, stoppable=rack < 2, segment=segment)
+        run(driver, job, range(10 * rack, 10 * rack + 8))
+    driver.tell(queued(wide(10, 10)), after_s=HOUR_S)
+    assert [stop.job for stop in driver.stops] == [str(movable)]
 
 
 def test_a_job_that_has_lost_a_segment_for_good_holds_nobody_up():
