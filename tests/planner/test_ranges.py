@@ -13,7 +13,6 @@ from hocket.planner.policies.baselines import StandIn
 from hocket.planner.traffic.matrix import matrix_of
 from hocket.planner.traffic.replicas import with_replicas
 from hocket.sim.expedite import ExpeditedBestFit
-from tests.known_bugs import known_bug, the_bug
 from tests.planner.driver import Driver, loop, one_spine
 from tests.planner.test_learning import seen
 from tests.planner.test_stops import HOUR_S, run, save
@@ -67,12 +66,10 @@ def test_behind_a_deep_queue_a_job_takes_what_is_idle():
     assert size(driver) == 4
 
 
-@known_bug("the queue's sum knows no quota")
 def test_a_job_that_its_quota_holds_back_does_not_make_the_queue_deep():
     driver, held_back = beside(600), Request("whole", 64, 1.0, tenant="speech")
     driver.tell(quota_of("speech", 0), queued(RANGED), queued(held_back))
-    with the_bug():
-        assert size(driver) == 0
+    assert size(driver) == 0
 
 
 @pytest.mark.parametrize("policy", ["hocket", "best-fit", "switches"])

@@ -84,6 +84,7 @@ class ServerView(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     cores: int = 0  # this and the next: as its agent found; with 0, as its pool says
     memory_gib: float = 0.0
     has_runtime: bool = False  # for containers
+    is_silent: bool = False  # whatever else is wrong, so its jobs could not answer a stop
 
 
 Holder = tuple[str, str, str]  # of accelerators: a pool, a tenant and a user

@@ -209,7 +209,7 @@ class Planner(ABC):
         equipment = view.cores, view.memory_gib, view.has_runtime
         for server in view.servers:
             self._is_resized |= self.slots.fleet.equip(server, *equipment)
-            (silent.discard if view.silent_s is None else silent.add)(server)
+            (silent.add if view.is_silent else silent.discard)(server)
             self._promises.note_silence(server, view.silent_s)
             if view.usable == (server in self.slots.unusable):
                 self.slots.set_usable(server, view.usable)

@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.queueing.site import HOUR_S, Site
 from tests.scheduler.queueing.test_kept_servers import LONG, SAVES, SMALL
 
@@ -30,7 +29,6 @@ def test_one_of_two_gangs_is_stopped_unless_it_could_not_answer(how, accelerator
     assert (urgent in site.started_s, stops) == ((False, 0) if how == "silent" else (True, 1))
 
 
-@known_bug("the planner is not told that a drained server is silent")
 def test_a_gang_is_not_asked_if_its_drained_server_is_silent_too():
     site = Site(Cluster.regular(1, 3))
     gang = site.submit(replace(SAVES, accelerators=24), LONG)
@@ -40,5 +38,4 @@ def test_a_gang_is_not_asked_if_its_drained_server_is_silent_too():
     site.silence(0)
     site.submit(replace(SMALL, priority=1), LONG, "bob")
     site.settle()
-    with the_bug():
-        assert not site.state.asked_to_stop
+    assert not site.state.asked_to_stop

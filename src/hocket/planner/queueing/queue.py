@@ -6,7 +6,7 @@ each line stand for a queue of any length. Under fair share each user has lines 
 
 import heapq
 from bisect import bisect_left, insort
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Container, Iterator
 from itertools import count
 
@@ -33,6 +33,7 @@ class Queue:
         self._apart: Container[str] = ()
         self._arrivals = count()
         self.accelerators = 0  # that all of them ask for
+        self.by_tenant = Counter[str]()  # the same
 
     def __len__(self) -> int:
         return len(self._jobs)
@@ -84,12 +85,14 @@ class Queue:
         place = -request.priority, request.submit_s, request.number, arrival, name
         self._jobs[name] = place, request
         self.accelerators += request.accelerators
+        self.by_tenant[request.tenant] += request.accelerators
         self._enter(place, request)
 
     def discard(self, name: str) -> None:
         if name in self._jobs:
             place, request = self._jobs.pop(name)
             self.accelerators -= request.accelerators
+            self.by_tenant[request.tenant] -= request.accelerators
             own = self._lines[user := self._changed(request)]
             line = own[key := self.line_of(request)]
             del line[bisect_left(line, place)]

@@ -74,7 +74,7 @@ def server_view(server: Server) -> ServerView:
     """It names no server, so that equal views can be merged."""
     is_only_silent = server.state == "silent" and replace(server, replica=0).usable
     silent_s = server.silent_since_s if is_only_silent else None
-    return ServerView((), server.usable, silent_s, *server.equipment)
+    return ServerView((), server.usable, silent_s, *server.equipment, server.state == "silent")
 
 
 def quotas(state: State) -> dict[str, int]:
