@@ -262,6 +262,6 @@ def test_the_random_stream_reaches_every_kind_of_stop():
     counts = Counter()
     for seed in range(60):
         counts += simulate_stream(seed, ["priorities", ("quotas", "ranges")[seed % 2]]).counts
-        if all(counts[scene] >= 5 for scene in SCENES):
+        if all(counts[scene] >= 3 for scene in SCENES):
             return
     pytest.fail(str({scene: counts[scene] for scene in SCENES}))

@@ -3,6 +3,8 @@
 Their trainers say when they will end, and are mostly wrong.
 """
 
+from itertools import count
+
 from msgspec.structs import replace
 
 from hocket.agent.core.events import TaskId, TaskTimes
@@ -21,23 +23,41 @@ SCENES = (
 
 
 class Priorities(Feature):
-    fields, stage, actions = ("priority", "stoppable", "checkpoint"), 2, 20
+    fields, stage, actions = ("priority", "stoppable", "checkpoint"), 0, 20
 
     def __init__(self, stream):
         super().__init__(stream)
         self._jobs = set()  # that were stopped for a priority, or had others stopped
-        self._small_share = self.random.choice([0.0, 0.3, 0.9])
+        self._small_share = self.random.choice([0.0, 0.3])
+        self._numbers, self._rushed = count(1000), {}
 
     def shape(self, spec):
-        if spec.accelerators and spec.segment == 1 and self.chance(self._small_share):
+        if self._rushed:
+            return replace(spec, command=("sleep", "3"), **self._rushed)
+        if self.chance(self._small_share):
             spec = replace(spec, accelerators=self.random.choice([1, 2, 2, 4]))
-        if self.chance(0.4):
+        if self.chance(0.15):
             return replace(spec, priority=self.random.choice([1, 1, 2]))
         spec = replace(spec, command=("sleep", str(self.random.uniform(4, 20))))
         spec = replace(spec, priority=self.random.choice([-2, -1, 0]))
         return replace(spec, stoppable=True, checkpoint="/run", save_limit_s=8.0)
 
     def act(self):
+        self._rush() if self.chance(0.3) else self._say_an_end()
+
+    def _rush(self):
+        """An urgent job takes the idle servers, and small ones come just after it."""
+        idle = sum(server.usable and not server.busy_slots for server in self.state.servers)
+        self._submit(8 * min(6, idle + self.random.randint(1, 2)), 2)
+        for _ in range(3):
+            self.stream.loop.call_later(0.3, self._submit, 2, 1)
+
+    def _submit(self, accelerators, priority):
+        self._rushed = {"accelerators": accelerators, "priority": priority}
+        self.stream._submit(next(self._numbers))
+        self._rushed = {}
+
+    def _say_an_end(self):
         if job := self.pick(it for it in self.state.placed() if it.placement.slots):
             host, name = self.stream.hosts[job.placement.servers[0]], TaskId(job.id, job.attempt)
             if name in host.processes:
