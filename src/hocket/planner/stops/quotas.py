@@ -8,14 +8,21 @@ cannot gather any, so once it has waited for the site's maximum delay they are s
 import math
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from typing import NamedTuple
 
 from hocket.model.job import Request
 from hocket.planner.job import Job
-from hocket.planner.packing.window import Entry, Window
+from hocket.planner.packing.selection import EFFORT
+from hocket.planner.packing.window import LEAST_EFFORT, Entry, Window
 from hocket.planner.queueing.promise import waiting_since_s
 from hocket.planner.slots import Slots
-from hocket.planner.stops.mover import URGENT_RETRY_S, Mover
+from hocket.planner.stops.mover import JOBS_PER_EFFORT, URGENT_RETRY_S, Mover
 from hocket.planner.stops.rooms import Rooms
+
+
+class _Try(NamedTuple):
+    at_s: float = -math.inf
+    names: frozenset[str] = frozenset()  # of the jobs that waited then
 
 
 class QuotaStops:
@@ -28,14 +35,15 @@ class QuotaStops:
         rooms: Rooms,
         mover: Mover,
         held: Counter[str],
+        running_of: Mapping[str, Mapping[str, Job]],
         max_delay_s: float,
     ) -> None:
         self._slots, self._window, self._rooms, self._mover = slots, window, rooms, mover
-        self._held, self._max_delay_s = held, max_delay_s
+        self._held, self._running_of, self._max_delay_s = held, running_of, max_delay_s
         self.pools: list[QuotaStops] = [self]  # its owner adds any others
         self._firsts: dict[str, Request] = {}  # by tenant, of the jobs that claim its quota here
-        self._tried: set[str] = set()
-        self._tried_s = -math.inf
+        self._tried: dict[str, _Try] = {}  # by tenant
+        self._most_effort = 0  # in this call
 
     def are_under_way_for(self, request: Request) -> bool:
         """Whether jobs that it outranks are about to give back their part of its quota."""
@@ -47,28 +55,28 @@ class QuotaStops:
     ) -> None:
         """`claims` has waiting jobs in the order of the queue, and `held_back` names tenants."""
         self._firsts = {job.tenant: job for job in reversed(claims)}
-        lowest, now_s = min(pool._mover.stoppable.lowest for pool in self.pools), self._window.now_s
-        urgent = [job for job in claims if job.priority > lowest and job.tenant in held_back]
-        names = {job.name for job in urgent}
-        if not names or (names <= self._tried and abs(now_s - self._tried_s) < URGENT_RETRY_S):
-            return
-        self._tried, self._tried_s = names, now_s
-        by_tenant, lower = defaultdict[str, list[Request]](list), self._stoppable(held_back)
-        for job in urgent:
-            by_tenant[job.tenant].append(job)
-        left = Counter(quotas)
-        for leaving in self._leaving():
-            left[leaving.tenant] += leaving.accelerators
-        for pool in self.pools:
-            left.subtract(pool._held)
-        for tenant, jobs in by_tenant.items():
-            if any(job.request.priority < jobs[0].priority for job in lower[tenant]):
-                self._mover.retry_s = min(self._mover.retry_s, now_s + URGENT_RETRY_S)
-                self._serve(jobs, left[tenant], lower[tenant])
+        lowest = min(pool._mover.stoppable.lowest for pool in self.pools)
+        urgent = defaultdict[str, list[Request]](list)
+        for job in claims:
+            if job.priority > lowest and job.tenant in held_back:
+                urgent[job.tenant].append(job)
+        self._tried = {tenant: self._tried.get(tenant, _Try()) for tenant in urgent}
+        self._most_effort, now_s = self._window.effort + EFFORT, self._window.now_s
+        for tenant in sorted(urgent, key=lambda each: self._tried[each].at_s):
+            tried, names = self._tried[tenant], frozenset(job.name for job in urgent[tenant])
+            is_due = not names <= tried.names or abs(now_s - tried.at_s) >= URGENT_RETRY_S
+            if is_due and self._window.effort < self._most_effort:
+                self._tried[tenant] = _Try(now_s, names)
+                self._serve(urgent[tenant], quotas[tenant])
 
-    def _serve(self, jobs: list[Request], left: int, running: dict[Job, "QuotaStops"]) -> None:
+    def _serve(self, jobs: list[Request], quota: int) -> None:
         """One tenant's jobs, until one must go on waiting, since the later ones wait for it."""
         now_s, tenant = self._window.now_s, jobs[0].tenant
+        if not (running := self._outranked_by(jobs[0])):
+            return
+        self._mover.retry_s = min(self._mover.retry_s, now_s + URGENT_RETRY_S)
+        left = quota - sum(pool._held[tenant] for pool in self.pools)
+        left += sum(each.accelerators for each in self._leaving() if each.tenant == tenant)
         firsts = (pool._firsts.get(tenant) for pool in self.pools if pool is not self)
         elsewhere = list(filter(None, firsts))
         for request in jobs:
@@ -76,6 +84,10 @@ class QuotaStops:
             if request.fewest <= own:
                 left -= request.up_to(own).accelerators
                 continue
+            if request is not jobs[0] and self._window.effort >= self._most_effort:
+                self._tried[tenant] = _Try(now_s)  # the next call goes on
+                return
+            self._window.effort += LEAST_EFFORT + len(running) // JOBS_PER_EFFORT
             lower = {
                 job: pool
                 for job, pool in running.items()
@@ -128,15 +140,14 @@ class QuotaStops:
         has_waited = self._window.now_s >= waiting_since_s(request) + self._max_delay_s
         return could_be_first and has_waited and request.accelerators == request.fewest
 
-    def _stoppable(self, tenants: Container[str]) -> dict[str, dict[Job, "QuotaStops"]]:
-        """By tenant, each with its pool."""
-        jobs = defaultdict[str, dict[Job, QuotaStops]](dict)
-        for pool in self.pools:
-            self._window.effort += pool._mover.search_effort
-            for job in pool._mover.stoppable.jobs.values():
-                if job.request.tenant in tenants:
-                    jobs[job.request.tenant][job] = pool
-        return jobs
+    def _outranked_by(self, request: Request) -> dict[Job, "QuotaStops"]:
+        """The stoppable jobs of its tenant, each with its pool."""
+        return {
+            job: pool
+            for pool in self.pools
+            for job in pool._running_of.get(request.tenant, {}).values()
+            if job.request.stoppable and job.request.priority < request.priority
+        }
 
     def _leaving(self) -> Iterator[Request]:
         return (each.job.request for pool in self.pools for each in pool._rooms.leaving.values())
