@@ -30,6 +30,8 @@ MATRICES = {
     "cyclic_tree": ("all_reduce", CYCLIC, {"NCCL_ALGO": "tree"}),
 }
 
+GPU_JOBS = ("hocket.gate.trial.training", "nccl"), ("bench.nccl.gpu_graph",)
+
 Variables = dict[str, str]
 
 
@@ -104,9 +106,11 @@ def without_a_gpu(source: Path, options: argparse.Namespace) -> dict[str, object
     }
 
 
-def on_one_gpu() -> dict[str, object]:
-    verdict = trial([sys.executable, "-m", "hocket.gate.trial.training", "nccl"], {})
-    return {"passed": not verdict["faults"], **verdict}
+def on_one_gpu(*module: str) -> dict[str, object]:
+    """Two ranks share it. Its figures go out at once, in case a later run fails."""
+    verdict = trial([sys.executable, "-m", *module], {"NCCL_DEBUG": "WARN"})
+    print(module[0], verdict, flush=True)
+    return {"job": module[0], "passed": not verdict["faults"], **verdict}
 
 
 def main() -> None:
@@ -120,7 +124,7 @@ def main() -> None:
     options = parser.parse_args()
     if (why := compile_tap()) and not rig.LIBRARY.exists():
         sys.exit(f"The tap could not be compiled: {why}")
-    results = [on_one_gpu()] if options.gpu else []
+    results = [on_one_gpu(*module) for module in GPU_JOBS if options.gpu]
     results += [without_a_gpu(source, options) for source in options.source]
     cost = {} if why else programs.cost()
     print(json.dumps({**cost, "results": results}))

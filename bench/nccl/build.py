@@ -72,7 +72,6 @@ def _compile_stand_in(source: Path, out: Path, jobs: int) -> list[Path]:
                 [
                     *STAND_IN.glob("*.cc"),
                     *out.glob("tables-*/*host*.cc"),
-                    *out.glob("tables-*/symmetric_kernels.cc"),
                 ],
             )
         ]

@@ -28,22 +28,22 @@ static void* note(const char* format, ...) {
 
 static int init(void** context, int* mask, const char* name, uint64_t hash, int servers, int ranks,
                 int rank, void* log) {
-  *mask = GROUP | COLLECTIVE | P2P | PROXY_OP | PROXY_STEP;
+  *mask = COLLECTIVE | P2P | PROXY_OP | PROXY_STEP;
   *context = note("init %ld %d %d %d\n", hash, servers, ranks, rank);
   return 0;
 }
 
 static int start(void* context, void** handle, Event* it) {
   if (it->type == COLLECTIVE)
-    *handle = note("collective %ld %ld %zu 0 %s\n", context, it->parent, it->collective.count,
+    *handle = note("collective %ld 0 %zu 0 %s\n", context, it->collective.count,
                    it->collective.function);
   else if (it->type == P2P)
-    *handle = note("p2p %ld %ld %zu %d %s\n", context, it->parent, it->p2p.count, it->p2p.peer,
+    *handle = note("p2p %ld 0 %zu %d %s\n", context, it->p2p.count, it->p2p.peer,
                    it->p2p.function);
   else if (it->type == PROXY_OP)
     *handle = note("op %ld %ld %d %d\n", context, it->parent, it->op.sends, it->op.peer);
   else
-    *handle = note("other %ld %ld %d\n", context, it->type == GROUP ? 0 : it->parent, it->type);
+    *handle = note("other %ld %ld %d\n", context, it->type == PROXY_STEP ? it->parent : 0, it->type);
   return 0;
 }
 

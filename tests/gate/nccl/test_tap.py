@@ -99,7 +99,7 @@ def posted_bytes(calls):
     return sent
 
 
-@pytest.mark.parametrize("version", ["2.27.3", "2.32.7"])
+@pytest.mark.parametrize("version", ["2.28.3", "2.32.7"])
 def test_recorded_calls_give_every_byte_to_its_peer(start, folder, version):
     calls, seen = programs.recording(version), Counter()
     assert start().end(calls) == 0
@@ -200,6 +200,7 @@ def test_a_hold_ends_when_it_is_withdrawn_and_else_at_its_bound(marked, is_withd
         ({"proved": "gloo 2.28.9"}, 2, True),
         ({"proved": "2.28.9"}, 1, False),
         ({"proved": "2.28.90 12.28.9 gloo"}, 2, False),
+        ({"version": 22707}, 2, False),
         ({"proved": ""}, 2, False),
         ({"more": {"HOCKET_TAP": "/no/such/folder"}}, 2, False),
     ],

@@ -2,7 +2,7 @@
 #include <stddef.h>
 #include <stdint.h>
 
-enum { GROUP = 1, COLLECTIVE = 2, P2P = 4, PROXY_OP = 8, PROXY_STEP = 16 };  // kinds of event
+enum { COLLECTIVE = 2, P2P = 4, PROXY_OP = 8, PROXY_STEP = 16 };  // kinds of event
 enum { DATA_POSTED = 9, DATA_READY = 20 };  // states of a step that sends
 
 typedef struct {

@@ -1,4 +1,4 @@
-// Hocket's tap: a profiler plugin for NCCL 2.27 and later. It needs only the C library.
+// Hocket's tap: a profiler plugin for NCCL 2.28 and later. It needs only the C library.
 //
 // It records each transfer that NCCL's proxy thread makes on the network. On the shim's order it
 // delays one of them in each loop, when the GPU has that transfer's first bytes ready. It calls no
@@ -24,6 +24,7 @@
 
 // The file, which ../tap_file.py describes.
 enum { COMMUNICATORS = 512, RECORDS = 16384, WINDOWS = 8, MOST_HOLD_US = 10000000 };
+enum { OLDEST_NCCL = 22800 };
 static const int64_t MAGIC = 0x317061746B636F68;
 
 typedef struct {
@@ -53,7 +54,7 @@ static File* _Atomic file;
 
 // A context is a communicator's name and then the rank. A task's handle is its number and then its
 // key, which is odd. Another handle is a place in `under_way`, times 8, plus one of these.
-enum { GROUP_HANDLE = 8, TRANSFER_HANDLE = 2, STEP_HANDLE = 4 };
+enum { TRANSFER_HANDLE = 2, STEP_HANDLE = 4 };
 enum { RANK_BITS = 20, UNDER_WAY = 1 << 14, RECENT = 1 << 10, PROBES = 32, LOOK_EVERY_US = 50000 };
 
 typedef struct {
@@ -134,12 +135,13 @@ static int version_of_nccl(void* its_function) {
   return version;
 }
 
+// NCCL 2.27 would load the tap, but tells it of only the first of the sends that go together.
 static bool is_proved(int version) {
   char words[1024], own[40];
   const char* proved = getenv("HOCKET_TAP_FOR");
   snprintf(words, sizeof words, " %s ", proved ? proved : "");
   snprintf(own, sizeof own, " %d.%d.%d ", version / 10000, version / 100 % 100, version % 100);
-  return version && (strstr(words, own) || strstr(words, " any "));
+  return version >= OLDEST_NCCL && (strstr(words, own) || strstr(words, " any "));
 }
 
 static File* make_file(int version) {
@@ -196,7 +198,7 @@ static int init(void** context, int* mask, const char* name, uint64_t hash, int 
     if (!file) file = make_file(version);
     atomic_flag_clear(&is_opening);
   }
-  if (file) *mask = GROUP | COLLECTIVE | P2P | PROXY_OP | PROXY_STEP;
+  if (file) *mask = COLLECTIVE | P2P | PROXY_OP | PROXY_STEP;
   if (file && servers > 1) list_communicator(*context, ranks);
   return 0;
 }
@@ -250,8 +252,6 @@ static int start_event(void* context, void** handle, Event* event) {
     *handle = task_handle(context, event->collective.function, event->collective.count, true);
   } else if (event->type == P2P) {
     *handle = task_handle(context, event->p2p.function, event->p2p.count, false);
-  } else if (event->type == GROUP) {
-    *handle = (void*)GROUP_HANDLE;  // without one, NCCL 2.27 does not tell of the group's tasks
   }
   return 0;
 }
