@@ -16,13 +16,13 @@ from hocket.model.tap_api import TapTrial
 TIME_LIMIT_S = 300.0
 _TAIL_BYTES = 8192
 
-# The job's Python need not have Hocket. It is found where the agent has it.
+# The job's Python may be 3.10, and need not have Hocket. It gets just the trial, from the agent.
 _FROM_THE_AGENT = """
-import importlib.util, os, runpy, sys
+import os, runpy, sys
 package = os.environ["HOCKET_TAP_PACKAGE"]
-spec = importlib.util.spec_from_file_location("hocket", package + "/__init__.py")
-sys.modules["hocket"] = importlib.util.module_from_spec(spec)
-spec.loader.exec_module(sys.modules["hocket"])
+for name, folder in ("hocket", package), ("hocket.gate", package + "/gate"):
+    sys.modules[name] = type(sys)(name)
+    sys.modules[name].__path__ = [folder]
 backend = sys.argv.pop(1)
 sys.argv[1:] = sys.argv[1:] or [sys.executable, package + "/gate/trial/training.py", backend]
 runpy.run_module("hocket.gate.trial.ranks", run_name="__main__")

@@ -33,7 +33,7 @@ class Verdict(NamedTuple):
 
 def judge(plains: list[Runs], watcheds: list[Runs], held: Runs, period_ms: float) -> Verdict:
     """Other load only slows a run, so the fastest of each kind counts."""
-    plain_ms, watched_ms = (min(map(_step_ms, kind)) for kind in (plains, watcheds))
+    plain_ms, watched_ms = (min(map(_brisk_ms, kind)) for kind in (plains, watcheds))
     held_ms = _step_ms(held)
 
     def faults() -> Iterator[str]:
@@ -68,7 +68,7 @@ def try_tap(command: Sequence[str]) -> Verdict:
         return Verdict(faults=["the job printed no `step N ms T`, or no `weights DIGEST`"])
     watcheds = [everywhere("watched")]
     if not _library(watcheds[0]):
-        why = "the job loaded no tap: its NCCL is older than 2.27, or has another profiler"
+        why = "the job loaded no tap: its NCCL is older than 2.28, or has another profiler"
         return Verdict(faults=[_crash(watcheds[0], "watched") or why])
     held, period_us = Runs(), round(1000 * PERIOD_LOOPS * _step_ms(watcheds[0]))
     if (marker := _marker(watcheds[0])) and not _crash(watcheds[0], "watched"):
@@ -94,6 +94,10 @@ def _crash(runs: Runs, name: str) -> str:
 
 def _step_ms(runs: Runs) -> float:
     return max((each.step_ms for each in runs), default=0.0)
+
+
+def _brisk_ms(runs: Runs) -> float:
+    return max(each.brisk_ms for each in runs)
 
 
 def _weights(runs: Runs) -> list[str]:

@@ -4,6 +4,7 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Sequence
@@ -19,7 +20,7 @@ from hocket.gate.tap_writer import now_us
 
 STEPS_VARIABLE, STEPS = "HOCKET_TRIAL_STEPS", 50
 LONGEST_RUN_S = 90.0
-_LOOK_EVERY_S = 0.1
+_LOOK_EVERY_S, _SHOWN_LETTERS = 0.1, 2000
 
 
 class Grid(NamedTuple):
@@ -38,7 +39,8 @@ class Grid(NamedTuple):
 
 class Run(NamedTuple):
     fault: str  # why it did not end well
-    step_ms: float
+    step_ms: float  # the median
+    brisk_ms: float  # the first quartile, which other load moves less
     weights: str
     library: str  # empty if no tap was loaded
     marker: Sequence[int]  # its key, silence and loop, if one was found
@@ -73,12 +75,16 @@ def run(command: Sequence[str], is_tapped: bool, grid: Grid | None = None) -> Ru
         output.seek(0)
         text = output.read().decode(errors="replace")
         library = next((tap.library for tap in taps.values()), "")
+    if fault:  # NCCL complains there
+        print(text[-_SHOWN_LETTERS:], file=sys.stderr, flush=True)
     steps_ms = [float(ms) for ms in re.findall(r"^step \d+ ms ([0-9.]+)$", text, re.MULTILINE)]
+    steps_ms = sorted(steps_ms[len(steps_ms) // 4 :]) or [0.0]  # once it is warm
     weights = " ".join(re.findall(r"^weights (\S+)", text, re.MULTILINE))
     marker = find_marker(joined(transfers))
     return Run(
         fault,
-        median(steps_ms[len(steps_ms) // 4 :] or [0.0]),
+        median(steps_ms),
+        steps_ms[len(steps_ms) // 4],
         weights,
         library,
         (marker.key, marker.quiet_us, marker.loop_us) if marker else (),

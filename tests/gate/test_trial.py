@@ -1,0 +1,63 @@
+"""What the trial of a tap makes of its runs, and how its ranks meet."""
+
+import json
+import socket
+import subprocess
+import sys
+
+import pytest
+
+from hocket.gate.trial.ranks import judge
+from hocket.gate.trial.runs import Run
+
+PLAIN = Run("", 100.0, 99.0, "weights", "", (), 0)
+WATCHED = PLAIN._replace(brisk_ms=99.5, library="2.28.9", marker=(7, 30_000, 101_000))
+HELD = WATCHED._replace(step_ms=131.0, holds=40)
+
+
+def faults(watched=WATCHED, held=HELD):
+    """The first rank sends nothing between servers."""
+    first = watched._replace(marker=(), fault="", weights="weights")
+    verdict = judge([[PLAIN, PLAIN]], [[first, watched]], [held._replace(holds=0), held], 130.0)
+    assert verdict.library == "2.28.9"
+    return verdict.faults
+
+
+def test_a_sound_trial_passes():
+    assert faults() == []
+
+
+@pytest.mark.parametrize(
+    ("watched", "held", "fault"),
+    [
+        ({"weights": "other"}, {}, "weights differ"),
+        ({}, {"weights": "other"}, "weights differ"),
+        ({"brisk_ms": 100.1}, {}, "watching cost 1.1%"),
+        ({"marker": ()}, {}, "loop was not found"),
+        ({"marker": (7, 3000, 12_000)}, {}, "loop was not found"),
+        ({}, {"step_ms": 260.0}, "a step took 260.0 ms"),
+        ({}, {"holds": 0}, "held to a period"),
+        ({"fault": "died of signal 11"}, {}, "in the watched run, rank 1 died"),
+        ({}, {"fault": "did not end within 90 s"}, "in the held run"),
+    ],
+)
+def test_each_fault_fails_it(watched, held, fault):
+    (found,) = faults(WATCHED._replace(**watched), HELD._replace(**held))
+    assert fault in found
+
+
+def test_ranks_can_meet_again_and_again_on_one_port():
+    with socket.create_server(("127.0.0.1", 0)) as spare:
+        job = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(spare.getsockname()[1])}
+    code = "from hocket.gate.trial.meeting import *; r = int(os.environ['RANK']); "
+    code += "print([gather([n, r]) for n in range(5)])"
+    ranks = [
+        subprocess.Popen(
+            [sys.executable, "-c", code],
+            env=job | {"RANK": str(rank), "WORLD_SIZE": "3"},
+            stdout=subprocess.PIPE,
+        )
+        for rank in range(3)
+    ]
+    expected = [[[number, rank] for rank in range(3)] for number in range(5)]
+    assert [json.loads(each.communicate()[0]) for each in ranks] == [expected] * 3
