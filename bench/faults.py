@@ -39,6 +39,7 @@ from tests.faults.schedules import (
     SCHEDULES,
     SHARING,
     SHARING_RESTORED,
+    TAPPED,
     TRAINING,
     TRUSTING,
     WAIVES,
@@ -81,6 +82,7 @@ def plan(
         SHARING,
         SHARING_RESTORED,
         TRAINING,
+        TAPPED,
         RELAYED,
         REVOKING,
         REVOKING_RESTORED,
@@ -125,6 +127,7 @@ def plan(
     special.append(
         Campaign(unfed, seed + clusters + 31, fence_after_s=SHORT_SILENCE_S, feeds=False)
     )
+    special.append(Campaign(TAPPED, seed + clusters + 40, servers=8, jobs_per_s=2.0, gangs=0))
     return [[*of_three, of_five, *special], [large]]
 
 

@@ -19,7 +19,7 @@ from hocket.model.spec import JobSpec
 from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Site
 from hocket.site.tls import client_context
-from tests.faults import probe, trainer
+from tests.faults import probe, tapped_probe, trainer
 from tests.faults.records import (
     SAVE_LIMIT_S,
     TRAINING_GRACE_S,
@@ -127,7 +127,13 @@ class Clients:
         slots = self.layout.pool(order.pool).accelerators_per_server
         limit = f"%{order.at_once}" * bool(order.at_once)
         spec = JobSpec(
-            (sys.executable, "-S", "-m", probe.__name__, *arguments),
+            (
+                sys.executable,
+                "-S",
+                "-m",
+                (tapped_probe if order.tapped else probe).__name__,
+                *arguments,
+            ),
             accelerators=order.servers * slots if gang else order.processes,
             process_per="server" if gang else "accelerator",
             env={"PYTHONPATH": PYTHON_PATH},

@@ -83,6 +83,7 @@ class Order(Struct, frozen=True, omit_defaults=True):
     uneven: bool = False  # its first rank ends at once, and well
     changed: bool = False  # it is sent under a key that has already made another job
     claims: Profile | None = None  # it declares this, in place of the truth
+    tapped: bool = False  # it has no gate, and writes to a tap
     mute: bool = False  # it never reports its real loops
     elements: int = 0  # it is an array of so many
     at_once: int = 0  # an array's limit

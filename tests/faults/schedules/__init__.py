@@ -33,6 +33,7 @@ from tests.faults.schedules import (
     sizes,
     stops,
     stores,
+    taps,
     trainings,
     vouching,
 )
@@ -187,6 +188,11 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "lost-home": relays.lost_home,
     "dead-server-and-relay": relays.dead_server_and_relay,
     "relays-and-random": relays.relay_mayhem,
+    **{
+        f"held-{how}-{victim}": partial(taps.during_a_hold, victim=victim, how=how)
+        for victim in ("shim", "agent", "scheduler")
+        for how in ("kill", "pause")
+    },
     "minority": mayhem.minority,
     "random": mayhem.mayhem,
 }
@@ -244,6 +250,9 @@ TRAINING = [
     for name, play in SCHEDULES.items()
     if getattr(play, "func", play).__module__ in (trainings.__name__, declines.__name__)
 ]
+
+# They switch the tap on, which the jobs of other schedules do not have.
+TAPPED = [name for name in SCHEDULES if name.startswith("held-")]
 
 # They leave their replicas with site folders of their own.
 REVOKING = ["revoked-and-old-disks"]

@@ -23,8 +23,8 @@ def lying_neighbour(scene: Scene) -> None:
     with scene.load.without_gangs():
         expect("the load's gangs to leave", lambda: not scene.load.steady_gangs())
         for claims, (one, other) in (ABSURD, (4, 6)), (PLAUSIBLE, (8, 10)):
-            _run_on(scene, (one + 1, other + 1), replace(PAIR, claims=claims, mute=True))
-            honest = _run_on(scene, (one, other), replace(PAIR, claims=QUIET))
+            run_on(scene, (one + 1, other + 1), replace(PAIR, claims=claims, mute=True))
+            honest = run_on(scene, (one, other), replace(PAIR, claims=QUIET))
 
         def is_padded() -> bool:
             seen = scene.load.look(honest)
@@ -35,7 +35,7 @@ def lying_neighbour(scene: Scene) -> None:
             scene.wait(LIED_TO_S)
 
 
-def _run_on(scene: Scene, servers: tuple[int, ...], order: Order) -> Job:
+def run_on(scene: Scene, servers: tuple[int, ...], order: Order) -> Job:
     """The challenger undrains the first server all the time, so that one is left alone."""
     others = [one for one in range(scene.rig.lab.cluster.servers) if one not in servers][1:]
     try:
