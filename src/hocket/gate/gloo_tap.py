@@ -14,41 +14,52 @@ import weakref
 from collections.abc import Callable
 from contextlib import suppress
 from functools import lru_cache, partial
-from typing import Any
+from typing import Any, NamedTuple
 
 from torch import distributed
 from torch.distributed import distributed_c10d
 
 from hocket.gate import operators
-from hocket.gate.collectives import Member
+from hocket.gate.collectives import Member, Sends
+from hocket.gate.job_servers import listed
 from hocket.gate.operators import Call
+from hocket.gate.rank_places import RankPlaces
 from hocket.gate.tap_file import FOLDER_VARIABLE, Communicator, Transfer
 from hocket.gate.tap_writer import TapWriter, now_us
 
 _EXIT_WAITS_S = 1.0
 
 
-class _Group:
-    def __init__(self, group: distributed.ProcessGroup, world: bytes) -> None:
-        ranks = distributed.get_process_group_ranks(group)
-        self.name = _digest(world, group.group_name, *ranks)
-        self.me = Member(group.rank(), len(ranks), is_gloo=True)
-        self.issued = 0
+class _World(NamedTuple):
+    name: bytes  # which all its ranks have, and no other's
+    places: RankPlaces
 
-    def communicator(self) -> Communicator:
-        return Communicator(self.name, self.me.rank, self.me.size, self.issued, is_open=1)
+
+class _Group:
+    def __init__(self, group: distributed.ProcessGroup, world: _World) -> None:
+        self._ranks, self._places = distributed.get_process_group_ranks(group), world.places
+        self.name = _digest(world.name, group.group_name, *self._ranks)
+        self.me = Member(group.rank(), len(self._ranks), is_gloo=True)
+        self.issued = 0
+        self._is_here: bool | None = None
+
+    def is_on_one_server(self) -> bool:
+        """As far as is known."""
+        if self._is_here is None:
+            self._is_here = self._places.are_on_one_server(self._ranks)
+        return bool(self._is_here)
 
 
 class _Tap:
     def __init__(self) -> None:
         self._writer: TapWriter | None = None
-        self._world = b""  # a name that all its ranks have, and no other's; empty while it is off
+        self._world: _World | None = None  # none while it is off
         self._groups: weakref.WeakKeyDictionary[object, _Group] = weakref.WeakKeyDictionary()
         self._under_way: set[object] = set()
 
     def join(self, world: distributed.ProcessGroup | None) -> None:
-        self._world = b""
-        if world is None or world.size() < 2:
+        self._world, servers = None, listed("HOCKET_SERVERS")
+        if world is None or world.size() < 2 or len(servers) < 2:
             return
         if not all(it.endswith(":gloo") for it in distributed.get_backend_config(world).split(",")):
             return
@@ -56,43 +67,42 @@ class _Tap:
             self._writer = TapWriter(os.environ[FOLDER_VARIABLE])
             operators.watch(self._watch)
             atexit.register(self._let_callbacks_end)
-        # torchrun keeps its store when it starts the workers again, perhaps in another order.
-        key = f"hocket/tap/{os.environ.get('TORCHELASTIC_RESTART_COUNT', '0')}"
-        self._world = distributed_c10d._get_default_store().compare_set(
-            key, "", os.urandom(8).hex()
-        )
+        store, node_rank = operators.world_store(), servers.index(os.environ["HOCKET_SERVER"])
+        places = RankPlaces(store, world.rank(), world.size(), node_rank, len(servers))
+        self._world = _World(store.compare_set("hocket/tap", "", os.urandom(8).hex()), places)
 
     def give_up(self, error: Exception) -> None:
-        self._world = b""
+        self._world = None
         print(f"hocket: this process is not tapped: {error!r}", file=sys.stderr)
 
     def _watch(self, call: Call) -> Callable[[Any], None] | None:
+        if not (self._world and self._writer):
+            return None
         try:
-            return self._begin(call, self._writer) if self._world and self._writer else None
+            if (group := self._groups.get(call.group)) is None:
+                group = self._groups[call.group] = _Group(call.group, self._world)
+            return None if group.is_on_one_server() else self._begin(call, group, self._writer)
         except Exception as error:
             self.give_up(error)
             return None
 
-    def _begin(self, call: Call, writer: TapWriter) -> Callable[[Any], None] | None:
-        device, sizes = call.device_and_sizes()
-        if device not in ("cpu", "meta") or (sizes and device == "meta"):
+    def _begin(self, call: Call, group: _Group, writer: TapWriter) -> Callable[[Any], None] | None:
+        (device, sizes), me = call.device_and_sizes(), group.me
+        if sizes and device != "cpu":
             return None
-        if (group := self._groups.get(call.group)) is None:
-            group = self._groups[call.group] = _Group(call.group, self._world)
         group.issued += call.name != "send"
-        writer.describe(group.communicator())
-        me, size_bytes = group.me, sum(sizes)
-        sends = call.uneven_sends(sizes) or [
-            (peer, share * size_bytes) for peer, share in call.algorithm(me, *call.peer)
-        ]
-        if not (sends := [each for each in sends if each[0] != me.rank and each[1] >= 1]):
+        writer.describe(Communicator(group.name, me.rank, me.size, group.issued, 1))
+        key, sends = _even_sends(call.name, call.algorithm, me, sum(sizes), call.peer)
+        if uneven := call.uneven_sends(sizes):
+            sends = _to_others(me, uneven, 1)
+        if not sends:
             return None
-        key, ready_us = _key(call.name, size_bytes, me.size), now_us()
+        ready_us = now_us()
         place, held_us = (key, group.issued, group.name, me.rank), writer.hold(key, ready_us)
 
         def write(_: object = None) -> None:
             for peer, sent_bytes in sends:
-                writer.write(Transfer(*place, peer, int(sent_bytes), ready_us, held_us, now_us()))
+                writer.write(Transfer(*place, peer, sent_bytes, ready_us, held_us, now_us()))
             self._under_way.discard(write)
 
         return partial(self._when_done, call, write)
@@ -122,7 +132,16 @@ def _digest(*parts: object) -> int:
     return int.from_bytes(hashlib.blake2b(repr(parts).encode(), digest_size=7).digest(), "big") + 1
 
 
-_key = lru_cache(maxsize=4096)(_digest)
+@lru_cache(maxsize=4096)
+def _even_sends(
+    name: str, algorithm: Callable[..., Sends], me: Member, size_bytes: int, peer: tuple[int, ...]
+) -> tuple[int, list[tuple[int, int]]]:
+    """The call's key, and the bytes for each peer."""
+    return _digest(name, size_bytes, me.size), _to_others(me, algorithm(me, *peer), size_bytes)
+
+
+def _to_others(me: Member, sends: Sends, scale: int) -> list[tuple[int, int]]:
+    return [(peer, size) for peer, part in sends if peer != me.rank and (size := int(part * scale))]
 
 
 def start() -> None:

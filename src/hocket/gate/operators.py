@@ -5,12 +5,14 @@ This adds a kernel to each of those, which tells the watchers and passes the cal
 other operator is touched, no tensor's contents are read, and nothing is sent.
 """
 
+import os
 import sys
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import torch
 from torch import distributed
+from torch.distributed import distributed_c10d
 
 from hocket.gate import collectives
 from hocket.gate.collectives import Sends
@@ -86,6 +88,14 @@ def watch(watcher: Watcher) -> None:
         for name, operator in _OPERATORS.items():
             _library.impl(name, _kernel(name, operator), "BackendSelect", with_keyset=True)
     _watchers.append(watcher)
+
+
+def world_store() -> Any:
+    """The default group's store, for a watcher's own keys."""
+    # torchrun keeps its store when it starts the workers again, perhaps in another order.
+    restarts = os.environ.get("TORCHELASTIC_RESTART_COUNT", "0")
+    # A connection serves one call at a time, and a thread may be waiting on the job's.
+    return distributed.PrefixStore(restarts, distributed_c10d._get_default_store().clone())
 
 
 def _kernel(name: str, operator: _Operator) -> Callable[..., object]:

@@ -11,7 +11,6 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 
 from torch import distributed
-from torch.distributed import distributed_c10d
 
 from hocket.gate import operators
 from hocket.gate.channel import CHANNEL_VARIABLE, SENT_RECORDS, open_channel
@@ -53,14 +52,14 @@ class _Group:
         self._rank = group.rank()
         self._backends = distributed.get_backend_config(group)
         self._known: dict[tuple[object, ...], Sends] = {}
-        self._is_here: bool | None = None if len(self._ranks) <= SENT_RECORDS else False
+        self._is_here: bool | None = None
         self._is_in_order = self._ranks == sorted(self._ranks)  # so a server's members are adjacent
         self._calls = 0
 
     def is_on_one_server(self) -> bool:
         """As far as is known."""
-        if self._is_here is None and self._places.look_up(self._ranks):
-            self._is_here = len(set(map(self._places.node_rank_of, self._ranks))) == 1
+        if self._is_here is None:
+            self._is_here = self._places.are_on_one_server(self._ranks)
         return bool(self._is_here)
 
     def sends(self, algorithm: Callable[..., Sends], device: str, *peer: int) -> Sends:
@@ -138,11 +137,8 @@ class _Reporter:
     def _join_world(self) -> RankPlaces:
         """Opens this process's record, once for each `init_process_group`."""
         if (places := self._worlds.get(world := distributed.group.WORLD)) is None:
-            # torchrun keeps its store when it starts the workers again, perhaps in another order.
-            restarts = os.environ.get("TORCHELASTIC_RESTART_COUNT", "0")
-            # A connection serves one call at a time, and a thread may be waiting on the job's.
-            store = distributed.PrefixStore(restarts, distributed_c10d._get_default_store().clone())
-            places = RankPlaces(store, world.rank(), world.size(), self._node_rank, self._servers)
+            place = world.rank(), world.size(), self._node_rank, self._servers
+            places = RankPlaces(operators.world_store(), *place)
             self._worlds[world] = places
             if (record := places.claim_record()) is None:
                 raise _CannotReport(f"it has more than {SENT_RECORDS} processes on a server")

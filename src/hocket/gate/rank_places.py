@@ -5,7 +5,7 @@ It never waits for one, since that rank may not report at all. Only if ranks are
 servers, and not given in equal blocks, does it need those of a whole group.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 from hocket.gate.channel import SENT_RECORDS
@@ -39,6 +39,12 @@ class RankPlaces:
             return False
         self._known.update(zip(missing, map(int, self._store.multi_get(keys)), strict=True))
         return True
+
+    def are_on_one_server(self, ranks: Sequence[int]) -> bool | None:
+        """None until it is known."""
+        if len(ranks) > SENT_RECORDS:
+            return False
+        return len(set(map(self.node_rank_of, ranks))) == 1 if self.look_up(ranks) else None
 
     def node_rank_of(self, rank: int) -> int:
         """An unknown one is where it was planned, if this rank is, or else counts as here."""
