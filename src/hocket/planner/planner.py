@@ -362,9 +362,14 @@ class Planner(ABC):
                 self.calendar,
                 self.within_quota,
                 self._quota_could_hold,
+                self._is_served,
                 now_s,
             )
         )
+
+    def _is_served(self, request: Request) -> bool:
+        """Whether other jobs are being stopped for it."""
+        return False
 
     def _in_time(self, request: Request) -> Request:
         """Smaller sizes take longer, so the calendar may leave room only for the larger."""

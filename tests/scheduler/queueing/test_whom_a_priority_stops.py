@@ -6,7 +6,9 @@ from itertools import permutations
 import pytest
 from msgspec.structs import replace
 
+from hocket.model.calendar_api import NewReservation
 from hocket.model.cluster import Cluster
+from hocket.model.sharing import FairShareSettings
 from hocket.scheduler.core.state import commands
 from tests.scheduler.pooled_jobs import POOLS
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Site
@@ -125,6 +127,38 @@ def test_a_new_leader_keeps_the_slots_for_all_that_share_a_server():
     site.elect()
     site.run(SAVE_S)
     assert are_running(site, *hurried) and len(stopped(site, jobs)) == 1
+
+
+@pytest.mark.parametrize("size", [2, 8])
+@pytest.mark.parametrize("lacks", ["servers", "quota"])
+@pytest.mark.parametrize("feature", ["reservation", "exclusion", "fair share", "borrowers"])
+def test_so_they_do_beside_other_features(feature, lacks, size):
+    site, fields = Site(Cluster.regular(1, 12)), {}
+    site.has_true_clock, own = True, size // 2 + (lacks == "quota")
+    if feature == "reservation":
+        servers = f"server[0-{own - 1}]"
+        entry = NewReservation(
+            "own", site.now_s, None, 9 * DAY_S, servers=servers, users=("alice", "bob")
+        )
+        site.do(commands.Reserve(entry))
+        fields = {"reservation": "own"}
+    elif feature == "exclusion":
+        fields = {"exclude": f"server[{own}-11]"}
+    else:
+        site.do(*(commands.Drain(server, "fan") for server in range(own, 12)))
+        site.do(commands.SetFairShare(FairShareSettings(on=feature == "fair share")))
+    site.do(commands.SetQuota("default", 4 * size if lacks == "quota" else None))
+    jobs = [low(site, size, **fields) for _ in range(4)]
+    if feature == "borrowers":
+        low(site, borrow=True)
+    site.run(HOUR_S)
+    hurried = [urgent(site, size, **fields) for _ in range(3)]
+    site.run(SAVE_S + 1)
+    assert are_running(site, *hurried) or feature == "borrowers"  # which may have to save too
+    site.run(SAVE_S)
+    assert are_running(site, *hurried)
+    site.run(HOUR_S)
+    assert len(stopped(site, jobs)) == 3
 
 
 def with_quota(quota, *jobs, servers=8):

@@ -5,7 +5,8 @@ That one has a latest start, which later jobs must keep.
 
 A reservation has a queue of its own, which goes before the common one. It has plain backfill: a job
 passes one that lacks room only if it will be gone before that has it, or on servers which that
-cannot use. One that waits for its quota holds back only its own tenant's jobs.
+cannot use. One that waits for its quota holds back only its own tenant's jobs. One for which
+others are being stopped holds back none, since its servers are kept for it.
 """
 
 import math
@@ -27,6 +28,7 @@ def contenders(
     calendar: Calendar,
     within_quota: Callable[[Request], bool],
     quota_could_hold: Callable[[Request], bool],
+    is_served: Callable[[Request], bool],
     now_s: float,
 ) -> Iterator[Request]:
     """Of these, which are in order."""
@@ -46,6 +48,9 @@ def contenders(
             queue = queues[job.reservation]
             if queue.would_delay(job, queue.short_of_quota.get(job.tenant)):
                 continue
+            if is_served(job) and not queue.would_delay(job, queue.sure_s):
+                yield job
+                continue
             if within_quota(job):
                 yield from queue.admit(job)
                 continue
@@ -62,7 +67,7 @@ class _Backfill:
         self.short_of_quota: dict[str, float] = {}  # by tenant, when its first such job has room
         self._slots, self._promises, self._now_s = slots, promises, now_s
         self._claimed = 0
-        self._sure_s: float | None = None  # when the first job that lacks room will have it
+        self.sure_s: float | None = None  # when the first job that lacks room will have it
         self._awaited = frozenset[int]()  # all servers but those that it leaves, if it leaves any
 
     def would_delay(self, job: Request, sure_s: float | None) -> bool:
@@ -72,12 +77,12 @@ class _Backfill:
 
     def admit(self, job: Request) -> list[Request]:
         slots = self._slots
-        if self._sure_s is None:
+        if self.sure_s is None:
             if not _has_room(job, self._claimed, slots):
-                self._sure_s = self._promises.sure_s(job, self._now_s)
+                self.sure_s = self._promises.sure_s(job, self._now_s)
                 if (job.exclude or job.too_small) and (left := slots.barred(job) - job.closed):
                     self._awaited = frozenset(range(len(slots.rack_of))) - left
-        elif self.would_delay(job, self._sure_s):
+        elif self.would_delay(job, self.sure_s):
             aside = replace(job, closed=self._awaited)
             has_room = bool(self._awaited) and slots.has_room_for(aside.least)
             return [aside] if has_room and job.closed <= self._awaited else []

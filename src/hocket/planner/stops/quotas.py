@@ -8,6 +8,7 @@ cannot gather any, so once it has waited for the site's maximum delay they are s
 import math
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from itertools import islice
 from typing import NamedTuple
 
 from hocket.model.job import Request
@@ -110,7 +111,7 @@ class QuotaStops:
         slots, mover, now_s = self._slots, self._mover, self._window.now_s
         if not (going := mover.stoppable.enough(lower, missing)):
             return []
-        if request.name not in self._rooms and not self._fits_beside_others(request):
+        if request.name not in self._rooms and not self._keep_slots_beside_others(request):
             entry = Entry(request, slots.servers_for(request.accelerators))
             if room := mover.room_after(entry, [job for job in going if lower[job] is self]):
                 self._rooms.keep(request, room.servers)
@@ -131,9 +132,13 @@ class QuotaStops:
         mover.stop_elsewhere(request, [job for job in going if lower[job] is not self])
         return going
 
-    def _fits_beside_others(self, request: Request) -> bool:
-        shared = self._slots.shared_with_room(request.accelerators)
-        return not self._slots.avoided(request).issuperset(shared)
+    def _keep_slots_beside_others(self, request: Request) -> bool:
+        avoided = self._slots.avoided(request)
+        shared = (
+            it for it in self._slots.shared_with_room(request.accelerators) if it not in avoided
+        )
+        self._rooms.keep(request, tuple(islice(shared, 1)))
+        return request.name in self._rooms
 
     def _is_overdue(self, request: Request) -> bool:
         could_be_first = not (self._slots.is_choosy(request) or self._slots.is_shut_out(request))
