@@ -34,3 +34,30 @@ A step's container used to end with its step, and its `/tmp` with it. Under `--a
 | Beside a silent server, a trap ran but `--after-save` did not. | A trainer that got no warning counted as a save that had failed. | It runs, as after a crash. Putting back the test in which a stop holds the job first showed this. |
 
 The first was reported as a hang of `sbatch` in a trap on two servers. Neither `sbatch` nor the second server had any part in it.
+
+## Every end, measured again
+
+`bench/run stops --only shapes` now has 193 scripts, 15 of them new, each with a handler and with the library. Each setting was run once.
+No run published, hung, or lost its copy in silence. Every run of the 65 newer scripts was right, where the runs were listed one by one.
+
+| a cancellation | runs | right | no copy, which the status shows | no save |
+| --- | --- | --- | --- | --- |
+| on one server, stoppable or not, on a machine without PyTorch | 386 | 356 | 28 | 2 |
+| under an agent that is not root | 386 | 358 | 28 | 0 |
+| in Apptainer, under another account | 386 | 356 | 28 | 2 |
+| with `srun`, on one server or two, stoppable or not | 370 | 340 | 30 | 0 |
+| on two servers | 370 | 341 | 28 | 1 |
+| a time limit instead | 370 | 342 | 28 | 0 |
+
+Of the first 256 runs, 228 are right, as [before](holding-the-exit.md#cancellations). Release 0.4 was not run again: it had 220, and 16 of its right runs now lose their copy.
+The pairs with no save are the script that needs torchrun, which was missing there. The benchmark now says so first, except for its container, which never has it.
+The single one mixes a rank that uses the library with one that does not, so their collectives do not match. It had no save in 40 of 40 further runs, nor in 0.4.
+
+Stops of the first 256, under an agent that is not root: without options 251 were declined and 5 saved. With `--trainer` and `--after-save`, 236 saved and 20 were declined. None was wrong.
+Stops were not run with `srun`, on two servers or in a container by this benchmark. The tests have each of those.
+
+Of 2,000 fresh random scripts (`--first-seed 9100000`) none published: 1,591 saved, 362 declined a stop, and 47 had not begun to train.
+`bench/run framework_scripts` had no wrong result: 28 exact, 30 declined and 2 that fail by name, and of the blind scripts 6 exact and 24 declined.
+
+Two earlier changes were checked by undoing them. Without the wait's look at held exits, a new test in `test_peers.py` hangs.
+Without the containment of `tell_again`, `test_faults_in_telemetry.py` fails.

@@ -11,6 +11,7 @@ import re
 import sys
 import tempfile
 from collections import Counter
+from importlib.util import find_spec
 from pathlib import Path
 
 from bench.stops.cases import CASES, why_it_may_publish
@@ -20,6 +21,7 @@ from bench.stops.shapes import SETTINGS, shapes, under_contract
 from bench.stops.trial import Case
 from bench.stops.trials import run_trials
 from bench.tiny import add_tiny
+from tests.installed import APPTAINER
 
 PARTS = "cost", "cases", "shapes", "scripts"
 WRONG = "published", "harmed", "hung", "shown wrongly", "lost in silence"
@@ -41,6 +43,14 @@ def count(cases: dict[str, tuple[Case, bool]], at_once: int, quiet: tuple[str, .
     return verdicts
 
 
+def _missing_for(settings: list[str], matching: str) -> str:
+    every = (it for setting in settings for it in shapes(setting))
+    cases = [case for group, case in every if re.search(matching, f"{group} {case}")]
+    if any("torchrun" in it.script for it in cases) and not find_spec("torch"):
+        return "PyTorch"
+    return "Apptainer" * (any(it.contained for it in cases) and not APPTAINER.exists())
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--only", choices=PARTS, help="one part")
@@ -58,6 +68,8 @@ def main() -> None:
     chosen += [under_contract(case) for case in chosen if case.event == "stop"]
     if ("cases" in parts and not chosen) or min(options.scripts, options.at_once) < 1:
         parser.error("that leaves nothing to run")
+    if "shapes" in parts and (missing := _missing_for(options.settings, options.matching)):
+        parser.error(f"these shapes need {missing}; run `make test-tools`")
     if "cost" in parts:
         figures["cost"] = costs(100 if options.tiny else 100_000)
     for way in ("library", "handler") if "cases" in parts else ():
