@@ -108,7 +108,7 @@ def other_gbps(lab: Lab) -> tuple[float, float]:
         meter, rates = OtherTrafficMeter(), asyncio.Queue[tuple[float, ...]]()
         meter.note = lambda *noted: rates.put_nowait(noted)
         peers = {socket.inet_aton(address(server)) for server in range(1, CLUSTER.servers)}
-        running = meter.run(Namespace(lab.fabric.launcher(0)), lambda: peers, frozenset, bool)
+        running = meter.run(Namespace(lab.fabric.launcher(0)), lambda: peers, frozenset, dict)
         task = asyncio.create_task(running)
         async with asyncio.timeout(60):
             sent, received, _ = await rates.get()
