@@ -205,3 +205,14 @@ def test_but_it_does_if_that_backup_never_knew_the_job(site):
     site.launch(job, 1)
     site.restore(third)
     assert [name.job for _, name in site.alive] == [job]
+
+
+def test_an_array_s_release_allows_one_run_also_to_an_element_that_was_changed_before(site):
+    site.restore(site.back_up())
+    array = site.submit(replace(RESTARTS, array="0-1"), "a key of its own")
+    site.do(commands.Update(f"{array}_0", "admin", JobUpdate(name="renamed")))
+    site.do(commands.Release(array, "admin"))
+    for number in 0, 1:
+        site.launch(job := f"{array}_{number}", number)
+        site.end(job, Exit("exited", 3, rank=0))
+        assert site.state_of(job) == "failed"

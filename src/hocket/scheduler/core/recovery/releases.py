@@ -78,8 +78,9 @@ def _end_hold(state: State, job: Job, command: commands.Release) -> None:
         job = job.with_backoff(must_borrow=True)
     if job.restored and job.spec.dependency:  # the log may lack when that was met
         job = replace(job, queued_uptime_s=state.ledger.uptime_s)
-    beyond_any_that_ran = max(job.attempt, RELEASED_ATTEMPTS, 1000 * state.ledger.restored_s)
-    job = replace(job, restored=False, attempt=beyond_any_that_ran, restarts_used=job.spec.restarts)
+    job = _for_one_run(state, job)
+    for element in elements.made(state, job, ["held"]) if job.array else ():  # the rest inherit it
+        state.put_job(_for_one_run(state, _with_size(element, command.accelerators)))
     awaited = tuple(one for one in job.recovered.awaited if one.job in state.jobs)
     job = job.with_attempt(held_end_s=0.0).with_recovered(found=None, awaited=())
     job = replace(job, awaits=job.awaits + awaited)
@@ -90,6 +91,11 @@ def _end_hold(state: State, job: Job, command: commands.Release) -> None:
         holds.reconsider(state, job, f"was released by {command.by}")
         if awaited:
             dependencies.begin(state, state.jobs[job.id], commands.Recalled())
+
+
+def _for_one_run(state: State, job: Job) -> Job:
+    beyond_any = max(job.attempt, RELEASED_ATTEMPTS, 1000 * state.ledger.restored_s)
+    return replace(job, restored=False, attempt=beyond_any, restarts_used=job.spec.restarts)
 
 
 def _objection_to_size(state: State, job: Job, accelerators: int | None) -> str | None:
