@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import subprocess
 import sysconfig
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from hocket.cli.main import run
 from hocket.client import Client
 from hocket.gate.nccl.library import LIBRARY
 from hocket.lab.lab import Lab, lab_cluster
+from hocket.model.api import JobQuery
 from hocket.model.spec import JobSpec
 from hocket.model.tap_api import TapTrial
 from tests.gate.nccl import programs
@@ -133,3 +135,23 @@ def test_a_trial_of_real_pytorch_is_recorded(client, capsys):
     trial = client.tap().trials[-1].trial
     assert trial.library == "gloo", capsys.readouterr().out
     assert not any("weights" in fault or " run, " in fault for fault in trial.faults)
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "hocket submit --no-tap job.sbatch",
+        "hocket submit --file job.toml",
+        "sbatch --no-tap job.sbatch",
+        "SBATCH_NO_TAP=1 sbatch job.sbatch",
+        "salloc --no-tap -N2 --gpus-per-node=1 true",
+        "hocket shell -n2 --no-tap -- true",
+    ],
+)
+def test_every_way_of_submitting_can_opt_out(client, tmp_path, line):
+    (tmp_path / "job.sbatch").write_text("#!/bin/sh\n#SBATCH -N2 --gpus-per-node=1\ntrue")
+    (tmp_path / "job.toml").write_text('command = ["true"]\naccelerators = 2\ntap = false')
+    script = f'hocket slurm-commands bin && PATH="$PWD/bin:$PATH" && {line}'
+    subprocess.run(["sh", "-c", script], cwd=tmp_path, stdin=subprocess.DEVNULL, check=True)
+    end = client.wait(client.jobs(JobQuery(limit=1)).jobs[0].job)
+    assert (end.state, end.spec.tap, end.tap, len(end.tasks)) == ("succeeded", False, None, 2)

@@ -25,7 +25,7 @@ from hocket.model.spec import in_words
 # The options of `submit` that `shell` takes too.
 SHARED_OPTIONS = {
     *("accelerators", "cores", "memory_gib", "image", "pool", "exclude", "name", "env", "workdir"),
-    *("servers", "priority", "tenant", "time_limit_s", "reservation", "site"),
+    *("servers", "priority", "tenant", "time_limit_s", "reservation", "no_tap", "site"),
 }
 
 Command = Annotated[

@@ -124,7 +124,7 @@ def job_fields(
     files = {"output": _file_pattern(options.get("output", usual_output))}
     if options.get("error"):
         files["error"] = _file_pattern(options["error"])
-    return fields | files | {"batch": batch} | ({"tap": False} if "no-tap" in options else {})
+    return fields | files | {"batch": batch}
 
 
 def _file_pattern(text: str) -> str:
@@ -166,6 +166,7 @@ def allocation_fields(
         "grace_s": min(KILL_WAIT_S, pool.most_grace_s if isinstance(pool, PoolView) else math.inf),
         "priority": _priority(options),
         "hold": "hold" in options,
+        "tap": "no-tap" not in options,
         "borrow": _borrows(options, pool, allocation, tell),
         "restarts": RESTARTS * ("requeue" in options),
         "workdir": str(Path(options.get("chdir", "")).absolute()),

@@ -6,6 +6,7 @@ what they saw, so all decide alike. The first prints the verdict.
 """
 
 import json
+import os
 import sys
 import time
 from collections.abc import Iterator, Sequence
@@ -114,4 +115,6 @@ def _marker(runs: Runs) -> Sequence[int]:
 
 
 if __name__ == "__main__":
-    print(VERDICT + json.dumps(try_tap(sys.argv[1:])._asdict()), flush=True)
+    found = try_tap(sys.argv[1:])
+    if os.environ["RANK"] == "0":
+        print(VERDICT + json.dumps(found._asdict()), flush=True)

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from hocket.gate.tap_file import ANY_NCCL, GLOO
 from hocket.model.api import Done
 from hocket.model.plan import Placement
 from hocket.model.tap import TRIAL_VARIABLE, Tap, library_name
@@ -39,8 +40,8 @@ def for_attempt(state: State, job: Job, placement: Placement) -> Tap | None:
     site, spec = state.ledger.tap, job.spec
     if len(placement.servers) < 2 or not (spec.tap and placement.slots) or job.habits.died_tapped:
         return None
-    if on_trial := spec.env.get(TRIAL_VARIABLE):
-        return Tap((on_trial[:16],))
+    if (on_trial := spec.env.get(TRIAL_VARIABLE, "")) in (ANY_NCCL, GLOO):
+        return Tap((on_trial,))
     return Tap(site.proved, site.holding) if site.watching and site.proved else None
 
 
