@@ -58,6 +58,7 @@ Stops were not run with `srun`, on two servers or in a container by this benchma
 
 Of 2,000 fresh random scripts (`--first-seed 9100000`) none published: 1,591 saved, 362 declined a stop, and 47 had not begun to train.
 `bench/run framework_scripts` had no wrong result: 28 exact, 30 declined and 2 that fail by name, and of the blind scripts 6 exact and 24 declined.
+`bench/run recipes --seeds 1 --first-seed 9100`, a tenth of its usual size, had none in 9 jobs, in which each kind of fault struck every recipe that it applies to.
 
 Two earlier changes were checked by undoing them. Without the wait's look at held exits, a new test in `test_peers.py` hangs.
 Without the containment of `tell_again`, `test_faults_in_telemetry.py` fails.
