@@ -75,7 +75,7 @@ class Charges:
         if isinstance(command, Reported) and command.server in state.changes.servers:
             self._note_report(command)
         adopted = {it for it in state.changes.replaced if self._was_adopted(state.jobs.get(it))}
-        for name in adopted:
+        for name in () if isinstance(command, Restored) else adopted:  # which only marks them
             self._check_adoption(self._all_jobs.get(name), state.jobs[name])
         for name in self._jobs.keys() & set(state.changes.ended) - adopted:
             self._check_booking(self._jobs[name], state.jobs[name])
