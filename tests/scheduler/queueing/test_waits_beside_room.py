@@ -63,6 +63,27 @@ def test_a_failed_job_keeps_no_server_of_another_s_reservation():
     assert job in site.started_s
 
 
+def test_a_new_leader_restarts_a_job_on_a_server_that_another_keeper_has_ceded():
+    site, crash = with_a_true_clock(Site(Cluster.regular(1, 3))), Exit("exited", 1, rank=0)
+    gang = site.submit(JobSpec(("train",), 16, restarts=1), Conduct(DAY_S, loops=True), "bob")
+    site.run(60)
+    site.submit(JobSpec(("train",), 8, time_limit_s=DAY_S), Conduct(DAY_S), "bob")
+    site.run(1)
+    first, second = site.state.jobs[gang].placement.servers
+    reserve(site, servers=site.state.server_name(second))
+    ours = JobSpec(("train",), 8, reservation="paper", restarts=1)
+    job = site.submit(ours, Conduct(DAY_S, loops=True))
+    site.end_task(first, gang, crash)
+    site.run(120)
+    site.end_task(second, job, crash)
+    site.settle()
+    assert site.state.jobs[job].room == (second,) and second in site.state.jobs[gang].room
+    rival = site.submit(ours, Conduct(DAY_S))
+    site.elect()
+    site.run(60)
+    assert rival not in site.started_s and site.state.jobs[job].state == "running"
+
+
 def test_another_pool_s_entry_puts_off_no_latest_start():
     site = with_a_true_clock(CpuSite())
     site.do(commands.SetMaxDelay(60))

@@ -159,6 +159,12 @@ class Rooms:
 
     def cede_closed(self, queue: Queue, calendar: Calendar) -> None:
         """It takes back those that are open again, unless they are in another room by now."""
+        self._cede(queue, calendar)
+        if self._overlapping:  # a new planner has heard of those rooms before any was ceded
+            self.retry_overlaps()
+            self._cede(queue, calendar)
+
+    def _cede(self, queue: Queue, calendar: Calendar) -> None:
         for name, kept in self.kept.items():
             room = self._rooms[name]
             closed = calendar.closed_to(queue.get(name) or kept.request, calendar.now_s)
