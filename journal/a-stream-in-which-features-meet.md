@@ -80,7 +80,15 @@ At 512f0ab1, `bench/run simulation --stream --fresh` failed on 10 of some 1,300 
 | 454827615 | An adopted job forgot its dependencies. Once released it could start beside one of them, as 214400699 then did. | A release makes it wait for them again. |
 | 454827405 | The referee: P14 lets a promise count a job with no limit that keeps its servers, and the referee did not. | The referee's bound counts those servers. |
 
-A later seed, 399186315, compared the replicas 2 ms after an entry was written. The final check now waits for the last entry, and not for the one that was last when it began to wait.
+Some 1,600 further seeds, on four later commits, failed five times. One was 214400699. A quarter of the seeds had restores added, as did the first three here.
+
+| seed | cause | mend |
+| --- | --- | --- |
+| 399186505 | An element that got its record while its array was held for its key kept its restarts after the release. | The release reaches such elements. |
+| 399186315 | The referee compared the replicas 2 ms after an entry was written. | It waits again if an entry comes meanwhile. |
+| 399186651 | The referee took the placed jobs of a first backup for adopted ones, and judged a fenced task's charge again. | It judges no adoption at the restore itself. |
+| 740060858 | A job kept servers that another keeper had ceded to the calendar. A new planner gave it no room in its first round. | Rooms that overlap are tried again once servers are ceded. If it hears of the two in the other order, the keeper that ceded still lacks its room until the other has gone. |
+
 Seed 70054 fails before 56cdd4fd and passes with it. That commit let the referee accept a charge that two logs had each guessed.
 
 **A wrong guess.** For 454826936, any start that no server had measured was at first distrusted. But such a start still bounds the end of a task whose report was delayed, and a test showed that.
