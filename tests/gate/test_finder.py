@@ -3,7 +3,7 @@ import random
 import pytest
 
 from hocket.gate.finder import confirm_marker, find_marker, joined
-from tests.gate.made_up_traffic import ALL_THE_TIME, DDP, SHAPES, length_us, traffic
+from tests.gate.made_up_traffic import ALL_THE_TIME, DDP, SHAPES, length_us, traffic, transfer
 
 START_UP = [(100, 90, 10**8, 900), (3000, 91, 100, 1)]
 
@@ -62,3 +62,9 @@ def test_another_server_confirms_only_a_marker_that_it_has():
     runs = joined(traffic([DDP] * 12))
     assert confirm_marker(runs, 1, 100_000).key == 1
     assert confirm_marker(runs, 2, 100_000) is None
+
+
+def test_a_run_lasts_until_its_own_bytes_have_arrived_and_not_the_next_collective_s():
+    sent, received = transfer(1, 10**6, 1000, 2000), transfer(1, 0, 0, 9000)
+    [run] = joined([received._replace(number=1, done_us=500_000), received, sent])
+    assert (run.ready_us, run.done_us, run.sent_bytes) == (1000, 9000, 10**6)

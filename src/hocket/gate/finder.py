@@ -67,14 +67,16 @@ class Runs:
     def __init__(self) -> None:
         self._runs = deque[Run](maxlen=RUNS_KEPT)
         self._latest: dict[int, Run] = {}  # by key
+        self._sends: dict[tuple[int, int], tuple[int, Run]] = {}  # the latest, with its number
 
     def add(self, transfers: Iterable[Transfer]) -> list[Run]:
         """Returns the runs that these have begun. Earlier ones may have grown."""
         new = []
-        if len(self._latest) > RUNS_KEPT:
-            self._latest.clear()
-        for it in sorted(transfers, key=attrgetter("ready_us")):
+        if len(self._sends) > RUNS_KEPT:
+            self._latest, self._sends = {}, {}
+        for it in sorted(transfers, key=lambda it: it.ready_us or it.done_us):
             if it.sent_bytes <= 0 or not 0 < it.ready_us <= it.done_us:
+                self._receive(it)
                 continue
             run = self._latest.get(it.key)
             if run and it.ready_us < run.done_us + _JOINED_US:
@@ -84,8 +86,15 @@ class Runs:
             else:
                 run = self._latest[it.key] = Run(it.key, it.ready_us, it.done_us, it.sent_bytes)
                 new.append(run)
+            self._sends[it.key, it.communicator] = it.number, run
         self._runs += new
         return new
+
+    def _receive(self, it: Transfer) -> None:
+        """A collective lasts until its last bytes arrive. A send to a socket ends much sooner."""
+        number, run = self._sends.get((it.key, it.communicator), (None, None))
+        if run and number == it.number:
+            run.done_us = max(run.done_us, it.done_us)
 
     def in_order(self) -> list[Run]:
         return sorted(self._runs, key=attrgetter("ready_us"))

@@ -223,3 +223,12 @@ def test_loops_go_on_after_the_clock_steps_back(job_of, monkeypatch):
         server.loops.clear()
     job.run(25)
     assert job.numbers_agree()
+
+
+def test_what_follows_the_tapped_program_is_not_judged_by_its_loop(job_of):
+    job = job_of(3)
+    job.run(25)
+    del (server := job.servers[0]).tap
+    job.wait(10)
+    assert tapped_progress(server.path.read_bytes(), Progress(0, False), time.monotonic()) is None
+    assert [path.name for path in server.path.parent.iterdir()] == ["gate"]

@@ -1,9 +1,8 @@
 """A job's loop and burst, from nothing but a count of the bytes that it has sent.
 
 Samples in which bytes moved join into *runs*. A burst may be several runs, as when gradients leave
-bucket by bucket, so not every gap is a loop's compute. But a training job sends the same bytes in
-every loop. So the loop's gaps are the longest ones that recur and cut the traffic into equal
-amounts. Traffic that no such gaps divide has no rhythm, and nothing is reported of it.
+bucket by bucket, so not every gap is a loop's compute. `gate.finder` tells which are, as for a tap
+that knows only one kind of transfer. Traffic in which it finds no loop is not reported.
 """
 
 from collections import deque
@@ -12,16 +11,12 @@ from itertools import pairwise
 from statistics import fmean, median, pstdev
 from typing import NamedTuple
 
+from hocket.gate import finder
 from hocket.model.job import Report
 
-RUNS_KEPT = 128
-LEAST_LOOPS = 4  # so a pause that is rarer than every 32nd run is a stall, and not the loop
-LEAST_WATCHED_S = 2.0
+RUNS_KEPT = 256
 
 _QUIET = 0.02  # of the highest rate; below it is control traffic
-_LONGER = 1.5  # gaps that differ by this ratio, with none between, are of different kinds
-_SAME_BYTES = 0.15
-_MOST = 0.7  # of the bursts must have the same bytes
 
 
 class Run(NamedTuple):
@@ -34,6 +29,7 @@ class Rhythm:
     def __init__(self, now_s: float) -> None:
         self.loop_s: float | None = None
         self._runs: deque[Run] = deque(maxlen=RUNS_KEPT)
+        self._marker: finder.Marker | None = None
         self._sampled_s = now_s
         self._reported_s = now_s  # the end of the last burst that was reported
         self._open: tuple[Run, Run, float] | None = None  # first sample, last sample, all bytes
@@ -58,7 +54,7 @@ class Rhythm:
 
         `scale` is the ratio of all that the server sends to what is sampled.
         """
-        if not (loops := _loops(list(self._runs))) or self._may_be_pieces(loops):
+        if not (loops := self._loops()):
             return None
         self.loop_s = median(gap_s + run.ended_s - run.began_s for gap_s, run in loops)
         if not (new := [loop for loop in loops if loop[1].began_s > self._reported_s]):
@@ -79,13 +75,20 @@ class Rhythm:
         )
         return report, last.began_s
 
-    def _may_be_pieces(self, loops: Sequence[tuple[float, Run]]) -> bool:
-        """Whether these may be pieces of the first few bursts, whose own gaps have yet to recur."""
-        runs, usual_s = self._runs, median(gap_s for gap_s, _ in loops)
-        now = Run(self._open[0].began_s if self._open else self._sampled_s, 0.0, 0.0)
-        pauses = sum(b.began_s - a.ended_s > 2 * usual_s for a, b in pairwise([*runs, now]))
-        too_many_for_stalls = pauses * RUNS_KEPT > LEAST_LOOPS * len(runs)
-        return too_many_for_stalls or now.began_s - runs[0].began_s < LEAST_WATCHED_S
+    def _loops(self) -> list[tuple[float, Run]]:
+        """Each whole burst of the usual size, with the gap before it."""
+        runs = [
+            finder.Run(1, int(1e6 * it.began_s), int(1e6 * it.ended_s), int(it.sent_bytes))
+            for it in self._runs
+        ]
+        if (marker := finder.find_marker(runs, self._marker)) is None:
+            return []
+        self._marker, usual = marker, marker.loop_bytes
+        return [
+            (burst.began_s - before.ended_s, burst)
+            for before, burst in pairwise(_joined(list(self._runs), marker.quiet_us / 1e6)[:-1])
+            if abs(burst.sent_bytes - usual) <= finder.SAME_BYTES * usual
+        ]
 
 
 def _run(first: Run, last: Run, sent_bytes: float) -> Run:
@@ -97,23 +100,6 @@ def _run(first: Run, last: Run, sent_bytes: float) -> Run:
     rate = (sent_bytes - first.sent_bytes - last.sent_bytes) / inner_s
     began_s = max(first.began_s, first.ended_s - first.sent_bytes / rate)
     return Run(began_s, min(last.ended_s, last.began_s + last.sent_bytes / rate), sent_bytes)
-
-
-def _loops(runs: Sequence[Run]) -> list[tuple[float, Run]]:
-    """Each whole burst of the usual size, with the gap before it."""
-    gaps_s = sorted((b.began_s - a.ended_s for a, b in pairwise(runs)), reverse=True)
-    for least_gap_s, shorter_s in pairwise([*gaps_s[LEAST_LOOPS:], 0.0]):
-        if least_gap_s > _LONGER * shorter_s:
-            bursts = _joined(runs, least_gap_s)[:-1]
-            usual = median(burst.sent_bytes for burst in bursts[1:])
-            loops = [
-                (burst.began_s - before.ended_s, burst)
-                for before, burst in pairwise(bursts)
-                if abs(burst.sent_bytes - usual) <= _SAME_BYTES * usual
-            ]
-            if len(loops) >= _MOST * (len(bursts) - 1):
-                return loops
-    return []
 
 
 def _joined(runs: Sequence[Run], least_gap_s: float) -> list[Run]:

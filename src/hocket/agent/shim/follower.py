@@ -130,8 +130,9 @@ class Follower:
         if sent := self._traffic.sent(self._loops.loop_bytes if self._loops else 0.0):
             self._part[channel.FOLLOWER_SENT] = channel.pack_sent(sent)
         if transfers := self._traffic.transfers:
-            news = Followed(time.monotonic(), transfers, self._may_hold())
-            self._part[channel.FOLLOWER_NEWS] = channel.pack_followed(news)
+            if self._traffic.communicators:  # else its program has ended, and cannot be hung
+                news = Followed(time.monotonic(), transfers, self._may_hold())
+                self._part[channel.FOLLOWER_NEWS] = channel.pack_followed(news)
             with suppress(OSError):  # the job has filled its /dev/shm
                 os.pwrite(self._gate_file, self._part, channel.CHANNEL_BYTES)
         if self._loops:

@@ -51,12 +51,13 @@ class TappedTraffic:
         self._directory.add_own(it[:2] for each in self.communicators.values() for it in each)
 
     def read(self) -> list[tuple[int, Transfer]]:
-        """What has been sent to other servers since the last call, with each sender's number."""
+        """The new transfers with other servers, each with a number for its process."""
         found, places = [], dict[Rank, int | None]()
         for reader in self._readers.values():
             self.transfers += len(transfers := reader.new_transfers())
             for it in transfers:
                 if it.sent_bytes <= 0:
+                    found.append((id(reader), it))
                     continue
                 if (peer := (it.communicator, it.peer)) not in places:
                     places[peer] = self._directory.server_of(peer)
