@@ -20,15 +20,25 @@ def killed_s(job: Job, start_s: float, placement: Placement | None = None) -> fl
     if spec.min_accelerators:
         placement = placement or job.placement
         left_s *= spec.accelerators / (len(placement.servers) * len(placement.slots))
-    return start_s + left_s + max(spec.grace_s, spec.save_limit_s * spec.stoppable)
+    return start_s + left_s + time_to_leave_s(spec)
 
 
-def claims_in(state: State) -> Claims:
+def time_to_leave_s(spec: JobSpec) -> float:
+    return max(spec.grace_s, spec.save_limit_s * (spec.stoppable and not spec.borrow))
+
+
+def claims_in(state: State, with_borrowers: bool = False) -> Claims:
+    """Those of owners, with the slots that they are taking back from borrowers."""
+
     def claim(job: Job) -> tuple[float, int]:
         return killed_s(job, job.latest.launched_uptime_s), len(job.placement.slots)
 
     claims: Claims = [[] for _ in state.servers]
-    for job in state.placed():
+    for job in (job for job in state.by_state["queued"].values() if job.claim):
+        at = job.claim.placement
+        for number in at.servers:
+            claims[number].append((killed_s(job, job.claim.ready_s, at), len(at.slots)))
+    for job in (job for job in state.placed() if with_borrowers or not job.spec.borrow):
         for number in job.placement.servers:
             if not job.latest.partly_released or state.servers[number].task_of(job.id):
                 claims[number].append(claim(job))

@@ -6,19 +6,24 @@ from hocket.model.planning import RecipeLearned, Replan, RoomKept, Standing, Sta
 
 
 def random_start(state, random):
-    """On servers that are free, though perhaps too few, or closed to the job."""
+    """On servers that are free or lent, though perhaps too few, or closed to the job."""
     job = state.jobs[random.choice(sorted(state.by_state["queued"]))]
     cluster, size = state.ledger.cluster, random.choice(job.sizes(state.ledger.cluster)[-3:])
     pool = cluster.pool(job.spec.pool)
     width = pool.accelerators_per_server
     whole = (it for it in state.placed() if it.placement.slots and not it.latest.partly_released)
-    held = {number for it in whole for number in it.placement.servers}
+    held = {number for it in whole if not it.spec.borrow for number in it.placement.servers}
     own = (n for n in range(cluster.servers) if cluster.pool_of(n) == pool and n not in held)
-    free = [n for n in own if state.servers[n].usable and not state.servers[n].busy_slots]
+    free = [n for n in own if state.servers[n].usable and not _is_owned(state, n)]
     if job.spec.segment == 1:
         random.shuffle(free)
     servers = free[: -(-size // max(1, width)) or job.spec.servers]
     return Start(job.id, Placement(tuple(servers), tuple(range(min(size, width)))), Plan(), None)
+
+
+def _is_owned(state, number):
+    tasks = state.servers[number].tasks
+    return any(task.slots and not state.jobs[task.job].spec.borrow for task in tasks)
 
 
 def random_decision(state, random):

@@ -94,6 +94,13 @@ def _knowledge(planner, unsettled, but_for_plans):
         "calendar": planner.calendar.entries,
         "timing": planner.timing_on,
     }
+    lender = planner.lender
+    known["borrowers"] = {
+        "waiting": {request.name: request for request in lender.queue},
+        "running": {name: job.placement for name, job in lender.borrowers.running.items()},
+        "lent": (lender.borrowers.lent.tolist(), +lender.borrowers.held, lender.limits),
+    }
+    names.update(lender.queue.names, lender.borrowers.running)
     if share := getattr(planner, "_fair_share", None):
         known["shares"] = +share._held, share.is_on and +Counter(share._site.usage_s)
     if network := getattr(planner, "_network", None):

@@ -67,6 +67,7 @@ class Checks:
         self._waits = Waits(self.truth, self.counts)
         self.on_applied = lambda command, result: None
         self.referees: list[Referee] = []
+        self.starts: list[Start] = []  # that the command at hand may carry out
         self.acknowledged: dict[str, str] = {}  # job by key
         self.refused: set[str] = set()
         self.cancelled: set[str] = set()
@@ -114,6 +115,12 @@ class Checks:
         """It was ended for another's sake, and so uses no restart."""
         self._sent_back.add(attempt)
 
+    def evicted(self, attempt: tuple[str, int]) -> None:
+        """It borrows, so it is not asked, and uses no restart."""
+        self.excuse(attempt)
+        self.sent_back(attempt)
+        self.must_leave(attempt[0])
+
     def must_leave(self, job: str) -> None:
         """It may be told to save, though stops are switched off."""
         self._requeued.add(job)
@@ -157,6 +164,7 @@ class Checks:
         attempts = {job.id: job.attempt for job in self.truth.placed()}
         proposals = {job.id: job.latest.proposal for job in self.truth.placed()}
         command = entry.proposals[0].command if entry.proposals else None
+        self.starts = self._possible_starts(command)
         self._waits.before(command)
         self._charges.before(self.truth)
         for referee in self.referees:
@@ -179,6 +187,15 @@ class Checks:
         self._note_adoptions()
         self._check_endings(command, attempts, proposals)
         self._check_slots(has_acted=bool(entry.proposals))
+
+    def _possible_starts(self, command: Command | None) -> list[Start]:
+        """Any entry may start a job that has claimed its borrowers' slots."""
+        queued = self.truth.by_state["queued"]
+        claims = ((job.id, job.claim) for job in queued.values() if job.claim)
+        starts = [Start(name, it.placement, it.plan, it.profile) for name, it in claims]
+        if isinstance(command, Decided) and isinstance(start := command.decision, Start):
+            starts += [start] * (start.job in queued and not queued[start.job].claim)
+        return starts
 
     def _note_adoptions(self) -> None:
         """Attempts that come back from their tickets may be over within the same command."""
@@ -246,6 +263,7 @@ class Checks:
             self._earlier[attempt] = tuple(self._attempts[job.id])
             self._restarts[attempt] = self._restarts_of(job)
             may_run_again = job.spec.restarts or (job.spec.stoppable and job.spec.checkpoint)
+            may_run_again = may_run_again or job.spec.borrow
             self._outlives_faults[attempt] = bool(may_run_again) and not self._is_released(job)
             self._attempts[job.id].append(job.attempt)
 

@@ -4,7 +4,6 @@ from contextlib import closing
 
 from msgspec.structs import replace
 
-from hocket.model.planning import Start
 from hocket.model.pool import Pool
 from hocket.scheduler.core.state.commands import Decided
 from tests.scheduler.simulation.checks import Referee
@@ -77,7 +76,7 @@ class CpuTasks(Referee):
 
     def before(self, command):
         checks, self._overtaken = self._checks, set()
-        if isinstance(command, Decided) and isinstance(start := command.decision, Start):
+        for start in checks.starts:
             for server in start.placement.servers if start.placement.slots else ():
                 tasks = checks.truth.servers[server].tasks
                 self._overtaken |= {(task.job, task.attempt) for task in tasks if not task.slots}
@@ -89,8 +88,11 @@ class CpuTasks(Referee):
 
     def after(self, command, result):
         checks, truth = self._checks, self._checks.truth
+        is_decided = isinstance(command, Decided)  # or else it may have changed for its own reasons
         for name, state in self._staying.items():
-            assert truth.jobs[name].state == state, "P3: a training ended it for good"
+            job = truth.jobs[name]
+            is_ended = job.state != state and (is_decided or "needs its cores" in job.reason)
+            assert not is_ended, "P3: a training ended it for good"
         for name, attempt in self._overtaken:
             if (job := truth.jobs[name]).stop_cause == "eviction" and name not in self._staying:
                 assert job.spec.restarts, "P2: it may not run twice"

@@ -7,6 +7,8 @@ which docs/planner.md gives:
   which lacks room or is waiting for a better place, so that servers are gathered for it.
 - It would be spread over racks, and some job runs whose end may give it a better place.
 - Only a part of its range fits, and some job runs whose end may give it more.
+
+What is lent counts as free for an owner, and no job waits for a borrower.
 """
 
 from collections import Counter
@@ -43,9 +45,12 @@ class IdleRoom(Referee):
 
     def _startable(self) -> list[str]:
         state = self._state
-        if not (queued := list(state.by_state["queued"].values())):
+        if not (queued := [job for job in state.by_state["queued"].values() if not job.claim]):
             return []
-        self._busy = [sum(slots for _, slots in tasks) for tasks in claims_in(state)]
+        self._busy_for = {
+            with_borrowers: [sum(n for _, n in tasks) for tasks in claims_in(state, with_borrowers)]
+            for with_borrowers in (False, True)
+        }
         self._usable = {number for number, server in enumerate(state.servers) if server.usable}
         self._kept_for = {n: job for job in (*queued, *state.placed()) for n in job.room}
         free = {job.id: self._free_for(job) for job in queued}
@@ -59,6 +64,10 @@ class IdleRoom(Referee):
                 startable.append(job.id)
         return startable
 
+    def _busy(self, job: Job) -> list[int]:
+        """By server. To an owner of accelerators, what is lent is idle."""
+        return self._busy_for[job.spec.borrow or not job.spec.accelerators]
+
     def _allowed(self, job: Job) -> set[int]:
         spec, numbers = job.spec, range(len(self._state.servers))
         if (key := (spec.pool, spec.exclude)) not in self._of_pool:
@@ -71,11 +80,11 @@ class IdleRoom(Referee):
     def _free_for(self, job: Job) -> set[int]:
         state, spec = self._state, job.spec
         width = state.ledger.cluster.pool(spec.pool).accelerators_per_server
-        usable = self._allowed(job) & self._usable
+        usable, busy = self._allowed(job) & self._usable, self._busy(job)
         if not spec.accelerators:
-            free = {n for n in usable if has_cores_for(state, job, n, self._busy[n])}
+            free = {n for n in usable if has_cores_for(state, job, n, busy[n])}
         else:
-            free = {n for n in usable if self._busy[n] + min(width, spec.accelerators) <= width}
+            free = {n for n in usable if busy[n] + min(width, spec.accelerators) <= width}
             free = {n for n in free if self._kept_for.get(n, job) is job}
         return free and free - set(job.backoff.avoid) - self._closed_to(job)
 
@@ -84,8 +93,9 @@ class IdleRoom(Referee):
         if not free or not spec.accelerators:
             return len(free) >= spec.servers and most_together(state, list(free)) >= spec.servers
         sizes = job.sizes(cluster)
+        busy = self._busy_for[True]
         is_idle = not any(
-            self._busy[n] or self._kept_for.get(n, job) is not job for n in self._allowed(job)
+            busy[n] or self._kept_for.get(n, job) is not job for n in self._allowed(job)
         )
         by_rack = Counter(cluster.rack_of[number] for number in free)
         most = max(count - count % spec.segment for count in by_rack.values())
@@ -99,7 +109,10 @@ class IdleRoom(Referee):
     def _goes_before(self, rival: Job, job: Job) -> bool:
         is_alike = bool(rival.spec.accelerators) == bool(job.spec.accelerators)
         is_alike &= pool_of(self._state, rival) == pool_of(self._state, job)
-        return is_alike and rival.spec.priority >= job.spec.priority and not rival.backoff.until_s
+        if rival.spec.borrow:
+            return False
+        is_above = job.spec.borrow or rival.spec.priority >= job.spec.priority
+        return is_alike and is_above and not rival.backoff.until_s
 
     def _wanted_by(self, rival: Job, job: Job) -> set[int]:
         """A promised start also counts on servers that are closed to the rival for now."""

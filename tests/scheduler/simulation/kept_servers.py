@@ -42,7 +42,8 @@ class KeptServers:
         for name in self._since:
             if (keeper := state.jobs[name]).state == "queued" and self.may_give_way(keeper, start):
                 self._troubled[name].update(keeper.placement.servers)
-        if isinstance(start, Start) and (job := state.jobs.get(start.job)) and job.is_placed:
+        job = state.jobs.get(start.job) if isinstance(start, Start) else None
+        if job and (job.is_placed or job.claim):
             self._note_start(start)
         keepers = {job.id: job for job in state.by_state["queued"].values() if job.keeps_until_s}
         self._since = {name: it for name, it in self._since.items() if name in keepers}
@@ -67,7 +68,8 @@ class KeptServers:
             self._taken[name].update(servers)
         if start.job not in self._since:
             return
-        before, troubled = job.earlier[-1][1].servers, self._troubled[start.job]
+        before = (job.placement if job.claim else job.earlier[-1][1]).servers
+        troubled = self._troubled[start.job]
         if troubled.isdisjoint(before):
             assert self._taken[start.job].isdisjoint(before), "rooms: another job took its servers"
             assert servers == before, "rooms: it did not restart in place"

@@ -40,6 +40,7 @@ class LatestStarts:
         self._counts = counts
         self._calm, self._troubled_s = False, 0.0
         self._faulty_s = 0.0
+        self._grace_s = 0.0  # the longest of any borrower, for which a promise leaves time
         self.are_waived = False  # for a quota or the calendar; `queueing` has their referees
         self._waived: set[str] = set()  # jobs that had promises then, and still wait
         self._outranked_s: dict[str, float] = {}  # by job, when it last was
@@ -79,7 +80,9 @@ class LatestStarts:
             assert lag_s <= self._calm_lag_s + 0.1, "P14: the uptime fell behind"
 
     def decided(self, state: State, start: Start) -> None:
-        if (job := state.jobs.get(start.job)) and not job.is_placed:
+        if (job := state.jobs.get(start.job)) and job.spec.borrow:
+            return
+        if job and not (job.is_placed or job.claim):
             self._counts["refused starts"] += 1
             now_s = state.ledger.uptime_s
             self._refused.append((now_s, killed_s(job, now_s, start.placement), start.placement))
@@ -98,6 +101,8 @@ class LatestStarts:
             self._ended.append((state.ledger.uptime_s, until_s, job.placement))
         before = {name: it for name, it in self._promised.items() if name not in demoted}
         queued = state.by_state["queued"]
+        graces_s = (job.spec.grace_s for job in queued.values() if job.spec.borrow)
+        self._grace_s = max([self._grace_s, *graces_s])
         self._promised = {
             job.id: job.standing
             for job in queued.values()
@@ -134,6 +139,7 @@ class LatestStarts:
         queued, now_s = state.by_state["queued"], state.ledger.uptime_s
         for job in map(queued.__getitem__, self._promised):
             rivals = (one for one in queued.values() if pool_of(state, one) == pool_of(state, job))
+            rivals = (one for one in rivals if not one.spec.borrow)
             if any(rival.spec.priority > job.spec.priority for rival in rivals):
                 self._outranked_s[job.id] = now_s
         return [
@@ -178,7 +184,7 @@ class LatestStarts:
                 for server in placement.servers:
                     claims[server].append((until_s, len(placement.slots)))
         sure_s = sure_room_s(state, self._as_planned(state, job), claims)
-        return sure_s + state.ledger.cluster.max_delay_s + LAUNCH_S
+        return sure_s + state.ledger.cluster.max_delay_s + LAUNCH_S + self._grace_s
 
     def _as_planned(self, state: State, job: Job) -> Job:
         """The planner may not have heard yet that the job has stopped avoiding some servers."""
@@ -187,7 +193,10 @@ class LatestStarts:
         return job.with_backoff(avoid=tuple(avoided)) if is_recent else job
 
     def _check_first(self, state: State, job: Job, standing: Standing, is_new: bool) -> None:
-        sure_s, latest_s = sure_room_s(state, job, claims_in(state)), _latest_s(standing)
+        sure_s = job.claim.ready_s if job.claim else sure_room_s(state, job, claims_in(state))
+        latest_s = _latest_s(standing)
+        if job.claim and is_new:  # it was promised and started in one round
+            return
         if job.id not in self._due_s:
             self._due_s[job.id] = latest_s if is_new else max(latest_s, sure_s)
             self._counts["latest starts"] += 1

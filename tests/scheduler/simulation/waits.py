@@ -89,7 +89,8 @@ class Waits:
         self._note_adoptions()
         self._check_limits()
         for placed in self._state.placed():
-            if isinstance(command, commands.Decided) and placed.attempt > self._attempts[placed.id]:
+            may_be_new = isinstance(command, commands.Decided) or not placed.restored
+            if may_be_new and placed.attempt > self._attempts[placed.id]:
                 self._attempts[placed.id] = placed.attempt
                 self._check_placed(placed)
 

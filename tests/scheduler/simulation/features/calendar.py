@@ -15,9 +15,9 @@ from hocket.model.calendar_api import NewReservation, ReservationChange
 from hocket.model.job_control import JobUpdate
 from hocket.model.plan import Placement
 from hocket.scheduler.core.state import commands as c
-from tests.scheduler.simulation.features import Feature, start_in
+from tests.scheduler.simulation.features import Feature
 from tests.scheduler.simulation.nodes import START_S
-from tests.scheduler.sure_room import killed_s
+from tests.scheduler.sure_room import killed_s, time_to_leave_s
 
 LOAN_S = 2.0  # in place of a day
 LATE_S = 10.0  # a launch that has taken longer may be called off
@@ -87,6 +87,7 @@ class Calendar(Feature):
     def _closed(self, job, stay_s):
         own, now_s = self._own(job), self.state.ledger.date_s
         others = (it for it in self._entries() if it is not own and it.start_s < now_s + stay_s)
+        others = (it for it in others if it.maintenance or not job.spec.borrow)
         closed = {number for it in others for number in numbers_in(it.servers)}
         if own:
             inside = numbers_in(own.servers) if own.start_s <= now_s else ()
@@ -95,8 +96,8 @@ class Calendar(Feature):
 
     def _stay_s(self, job, placement, asking_s=0.0, may_save=True):
         spec, stay_s = job.spec, killed_s(job, 0.0, placement)
-        leaving_s = max(spec.grace_s, spec.save_limit_s * spec.stoppable) + asking_s
-        if spec.stoppable and self.state.ledger.stops and may_save:
+        leaving_s = time_to_leave_s(spec) + asking_s
+        if spec.borrow or (spec.stoppable and self.state.ledger.stops and may_save):
             return min(stay_s, leaving_s)
         is_lent = spec.restarts and not spec.time_limit_s and job.may_run_again
         return LOAN_S + leaving_s if is_lent else stay_s
@@ -116,7 +117,7 @@ class Calendar(Feature):
         now_s, closed, agreed_s = ledger.date_s + ahead_s, set(), ledger.agreed_origin_s
         due_s = agreed_s and agreed_s + ledger.uptime_s  # had no clock moved since all agreed
         is_heeded = not due_s or abs(now_s - due_s) <= abs(ledger.date_s - due_s)
-        for it in ledger.calendar:
+        for it in (it for it in ledger.calendar if it.maintenance or not job.spec.borrow):
             if it.reason != meant and it.start_s - stay_s < now_s < it.end_s:
                 closed.update(numbers_in(it.servers))
             elif it.reason == meant and is_heeded and not it.start_s <= now_s < it.end_s:
@@ -124,11 +125,8 @@ class Calendar(Feature):
         return closed
 
     def before(self, command):
-        state, self._start = self.state, start_in(command)
-        if self._start and (job := state.jobs.get(self._start.job)) and job.state == "queued":
-            self._was_closed = self._closed(job, self._stay_s(job, self._start.placement))
-        else:
-            self._start = None
+        starts = ((self.state.jobs[it.job], it.placement) for it in self.checks.starts)
+        self._was_closed = {job.id: self._closed(job, self._stay_s(job, at)) for job, at in starts}
 
     def after(self, command, result):
         state = self.state
@@ -137,9 +135,10 @@ class Calendar(Feature):
             if result.job not in self._meant:
                 assert command.user in entry.users, "P18: another's job was let into a reservation"
                 self._meant[result.job] = entry.reason
-        if self._start and (job := state.jobs[self._start.job]).is_placed:
-            assert self._was_closed.isdisjoint(job.placement.servers), "P18: it may not start there"
-            self.checks.counts["starts in a reservation"] += bool(self._own(job))
+        for name, closed in self._was_closed.items():
+            if (job := state.jobs[name]).is_placed:
+                assert closed.isdisjoint(job.placement.servers), "P18: it may not start there"
+                self.checks.counts["starts in a reservation"] += bool(self._own(job))
         for job in state.placed():
             attempt, spec = (job.id, job.attempt), job.spec
             is_late = state.ledger.date_s - job.latest.placed_s > LATE_S

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from hocket.model.sharing import FairShareSettings
 from hocket.scheduler.core.state.commands import SetFairShare, SetQuota, SetShares
-from tests.scheduler.simulation.features import Feature, start_in
+from tests.scheduler.simulation.features import Feature
 
 TENANTS = "default", "vision"
 
@@ -36,17 +36,14 @@ class Quotas(Feature):
 
     def _left(self, tenant):
         tasks = (task for server in self.state.servers for task in server.tasks)
-        held = sum(len(it.slots) for it in tasks if self.state.jobs[it.job].spec.tenant == tenant)
+        specs = ((self.state.jobs[task.job].spec, len(task.slots)) for task in tasks)
+        held = sum(slots for spec, slots in specs if spec.tenant == tenant and not spec.borrow)
         return self.state.ledger.quotas.get(tenant, math.inf) - held
 
-    def before(self, command):
-        self._start = start = start_in(command)
-        if start and not ((job := self.state.jobs.get(start.job)) and job.state == "queued"):
-            self._start = None
-
     def after(self, command, result):
-        if self._start and (job := self.state.jobs[self._start.job]).is_placed:
-            is_within = self._left(job.spec.tenant) >= 0 or not job.placement.slots
+        for job in (self.state.jobs[start.job] for start in self.checks.starts):
+            is_counted = job.is_placed and job.placement.slots and not job.spec.borrow
+            is_within = not is_counted or self._left(job.spec.tenant) >= 0
             assert is_within, "quotas: a tenant was given more than it may hold"
         left = {tenant: self._left(tenant) for tenant in TENANTS}
         for job in self.state.by_state["queued"].values():
@@ -59,11 +56,12 @@ class Quotas(Feature):
     def allows(self, job, accelerators):
         """Its tenant's other waiting jobs may claim the quota first."""
         state, tenant = self.state, job.spec.tenant
-        if not accelerators or tenant not in state.ledger.quotas:
+        if not accelerators or job.spec.borrow or tenant not in state.ledger.quotas:
             return True
         if state.ledger.restored_s and not all(server.usable for server in state.servers):
             return False  # a job that the restore forgot may hold it
         queued = (it for it in state.by_state["queued"].values() if it.id != job.id)
+        queued = (it for it in queued if not (it.spec.borrow or it.claim))
         claimed = sum(it.spec.accelerators for it in queued if it.spec.tenant == tenant)
         return state.held_by[tenant] + claimed + accelerators <= state.ledger.quotas[tenant]
 

@@ -12,7 +12,7 @@ from hocket.scheduler.core.state.commands import (
     Restored,
     TrustKeys,
 )
-from tests.scheduler.simulation.features import Feature, start_in
+from tests.scheduler.simulation.features import Feature
 from tests.scheduler.simulation.waits import held_by_a_restore
 from tests.scheduler.simulation.world import FAULTS_S
 
@@ -79,8 +79,6 @@ class Restores(Feature):
 
     def before(self, command):
         self._held = held_by_a_restore(self.state, command)
-        start = start_in(command)
-        self._was_queued = start and start.job in self.state.by_state["queued"]
 
     def after(self, command, result):
         for name in self._held if isinstance(result, Done) else ():
@@ -88,7 +86,7 @@ class Restores(Feature):
                 self._unreleased.discard(name)
                 self._released.add(name)
                 self.checks.released(name)
-        if self._was_queued and self.state.jobs[name := start_in(command).job].is_placed:
+        for name in (it.job for it in self.checks.starts if self.state.jobs[it.job].is_placed):
             unreleased = name in self._unreleased or (
                 name.partition("_")[0] in self._unreleased and name not in self._released
             )
