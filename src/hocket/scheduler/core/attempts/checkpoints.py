@@ -12,6 +12,7 @@ trainers left, and the first row that holds for any task applies:
     facts                                                         outcome      at its time limit
     it was never started, or was refused a step                   unstarted    it is renewed
     its server was lost, or a fault or a silence spoilt the save  lost         it is renewed
+    a restore forgot its exits, and a later attempt was found     lost         it is renewed
     a trainer left with an error                                  failed       it fails
     a trainer, or a script's trap, was there at the save limit    killed       it fails
     its trainers left well, and then `_WITHOUT_EVIDENCE` applies
@@ -143,6 +144,8 @@ def _judged(state: State, job: Job, tasks: list[EndedTask]) -> Job:
     if outcome == "saved" and (partial := [task for task in tasks if task.exit.may_be_partial]):
         server, why = state.server_name(partial[0].row.server), partial[0].exit.fault
         outcome, fault = "unconfirmed", f"on {server}, {why}"
+    if outcome == "failed" and job.recovered.found and not end.save:  # its exits are made up
+        outcome, fault = "lost", "a restore forgot how that went"
     if outcome in ("failed", "killed") and (broken := hardware.fault(state, job)) is not None:
         outcome, fault = "lost", f"{state.server_name(broken)} had a fault of its hardware"
     if outcome in ("failed", "killed") and (cut := cuts.in_a_late_save(job, tasks)):
