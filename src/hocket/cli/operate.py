@@ -34,7 +34,7 @@ def drain(
     # saved was not measured. It is off because a stop costs about three minutes of a job's servers.
     # Turn it on if the server is needed soon, as before a reboot. See journal/when-a-stop-pays.md.
     move: Annotated[
-        bool, Option("--move", help="Have stoppable jobs save, and run again elsewhere.")
+        bool, Option("--move", help="Have stoppable jobs and borrowers run again elsewhere.")
     ] = False,
     site: SiteFolder = None,
     as_json: AsJson = False,

@@ -63,6 +63,7 @@ class _Said(NamedTuple):
     must_close: bool = False
     stranded: bool = False
     ends_s: float = 0.0
+    kept_s: float = 0.0
 
 
 class Stops:
@@ -80,6 +81,7 @@ class Stops:
         self._is_forced = False  # likewise
         self._timer, self._is_saving = SaveTimer(), False
         self._pace = Pace()
+        self._kept_s = 0.0  # the work until then is in a checkpoint
         self._saved_from_s = 0.0  # while it is parked after a save that began unasked
         self._archives: list[Any] = []  # which it has open while it is parked
         self._signal = WarningSignal()
@@ -123,8 +125,13 @@ class Stops:
             timer.cancel()
 
     def note_saved(self) -> None:
-        """Every process calls this after a save of the job's own, which puts the next off."""
+        """Every process calls this after a save of the job's own, which puts the next off.
+
+        Among jobs that borrow, one that has just saved is evicted first.
+        """
         self._timer.restart()
+        self._kept_s = time.monotonic()
+        self._say(*self._said[:3])
 
     def note_steps_left(self, steps: float) -> None:
         """Lets Hocket plan for the job's end. Call it after each step, at least in rank 0.
@@ -149,6 +156,7 @@ class Stops:
         try:
             yield
             self._timer.note_stall(time.monotonic() - began_s)
+            self._kept_s = began_s
         finally:
             self._is_saving = False
             self._say(*self._said[:3])
@@ -242,7 +250,7 @@ class Stops:
     def _say(self, state: str, ask: int = 0, error: str = "", stranded: bool = False) -> None:
         of_saves = self._is_saving, self._timer.stall_s, self._saved_from_s
         news = _Said(state, ask, error, self._objection, *of_saves, bool(self._archives), stranded)
-        news = news._replace(ends_s=self._pace.ends_s)
+        news = news._replace(ends_s=self._pace.ends_s, kept_s=self._kept_s)
         if self._shim and not self._is_closed and news != self._said:
             self._said = news
             self._shim.send(**news._asdict())

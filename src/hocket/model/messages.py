@@ -408,6 +408,7 @@ class TaskStatus(Struct, frozen=True, omit_defaults=True, gc=False):
     warning: Objection | None = None  # what may be a mistake, as "cause; cure"; none: not said
     save_stall_s: Annotated[float, Meta(ge=0, le=1e6)] = 0.0  # for each save; 0: not measured
     expected_run_s: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # by its trainer; 0: not said
+    saved_run_s: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # of a borrower's run, in a checkpoint
     limit_version: Natural = 0  # of the time limit that its shim has taken, unless it is the first
     ran_s: Duration | None = None  # from its start until now, or its end; none: not measured
     starting: bool = False  # it is listed for a registration, and may be yet to begin

@@ -12,6 +12,7 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts import loans
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands, snapshot
+from tests.scheduler.core.real_agents import Site
 from tests.scheduler.core.test_calendar import OURS, keep_up, maintenance, paper
 from tests.scheduler.invariants import loaded
 
@@ -206,6 +207,26 @@ def test_a_restore_ends_a_claim_and_holds_the_evicted_borrower(site):
     site.report(0, lent, ENDED, boot="again", replaces=desired(site.state, 0).incarnation)
     assert (site.state_of(lent), site.view(owner)) == ("held", JobView(owner))
     assert not site.state.claims_on
+
+
+def test_a_save_whose_exits_a_restore_forgot_is_not_shown_as_failed():
+    site = Site()
+    lent, site.away = site.start(SAVER, 0), {0}
+    site.place(site.submit(OWNER), 0)
+    backup, site.away = site.back_up(), set()
+    site.settle()
+    site.launch(lent, 1)
+    site.restore(backup, away=[0])
+    assert [stop.outcome for stop in site.state.jobs[lent].stops] == ["lost"]
+
+
+def test_an_eviction_loses_only_what_followed_a_save_that_was_told_of(site):
+    lent = site.run(BORROWER, 0)
+    site.wait(100)
+    site.say(0, lent, saved_run_s=70.0)
+    site.place(site.submit(OWNER), 0)
+    site.report(0, lent, ENDED)
+    assert spent(site).evicted_s == 8 * 30
 
 
 def test_borrowed_time_is_no_part_of_a_fair_share(site):

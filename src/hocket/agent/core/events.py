@@ -116,6 +116,7 @@ class TaskTimes(Struct, frozen=True):
     task: TaskId
     save_stall_s: float = 0.0  # for each save after which it trains on
     expected_run_s: float = 0.0  # in all, by the steps that are left
+    saved_run_s: float = 0.0  # so much of its run is in a checkpoint; only a borrower says
 
 
 class TaskTookLimit(Struct, frozen=True):

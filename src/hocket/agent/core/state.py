@@ -114,6 +114,7 @@ class _Task:
     taken_limit: int = 0  # the version that its shim is known to have
     save_stall_s: float = 0.0
     expected_run_s: float = 0.0
+    saved_run_s: float = 0.0
     objection: str | None = None
     warning: str | None = None
     lifetime: Lifetime | None = None
@@ -135,6 +136,7 @@ class _Task:
             limit_version=self.taken_limit if self.taken_limit > 1 else 0,
             save_stall_s=self.save_stall_s,
             expected_run_s=self.expected_run_s,
+            saved_run_s=self.saved_run_s,
             answered_stop=self.answer.stop if self.answer else 0,
             declined=as_line(self.answer.declined, MAX_OBJECTION_LETTERS) if self.answer else "",
             objection=self.objection and as_line(self.objection, MAX_OBJECTION_LETTERS),
@@ -285,8 +287,9 @@ class AgentState:
                 self._tasks[name].held = True
             case TaskAnswered(name, stop) if stop and stop == self._tasks[name].proposed_stop:
                 self._tasks[name].answer = event
-            case TaskTimes(name, stall_s, run_s):
+            case TaskTimes(name, stall_s, run_s, saved_run_s):
                 self._tasks[name].save_stall_s, self._tasks[name].expected_run_s = stall_s, run_s
+                self._tasks[name].saved_run_s = saved_run_s
             case TaskTookLimit(name, version):
                 self._tasks[name].taken_limit = version
             case TaskObjects(name, why):

@@ -65,8 +65,8 @@ class StopLink:
             if report.answered != last.answered:
                 what = f"declines it: {report.declined}" if report.declined else "has prepared"
                 log.info("Stop %d of %s is proposed, and it %s.", report.answered, name, what)
-            times = TaskTimes(name, report.save_stall_s, report.expected_run_s)
-            if times != TaskTimes(name, last.save_stall_s, last.expected_run_s):
+            times = TaskTimes(name, report.save_stall_s, report.expected_run_s, report.saved_run_s)
+            if times != TaskTimes(name, last.save_stall_s, last.expected_run_s, last.saved_run_s):
                 tell(times)
             if report.warning is not None and report.warning != last.warning:
                 tell(TaskWarns(name, report.warning))

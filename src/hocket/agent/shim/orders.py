@@ -85,6 +85,7 @@ class Orders(TypedDict):
     output_wait_s: float  # for its output files, once it has ended well
     save_limit_s: float | None  # none: the job is not stoppable
     silent_peer_s: float  # for which a forced end waits for a silent server, before a warning
+    is_lent: bool  # the job borrows, so nothing may keep it beyond its grace once it must end
     trainer: str  # the name of the program that saves, if the job gave one
     after_save: str  # the job's command of that name, if it gave one
     script_name: str  # under which its batch script was submitted, if it has one

@@ -33,6 +33,7 @@ class Report(NamedTuple):
     is_saving: bool = False  # unasked, and within its save limit
     save_stall_s: float = 0.0  # what such a save takes; 0 until that is known
     expected_run_s: float = 0.0  # by the steps that its trainer says are left; 0: it has not said
+    saved_run_s: float = 0.0  # how much of a borrower's run is in a checkpoint, if it has said
     limit_version: int | None = None  # of its time limit; none: a shim of release 0.3 does not say
 
 

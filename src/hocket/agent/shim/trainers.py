@@ -14,6 +14,7 @@ JSON. A line is the sender's whole state, and nothing is acknowledged.
               "must_close": true                            it has files that a kill would spoil
               "stranded": true                              it lost a peer, and cannot train on
               "ends_s": ...                                 when it expects to end, if it knows
+              "kept_s": ...                                 its work until then is in a checkpoint
     shim      {"ask": N, "force": ..., "left_s": ...}       save and park; with 0, train on
               "save_limit_s": ...                           what any save may take
               "is_final": true                              it is about to be killed
@@ -41,6 +42,7 @@ TRAINERS_VARIABLE = "HOCKET_STOPS"
 MOST_TRAINERS = 256
 MOST_LINE_BYTES = 1 << 16
 END_NEWS_S = 60.0  # between two expected ends, since each is an entry in the scheduler's log
+SAVE_NEWS_S = 60.0  # likewise, between two of a borrower's saves
 _CREDENTIALS = struct.Struct("3i")  # a process id, and its account and group
 
 
@@ -55,6 +57,7 @@ class Registration(NamedTuple):
     must_close: bool = False
     is_stranded: bool = False
     ends_s: float = 0.0  # likewise
+    kept_s: float = 0.0  # likewise
 
 
 @dataclass
@@ -70,6 +73,7 @@ class Trainers:
         self.has_news, self.save_limit_s = False, 0.0
         self._due_s, self._is_final = 0.0, False
         self._ends_s = self._next_end_news_s = 0.0
+        self._kept_s = self._next_save_news_s = 0.0
         self._ask = self._last_ask = 0
         self._is_forcing, self._asked_s = False, 0.0
         self._trainers: dict[socket.socket, _Trainer] = {}
@@ -116,6 +120,14 @@ class Trainers:
         if said_s not in (0.0, self._ends_s) and time.monotonic() >= self._next_end_news_s:
             self._ends_s, self._next_end_news_s = said_s, time.monotonic() + END_NEWS_S
         return self._ends_s
+
+    def kept_s(self) -> float:
+        """When the last of their saves was, by the monotonic clock. 0 until any has said."""
+        with self._lock:
+            said_s = max((it.said.kept_s for it in self._trainers.values() if it.said), default=0.0)
+        if self._kept_s < said_s <= time.monotonic() >= self._next_save_news_s:
+            self._kept_s, self._next_save_news_s = said_s, time.monotonic() + SAVE_NEWS_S
+        return self._kept_s
 
     def answer_of(self, pid: int) -> Registration | None:
         """To the present request.
@@ -213,6 +225,7 @@ class Trainers:
                     bool(said.get("must_close")),
                     bool(said.get("stranded")),
                     ends_s if (ends_s := float(said.get("ends_s", 0))) > 0 else 0.0,
+                    kept_s if (kept_s := float(said.get("kept_s", 0))) > 0 else 0.0,
                 )
                 trainer.said_s = time.monotonic()
             return bool(data) and len(trainer.unfinished) < MOST_LINE_BYTES

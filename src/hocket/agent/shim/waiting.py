@@ -41,8 +41,9 @@ class Waiting:
         self._unpaused_deadline_s = max(self._unpaused_deadline_s, _unpaused_s() + least_s)
 
     def heed_orders(self) -> None:
-        """A cancellation or a shutdown cuts the time down to the job's grace, once."""
-        if not self._has_only_grace and orders_so_far() - {SAVE}:
+        """A cancellation, a shutdown or a borrower's eviction leaves the job only its grace."""
+        harmless = set() if self._orders["is_lent"] else {SAVE}
+        if not self._has_only_grace and orders_so_far() - harmless:
             self._has_only_grace = True
             self.end_within(self._orders["grace_s"])
 

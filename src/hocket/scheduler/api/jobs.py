@@ -408,6 +408,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
             map(replica.state.server_name, job.backoff.avoid if job.state == "queued" else ())
         ),
         room=() if job.keeps_until_s else tuple(map(replica.state.server_name, job.room)),
+        saved_run_s=job.latest.saved_run_s,
         evicts=loan_reasons.evicted_by(replica.state, job),
         keeps=rooms.view(replica.state, job),
         lost_output=job.lost_output,

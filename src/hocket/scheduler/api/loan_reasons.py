@@ -16,13 +16,14 @@ def evicted_by(state: State, job: Job) -> tuple[str, ...]:
 
 def explain(state: State, job: Job, shown: JobDetail) -> Iterator[str]:
     now_s = state.ledger.uptime_s
+    could_evict = job.state == "queued" and not job.spec.borrow and state.borrowed_by.total()
     if claim := job.claim:
         where, left_s = validator.names(state, claim.placement), claim.ready_s - now_s
         when = (
             f"Their grace ends in {words.duration(left_s)}" if left_s >= 1 else "They are overdue"
         )
         yield f"It starts on {where} as soon as they are gone. {when}."
-    elif job.state == "queued" and (left_s := loans.spares_until_s(job) - now_s) > 0:
+    elif could_evict and (left_s := loans.spares_until_s(job) - now_s) > 0:
         yield (
             f"It keeps crashing, so for another {words.duration(left_s)} it takes only idle "
             "accelerators, and evicts no borrower."

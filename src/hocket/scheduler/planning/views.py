@@ -44,6 +44,8 @@ def _request(job: Job, ledger: Ledger) -> Request:
 def _placed(job: Job) -> Placed:
     attempt = job.latest
     placed = Placed(job.placement, attempt.launched_uptime_s, job.plan, job.profile)
+    if attempt.saved_run_s:
+        placed = replace(placed, saved_s=placed.started_s + attempt.saved_run_s)
     if attempt.partly_released or (attempt.rows.gone and not job.placement.slots):
         placed = replace(placed, still_on=tuple(attempt.live_servers))
     if job.state == "stopping":

@@ -214,8 +214,9 @@ def _last_save(job: Job) -> StopOutcome | None:
 
 
 def _with_eviction_booked(state: State, job: Job, cost: Cost) -> Job:
-    """Unless it saved then, all of the attempt counts as lost."""
-    lost_s = 0.0 if _last_save(job) == "saved" else cost.accelerator_s
+    """Unless it saved then, it lost all that followed the last save that it told of."""
+    unsaved_s = max(0.0, cost.accelerator_s - job.latest.saved_run_s * job.latest.accelerators)
+    lost_s = 0.0 if _last_save(job) == "saved" else unsaved_s
     spent, totals = state.ledger.accounts[job.user].spent, job.totals
     spent[job.spec.tenant] = spent[job.spec.tenant].evicted(lost_s)
     return job.with_totals(evictions=totals.evictions + 1, evicted_s=totals.evicted_s + lost_s)

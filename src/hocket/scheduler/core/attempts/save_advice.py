@@ -44,12 +44,14 @@ def _stall_s(job: Job) -> float:
 
 
 def has_news(job: Job, node_rank: int, seen: TaskStatus) -> bool:
-    return node_rank == 0 and seen.save_stall_s not in (0, job.habits.save_stall_s)
+    is_new_stall = seen.save_stall_s not in (0, job.habits.save_stall_s)
+    return node_rank == 0 and (is_new_stall or seen.saved_run_s > job.latest.saved_run_s)
 
 
 def note_report(state: State, task: Task, seen: TaskStatus) -> None:
     if has_news(job := state.jobs[task.job], task.node_rank, seen):
-        state.put_job(job.with_habits(save_stall_s=seen.save_stall_s))
+        job = job.with_attempt(saved_run_s=max(seen.saved_run_s, job.latest.saved_run_s))
+        state.put_job(job.with_habits(save_stall_s=seen.save_stall_s or job.habits.save_stall_s))
 
 
 def count_time(state: State, until_s: float) -> None:

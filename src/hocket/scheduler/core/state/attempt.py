@@ -204,6 +204,7 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     looped: bool = False  # some task has looped often enough to be expected to go on
     last_loop_s: float = 0.0  # while it is hung, about when it last looped
     startup_s: float = 0.0  # until it looped
+    saved_run_s: float = 0.0  # so much of a borrower's run is in a checkpoint, by its trainer
     detours: tuple[Link, ...] = ()  # see `attempts.detours`
     lost_peers: tuple[int, ...] = ()  # the node ranks whose servers were fenced or rebooted
 
