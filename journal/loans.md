@@ -23,12 +23,15 @@ With real processes under load, an owner whose borrowers ignored their signal ra
   20 seeds. They are now settled after each command. That would cost a wide job its width for each exit, so a claim counts the servers that are done.
 - The first schedules let a borrower save for 6 s and leave a child that ignores signals. The checkers take 5 s without a loop for a stall, and such a child
   rightly makes a save `unconfirmed`, so they reported 62 violations that were the schedule's own. It now saves for 3 s with no child, like the other stops. No checker's limit changed.
+- A restore during an eviction showed a good save as failed, as it would have any stop's. The earlier attempt's exits are made up once a later one is found, so its stop is now `lost`.
+- A shim added its wait for a silent peer to the grace, so an owner on the sound server could wait for twice the grace. A borrower's wait now comes out of its grace.
 
 ## Smaller choices
 
 - **A borrower has only its grace to save, at every stop.** Shortening only an eviction's save would need an order that cuts a save already under way.
 - **A job that keeps crashing pauses its evictions.** Its backoff already counts early failures, so the pause is derived from that, and needs no record and nothing of the planner.
   Keeping borrowers off its servers instead would idle them for a job that may never run.
+- **A borrower's last save is what the library says,** at most once a minute. Watching a plain job's files was not tried: it names no checkpoint, and a scan can hang on a shared disk.
 - **No QOS borrows until an operator names one.** Scripts that say `--qos=scavenger` run today, and would begin to be killed.
 - **Borrowed time is no part of a fair share,** or a sweep on idle servers would put its team's trainings behind.
 - **The private loans of CPU jobs and of the calendar stay.** Both are given to any job with restarts, without its asking, so replacing them by `--borrow` would leave those jobs waiting
