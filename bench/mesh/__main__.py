@@ -29,6 +29,7 @@ def runs_for(parts: list[str], seed: int, steps: int) -> dict[str, Callable[[], 
         runs["best_fit"] = partial(placing.run, "best-fit", seed, steps)
     if "matrix" in parts:
         runs["matrix"] = partial(matrix.run, seed, steps)
+        runs["tapped_matrix"] = partial(matrix.run, seed, steps, tapped=True)
     return runs
 
 
@@ -36,6 +37,7 @@ def headlines(results: dict[str, Figures]) -> Figures:
     figures = {}
     if "matrix" in results:
         figures["matrix_right"] = min(results["matrix"].values())
+        figures["tapped_matrix_right"] = min(results["tapped_matrix"].values())
     if "hocket" in results:
         seconds = [f"{name}_second_ms" for name in placing.JOBS]
         for figure, arm in ("placed_gain", "hocket"), ("tapped_gain", "tapped"):

@@ -1,11 +1,11 @@
-"""The matrix that the scheduler has from a job's report, against the counters of its sockets."""
+"""The matrix that the scheduler has from a job's report or taps, against its sockets' counters."""
 
 import re
 import subprocess
 from collections import Counter
 
 from bench.matrices import agreement, matrix_of
-from bench.mesh.jobs import WARM_UP_STEPS, submit, unseen_lab
+from bench.mesh.jobs import WARM_UP_STEPS, submit, tap_gloo, unseen_lab
 from bench.torch import next_steps_ms
 from hocket.lab import wiring
 from hocket.lab.fabric import tool
@@ -20,12 +20,14 @@ JOBS = {  # servers, and options
 }
 
 
-def run(seed: int, steps: int) -> dict[str, float]:
+def run(seed: int, steps: int, tapped: bool = False) -> dict[str, float]:
     """Runs the jobs one after another, and compares each one's two matrices."""
     figures = {}
     with unseen_lab(2, 2, accelerators=PROCESSES) as (lab, client):
+        if tapped:
+            tap_gloo(client, holding=False)
         for name, (servers, options) in JOBS.items():
-            job = submit(client, servers, f"{options} --seed={seed}")
+            job = submit(client, servers, f"{options} --seed={seed}" + " --unmodified" * tapped)
             next_steps_ms(client, [job], WARM_UP_STEPS)
             before = _acknowledged(lab)
             next_steps_ms(client, [job], steps)

@@ -10,7 +10,7 @@ from hocket.gate import Gate, Timing
 from hocket.gate.channel import CHANNEL_BYTES, TIMING_BYTES, pack_timing
 from hocket.gate.finder import Marker, Runs
 from hocket.gate.rule import MOST_LOSS
-from tests.gate.made_up_traffic import START_US, transfer
+from tests.gate.made_up_traffic import DDP, START_US, traffic, transfer
 
 COMPUTE_MS, BURST_MS, BYTES = 400, 200, 10**7
 PLAN = Timing(1, 618.0, 100.0, 30.0, 600.0, 200.0)
@@ -131,8 +131,19 @@ def test_a_job_whose_loops_are_no_longer_alike_is_not_held():
 
 
 def test_compute_that_goes_on_in_a_hold_does_not_shorten_the_loop():
-    job = timed(Tapped(hides_holds=True))
+    job = Tapped(hides_holds=True)
+    for late_ms in 0, 0, 80, 0:  # a late marker hides as much
+        job.loop(COMPUTE_MS + late_ms, BURST_MS - late_ms)
+    timed(job)
     for _ in range(60):
         job.loop(COMPUTE_MS)
     assert all(it.took_turn for it in job.loops[-20:])
     assert fmean(it.compute_ms + it.burst_ms for it in job.loops[-20:]) == pytest.approx(600)
+
+
+def test_a_marker_that_is_taken_up_within_a_burst_does_not_shorten_it():
+    transfers, runs = traffic([DDP] * 5), Runs()
+    follower = MarkedLoops(Marker(1, 100_000, 600_000, 8e6, 1.0, True), False, None)
+    loops = follower.add(runs.add(transfers[:20]), ())
+    loops += follower.add(runs.add(transfers[20:]), [(0, each) for each in transfers[20:]])
+    assert [loop.burst_ms for loop in loops] == [pytest.approx(211, abs=15)] * 3

@@ -35,7 +35,7 @@ from hocket.agent.timeouts import (
     TAP_LOOK_S,
 )
 from hocket.gate import channel
-from hocket.gate.channel import Followed, Loop
+from hocket.gate.channel import Followed, Loop, Timing
 from hocket.gate.finder import LEAST_LOOPS, SAME_LOOP, Marker, Runs, confirm_marker, find_marker
 from hocket.gate.tap_file import Order
 
@@ -111,9 +111,11 @@ class Follower:
             return Order()
         self._recent += loops.add(new_runs, transfers)
         self._write_loops()
-        if timing := channel.unpack_timing(os.pread(self._gate_file, channel.TIMING_BYTES, 0)):
-            loops.follow(timing, time.time_ns() // 1000)
+        loops.follow(self._timing(), time.time_ns() // 1000)
         return loops.order() if self._may_hold() else Order()
+
+    def _timing(self) -> Timing:
+        return channel.unpack_timing(os.pread(self._gate_file, channel.TIMING_BYTES, 0)) or Timing()
 
     def _may_hold(self) -> bool:
         is_allowed = self._has_burst
@@ -174,15 +176,18 @@ class Follower:
         return found if found and _has_loop_of(found, agreed) else None
 
     def _begin(self, marker: Marker | None) -> None:
-        """The latest loops are still in the runs, and are counted too."""
+        """The latest loops are still in the runs. Those that were not reported are counted too."""
         if marker is None:
             return
-        since_us = time.time() * 1e6 - (ENDS_TOLD + 2) * marker.loop_us
+        self._written_ms = min(self._written_ms, time.time() * 1000)
+        since_us = max(
+            time.time() * 1e6 - (ENDS_TOLD + 2) * marker.loop_us, 1000 * self._written_ms
+        )
         runs = [run for run in self._runs.in_order() if run.ready_us > since_us]
         self._loops = MarkedLoops(marker, self._traffic.hides_holds, self._loops)
+        self._loops.follow(self._timing(), 0)
         self._recent.clear()
         self._recent += self._loops.add(runs, ())
-        self._written_ms = min(self._written_ms, time.time() * 1000)
         self._offset = None
         self._has_burst, self._word_at_s, self._word_pause_s = marker.has_burst, 0.0, FIRST_WORD_S
 

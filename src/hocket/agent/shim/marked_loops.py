@@ -14,6 +14,7 @@ from collections import deque
 from collections.abc import Iterable
 from copy import copy
 from operator import attrgetter
+from statistics import median
 from typing import NamedTuple
 
 from hocket.gate import rule
@@ -50,7 +51,7 @@ class MarkedLoops:
         self._burst_ms = 0.0
         self._loops = 0
         self._loop_bytes = deque[float](maxlen=_LOOPS_JUDGED)
-        self._unheld_bursts_ms = deque[float](maxlen=_UNHELD_KEPT)
+        self._unheld = deque[Loop](maxlen=_UNHELD_KEPT)
         if earlier:  # a new marker forgives no debt
             new, old = self._pacing, earlier._pacing
             new.credit_periods, new.spell_turns = min(0.0, old.credit_periods), old.spell_turns
@@ -58,8 +59,7 @@ class MarkedLoops:
 
     @property
     def loop_bytes(self) -> float:
-        latest = sorted(self._loop_bytes) or [self.marker.loop_bytes]
-        return latest[len(latest) // 2]
+        return median(self._loop_bytes or [self.marker.loop_bytes])
 
     @property
     def fits(self) -> bool:
@@ -124,7 +124,7 @@ class MarkedLoops:
         self._loops += 1
         self._loop_bytes.append(sent_bytes)
         if not loop.took_turn:
-            self._unheld_bursts_ms.append(loop.burst_ms)
+            self._unheld.append(loop)
         return [loop]
 
     def _timing_at(self, at_us: float) -> Timing:
@@ -140,7 +140,20 @@ class MarkedLoops:
         for each in sorted(self._arrivals, reverse=True):
             if runs[0].ready_us <= each.ready_us <= ended_us:
                 firsts[each.process] = each
-        return max(firsts.values(), default=Arrival(runs[0].ready_us, 0, 0))
+        if any(each.ready_us == runs[0].ready_us for each in firsts.values()):
+            return max(firsts.values())
+        return Arrival(runs[0].ready_us, 0, 0)  # it began before the marker was known
+
+    def _hidden_ms(self, hold_ms: float, burst_ms: float) -> float:
+        """How much of a hold cost nothing, since the compute within the burst went on.
+
+        Such a burst seems shorter than any that was not held. One whose marker came late does too.
+        """
+        if not (self._hides_holds and hold_ms and self._unheld):
+            return 0.0
+        usual_ms = median(it.compute_ms for it in self._unheld)
+        least_ms = min(it.burst_ms + max(0.0, it.compute_ms - usual_ms) for it in self._unheld)
+        return min(hold_ms, max(0.0, least_ms - burst_ms))
 
     def _pass(self, pacing: Pacing, runs: list[Run], sent_bytes: float, next_us: int) -> Loop:
         """Takes the rule through one loop, as a gate would have."""
@@ -158,9 +171,8 @@ class MarkedLoops:
         elif go_ms > began_ms + _ON_TIME_MS:  # the order came too late
             pacing.last_turn = NO_TURN
         drift_ms, skips = rule.lateness(pacing, began_ms, last_turn)
-        if self._hides_holds and self._unheld_bursts_ms:
-            hidden_ms = min(hold_ms, max(0.0, min(self._unheld_bursts_ms) - burst_ms))
-            hold_ms, burst_ms = hold_ms - hidden_ms, burst_ms + hidden_ms
+        hidden_ms = self._hidden_ms(hold_ms, burst_ms)
+        hold_ms, burst_ms = hold_ms - hidden_ms, burst_ms + hidden_ms
         if before_ms:
             rule.pause_ms(pacing, ended_ms, ended_ms - before_ms)
             rule.count_loop(pacing, ended_ms, ended_ms - before_ms, compute_ms, burst_ms)
