@@ -159,7 +159,7 @@ def score(
 
 
 def workload(
-    preset: Annotated[str, typer.Argument(help=f"`random`, or one of {', '.join(PRESETS)}.")],
+    preset: Annotated[str, typer.Argument(help=f"`random`, `teams`, or one of {', '.join(PRESETS)}.")],
     out: Annotated[Path, typer.Option(help="A folder for cluster.toml and jobs.jsonl.")],
     seed: Seed = 0,
     racks: Annotated[int | None, typer.Option(min=1, max=10_000)] = None,
@@ -178,12 +178,13 @@ def workload(
     """Make a workload from a preset. The options override it."""
     from hocket.sim.generator import generate
     from hocket.sim.sites import random_preset
+    from hocket.sim.team_sites import team_preset, with_teams
     from hocket.sim.workload import save_workload
 
-    if preset not in (*PRESETS, "random"):
+    if preset not in (*PRESETS, "random", "teams"):
         raise typer.BadParameter(f"{preset} is not a preset; there are {', '.join(PRESETS)}")
     chosen = _with(
-        PRESETS.get(preset) or random_preset(seed),
+        PRESETS.get(preset) or (team_preset if preset == "teams" else random_preset)(seed),
         racks=racks,
         servers_per_rack=servers_per_rack,
         spines=spines,
@@ -193,7 +194,7 @@ def workload(
         load=load,
         measured_h=hours,
     )
-    made = generate(chosen, seed)
+    made = (with_teams if preset == "teams" else generate)(chosen, seed)
     save_workload(made, out)
     note(f"Wrote {len(made.jobs):,} jobs for {made.cluster.servers:,} servers to {out}.")
 

@@ -32,8 +32,11 @@ ENDLESS_SHARE = 1 / 7  # of the site
 
 def team_site(seed: int) -> Workload:
     """No job declares anything, and no flows are seen. Every other site has faults."""
-    preset = replace(random_preset(seed), load=LOAD, stoppable_share=0.0)
-    return with_teams(preset, seed, has_faults=seed % 2 == 1)
+    return with_teams(team_preset(seed), seed, has_faults=seed % 2 == 1)
+
+
+def team_preset(seed: int) -> Preset:
+    return replace(random_preset(seed), load=LOAD, stoppable_share=0.0)
 
 
 def with_teams(preset: Preset, seed: int, has_faults: bool = False) -> Workload:
