@@ -90,9 +90,6 @@ class Borrowers:
             if self.running.get(job.request.name) is job:
                 self.rows["claims"][self._row_of[job.request.name]] -= 1
 
-    def saved_s(self, name: str) -> float:
-        return float(self.rows["saved_s"][self._row_of[name]])
-
     def is_leaving(self, name: str) -> bool:
         row = self.rows[self._row_of[name]]
         return bool(row["is_leaving"] or row["claims"])

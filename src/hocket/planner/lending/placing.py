@@ -34,8 +34,6 @@ GROWTH = 1.0  # and so much more once the servers have stood idle for as long as
 SHARPNESS = 4.0  # one expected to need half its grace to save fails to once in 2**this times
 SLACK_S = 0.5  # a save that ends so near its limit was cut short
 SAVER = 4.0  # times its size, in the order of starts: one that can save is cheap to evict
-EXPOSED_S = 1e12
-FILL = 0
 REST_S = 240.0  # for which nothing is tried again while nothing changes
 
 
@@ -55,7 +53,6 @@ class PlacingLender(Lender):
         self.departures = placer.borrowed = Departures(len(slots.rack_of), slots.width)
         self._vacant_since_s = np.zeros(0)  # by server; infinite unless it is vacant
         self._has_saved: dict[str, bool] = {}  # by job, whether its last save was in time
-        self._unsaved_s: dict[str, float] = {}  # likewise, the most that it has lost at once
         self._priced = self._told = 0
         self._tried: tuple[object, float] = None, -math.inf  # where and when nobody could start
 
@@ -66,7 +63,6 @@ class PlacingLender(Lender):
         if not view.request:
             self._estimator.forget(view.job)
             self._has_saved.pop(view.job, None)
-            self._unsaved_s.pop(view.job, None)
 
     def grow(self) -> None:
         super().grow()
@@ -90,17 +86,11 @@ class PlacingLender(Lender):
 
     def _rank(self, request: Request) -> tuple[float, ...]:
         priority, size, *rest = super()._rank(request)
-        exposed_s = self._unsaved_s.get(request.name, 0.0)
-        worth = SAVER if request.save_limit_s else 1 / (1 + exposed_s / EXPOSED_S) ** 2
-        return priority, size * worth, *rest
+        return priority, size * (SAVER if request.save_limit_s else 1.0), *rest
 
     def _start_one(self, jobs: list[Request], vacant: Flags, vacant_slots: Ints) -> Job | None:
         self._priced = 0
         self.window.hold(jobs, self._now_s)
-        if FILL:
-            sizes = [self._slots.servers_for(job.accelerators) for job in jobs]
-            left = _left_over(sizes, int(vacant.sum()))
-            jobs = sorted(jobs, key=lambda it: (-it.priority, left.get(self._slots.servers_for(it.accelerators), 0)))
         return super()._start_one(jobs, vacant, vacant_slots)
 
     def _try(self, request: Request, offered: ByRack) -> Job | None:
@@ -176,9 +166,6 @@ class PlacingLender(Lender):
         return float(1 / (1 + needed**-SHARPNESS))
 
     def _end(self, job: Job, ended: Ended | None) -> None:
-        if ended and ended.how == "evicted":
-            name, lost_s = job.request.name, ended.stopping_s - self.borrowers.saved_s(job.request.name)
-            self._unsaved_s[name] = max(lost_s, self._unsaved_s.get(name, 0.0))
         super()._end(job, ended)
         self._tracker.gone(job.request.name)
         self.departures.ended(job.placement, ended.at_s if ended else self._now_s)
@@ -187,15 +174,3 @@ class PlacingLender(Lender):
             self._has_saved[job.request.name] = is_in_time
             ended = ended if is_in_time else None  # which says only that it needs longer
         self._estimator.learn_end(job.request, job.started_s, ended)
-
-
-def _left_over(sizes: list[int], room: int) -> dict[int, int]:
-    """By size, the fewest servers that stay vacant if a job of that size starts, and then others."""
-    left: dict[int, int] = {}
-    for first in set(sizes) if room < min(sum(sizes), 512) else ():
-        sums, others = 1 << first, list(sizes)  # a bit for each number that some jobs add up to
-        others.remove(first)
-        for size in others:
-            sums |= (sums << size) & ((2 << room) - 1)
-        left[first] = max(0, room + 1 - sums.bit_length())
-    return left
