@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from hocket.model.job import Request
 from hocket.model.mesh import mesh_of
 from hocket.model.plan import Placement
-from hocket.model.planning import JobView, Placed, SiteView, Waiting
+from hocket.model.planning import Ended, JobView, Placed, SiteView, Waiting
 from tests.planner.driver import Driver, loop, one_spine
 from tests.planner.views import queued, quota_of
 
@@ -132,6 +132,44 @@ def test_a_borrower_waits_for_no_better_place_if_all_that_it_may_use_is_vacant()
     exclude = ",".join(map(site.cluster.server_name, (0, 1, 4, 5)))
     site.tell(queued(replace(ring("a", 4), borrow=True, exclude=exclude)))
     assert sorted(site.placements["a"].servers) == [2, 3, 6, 7]
+
+
+@pytest.mark.parametrize(("priority", "evicted"), [(0, ["small"]), (1, [])])
+def test_a_small_borrower_makes_way_once_vacant_servers_have_stood_idle(priority, evicted):
+    site = Driver(one_spine(1, 8))
+    site.tell(lent("small", [0], priority=priority), queued(borrower("wide", 64)))
+    assert not site.stops
+    site.tell(after_s=300)
+    assert [each.job for each in site.stops] == evicted
+    if evicted:
+        site.tell(queued(borrower("another")), after_s=60)
+        site.tell(queued(borrower("small", stoppable=True, save_limit_s=120.0)), after_s=60)
+        assert set(site.placements) == {"wide"}
+
+
+def test_a_small_borrower_moves_so_that_scattered_slots_can_be_used():
+    site = Driver(one_spine(1, 2))
+    small = lent("small", [0], slots=[0])
+    site.tell(small, lent("seven", [1], slots=range(7)), queued(borrower("whole")))
+    site.tell(after_s=300)
+    assert [each.job for each in site.stops] == ["small"]
+    site.tell(queued(small.request), after_s=120)
+    assert (site.placements["whole"].servers, site.placements["small"].servers) == ((0,), (1,))
+
+
+def test_a_borrower_that_can_save_starts_before_one_that_cannot():
+    site = Driver(one_spine(1, 2))
+    saver = borrower("saver", 16, submit_s=1.0, stoppable=True, save_limit_s=120.0)
+    site.tell(queued(borrower("older", 16)), queued(saver), after_s=1)
+    assert set(site.placements) == {"saver"}
+
+
+def test_a_borrower_that_was_killed_while_it_saved_is_not_taken_to_save_again():
+    site, saver = Driver(one_spine(1, 2)), {"stoppable": True, "save_limit_s": 120.0}
+    site.tell(lent("slow", [0], **saver), lent("other", [1], saved_s=4.5 * HOUR_S))
+    site.tell(queued(borrower("slow", **saver), ended=Ended("saved", 220, 100)), after_s=220)
+    site.tell(queued(Request("owner", 8)), after_s=5 * HOUR_S)
+    assert site.evicted == ["other"]
 
 
 def test_a_latest_start_leaves_time_for_an_eviction():

@@ -60,11 +60,19 @@ def test_an_evicted_job_keeps_only_what_it_has_saved(policy, habits, leaves_s, k
     assert replay(workload, result.playback.events).score.goodput == pytest.approx(summary.goodput)
 
 
-def test_the_planner_hears_of_saves_and_evicts_by_them():
-    saver = replace(BORROWER, name="saver", checkpoint_s=990)
+@pytest.mark.parametrize(("says_it_saved", "evicted"), [(True, "saver"), (False, "borrower")])
+def test_the_planner_evicts_by_the_saves_that_it_can_know_of(says_it_saved, evicted):
+    saver = replace(BORROWER, name="saver", checkpoint_s=990, says_it_saved=says_it_saved)
     younger = replace(BORROWER, submit_s=500)
     result = simulate(site(saver, younger, OWNER, servers=2), "hocket", stride=1)
-    assert (1000, Evicted, "saver") in moments(result)
+    assert (1000, Evicted, evicted) in moments(result)
+
+
+@pytest.mark.parametrize(("grace_s", "is_advised"), [(30, True), (100, False)])
+def test_a_borrower_that_may_not_save_in_its_grace_is_advised_to_save_often(grace_s, is_advised):
+    job = replace(BORROWER, save_s=40, grace_s=grace_s, checkpoint_s=3600)
+    start = simulate(site(job), "hocket", stride=1).playback.events[0]
+    assert (start.checkpoint_s is not None and start.checkpoint_s < 600) == is_advised
 
 
 def test_a_borrower_that_is_hit_while_it_leaves_holds_its_slots_until_it_fails():

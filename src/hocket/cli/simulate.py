@@ -159,7 +159,9 @@ def score(
 
 
 def workload(
-    preset: Annotated[str, typer.Argument(help=f"`random`, `teams`, or one of {', '.join(PRESETS)}.")],
+    preset: Annotated[
+        str, typer.Argument(help=f"`random`, `teams`, or one of {', '.join(PRESETS)}.")
+    ],
     out: Annotated[Path, typer.Option(help="A folder for cluster.toml and jobs.jsonl.")],
     seed: Seed = 0,
     racks: Annotated[int | None, typer.Option(min=1, max=10_000)] = None,

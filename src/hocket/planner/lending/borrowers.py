@@ -13,7 +13,6 @@ from hocket.planner.job import Job
 from hocket.planner.slots import Slots
 
 NOBODY = 0  # the row of a slot that is not lent, which costs nothing
-
 _ROW = np.dtype(
     [
         ("size", float),  # the servers' worth of accelerators that it holds
@@ -106,7 +105,8 @@ class Borrowers:
     def costs_s(self, now_s: float) -> Floats:
         """By row, in server-seconds: its time to leave and to load again, and its lost work."""
         rows = self.rows
-        lost_s = rows["risk"] * (now_s - rows["saved_s"]).clip(0) + rows["leave_s"] + rows["load_s"]
+        unsaved_s = (now_s - rows["saved_s"]).clip(0)
+        lost_s = rows["risk"] * unsaved_s + rows["leave_s"] + rows["load_s"]
         stays = ~rows["is_leaving"] & (rows["claims"] == 0)
         return np.asarray(rows["size"] * lost_s * stays)
 

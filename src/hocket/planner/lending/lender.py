@@ -106,6 +106,10 @@ class Lender:
         slots, vacant = self._slots, self.borrowers.vacant()
         vacant_slots = self.borrowers.vacant_slots()
         most = max(int(vacant.sum()) * slots.width, int(vacant_slots.max()))
+        return self._start_one(self._allowed(most, most_grace_s), vacant, vacant_slots)
+
+    def _allowed(self, most: int, most_grace_s: float) -> list[Request]:
+        """In order, the foremost that may start on so many accelerators."""
         front = self._front() if most else []
         sized = (it.up_to(min(most, self._allowance(it))) for it in front if it.fewest <= most)
         allowed = [
@@ -113,7 +117,7 @@ class Lender:
             for each in sized
             if each.accelerators <= self._allowance(each) and each.grace_s <= most_grace_s
         ]
-        return self._start_one(sorted(allowed, key=self._rank), vacant, vacant_slots)
+        return sorted(allowed, key=self._rank)
 
     def _front(self) -> list[Request]:
         return self.queue.front(DEPTH)

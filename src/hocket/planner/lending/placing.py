@@ -2,6 +2,8 @@
 
 A place costs what the borrower would lose there and what it would inflict on its neighbours' links.
 Idle servers make nothing, so a borrower accepts more of that the longer they have stood idle.
+Borrowers that can save start first: owners come and go, and those are the cheapest to evict.
+journal/placing-borrowers.md has what each rule gains, and those that gained nothing.
 """
 
 import math
@@ -20,6 +22,7 @@ from hocket.planner.estimation.estimator import Estimator
 from hocket.planner.estimation.run_times import Departures
 from hocket.planner.job import Job
 from hocket.planner.lending.by_rack import ByRack
+from hocket.planner.lending.clearing import Clearer
 from hocket.planner.lending.lender import Lender
 from hocket.planner.network.features import Features
 from hocket.planner.packing.window import Entry, Window
@@ -30,7 +33,6 @@ from hocket.planner.tracking import Tracker
 
 PRICED = 12  # borrowers whose places are priced for one start
 TOLERANCE = 0.05  # of its time: what a borrower accepts to lose and inflict, beyond its least
-GROWTH = 1.0  # and so much more once the servers have stood idle for as long as it would run
 SHARPNESS = 4.0  # one expected to need half its grace to save fails to once in 2**this times
 SLACK_S = 0.5  # a save that ends so near its limit was cut short
 SAVER = 4.0  # times its size, in the order of starts: one that can save is cheap to evict
@@ -53,6 +55,7 @@ class PlacingLender(Lender):
         self.departures = placer.borrowed = Departures(len(slots.rack_of), slots.width)
         self._vacant_since_s = np.zeros(0)  # by server; infinite unless it is vacant
         self._has_saved: dict[str, bool] = {}  # by job, whether its last save was in time
+        self.clearer = Clearer(slots, self.borrowers, self._open_to, self._risk, self._lost_on)
         self._priced = self._told = 0
         self._tried: tuple[object, float] = None, -math.inf  # where and when nobody could start
 
@@ -72,13 +75,27 @@ class PlacingLender(Lender):
 
     def starts(self, now_s: float, most_grace_s: float) -> Iterator[Job]:
         (tried, tried_s), self.busy = self._tried, False
-        if self.queue and (tried != self._scenery() or abs(now_s - tried_s) >= REST_S):
-            since_s = lengthened(self._vacant_since_s, len(self._slots.rack_of), np.inf)
-            self._vacant_since_s = np.where(
-                self.borrowers.vacant(), since_s.clip(max=now_s), np.inf
-            )
-            yield from super().starts(now_s, most_grace_s)
-            self._tried = None if self.busy else self._scenery(), now_s
+        is_due = tried != self._scenery() or abs(now_s - tried_s) >= REST_S
+        if not (self.queue and is_due) or self.clearer.is_under_way(now_s):
+            return
+        since_s = lengthened(self._vacant_since_s, len(self._slots.rack_of), np.inf)
+        self._vacant_since_s = np.where(self.borrowers.vacant(), since_s.clip(max=now_s), np.inf)
+        yield from super().starts(now_s, most_grace_s)
+        self._tried, self.clearer.for_job = (None if self.busy else self._scenery(), now_s), None
+        if not self.busy and self.clearer.is_due(self._vacant_since_s, now_s):
+            waiting = self._allowed(self._slots.idle_servers * self._slots.width, most_grace_s)
+            self.clearer.clear(waiting, self._vacant_since_s, now_s)
+        if not self.busy:
+            self.clearer.gather(self._allowed(self._slots.width, most_grace_s), now_s)
+
+    def _lost_on(self, request: Request, offered: ByRack) -> float:
+        """In servers' worth of time, beyond the least that it could."""
+        entry = Entry(request, self._slots.servers_for(request.accelerators))
+        if entry.servers <= offered.counts.max():
+            return 0.0
+        shape = self.window.shape(entry)
+        drafts = self._placer.drafts(shape, self._placer.holes(offered.counts), 2)
+        return drafts[0].lost - shape.sure_loss * entry.servers if drafts else math.inf
 
     def _scenery(self) -> object:
         others = dict(self.limits), dict(self.lent_elsewhere), self._calendar.entries
@@ -86,7 +103,8 @@ class PlacingLender(Lender):
 
     def _rank(self, request: Request) -> tuple[float, ...]:
         priority, size, *rest = super()._rank(request)
-        return priority, size * (SAVER if request.save_limit_s else 1.0), *rest
+        size *= SAVER if request.save_limit_s else 1.0
+        return priority, request.name != self.clearer.for_job, size, *rest
 
     def _start_one(self, jobs: list[Request], vacant: Flags, vacant_slots: Ints) -> Job | None:
         self._priced = 0
@@ -114,15 +132,15 @@ class PlacingLender(Lender):
         return self._start_as(request, shape.job, candidate)
 
     def _accepts(self, entry: Entry, offered: ByRack, lost: float) -> bool:
-        if offered.counts.sum() == np.count_nonzero(
-            self._open_to(entry.request) & self._slots.usable()
-        ):
-            return True  # no better place can come
-        since_s = np.partition(self._vacant_since_s, entry.servers // 2)[entry.servers // 2]
-        excess = lost / entry.servers - self.window.fair(entry).sure_loss
-        return bool(
-            excess <= TOLERANCE + GROWTH * (self._now_s - since_s) / self.window.run_s(entry)
+        request, half = entry.request, entry.servers // 2
+        is_all_vacant = (
+            offered.counts.sum() == (self._open_to(request) & self._slots.usable()).sum()
         )
+        if is_all_vacant or request.name == self.clearer.for_job:
+            return True
+        stood_s = self._now_s - np.partition(self._vacant_since_s, half)[half]
+        excess = lost / entry.servers - self.window.fair(entry).sure_loss
+        return bool(excess <= TOLERANCE + stood_s / self.window.run_s(entry))
 
     def _start(self, request: Request, servers: list[int]) -> Job:
         features = self._estimator.features(request)
@@ -160,9 +178,9 @@ class PlacingLender(Lender):
         """The chance that it would not save in time. That is a guess until it has been evicted."""
         if not request.save_limit_s:
             return 1.0
-        needed = self._estimator.save_s(request) / request.save_limit_s
         if request.name in self._has_saved:
             return 0.0 if self._has_saved[request.name] else 1.0
+        needed = self._estimator.save_s(request) / request.save_limit_s
         return float(1 / (1 + needed**-SHARPNESS))
 
     def _end(self, job: Job, ended: Ended | None) -> None:

@@ -23,7 +23,7 @@ from hocket.planner.slots import Slots
 
 SHARED_TRIED = 32  # part-used servers, for a job that is smaller than one
 AS_GOOD = 0.05  # of its time: a place that loses no more than this beyond the best
-WEIGHT = 1.0
+WEIGHT = 2.0  # of what evictions cost, against the placer's guess at what later jobs would lose
 TIE = 0.01  # of the prices, in the draft that seeks the best place for the network
 ALONE = 2  # borrowers that are tried, of those that would free enough alone
 
