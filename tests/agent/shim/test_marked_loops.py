@@ -147,3 +147,19 @@ def test_a_marker_that_is_taken_up_within_a_burst_does_not_shorten_it():
     loops = follower.add(runs.add(transfers[:20]), ())
     loops += follower.add(runs.add(transfers[20:]), [(0, each) for each in transfers[20:]])
     assert [loop.burst_ms for loop in loops] == [pytest.approx(211, abs=15)] * 3
+
+
+def test_a_process_that_is_late_is_not_held_for_the_next_turn_and_stands_for_its_server():
+    job = timed(Tapped())
+    for _ in range(30):
+        job.loop(COMPUTE_MS)
+    ready_us = job.now_us + 1000 * COMPUTE_MS
+    turn_us = job.follower.order().release_us(ready_us)
+    first = transfer(1, BYTES // 2, ready_us, turn_us + 5000, turn_us - ready_us)
+    job.follower.add(job.runs.add([first]), [(0, first)])
+    assert job.follower.order().release_us(turn_us + 9000) == turn_us + 9000
+    late = transfer(1, BYTES // 2, turn_us + 9000, job_us := turn_us + 200_000)
+    job.follower.add(job.runs.add([late]), [(1, late)])
+    job.now_us = job_us
+    job.loop(COMPUTE_MS)
+    assert (job.loops[-1].hold_ms, round(job.loops[-1].drift_ms)) == (0, 9)

@@ -160,7 +160,7 @@ class MarkedLoops:
         ended_us = self._end_us(runs, sent_bytes, next_us)
         ready_us, held_us, _ = self._slowest(runs, ended_us)
         ready_ms, hold_ms, ended_ms = ready_us / 1000, held_us / 1000, ended_us / 1000
-        began_ms, before_ms = ready_ms + hold_ms, self._ended_us / 1000
+        began_ms, before_ms = ready_ms + hold_ms, min(self._ended_us, ready_us) / 1000
         compute_ms, burst_ms = ready_ms - before_ms, max(0.0, ended_ms - began_ms)
         if (timing := self._timing_at(ready_us + held_us)) != self._timing:
             _follow(pacing, timing)
