@@ -4,7 +4,7 @@ Each kind of job has a lab with flows unseen, and these jobs, all of two servers
 
     tapped   two that share the link between two racks, and differ by 9% in compute
     by hand  the same two with `take_turns` or a gate, untapped, between two other racks
-    alone    two alike, each within a rack: one is watched, and the other untapped
+    alone    three alike, each within a rack: one is watched, and two untapped ones show the noise
 
 They run timed, free for two spells, and timed again. A gain is a job's mean free step over its mean
 timed step, by its own clock. Its weights are compared with those of a run outside Hocket.
@@ -73,7 +73,7 @@ def usual_mean(steps_ms: list[float]) -> float:
 
 def run(kind: str, seed: int, steps: int) -> Figures:
     digest_at, processes = LEARNING_STEPS + steps, KINDS[kind][0]
-    cluster = lab_cluster(6, 2, accelerators_per_server=processes, flows_seen=False)
+    cluster = lab_cluster(7, 2, accelerators_per_server=processes, flows_seen=False)
     plain = plain_weights(kind, digest_at)
     with open_lab(cluster, "hocket") as lab, lab.client() as client:
         tap_gloo(client, holding=True)
@@ -92,14 +92,16 @@ def run(kind: str, seed: int, steps: int) -> Figures:
         if kind in BY_HAND:
             arms["by_hand"] = [submit((at + 4, at + 6), at, "--gate", tap=False) for at in range(2)]
         watched = submit((8, 9), 0, "--unmodified", timing=False)
-        untapped = submit((10, 11), 0, "--unmodified", tap=False)
+        untapped = [submit((at, at + 1), 0, "--unmodified", tap=False) for at in (10, 12)]
         jobs = [job for pair in arms.values() for job in pair]
         gains = timed_and_free(client, kind, jobs, steps)
         figures = {f"{arm}_gain": fmean(gains[job] for job in pair) for arm, pair in arms.items()}
         figures["least_gain"] = min(gains[job] for job in arms["tapped"])
         loops = [loop for job in arms["tapped"] for loop in client.loops(job)]
         figures["longest_hold_ms"] = max((loop.hold_ms for loop in loops), default=0.0)
-        figures["watching_costs"] = cost(log_of(client, watched), log_of(client, untapped))
+        seen, *unseen = (log_of(client, job) for job in (watched, *untapped))
+        figures["watching_costs"] = fmean(cost(seen, each) for each in unseen)
+        figures["its_noise"] = abs(cost(*unseen))
         tapped = [weights_in(log_of(client, job)) for job in (*arms["tapped"], watched)]
         figures["same_weights"] = float(bool(plain) and all(each == plain for each in tapped))
         return figures
