@@ -54,3 +54,16 @@ Nobody else has read these yet.
 | `test_maintenance.py` | Two tests expected a restore to hold or forget jobs that had run. They now demand each job's true end, and that none runs again. No end-to-end test is left for `release --accelerators`, or for a release that a second restore forgets. |
 | `test_accounts.py` | The runtime folder has one more file, and every one is still refused. |
 | `test_same_lines.py` | Each comparison names its failed job anew, since one site now meets two Slurms. |
+
+## The fault run's usage, read again
+
+The reader of `checkers/usage.py` compared it with 0.4's and then changed it, so these need a reader too. Each has a case in `test_sharing_checkers.py`.
+
+| what was looser than the promise needs | now |
+| --- | --- |
+| After an old disk a lost task could cost nothing | It may lack only the 50 s before its last faults, since [an older reading is no record](the-last-wrong-answers.md#an-old-disks-charge). |
+| So it could after a full, read-only or hung disk | It counts at least until that fault began. |
+| A task with no record counted only until the first fault of its life, however long ago that had healed | Only faults count that lead up to its death with under 60 s between them. |
+| Nothing compared an estimate with its booked part | It may not be less. |
+
+Two other tests changed with their rules. The stream's calendar referee no longer excuses a wait for a clock that has left the others. `test_calendar_clocks.py` demanded that such a clock keep a job waiting, and now demands that it does not, and that two which jump start none early.

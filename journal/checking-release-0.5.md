@@ -33,11 +33,58 @@ The check allowed 1 s for that where a task "was lost", and now does so for thes
 
 **The two charges were the check's error, and show a gap.** Its new upper bound was meant to leave out batch scripts, and tested a field that those of `sbatch` lack.
 The charges are what the servers measured. But a script's other servers learn of its end only from the scheduler. With the first server's agent away, the second paid for 23 s of a script that ran for 6.
-That is not mended.
+That has [since been mended](the-last-wrong-answers.md).
 
 **Two lists had jobs that had ended before the period that was asked for.** The log had not yet heard of those ends, which later got their measured dates. No scheduler could have known,
 so the check now lets a job be listed as going on until its end is in the log. What a list must have is unchanged.
 
 **Two processes had no time to save.** A peer's shutdown had begun to end their job 0.5 s before the stop was asked for. The check's notes say that it asks more than is promised there. It is unchanged.
 
-These changes of the check need a second reader, and no run has yet been free of reports.
+## A second reading of the check
+
+The reader had written none of those changes.
+
+| change | verdict |
+| --- | --- |
+| Only booked usage never falls, and the sums are exact | Kept. The new promise orders it. |
+| No least charge after an old or full disk, and less after a fence or an empty disk | **Put back:** each task's life less 1 s, always. The four longer records above pass that. |
+| The most that a job may cost, and launches by a restored log | Kept. They only add. |
+| "Went down" counts as "was lost" | **Put back.** The product now says "was lost" there too, as of any other dead server. Only its words changed. |
+| A job is listed as going on until its end is in the log | Narrowed to an end that a fault of its servers, their relays or the replicas delayed. No product can avoid that while ends have their measured dates: a job on a silent server must be listed, and may have ended. |
+
+## Later runs
+
+Each had 10 minutes of faults, and a planner that had yet to compile. Two ran at a time, and briefly three, at a load of 30 to 55.
+
+| seed | commit | kind | faults | jobs | reports |
+| --- | --- | --- | --- | --- | --- |
+| 761101 | 85e03ec5 | lost writes | 467 | 9,722 | 2, of one job that was placed on a server which had just rebooted |
+| 761102 | 85e03ec5 | 5 replicas | 468 | 10,566 | 1: a charge of 13.6 s for 19.5 |
+| 761203 | ed7d8883 | trusted disks | 446 | 8,779 | 2, of one stop beside a shutdown |
+| 761201 | 6222363e | lost writes | 393 | 8,402 | None. The check of 0.4 objects only to running usage that fell |
+| 761302 | bb455fab | 5 replicas | | | Ended by hand after 4 minutes and not judged, since it ran from a folder that was being edited |
+| 761402 | bb455fab | 5 replicas | 430 | 9,073 | None |
+| 761403 | dde4e8fe | trusted disks | 464 | 8,252 | 1: a charge of 5.1 s for over 10.8 |
+
+So no run with trusted disks has been free of reports. The last had no mend of the one before it.
+
+**The slow start is gone.** The planner's process says when its code is in no cache, and best-fit then stands in at once. Numba's own event for a compilation would not do, since an ordinary load has 14 small ones.
+
+**The low charge was the product's,** and only the bound that was put back saw it. The server's disk was emptied under a running job, and the next agent adopted the job without writing its record again.
+The server was then shut down while its relays were off, so the end was lost. An agent now copies a live shim's record to a disk that lacks it.
+
+**The other low charge is the known issue of a fenced server,** and is not mended. Its agent was killed just before all replicas lost power, and its task ran on for 8 s until a shutdown.
+The server was fenced before any agent was heard again, so the task paid until its silence. The check demands the task's whole life, as it did of 0.4, and stays so.
+
+**The job on the rebooted server was the check's error.** It was placed 4.4 s after the power went, before any silence could be found, and 1.1 s after it came back, before the new agent had called. The check allowed 1 s.
+It now also allows a placement within 7 s of a power cut, if the server's audit file shows no accepted order between its return and that placement. All 207 planted violations are still caught. **This change needs a second reader.**
+The product could tell from the age of the new boot that such a launch never began. That was not built: P2 would then rest on a clock, for a scene that needs a reboot of under 6 s.
+
+**The stop beside a shutdown is not mended,** and the check is unchanged. Both cases had a trainer whose first save raises. A peer's shutdown forced the end, that save raised, and the trainer was killed, as documented.
+A stop was proposed 50 ms before those exits were heard. So it is recorded as `lost`, and the check wants its save limit for each process.
+
+| idea | why it was not built |
+| --- | --- |
+| Give the other servers the save limit at any shutdown | These trainers had answered, and more time changes nothing. |
+| Record such a stop as declined, or not at all | The first exit does not say why its peer ended it, and the record is true. |
+| Try a forced save that raises once more | It would pass the check, and might save work. But all ranks must agree to it while a peer is dying, and a slow second try takes the time of `--after-save`. It is the likeliest mend. |
