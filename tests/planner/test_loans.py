@@ -186,3 +186,13 @@ def test_no_borrower_starts_whose_grace_would_break_a_latest_start():
     site.tell(queued(Request("first", 16)))
     site.tell(queued(borrower("slow")), queued(borrower("quick", grace_s=30.0)), after_s=60)
     assert set(site.placements) == {"running", "quick"}
+
+
+@pytest.mark.parametrize("racks", [2, 8])
+def test_the_network_has_room_for_owners_beside_the_borrowers_that_are_leaving(racks):
+    site = Driver(one_spine(racks, 1), "hocket")
+    site.tell(queued(replace(ring("lent", 2), borrow=True)))
+    site.tell(queued(ring("owner", racks)), after_s=1)
+    assert site.evicted == ["lent"]
+    loads = site.planner._network.loads
+    assert loads.senders.max() == 2 <= loads.row.shape[1]
