@@ -32,7 +32,8 @@ same value unless it describes the site, or be in the manual's table. The test r
 | no `SLURM_TASK_PID`, `SLURM_JOB_GROUP`, `SLURM_JOB_EXCLUSIVE`, `SLURM_JOB_OVERSUBSCRIBE` or `ENVIRONMENT` | set |
 | `scontrol update ReservationName=x Duration=0` reserved for a year; Slurm refuses it | refused |
 | `scancel --quiet` failed for a job that is not known, which ends a script under `set -e` | it succeeds |
-| `scontrol --quiet` printed notices, and an update did not print `Reservation updated.` | as in Slurm |
+| `scontrol --quiet` printed notices | as in Slurm |
+| an update of a reservation does not print `Reservation updated.` | left so. Printing it broke a script for 0.4 that reads its own output between updates, and gained nobody anything |
 | `squeue` gave `Resources` as the reason of a held array | mended; the same went for one that awaits a dependency |
 | options and input variables that are newer than 22.05 | harmless, or refused by name |
 

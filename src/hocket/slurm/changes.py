@@ -55,7 +55,6 @@ def change(verb: str, arguments: Sequence[str], is_quiet: bool) -> None:
             fields = _fields(client, pairs, _named(client, name))
             fields["keep_given_end"] = "start_s" in fields
             answers = [client.change_reservation(name, checked(ReservationChange, fields))]
-            print("Reservation updated.")
         else:
             _read(pairs, {})
             answers = [client.unreserve(name)]
