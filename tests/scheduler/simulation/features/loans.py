@@ -9,6 +9,7 @@ from typing import ClassVar
 
 from msgspec.structs import replace
 
+from hocket.model.planning import Stop
 from hocket.scheduler.core.state.commands import Decided, MakeWay, MoveJobs, SetBorrowLimit
 from tests.scheduler.simulation.features import Feature, start_in
 
@@ -55,6 +56,9 @@ class Loans(Feature):
         self._may_go = self._on(start.placement) if self._start and not job.spec.borrow else set()
         if isinstance(command, MoveJobs):
             self._may_go = {task.job for task in state.servers[command.server].tasks}
+        elif isinstance(command, Decided) and isinstance(stop := command.decision, Stop):
+            job = state.jobs.get(stop.job)  # the planner may move a borrower for another
+            self._may_go = {stop.job} if job and job.spec.borrow else set()
         elif isinstance(command, MakeWay):
             self._may_go = {command.job}
         self._running = {it.id: it.attempt for it in state.placed() if not it.stop_cause}
