@@ -1,6 +1,8 @@
 import os
+import socket
 import subprocess
 import sys
+import textwrap
 from collections import Counter
 from pathlib import Path
 
@@ -75,3 +77,112 @@ def test_each_transfer_is_recorded_once_beside_the_job_s_own_report(tmp_path, jo
     assert (sent, len(names)) == ({(0, 1): 10_000, (1, 0): 8000}, 1)
     if job == "reports":
         assert unpack_sent((tmp_path / "gate0").read_bytes()[sent_place(0)]).all_bytes == 10_000
+
+
+PRELUDE = """
+import gc, os, signal, sys, time, weakref
+import torch
+from torch import distributed
+from torch.distributed import distributed_c10d
+rank, folder = int(os.environ["RANK"]), os.environ["HOCKET_TAP"]
+def wait_for(name):
+    while not os.path.exists(f"{folder}/{name}"):
+        time.sleep(0.01)
+def train(name):
+    distributed.init_process_group("gloo", f"file://{folder}/{name}", rank=rank, world_size=2)
+    distributed.all_reduce(torch.ones(1000))
+    world = weakref.ref(distributed.group.WORLD)
+    distributed.barrier()
+    distributed.destroy_process_group()
+    gc.collect()
+    return world()
+"""
+
+
+def run_pair(folder, script):
+    """Two ranks, as if on two servers."""
+    with socket.create_server(("127.0.0.1", 0)) as unused:
+        port = str(unused.getsockname()[1])
+    job = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": port, "WORLD_SIZE": "2"}
+    job |= tapped(folder) | {"HOCKET_SERVERS": "0,1", "GLOO_SOCKET_IFNAME": "lo"}
+    command = [sys.executable, "-c", PRELUDE + textwrap.dedent(script)]
+    ranks = [subprocess.Popen(command, env=job | {"RANK": it, "HOCKET_SERVER": it}) for it in "01"]
+    try:
+        assert [each.wait(120) for each in ranks] == [0, 0]
+    finally:
+        for each in ranks:
+            each.kill()
+
+
+@needs("torch")
+def test_a_destroyed_group_is_gone_so_that_the_next_training_can_meet(tmp_path):
+    run_pair(tmp_path, "assert train('first') is None")
+
+
+@needs("torch")
+def test_a_late_rank_does_not_wait_for_a_store_whose_host_has_finished(tmp_path):
+    script = """
+        connect = distributed_c10d._new_process_group_helper
+        def connect_and_be_late(*arguments, **options):
+            made = connect(*arguments, **options)
+            if rank:
+                wait_for("finished")
+            return made
+        distributed_c10d._new_process_group_helper = connect_and_be_late
+        distributed.init_process_group("gloo")
+        assert distributed_c10d._get_default_store().timeout.total_seconds() == 1800
+        distributed.destroy_process_group()
+        open(f"{folder}/finished", "w").close()
+    """
+    run_pair(tmp_path, script)
+
+
+@needs("torch")
+def test_what_a_signal_handler_raises_in_a_wait_or_a_hold_reaches_the_job(tmp_path):
+    script = """
+        from pathlib import Path
+        from hocket.gate.tap_file import Order, TapReader
+        def interrupt(*_):
+            raise RuntimeError("preempted")
+        def is_interrupted():
+            try:
+                signal.setitimer(signal.ITIMER_REAL, 0.5)
+                distributed.all_reduce(torch.ones(9))
+                time.sleep(5)
+            except RuntimeError as error:
+                return "preempted" in str(error)
+        signal.signal(signal.SIGALRM, interrupt)
+        distributed.init_process_group("gloo")
+        distributed.all_reduce(torch.ones(9))
+        if rank:
+            time.sleep(1.5)
+            distributed.all_reduce(torch.ones(9))
+        else:
+            assert is_interrupted(), "in a wait"
+            taps = [TapReader(it, os.getuid()) for it in Path(folder).glob("hocket-tap-*")]
+            tap = next(it for it in taps if it.pid == os.getpid())
+            tap.give(Order(tap.new_transfers()[0].key, 0, ((0, 2**62),)))
+            assert is_interrupted(), "in a hold"
+        distributed.barrier()
+        distributed.destroy_process_group()
+    """
+    run_pair(tmp_path, script)
+
+
+@needs("torch")
+def test_trainings_in_forked_children_are_each_recorded(tmp_path):
+    script = """
+        import multiprocessing
+        train("parent")
+        for name in "first", "second":
+            child = multiprocessing.get_context("fork").Process(target=train, args=[name])
+            child.start()
+            child.join()
+            assert child.exitcode == 0
+    """
+    run_pair(tmp_path, script)
+    transfers = []
+    for path in tmp_path.glob(f"{FILE_PREFIX}*"):
+        with TapReader(path, os.getuid()) as reader:
+            transfers += reader.new_transfers()
+    assert len(transfers) == 6

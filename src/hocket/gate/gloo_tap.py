@@ -10,9 +10,10 @@ import hashlib
 import os
 import sys
 import time
+import traceback
 import weakref
 from collections.abc import Callable
-from contextlib import suppress
+from datetime import timedelta
 from functools import lru_cache, partial
 from typing import Any, NamedTuple
 
@@ -28,6 +29,8 @@ from hocket.gate.tap_file import FOLDER_VARIABLE, Communicator, Transfer
 from hocket.gate.tap_writer import TapWriter, now_us
 
 _EXIT_WAITS_S = 1.0
+_STORE_ANSWERS = timedelta(seconds=3)
+_OWN_PACKAGES = {"hocket", "torch", *sys.stdlib_module_names}
 
 
 class _World(NamedTuple):
@@ -53,25 +56,35 @@ class _Group:
 class _Tap:
     def __init__(self) -> None:
         self._writer: TapWriter | None = None
+        self._pid = 0  # of the process that made it, since a forked one needs its own
         self._world: _World | None = None  # none while it is off
         self._groups: weakref.WeakKeyDictionary[object, _Group] = weakref.WeakKeyDictionary()
         self._under_way: set[object] = set()
 
     def join(self, world: distributed.ProcessGroup | None) -> None:
+        """Call it before that group becomes the default.
+
+        Watching imports parts of PyTorch whose default arguments would keep the default group
+        for ever, and with it the store in which the job's next training meets.
+        """
         self._world, servers = None, listed("HOCKET_SERVERS")
         if world is None or world.size() < 2 or len(servers) < 2:
             return
         if not all(it.endswith(":gloo") for it in distributed.get_backend_config(world).split(",")):
             return
-        if self._writer is None:
-            self._writer = TapWriter(os.environ[FOLDER_VARIABLE])
-            operators.watch(self._watch)
-            atexit.register(self._let_callbacks_end)
-        store, node_rank = operators.world_store(), servers.index(os.environ["HOCKET_SERVER"])
+        store, node_rank = _own_store(world), servers.index(os.environ["HOCKET_SERVER"])
         places = RankPlaces(store, world.rank(), world.size(), node_rank, len(servers))
-        self._world = _World(store.compare_set("hocket/tap", "", os.urandom(8).hex()), places)
+        name = store.compare_set("hocket/tap", "", os.urandom(8).hex())
+        if self._pid != os.getpid():
+            is_first = self._writer is None
+            self._writer, self._pid = TapWriter(os.environ[FOLDER_VARIABLE]), os.getpid()
+            if is_first:
+                operators.watch(self._watch)
+                atexit.register(self._let_callbacks_end)
+        self._world = _World(name, places)
 
     def give_up(self, error: Exception) -> None:
+        _raise_if_the_job_s(error)
         self._world = None
         print(f"hocket: this process is not tapped: {error!r}", file=sys.stderr)
 
@@ -109,7 +122,7 @@ class _Tap:
 
     def _when_done(self, call: Call, write: Callable[[], None], result: Any) -> None:
         """Sends and reduce-scatters have no future, so unless awaited they seem to take no time."""
-        with suppress(Exception):  # the job learns of a failure from its own wait
+        try:
             work = distributed.Work.unbox(result[-1] if type(result) is tuple else result)
             if call.is_awaited:
                 work.wait()
@@ -118,6 +131,8 @@ class _Tap:
                 self._under_way.add(write)
                 future.add_done_callback(write)
                 return
+        except Exception as error:  # the job learns of a failure from its own wait
+            _raise_if_the_job_s(error)
         write()
 
     def _let_callbacks_end(self) -> None:
@@ -126,6 +141,24 @@ class _Tap:
         while self._under_way and time.monotonic() < until_s:
             time.sleep(0.001)
         time.sleep(0.01)
+
+
+def _own_store(world: distributed.ProcessGroup) -> Any:
+    """Its host may have finished already. The job's own timeout would be waited out, twice."""
+    store = distributed_c10d._world.pg_map[world][1]
+    timeout = store.timeout
+    store.set_timeout(_STORE_ANSWERS)
+    try:
+        return operators.world_store(store)
+    finally:
+        store.set_timeout(timeout)
+
+
+def _raise_if_the_job_s(error: Exception) -> None:
+    """The job's signal handlers run within the tap's waits, and may raise anything."""
+    for frame, _ in traceback.walk_tb(error.__traceback__):
+        if frame.f_globals.get("__name__", "").partition(".")[0] not in _OWN_PACKAGES:
+            raise error
 
 
 def _digest(*parts: object) -> int:
@@ -148,11 +181,11 @@ def start() -> None:
     """Nothing more happens unless the program makes gloo its default group."""
     tap, update = _Tap(), distributed_c10d._update_default_pg
 
-    def update_and_join(world: Any) -> None:
-        update(world)
+    def join_and_update(world: Any) -> None:
         try:
             tap.join(world)
         except Exception as error:
             tap.give_up(error)
+        update(world)
 
-    distributed_c10d._update_default_pg = update_and_join
+    distributed_c10d._update_default_pg = join_and_update

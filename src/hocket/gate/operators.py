@@ -69,7 +69,7 @@ class Call(NamedTuple):
         return None
 
 
-# It must not raise. What it returns, if anything, is called with the operator's result.
+# It must raise no error of its own. What it returns, if anything, is called with the operator's result.
 Watcher = Callable[[Call], Callable[[Any], None] | None]
 
 # An operator has room for one such kernel, and the tap for gloo has its own copy of this module.
@@ -90,12 +90,13 @@ def watch(watcher: Watcher) -> None:
     _watchers.append(watcher)
 
 
-def world_store() -> Any:
-    """The default group's store, for a watcher's own keys."""
+def world_store(store: Any = None) -> Any:
+    """The default group's store, for a watcher's own keys. Give it if that group is not yet set."""
+    store = distributed_c10d._get_default_store() if store is None else store
     # torchrun keeps its store when it starts the workers again, perhaps in another order.
     restarts = os.environ.get("TORCHELASTIC_RESTART_COUNT", "0")
     # A connection serves one call at a time, and a thread may be waiting on the job's.
-    return distributed.PrefixStore(restarts, distributed_c10d._get_default_store().clone())
+    return distributed.PrefixStore(restarts, store.clone())
 
 
 def _kernel(name: str, operator: _Operator) -> Callable[..., object]:
