@@ -2,6 +2,7 @@
 
 import os
 import sys
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from subprocess import PIPE, Popen
@@ -14,6 +15,7 @@ from hocket.agent.network.counters import received_by_socket
 from hocket.agent.shim.launch_table import LaunchEntry, LaunchTable, StallNote, write_entry
 from hocket.agent.telemetry.loops import Progress
 from hocket.agent.telemetry.stalls import Stalls
+from hocket.gate import channel
 from hocket.gate.channel import CHANNEL_BYTES, Loop, ring_of, write_loop
 from tests.agent.launches import launch
 from tests.known_bugs import known_bug, the_bug
@@ -57,6 +59,16 @@ class Server:
             self._loops += 1
             loop = Loop(self._loops, 1, 0.0, 90.0, 0.0, 10.0, 0.0, 0, 0.0)
             write_loop(ring_of(self._memory), loop)
+        return self.wait(2)
+
+    def tap(self, transfers: int, age_s: float = 0.0) -> list[float]:
+        """Its shim has found a loop, and last wrote this long ago."""
+        part = bytearray(channel.FOLLOWER_BYTES)
+        loop = Loop(20, 1, 0.0, 90.0, 0.0, 10.0, 0.0, 0, 0.0)
+        write_loop(memoryview(part)[channel.FOLLOWER_RING].cast("d"), loop)
+        news = channel.Followed(time.monotonic() - age_s, transfers, False)
+        part[channel.FOLLOWER_NEWS] = channel.pack_followed(news)
+        self._memory[CHANNEL_BYTES:] = part
         return self.wait(2)
 
     def wait(self, seconds: int) -> list[float]:
@@ -160,6 +172,24 @@ def test_the_longest_pause_sets_the_limit_for_the_next_agent_too(server: Server)
     server.restart_agent()
     assert server.wait(120) == []
     assert server.wait(2) == [120]
+
+
+@pytest.mark.parametrize("traffic", [None, Progress(7, is_habit=True)])
+def test_a_tapped_task_stays_stalled_under_a_new_agent(server, monkeypatch, traffic) -> None:
+    monkeypatch.setattr(time, "monotonic", lambda: 1000.0)
+    server.traffic = traffic
+    assert server.tap(100) + server.wait(42) == [40]
+    server.traffic = traffic and Progress(0, is_habit=False)
+    server.restart_agent()
+    assert server.wait(600) == []
+    assert server.tap(101) == [0]
+
+
+def test_a_pause_of_a_tapped_task_s_shim_is_no_progress(server, monkeypatch) -> None:
+    monkeypatch.setattr(time, "monotonic", lambda: 1000.0)
+    server.traffic = Progress(7, is_habit=True)
+    assert server.tap(100) + server.wait(42) == [40]
+    assert server.tap(100, age_s=60) + server.tap(100) + server.wait(600) == []
 
 
 def test_a_new_agent_counts_on_from_where_the_last_one_was(server: Server) -> None:

@@ -39,6 +39,7 @@ _EMPTY_RING = bytes(RING_BYTES)
 class Progress(NamedTuple):
     token: int  # changes whenever the task makes progress
     is_habit: bool  # it has looped often enough to be expected to go on
+    transfers: int = 0  # the part of the token that its taps count, and a new agent sees too
 
 
 def timing_of(launch: Launch) -> Timing:
@@ -62,11 +63,13 @@ def tapped_progress(channel: bytes, by_traffic: Progress | None, now_s: float) -
     """
     if (news := followed(channel)) is None:
         return by_traffic
-    if not abs(now_s - news.at_s) < GATE_STALE_S:
-        return by_traffic if by_traffic and by_traffic.is_habit else None
-    token, is_habit = by_traffic or (0, False)
-    is_habit |= _is_habit(channel[CHANNEL_BYTES:][FOLLOWER_RING])
-    return Progress((token + news.transfers) % 2**32, is_habit)
+    token, is_habit, _ = by_traffic or Progress(0, is_habit=False)
+    if abs(now_s - news.at_s) < GATE_STALE_S:
+        is_habit |= _is_habit(channel[CHANNEL_BYTES:][FOLLOWER_RING])
+    elif not is_habit:
+        return None
+    transfers = news.transfers % 2**32
+    return Progress(token + transfers, is_habit, transfers)
 
 
 def _is_habit(rings: bytes) -> bool:

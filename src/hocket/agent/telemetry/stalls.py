@@ -59,11 +59,11 @@ class Watch:
         self._moved_s = note and since_s - note.quiet_s  # none at first, so start-up is no pause
         self._looked_s = since_s
 
-    def note(self, has_gate: bool) -> StallNote | None:
+    def note(self, has_gate: bool, transfers: int) -> StallNote | None:
         """What the next agent needs to go on watching. That agent counts traffic from 0."""
         if self._token is None or self._moved_s is None:
             return None
-        token, quiet_s = self._token if has_gate else 0, self._looked_s - self._moved_s
+        token, quiet_s = self._token if has_gate else transfers, self._looked_s - self._moved_s
         return StallNote(token, quiet_s, self.longest_pause_s, self.stalled_s)
 
     def look(self, progress: Progress | None, now_s: float) -> None:
@@ -139,7 +139,7 @@ class Stalls:
             watch.look(None if is_busy else progress, now_s)
             if watch.longest_pause_s and not had_looped:
                 news.append(TaskLooped(name, ungated=not has_gate))
-            if progress and (note := watch.note(has_gate)):
+            if progress and (note := watch.note(has_gate, progress.transfers)):
                 self._tasks.keep_stall_note(name, note)
             if watch.stalled_s != stalled_s:
                 log.info("Saw that %s %s.", name, "has stalled" if watch.stalled_s else "goes on")
