@@ -69,7 +69,7 @@ class Call(NamedTuple):
         return None
 
 
-# It must raise no error of its own. What it returns, if anything, is called with the operator's result.
+# It must not fail. What it returns, if anything, is called with the operator's result.
 Watcher = Callable[[Call], Callable[[Any], None] | None]
 
 # An operator has room for one such kernel, and the tap for gloo has its own copy of this module.

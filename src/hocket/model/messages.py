@@ -465,6 +465,7 @@ class Measurement(Struct, frozen=True, array_like=True, gc=False):
     first_loop: Natural = 0  # the gate's number for it
     compute_ms: LoopTimes = ()  # loop by loop from that one, if the job has a gate
     burst_ms: LoopTimes = ()
+    tapped: bool = False  # its bursts were found in its transfers, and no gate marked them
 
     @property
     def last_loop(self) -> int:

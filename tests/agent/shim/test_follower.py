@@ -51,6 +51,10 @@ class Server:
         self.follower._talk()
         self.loops += self.reader.new_loops(self.path.read_bytes())
 
+    def measured(self):
+        reader = self.reader
+        return summarise(TaskId("1", 1), self.loops[-48:], reader.may_hold, reader.is_tapped)
+
     @property
     def is_held(self):
         return any(end for _, end in self.tap._order().windows)
@@ -153,10 +157,29 @@ def test_the_late_server_is_named_even_if_the_job_is_only_watched(job_of):
     job.give(PLAN)
     job.run(60, late_ms=[0, 0, 60])
     for node_rank, server in enumerate(job.servers):
-        measured = summarise(TaskId("1", 1), server.loops[-48:], server.reader.may_hold)
+        measured = server.measured()
         assert not (measured.report.gated or server.is_held)
         merger.add(replace(measured, node_rank=node_rank))
     assert merger.stragglers.find() == (2, pytest.approx(0.15))
+
+
+@pytest.mark.parametrize("optimizer_ms", [0, 130, 400])
+@pytest.mark.parametrize("backward_ms", [40, 60])
+def test_no_stage_of_a_sound_pipeline_is_named_as_late(job_of, backward_ms, optimizer_ms):
+    """One stage sends in the forward pass and the other in the backward pass, which is longer."""
+    job, merger = job_of(2), Merger(2)
+    for _ in range(70):
+        for server, pass_ms in zip(job.servers, (20, backward_ms), strict=True):
+            for _ in range(4):
+                job.now_us += 1000 * pass_ms
+                ends = WORLD, server.rank, 1 - server.rank
+                server.tap.write(Transfer(5, 0, *ends, 10**6, job.now_us - 500, 0, job.now_us))
+        job.now_us += 1000 * (backward_ms + optimizer_ms)
+        job.wait(0)
+    for node_rank, server in enumerate(job.servers):
+        assert len(server.loops) >= 48
+        merger.add(replace(server.measured(), node_rank=node_rank))
+    assert merger.stragglers.find() is None
 
 
 def test_a_job_that_sends_all_the_time_is_never_held(job_of):

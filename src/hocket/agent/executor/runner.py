@@ -258,8 +258,9 @@ class ProcessRunner:
 
     def measure(self, name: TaskId) -> Measurement | None:
         contents = self.gate_file(name)
-        loops = self._tasks[name].loops.new_loops(contents) if contents else []
-        return summarise(name, loops, self._tasks[name].loops.may_hold) if loops else None
+        if not (contents and (loops := (reader := self._tasks[name].loops).new_loops(contents))):
+            return None
+        return summarise(name, loops, reader.may_hold, reader.is_tapped)
 
     async def read_log(self, request: ReadLog) -> LogChunk:
         name, disk = TaskId(request.job, request.attempt), self._host.disk

@@ -82,7 +82,7 @@ class LoopReader:
 
     def __init__(self) -> None:
         self.may_hold = True  # false for a tapped job that is only watched
-        self._is_tapped = False
+        self.is_tapped = False
         self._seen: dict[int, bytes] = {}  # by where the ring begins, for those in use
         self._latest: dict[int, int] = {}  # by ring, the number of its latest loop
         self._incomplete: dict[int, Loop] = {}
@@ -94,8 +94,8 @@ class LoopReader:
         """
         news = None if has_gate(channel) else followed(channel)
         self.may_hold = news is None or news.may_hold
-        if self._is_tapped != (news is not None):
-            self._is_tapped, self._latest, self._incomplete = news is not None, {}, {}
+        if self.is_tapped != (news is not None):
+            self.is_tapped, self._latest, self._incomplete = news is not None, {}, {}
         starts = range(RING_OFFSET, RING_OFFSET + RINGS * RING_BYTES, RING_BYTES)
         for ring in [CHANNEL_BYTES] if news else starts:
             for loop in self._read_ring(ring, channel[ring : ring + RING_BYTES]):
@@ -130,7 +130,9 @@ def _is_sane(loop: Loop) -> bool:
     return all(0 <= value < _LARGEST for value in loop)
 
 
-def summarise(task: TaskId, loops: Sequence[Loop], may_hold: bool = True) -> Measurement:
+def summarise(
+    task: TaskId, loops: Sequence[Loop], may_hold: bool = True, is_tapped: bool = False
+) -> Measurement:
     """A measurement of the latest loops that follow each other under one plan."""
     last, loops = loops[-1], loops[-MAX_LOOPS:]
     loops = [
@@ -162,4 +164,5 @@ def summarise(task: TaskId, loops: Sequence[Loop], may_hold: bool = True) -> Mea
         first_loop=loops[0].number,
         compute_ms=tuple(loop.compute_ms for loop in loops),
         burst_ms=tuple(loop.burst_ms for loop in loops),
+        tapped=is_tapped,
     )

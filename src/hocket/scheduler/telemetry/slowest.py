@@ -21,6 +21,10 @@ from hocket.scheduler.telemetry.stragglers import Stragglers
 MOST_WAITING = PINGS_A_FULL_REPORT + 1
 MOST_LOOPS_KEPT = (MOST_WAITING + 2) * MAX_LOOPS
 
+# A tap may find a different burst on each server, as in a pipeline. The others have waited for one
+# only if its burst ends with theirs, to within this share of its longer compute.
+_ENDS_APART = 0.5
+
 # A loop's columns: its longest compute and shortest burst, how many servers have reported it, which
 # of them was slowest, the sum of their computes, when the slowest was ready for the burst, and the
 # sum of those times for all.
@@ -61,7 +65,10 @@ class _Loops:
             write(rows, at, longest_ms, least_ms, heard, slowest, total_ms, last_ms, all_ms)
             if heard == servers:
                 others_ms = (total_ms - longest_ms) / others
-                delay_ms = min(longest_ms - others_ms, (servers * last_ms - all_ms) / others)
+                longer_ms, later_ms = longest_ms - others_ms, (servers * last_ms - all_ms) / others
+                delay_ms = min(longer_ms, later_ms)
+                if measurement.tapped and abs(later_ms - longer_ms) > _ENDS_APART * longer_ms:
+                    delay_ms = 0.0
                 whole.fromlist([slowest, delay_ms, others_ms, least_ms])
             at += size
         return whole
