@@ -29,7 +29,7 @@ With real processes under load, an owner whose borrowers ignored their signal ra
 ## Smaller choices
 
 - **A borrower has only its grace to save, at every stop.** Shortening only an eviction's save would need an order that cuts a save already under way.
-- **A job that keeps crashing pauses its evictions.** Its backoff already counts early failures, so the pause is derived from that, and needs no record and nothing of the planner.
+- **A job that keeps crashing pauses its evictions.** The pause needs nothing of the planner. It was first derived from the length of the job's backoff, to need no record. But lost servers, a late failure and requeues lengthen that too: one crash after two lost servers paused an owner, and a sound script that worked in chunks of 5 minutes came to wait an hour for each. So crashes are now counted. A requeue within a minute is one, since `train || scontrol requeue` is a common way to restart.
   Keeping borrowers off its servers instead would idle them for a job that may never run.
 - **A borrower's last save is what the library says,** at most once a minute. Watching a plain job's files was not tried: it names no checkpoint, and a scan can hang on a shared disk.
 - **No QOS borrows until an operator names one.** Scripts that say `--qos=scavenger` run today, and would begin to be killed.

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.api import Problem
+from hocket.model.batch import Batch
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Exit
 from hocket.model.plan import Plan, Turns
@@ -242,3 +243,35 @@ def test_a_borrower_may_not_keep_owners_waiting_for_long(site):
 def test_what_cannot_borrow_is_refused(fields):
     with pytest.raises(ValueError, match="borrow"):
         JobSpec(("train",), borrow=True, **fields)
+
+
+CRASH, LOST = Exit("exited", 1), Exit("lost")
+
+
+@pytest.mark.parametrize(
+    ("ends", "evicts"),
+    [
+        ([(5, CRASH), (5, CRASH)], False),
+        ([(5, CRASH), (5, LOST), (5, CRASH)], False),
+        ([(5, "requeue"), (5, "requeue")], False),
+        ([(3600, CRASH), (5, CRASH)], True),
+        ([(5, LOST), (5, LOST), (5, CRASH)], True),
+        ([(5, CRASH), (3600, LOST), (5, CRASH)], True),
+        ([(300, "requeue")] * 4, True),
+        ([(300, "requeue"), (5, CRASH)], True),
+    ],
+)
+def test_only_its_own_early_failures_make_an_owner_spare_borrowers(site, ends, evicts):
+    lent = site.run(BORROWER, 0)
+    owner = site.submit(replace(OWNER, restarts=9, batch=Batch("#!/bin/sh\ntrain")))
+    for attempt, (ran_s, end) in enumerate(ends, 1):
+        site.place(owner, server := 1 + attempt % 3)
+        site.report(server, owner, attempt=attempt)
+        site.wait(ran_s)
+        if end == "requeue":
+            site.do(commands.Requeue(owner, "alice"))
+        site.report(server, owner, ENDED if end == "requeue" else end, attempt=attempt)
+        assert site.state_of(owner) == "queued"
+        site.wait(site.state.jobs[owner].backoff.wait_s)
+    site.place(owner, 0)
+    assert site.state_of(lent) == ("stopping" if evicts else "running")

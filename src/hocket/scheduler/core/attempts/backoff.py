@@ -13,6 +13,8 @@ FIRST_BACKOFF_S = 1.0
 LONGEST_BACKOFF_S = 300.0
 AVOID_S = 300.0
 MOST_AVOIDED = 8
+MOST_CRASHES = 10  # that are counted
+NO_WORK_S = 60.0  # a script that is requeued sooner has crashed, and is not working in chunks
 
 
 def avoiding(job: Job, server: int) -> Job:
@@ -27,6 +29,21 @@ def after_attempt(job: Job, keeps_servers: bool) -> Job:
         return job.with_backoff(retried=outcome.suspect)
     job = job.with_backoff(retried=None)
     return job if outcome.avoid is None else avoiding(job, outcome.avoid)
+
+
+def has_crashed(job: Job) -> bool:
+    """Whether its latest attempt, which is over, ended early and by its own fault."""
+    outcome, lasted_s = job.latest.outcome, job.latest.lasted_s
+    if outcome.cause == "requeue":
+        return lasted_s < NO_WORK_S
+    is_own = outcome.lost is None and not outcome.by_the_network
+    return outcome.cause in ("failure", "hang") and is_own and lasted_s < bad_servers.LASTING_S
+
+
+def with_crash_counted(job: Job) -> Job:
+    crashes = job.backoff.crashes + has_crashed(job)
+    has_lasted = job.latest.lasted_s >= bad_servers.LASTING_S
+    return job.with_backoff(crashes=0 if has_lasted else min(crashes, MOST_CRASHES))
 
 
 def before_recovery(state: State, job: Job) -> Job:

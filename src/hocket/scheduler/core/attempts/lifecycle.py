@@ -103,9 +103,9 @@ def _run_again(state: State, job: Job, batch: Batch, by: str) -> Done:
 def end_attempt(state: State, job: Job) -> None:
     keeps_servers = rooms.is_earned(state, job)
     job = crowding.with_backoff(state, taps.note_end(state, job))
-    job = backoff.after_attempt(_settle(state, job), keeps_servers)
+    job = backoff.with_crash_counted(backoff.after_attempt(_settle(state, job), keeps_servers))
     if hardware.has_ended_soundly(state, job):
-        job = job.with_backoff(soon_faults=0, wait_s=0.0)
+        job = job.with_backoff(soon_faults=0, crashes=0, wait_s=0.0)
     elif not hardware.came_soon(job):
         job = job.with_backoff(soon_faults=0)
     end: Ending | doubts.Held = doubts.in_place_of(state, job, usual := ending(state, job)) or usual

@@ -55,17 +55,12 @@ def evict(state: State, jobs: Iterable[Job], cause: Cause, reason: str) -> None:
 
 
 def spares_until_s(job: Job) -> float:
-    """The uptime until which a job that keeps crashing evicts nobody, unless it was promised.
-
-    Its backoff tells how many attempts in a row have failed early.
-    """
-    outcome, doubled = job.latest.outcome, job.backoff.wait_s / (2 * backoff.FIRST_BACKOFF_S)
-    is_blameless = outcome.lost is not None or outcome.by_the_network
+    """The uptime until which a job that keeps crashing evicts nobody, unless it was promised."""
     is_promised = job.standing is not None and job.standing.latest_start_s is not None
-    if outcome.cause not in ("failure", "hang", "requeue") or is_blameless or is_promised:
+    if job.backoff.crashes < 2 or is_promised or not backoff.has_crashed(job):
         return 0.0
-    pause_s = min(FIRST_PAUSE_S * doubled**2, LONGEST_PAUSE_S)
-    return job.latest.stopped_uptime_s + pause_s if doubled >= 1 else 0.0
+    pause_s = FIRST_PAUSE_S * 4 ** (job.backoff.crashes - 2)
+    return job.latest.stopped_uptime_s + min(pause_s, LONGEST_PAUSE_S)
 
 
 def put_off(state: State, job: Job, until_s: float) -> None:
