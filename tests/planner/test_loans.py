@@ -172,6 +172,16 @@ def test_a_borrower_that_was_killed_while_it_saved_is_not_taken_to_save_again():
     assert site.evicted == ["other"]
 
 
+def test_an_owner_with_no_quota_does_not_wait_because_of_a_borrowers_traffic():
+    site = Driver(one_spine(3, 2))
+    site.tell(queued(Request("elsewhere", 16, time_limit_s=60.0)))
+    pair = {"declared": loop(500), "mesh": mesh_of("ring", 4), "time_limit_s": 10 * HOUR_S}
+    site.tell(queued(borrower("a", 32, **pair)))
+    assert "a" in site.placements
+    site.tell(queued(Request("owner", 32, **pair | {"declared": loop(730)})), after_s=1)
+    assert site.evicted == ["a"]
+
+
 def test_a_latest_start_leaves_time_for_an_eviction():
     site = Driver(replace(one_spine(1, 2), max_delay_s=0.0))
     site.tell(queued(Request("running", 8, time_limit_s=HOUR_S)))
