@@ -170,6 +170,17 @@ def test_what_a_signal_handler_raises_in_a_wait_or_a_hold_reaches_the_job(tmp_pa
 
 
 @needs("torch")
+def test_an_error_in_other_code_that_only_the_tap_calls_does_not_reach_the_job(tmp_path):
+    script = """
+        def fail(*_):
+            raise ImportError("a library that only the compiler needs")
+        torch.compiler.disable = fail
+        train("first")
+    """
+    run_pair(tmp_path, script)
+
+
+@needs("torch")
 def test_trainings_in_forked_children_are_each_recorded(tmp_path):
     script = """
         import multiprocessing

@@ -8,6 +8,7 @@ calls the collective, so tensors on accelerators, which run behind their program
 import atexit
 import hashlib
 import os
+import signal
 import sys
 import time
 import traceback
@@ -15,6 +16,7 @@ import weakref
 from collections.abc import Callable
 from datetime import timedelta
 from functools import lru_cache, partial
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 from torch import distributed
@@ -30,7 +32,6 @@ from hocket.gate.tap_writer import TapWriter, now_us
 
 _EXIT_WAITS_S = 1.0
 _STORE_ANSWERS = timedelta(seconds=3)
-_OWN_PACKAGES = {"hocket", "torch", *sys.stdlib_module_names}
 
 
 class _World(NamedTuple):
@@ -155,9 +156,14 @@ def _own_store(world: distributed.ProcessGroup) -> Any:
 
 
 def _raise_if_the_job_s(error: Exception) -> None:
-    """The job's signal handlers run within the tap's waits, and may raise anything."""
-    for frame, _ in traceback.walk_tb(error.__traceback__):
-        if frame.f_globals.get("__name__", "").partition(".")[0] not in _OWN_PACKAGES:
+    """The job's signal handlers run within the tap's waits, and may raise anything.
+
+    A handler is given the frame that it interrupts, which shows one that has replaced itself.
+    """
+    handlers = [getattr(signal.getsignal(it), "__code__", None) for it in signal.Signals]
+    frames = (frame for frame, _ in traceback.walk_tb(error.__traceback__))
+    for caller, frame in pairwise(frames):
+        if frame.f_code in handlers or any(it is caller for it in frame.f_locals.values()):
             raise error
 
 

@@ -36,10 +36,10 @@ class TapWriter:
     def __init__(self, folder: str, hides_holds: bool = False) -> None:
         """Raises `OSError` if there is no such folder, or no room in it."""
         descriptor, _ = tempfile.mkstemp(prefix=tap_file.FILE_PREFIX, dir=folder)
-        self._file = os.fdopen(descriptor, "r+b")
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        os.posix_fallocate(descriptor, 0, tap_file.FILE_BYTES)
-        self._map = mmap.mmap(descriptor, tap_file.FILE_BYTES)
+        with os.fdopen(descriptor, "r+b"):  # the mapping keeps it open, and locked
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            os.posix_fallocate(descriptor, 0, tap_file.FILE_BYTES)
+            self._map = mmap.mmap(descriptor, tap_file.FILE_BYTES)
         HEADER.pack_into(self._map, 0, *Header(0, 0, os.getpid(), 0, hides_holds))
         _WORD.pack_into(self._map, 0, tap_file.MAGIC)
         self._lock = threading.Lock()
