@@ -146,6 +146,15 @@ def test_a_server_that_was_cut_off_joins_with_the_same_numbers(job_of):
     assert job.numbers_agree() and job.servers[2].is_held
 
 
+def test_numbers_agree_after_the_same_marker_s_loop_has_become_much_shorter(job_of):
+    job = job_of(3)
+    job.run(25, [(900, 5, 10**6, 50)])
+    for server in job.servers:
+        server.loops.clear()
+    job.run(300, [(350, 5, 10**6, 50)])
+    assert job.numbers_agree()
+
+
 def test_a_stage_with_other_transfers_has_a_marker_of_its_own(job_of):
     job = job_of(3)
     job.run(25, key_of=lambda node_rank, key: key + node_rank)

@@ -32,14 +32,17 @@ class Agreement(NamedTuple):
         return cls(serial, key, quiet_us, loop_us, bool(body["may_hold"]), ends)
 
     def offset(self, own: Iterable[End]) -> int | None:
-        """What to add to these loops' numbers. None if none of them is listed."""
-        votes = Counter(
-            number - own_number
-            for own_number, own_us in own
-            for number, at_us in self.ends
-            if 2 * abs(at_us - own_us) < self.loop_us
-        )
-        return max(votes, key=votes.__getitem__, default=None)
+        """What to add to these loops' numbers. None unless two of them are listed.
+
+        Loops may have shortened since the marker was chosen. So only the nearest end counts, and
+        the one loop after the last that is listed may seem to be that one.
+        """
+        votes = Counter[int]()
+        for own_number, own_us in own if self.ends else ():
+            apart_us, number = min((abs(at_us - own_us), number) for number, at_us in self.ends)
+            if 2 * apart_us < self.loop_us:
+                votes[number - own_number] += 1
+        return next((offset for offset, count in votes.most_common(1) if count > 1), None)
 
 
 def children_of(node_rank: int, servers: int) -> list[int]:
