@@ -120,7 +120,16 @@ def test_a_trial_in_which_the_tap_crashes_withdraws_its_version(client, capsys):
     assert "2.28.9" not in client.tap().proved
 
 
-@pytest.mark.parametrize("script", ["exit 3", "true", "echo step 0 ms 1; echo weights 1"])
+@pytest.mark.parametrize(
+    "script",
+    [
+        "exit 3",
+        "true",
+        "echo step 0 ms 1; echo weights 1",
+        "./program; echo step 0 ms 1; echo weights 1",  # its steps are too short to be a loop
+        "./program; echo step 0 ms 200; echo weights $$",  # it is not deterministic
+    ],
+)
 def test_a_trial_that_shows_nothing_records_nothing(client, capsys, script):
     before = client.tap()
     assert run(["doctor", "--nccl", "--", "sh", "-c", script]) == 1

@@ -12,6 +12,8 @@ import time
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from hocket.gate.finder import LEAST_LOOP_US
+from hocket.gate.tap_paths import GLOO_VARIABLE, NCCL_VARIABLE
 from hocket.gate.trial import meeting
 from hocket.gate.trial.runs import Grid, Run, run
 
@@ -69,8 +71,13 @@ def try_tap(command: Sequence[str]) -> Verdict:
         return Verdict(faults=["the job printed no `step N ms T`, or no `weights DIGEST`"])
     watcheds = [everywhere("watched")]
     if not _library(watcheds[0]):
-        why = "the job loaded no tap: its NCCL is older than 2.28, or has another profiler"
-        return Verdict(faults=[_crash(watcheds[0], "watched") or why])
+        return Verdict(faults=[_crash(watcheds[0], "watched") or _why_untapped()])
+    if not _crash(watcheds[0], "watched"):
+        if (step_ms := _step_ms(plains[0])) < LEAST_LOOP_US / 1000:
+            return Verdict(faults=[f"a step took {step_ms:.1f} ms, and must take 0.1 to 1 s"])
+        is_same = _weights(watcheds[0]) == _weights(plains[0])
+        if not (is_same or _weights(everywhere("plain")) == _weights(plains[0])):
+            return Verdict(faults=["two plain runs of the job did not end with the same weights"])
     held, period_us = Runs(), round(1000 * PERIOD_LOOPS * _step_ms(watcheds[0]))
     if (marker := _marker(watcheds[0])) and not _crash(watcheds[0], "watched"):
         held = everywhere("held", Grid(marker[0], marker[1], period_us))
@@ -84,6 +91,14 @@ def try_tap(command: Sequence[str]) -> Verdict:
         plains.append(everywhere("plain"))
         if crash := _crash(plains[-1], "plain"):
             return Verdict(faults=[crash])
+
+
+def _why_untapped() -> str:
+    if GLOO_VARIABLE in os.environ:
+        return "the job loaded no tap: its default group is not gloo's, or it replaces PYTHONPATH"
+    if NCCL_VARIABLE not in os.environ:
+        return "Hocket on its first server was installed with no C compiler, and has no tap"
+    return "the job loaded no tap: its NCCL is older than 2.28, or has another profiler"
 
 
 def _crash(runs: Runs, name: str) -> str:
