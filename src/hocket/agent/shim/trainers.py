@@ -36,13 +36,17 @@ from typing import NamedTuple
 
 from hocket.agent.shim.signals import wake_main_thread
 from hocket.agent.shim.stop_orders import readable
-from hocket.agent.timeouts import ENDING_POLL_S, LONGEST_STALL_S, PEERS_WAIT_S
+from hocket.agent.timeouts import (
+    END_NEWS_S,
+    ENDING_POLL_S,
+    LONGEST_STALL_S,
+    PEERS_WAIT_S,
+    SAVE_NEWS_S,
+)
 
 TRAINERS_VARIABLE = "HOCKET_STOPS"
 MOST_TRAINERS = 256
 MOST_LINE_BYTES = 1 << 16
-END_NEWS_S = 60.0  # between two expected ends, since each is an entry in the scheduler's log
-SAVE_NEWS_S = 60.0  # likewise, between two of a borrower's saves
 _CREDENTIALS = struct.Struct("3i")  # a process id, and its account and group
 
 
