@@ -67,3 +67,14 @@ def test_many_small_jobs_have_none():
     driver.end("small1")
     driver.tell(queued(replace(RANGED, submit_s=driver.now_s)))
     assert size(driver) == 16
+
+
+def test_a_large_job_that_has_shrunk_earns_none():
+    driver = Driver(one_spine(1, 40))
+    driver.adopt("large", range(24), None, LONG_S)
+    shrunk = replace(RANGED, name="shrunk", min_accelerators=32).at_size(32)
+    run(driver, shrunk, range(24, 28))
+    driver.tell(after_s=HOUR_S)
+    driver.end("shrunk")
+    driver.tell(queued(replace(RANGED, submit_s=driver.now_s)))
+    assert size(driver) == 16
