@@ -59,7 +59,10 @@ the shim, but it also has to work where there is no such folder.
 
 ## Measurements
 
-The manual has the idle machine's. These are from one at a load of 40 to 70 on 32 cores, with spells of 18 to 25 steps, so trust only the pattern. Each is the mean of a pair's gains.
+On an idle machine, at `e14d3a58`, tapped jobs gained 1.11 (DDP), 1.03 (HSDP), 1.04 (pipeline), 1.06 (like Megatron) and 0.99 (DeepSpeed), against 1.10, 1.08, 0.99 and 1.04 by hand. Watching cost
+0.2 to 0.8%, but 1.8% under HSDP and 1.3% under FSDP. That was before the tap skipped groups within a server, after which HSDP lost 0.8% on a busy machine, and before the burst at a marker's adoption was mended.
+
+The following are from one at a load of 40 to 70 on 32 cores, with spells of 18 to 25 steps, so trust only the pattern. Each is the mean of a pair's gains.
 
 | job | tapped | by hand |
 | --- | --- | --- |
@@ -68,10 +71,11 @@ The manual has the idle machine's. These are from one at a load of 40 to 70 on 3
 | a pipeline | 1.03 | 1.01 |
 | like Megatron | 1.05 | 1.06 |
 | DeepSpeed | 0.99; 1.01; 0.98 | |
-| real NCCL 2.28.3 with no GPU, replayed from a graph | 1.05; 1.08 | |
-| the same, overlapping its compute | 1.09; 1.03 | |
+| real NCCL 2.28.3 with no GPU, replayed from a graph | 1.05; 1.08; 1.06 | |
+| the same, overlapping its compute | 1.09; 1.03; 1.07 | |
 
-The worst single job had 0.97. The two rows of NCCL came from a script that is not kept, before the burst at a marker's adoption was mended. In that lab a rank was also made to sleep: `why` named it
+The worst single job had 0.97. The two rows of NCCL came from a script that is not kept. Only their last runs came after the burst at a marker's adoption was mended, and there
+all four loops were learned within 2%. In that lab a rank was also made to sleep: `why` named it
 within 52 s, and no longer 8 s after it went on. A shim used about 1 s of processor time in 125, with its start, and 27 MB.
 
 A tapped job's matrix agreed with its sockets for 0.996 of the bytes under HSDP and 0.978 in a pipeline, after 40 steps. After 15 steps that was 0.91 and 0.81, and 0.99 and 0.97 with strided ranks.
