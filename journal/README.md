@@ -14,6 +14,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [gate-budget](gate-budget.md) | A job's gate sets aside any plan that harms it. |
 | [watching-the-backward-pass](watching-the-backward-pass.md) | The PyTorch hook holds the backward pass, and never sends gradients itself. |
 | [finding-the-loop](finding-the-loop.md) | A shim finds a job's loop in its transfers, and asks the gate's rule in advance when it would hold. |
+| [testing-the-tap](testing-the-tap.md) | Eight bugs where the tap met older features, what held under faults, and what is left. |
 | [a-tap-in-nccl](a-tap-in-nccl.md) | The tap is found by the library path, knows no rule, and is off until a site has tried it. |
 | [planning-from-matrices](planning-from-matrices.md) | The planner works from each job's traffic matrix, and learns it by recipe. |
 | [planning-on-pods](planning-on-pods.md) | The core is a second tier of the same kind, and only a shortlist of racks is priced. |
