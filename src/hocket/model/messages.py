@@ -349,6 +349,7 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     losses: Gap | None = None  # a link above it dropped packets, and its own traffic had slowed
     # By node rank, when the shims of its neighbours were last there.
     last_seen: Annotated[tuple[tuple[Natural, JobTime], ...], Meta(max_length=8)] = ()
+    began_s: JobTime = 0.0  # beside those: when its own shim began
     # If any process of it was killed for lack of memory: its limit, or 0 if the server ran out.
     out_of_memory_gib: Annotated[float, Meta(ge=0, le=1e9)] | None = None
     worker_signalled: bool = False  # it was tapped, and its launcher told of a death by a signal
