@@ -56,6 +56,12 @@ if os.environ["CRASHES"] == "True": torch.save = save
 
 
 @both
+def test_at_a_forced_end_a_save_that_fails_on_one_rank_is_tried_again(tmp_path, framework):
+    text = script("everyday", framework, FULL_DISK)
+    assert judge(tmp_path, text, [[2, 5]], ranks=2, force=True) == ("exact", "")
+
+
+@both
 def test_a_save_that_fails_on_one_rank_declines_the_stop(tmp_path, framework):
     verdict, why = judge(tmp_path, script("everyday", framework, FULL_DISK), [[2, 5]], ranks=2)
     assert verdict == "declined" and "No space" in why

@@ -6,6 +6,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
@@ -29,6 +30,9 @@ metrics = open(f"metrics-{rank}", "w")
 def save():
     if Path(f"full-{rank}").exists():
         raise OSError("the disk is full")
+    if (busy := Path(f"busy-{rank}")).exists():
+        busy.unlink()
+        raise OSError("the file server is busy")
     with open(f"saves-{rank}", "a") as saves:
         print(step, file=saves)
     print("Saved", end="")
@@ -133,6 +137,41 @@ def test_at_a_forced_end_a_failed_save_is_reported_on_every_server(job):
     assert "another of its" in first.wait_for("failed", ask=first.ask(force=True))["error"]
     job.ranks[0].kill()
     assert "disk is full" in second.wait_for("failed", ask=second.ask(force=True))["error"]
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+def test_at_a_forced_end_all_try_a_failed_save_once_more(job, rank):
+    first, second = job.start()
+    (job.folder / f"busy-{rank}").touch()
+    first.wait_for("parked", ask=first.ask(force=True)), second.wait_for("parked")
+    assert job.lines(f"saves-{1 - rank}") == 2 * job.lines(f"saves-{rank}")
+
+
+@pytest.mark.parametrize("peers", ["are slow", "never answer"])
+def test_a_forced_save_that_fails_is_reported_once_it_is_too_late_for_another(shim, peers):
+    tries, is_over = [], threading.Event()
+
+    def any_of(flag):
+        if tries and peers == "never answer":
+            is_over.wait()
+        return flag
+
+    def save():
+        tries.append(1)
+        time.sleep(0.2 * (peers == "are slow"))
+        raise OSError("the disk is full")
+
+    stops, shim.save_limit_s = Stops(any_of), 0.3
+    stops._answer_until_killed = lambda *_: None
+    ask = shim.ask(force=True)
+    with ThreadPoolExecutor() as threads:
+        threads.submit(eventually, lambda: stops.save_if_asked(save) or tries)
+        try:
+            assert "disk is full" in shim.wait_for("failed", ask=ask)["error"]
+        finally:
+            is_over.set()
+    stops.close()
+    assert len(tries) == 1
 
 
 @pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP])

@@ -16,6 +16,7 @@ exit with 143.
 """
 
 import gc
+import math
 import os
 import sys
 import threading
@@ -36,6 +37,7 @@ from hocket.gate.warning_signal import WarningSignal, in_main_thread
 PARKED_POLL_S = 0.05
 USUAL_SAVE_LIMIT_S = 300.0
 SLOW_SAVE = 3  # times the save limit, or what the job's saves have taken
+SHARE_FOR_A_TRY = 1 / 3  # of a forced end's time: two tries, and `--after-save`
 
 _PEER_FAILED = "another of its processes did not save; the job's log says why"
 _PEER_LOST = "another of its processes was lost while they saved"
@@ -79,6 +81,7 @@ class Stops:
         self._is_closed = False
         self._seen_ask = 0  # the shim's number for the last that `asked` has returned
         self._is_forced = False  # likewise
+        self._again_by_s = 0.0  # a second try at a forced save must begin by then
         self._timer, self._is_saving = SaveTimer(), False
         self._pace = Pace()
         self._kept_s = 0.0  # the work until then is in a checkpoint
@@ -95,10 +98,11 @@ class Stops:
         It does if the stop is called off, as when `save` has raised an error in any process.
         `save` needs no barrier. If the others wait at one for a process that has failed, that
         process exits with 1 after three save limits, as if its error had not been caught.
+        If the end cannot be declined, all call `save` a second time after an error in any.
         """
         ask, is_due = self.asked_or_due()
         if ask:
-            self.park(_failure_of(save))
+            self._park(_failure_of(save), save if ask.force else None)
         elif is_due:
             began_s = time.monotonic()
             with self.saving():
@@ -186,7 +190,9 @@ class Stops:
         if not self._any_of(is_asked):
             return None, True
         self._is_forced = bool(self._any_of(force))
-        return Ask(self._is_forced, shim.due_s if shim and shim.ask else 0.0), False
+        due_s, now_s = shim.due_s if shim and shim.ask else 0.0, time.monotonic()
+        self._again_by_s = now_s + (due_s - now_s) * SHARE_FOR_A_TRY if due_s else math.inf
+        return Ask(self._is_forced, due_s), False
 
     def park(self, failure: str = "") -> None:
         """Says that this process has saved, and waits. It returns if the stop is called off.
@@ -194,6 +200,9 @@ class Stops:
         A `failure`, as "cause; cure", declines the stop for all processes. If the ask was forced
         they wait all the same, and the save is shown as failed.
         """
+        self._park(failure, None)
+
+    def _park(self, failure: str, save_again: Callable[[], object] | None) -> None:
         flush_output()
         self._archives = find_archives()
         if not (shim := self._shim):
@@ -201,12 +210,17 @@ class Stops:
             with suppress(Exception):  # a peer may have left as soon as all had saved
                 failure = _PEER_FAILED if self._any_of(bool(failure)) else ""
             leave(1 if failure else 128 + self._signal.number)
-        if failure:
+        if failure and not save_again:
             self._say("failed", self._seen_ask, failure)
         try:
-            has_failed = self._has_any_failed(failure)
+            with self._said_once_it_is_late(failure if save_again else ""):
+                has_failed = self._has_any_failed(failure)
+            may_try_again = has_failed and save_again and self.has_time_to_save_again()
         except BaseException:
             self._answer_until_killed(shim, failure or _PEER_LOST)
+        if may_try_again and save_again:
+            self.park(_failure_of(save_again))
+            return
         if not has_failed:
             self._stay_while_any_is_asked(shim)
             self._seen_ask = 0
@@ -214,6 +228,22 @@ class Stops:
             self._answer_until_killed(shim, failure or _PEER_FAILED)
         self._archives, self._saved_from_s = [], 0.0
         self._say(*self._said[:3]) if has_failed else self._say("ready")
+
+    def has_time_to_save_again(self) -> bool:
+        """A collective, for a forced end whose save has failed. There will be no other chance."""
+        return not self._any_of(time.monotonic() >= self._again_by_s)
+
+    @contextmanager
+    def _said_once_it_is_late(self, failure: str) -> Iterator[None]:
+        """The shim kills a trainer that has failed, but must not wait long for a stuck one."""
+        left_s = min(self._again_by_s - time.monotonic(), threading.TIMEOUT_MAX)
+        timer = threading.Timer(left_s, self._say, ["failed", self._seen_ask, failure])
+        if failure:
+            timer.start()
+        try:
+            yield
+        finally:
+            timer.cancel()
 
     def set_objection(self, objection: str) -> None:
         """Has Hocket decline stops without asking, for this "cause; cure". Empty lifts that."""
