@@ -32,7 +32,7 @@ def test_a_task_that_fails_takes_no_mute_shim_for_a_cut(scheduler):
     with socket.create_server((peers[1].address, port)):
         scheduler.desire(launch("1", "exit 3", peers=peers, step_secret=bytes(32), grace_s=0))
         end = scheduler.exit_of("1")
-    assert end.gaps == () and dict(end.last_seen)[1] > end.failed_s
+    assert end.gaps == () and dict(end.last_seen)[1] > end.failed_s > end.began_s > 0
 
 
 def rounds_to_agree(servers, silent=frozenset(), gone=frozenset()):

@@ -336,7 +336,8 @@ class Makers:
         one, at_s = self._one, end.failed_s
         gap = Gap(one(None, 0, 1), max(0.0, at_s - 2), at_s + 1)
         own = Gap(None, gap.since_s, gap.until_s)
-        seen = {"gaps": (gap,)}, {"pause": own}, {"losses": own}, {"last_seen": ((1, at_s),)}
+        sighting = {"last_seen": ((1, at_s),), "began_s": at_s / 2}
+        seen = {"gaps": (gap,)}, {"pause": own}, {"losses": own}, sighting
         return replace(end, **one({}, {}, {}, {"also_failed": (3,)}, {"quiet_s": 1.0}, *seen))
 
     def _task(self, launch):

@@ -1,8 +1,9 @@
 """What is booked, against how long each task really ran.
 
 If a task's record reached the log, its charge is right within a second. If none did, it is charged
-until its server was found silent, which only true dates can measure across an outage. What is
-booked never falls, and no job is said to have ended while a task of it still ran.
+until its server was found silent, which only true dates can measure across an outage, and the rest
+is booked if its fenced server brings the record before the job has finished. What is booked never
+falls, and no job is said to have ended while a task of it still ran.
 """
 
 import math
@@ -26,6 +27,7 @@ class _Life:
     size: int = 0  # its accelerators, or else its cores
     width: int = 0  # of its attempt
     has_record: bool = False
+    booked_s: float | None = None  # if it was its attempt's only task, and was fenced
     was_cut_off: bool = False  # by a loss of power
 
 
@@ -57,6 +59,7 @@ class Charges:
         self._servers = list(state.servers)
         self._all_jobs = dict(state.jobs) if state.ledger.restored_s else {}
         self._booked = _booked(state)
+        self._totals_s = {job.id: _total_s(job) for job in state.jobs.values() if job.attempt}
 
     def after(self, state, command) -> None:
         booked = _booked(state)
@@ -74,11 +77,15 @@ class Charges:
                 life.has_record &= number != command.server
         if isinstance(command, Reported) and command.server in state.changes.servers:
             self._note_report(command)
+            self._check_late_records(state, command)
         adopted = {it for it in state.changes.replaced if self._was_adopted(state.jobs.get(it))}
         for name in () if isinstance(command, Restored) else adopted:  # which only marks them
             self._check_adoption(self._all_jobs.get(name), state.jobs[name])
         for name in self._jobs.keys() & set(state.changes.ended) - adopted:
-            self._check_booking(self._jobs[name], state.jobs[name])
+            charged_s = self._check_booking(old := self._jobs[name], state.jobs[name])
+            number, *others = old.placement.servers
+            if not others and state.servers[number].fenced is not None:
+                self._life(number, name, old.attempt).booked_s = charged_s
 
     def _was_adopted(self, job) -> bool:
         old = job and self._all_jobs.get(job.id)
@@ -120,7 +127,24 @@ class Charges:
                 life.has_record = bool(seen.exit) and seen.ran_s is not None
                 life.heard_s = life.heard_s if seen.exit else self._timeline.now_s
 
-    def _check_booking(self, old, job) -> None:
+    def _check_late_records(self, state, command) -> None:
+        number = command.server
+        is_back = state.servers[number].fenced is None and self._servers[number].fenced is not None
+        for seen in command.status.tasks if is_back and not state.ledger.restored_s else ():
+            life, job = self._life(number, seen.job, seen.attempt), state.jobs.get(seen.job)
+            if life.booked_s is None or not (seen.exit and seen.ran_s and job) or job.is_finished:
+                continue
+            paid_s = life.booked_s + (_total_s(job) - self._totals_s[job.id]) / life.size
+            ran_s = life.ended_s - life.began_s
+            least_s, most_s = ran_s - PROMISED_S * life.was_cut_off, max(ran_s, life.booked_s)
+            assert least_s - ROUNDING_S <= paid_s <= most_s + ROUNDING_S, (
+                f"usage: job {job.id} has paid {paid_s:.2f} s for a fenced task of {ran_s:.2f}"
+            )
+            self._counts["late records"] += 1
+            self._counts["late records that raised a charge"] += paid_s > life.booked_s
+            life.booked_s = None
+
+    def _check_booking(self, old, job) -> float:
         lives = [self._life(server, old.id, old.attempt) for server in old.placement.servers]
         size = (old.accelerators or old.cores) / len(lives)
         booked_s = job.totals.accelerator_s + job.totals.core_s
@@ -141,6 +165,7 @@ class Charges:
             if all(life.has_record and not life.was_cut_off for life in lives):
                 self._counts["dated ends"] += 1
                 self._counts["ends dated over 1 s late"] += late_s > PROMISED_S
+        return charged_s
 
     def _bounds_s(self, job, life: _Life) -> tuple[float, float]:
         if life.has_record:

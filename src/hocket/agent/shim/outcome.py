@@ -41,6 +41,7 @@ class Witnessed(TypedDict, total=False):
     gaps: list[tuple[int, float, float]]
     pause: tuple[None, float, float]
     last_seen: list[tuple[int, float]]
+    began_s: float
 
 
 class ExitRecord(Saved, Circumstances, LostOutput, Witnessed):

@@ -17,6 +17,7 @@ from hocket.agent.shim.orders import Orders
 from hocket.agent.shim.outcome import ExitRecord, Witnessed
 from hocket.agent.shim.probes import MOST_AT_ONCE, Address, Answer, Prober, addresses_of
 from hocket.agent.shim.step import in_thread
+from hocket.agent.shim.stopwatch import Stopwatch
 from hocket.agent.timeouts import (
     LAST_PROBE_AFTER_S,
     LAST_PROBES_S,
@@ -103,6 +104,7 @@ class Witness:
         found = Witnessed(
             gaps=[(rank, origin_s + a, origin_s + b) for (a, b), rank in gaps[-MOST_KEPT:]],
             last_seen=[(rank, origin_s + at_s) for at_s, rank in seen[-MOST_KEPT:]],
+            began_s=max(0.0, origin_s + time.monotonic() - Stopwatch().read().ran_s),
         )
         if self._pause_s:
             found["pause"] = (None, origin_s + self._pause_s[0], origin_s + self._pause_s[1])

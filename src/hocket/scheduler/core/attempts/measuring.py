@@ -8,6 +8,7 @@ start that any report shows is the truest, and the end lies no further from it t
 A task that is lost with no record is charged until its server was found silent. It may have run on
 behind a cut, so its end has the date of the proof that it is gone. A reading from before its server
 was last heard comes from an old or unwritable disk, and is no record either.
+`late_evidence` raises such a charge if something shows that the task ran for longer.
 
 Fair share counts a task from when it is heard to run, and is put right with each change here.
 """
@@ -17,6 +18,7 @@ import math
 from hocket.model.messages import Exit, TaskStatus
 from hocket.scheduler.core.state.commands import Entry
 from hocket.scheduler.core.state.costs import share_of, unheard_run_s
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.core.state.times import Times
@@ -104,14 +106,19 @@ def _is_stale(state: State, ran_s: float, known: Times, server: Server) -> bool:
     return ran_s + LAST_READING_S < known.ran_by_s(heard_s)
 
 
-def _since_placement_s(state: State, task: Task) -> float:
+def _since_placement_s(state: State, job: Job) -> float:
     """At most, unless a date has stepped back during an outage."""
-    ledger, attempt = state.ledger, state.jobs[task.job].latest
+    ledger, attempt = state.ledger, job.latest
     return max(ledger.uptime_s - attempt.placed_uptime_s, ledger.at_s - attempt.placed_s)
 
 
+def longest_run_s(state: State, job: Job) -> float:
+    """That a server is believed, for a task of this job's latest attempt."""
+    return _since_placement_s(state, job) + MOST_UNDATED_S
+
+
 def _believed_s(state: State, task: Task, ran_s: float) -> float:
-    return min(ran_s, _since_placement_s(state, task) + MOST_UNDATED_S)
+    return min(ran_s, longest_run_s(state, state.jobs[task.job]))
 
 
 def _since_its_end_s(state: State, task: Task, ran_s: float, told_s: float) -> float:
@@ -119,7 +126,8 @@ def _since_its_end_s(state: State, task: Task, ran_s: float, told_s: float) -> f
     known, by_its_start_s = state.row_of(task).times, 0.0
     if known and not known.is_early:
         by_its_start_s = known.ran_by_s(state.ledger.uptime_s) - ran_s * (1 + DRIFT)
-    return max(0.0, by_its_start_s, min(told_s, _since_placement_s(state, task) - ran_s))
+    placed_ago_s = _since_placement_s(state, state.jobs[task.job])
+    return max(0.0, by_its_start_s, min(told_s, placed_ago_s - ran_s))
 
 
 def _surely_gone_s(state: State, server: Server, ago_s: float) -> float:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from hocket.model.messages import Exit
 from hocket.model.use import Consumed
-from hocket.scheduler.core.attempts import lifecycle, measuring, orders, outages
+from hocket.scheduler.core.attempts import late_evidence, lifecycle, measuring, orders, outages
 from hocket.scheduler.core.attempts.transitions import judge, move, stop
 from hocket.scheduler.core.state.attempt import NO_OUTCOME
 from hocket.scheduler.core.state.job import Job
@@ -83,7 +83,7 @@ def gone(
     if job.latest.rows.gone < job.latest.width:
         orders.put_job(state, job)
     else:
-        lifecycle.end_attempt(state, job)
+        lifecycle.end_attempt(state, late_evidence.before_booking(state, job))
 
 
 def not_found(state: State, task: Task, was_unheard: bool) -> None:

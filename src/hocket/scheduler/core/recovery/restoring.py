@@ -17,6 +17,7 @@ it has begun.
 from msgspec.structs import replace
 
 from hocket.model.arrays import id_order
+from hocket.scheduler.core.attempts import late_evidence
 from hocket.scheduler.core.attempts.holds import hold
 from hocket.scheduler.core.attempts.orders import without_proposal
 from hocket.scheduler.core.jobs.arrays import make_all
@@ -34,6 +35,7 @@ FORGOTTEN_CALL_S = 3600.0  # an unknown agent that first calls later is taken fo
 def begin_again(state: State, command: Restored) -> None:
     replaced_machines.doubt(state)
     note_fork(state)
+    late_evidence.forget_all(state)
     ledger, recovery = state.ledger, state.ledger.recovery
     beyond = max(1000 * command.at_s, ledger.next_job)
     gap = Gap((command.epoch, ledger.position, "", 0), ledger.next_job)

@@ -21,6 +21,7 @@ from hocket.scheduler.core.attempts import (
     expected_ends,
     gang_ports,
     hangs,
+    late_evidence,
     measuring,
     save_advice,
     standby,
@@ -223,6 +224,8 @@ def report(state: State, command: Reported) -> None:
     account_for(
         state, number, replace(server, replica=command.replica, orphans=orphans, spared=spared)
     )
+    if booted and before.fenced is not None:
+        late_evidence.note_return(state, number, status)
     for task, seen in _pair(server, status):
         if seen:
             measuring.note_report(state, task, seen, status.age_s, before)

@@ -31,6 +31,16 @@ class Outages(Struct, frozen=True, array_like=True, gc=False):
 NO_OUTAGES = Outages()
 
 
+class Unrecorded(Struct, frozen=True, array_like=True, gc=False):
+    """A task of a booked attempt, whose fenced server may yet bring its record."""
+
+    attempt: int
+    server: int
+    share: int  # its accelerators, or else its cores
+    booked_s: float
+    most_s: float  # that its server is believed
+
+
 class Totals(Struct, frozen=True, omit_defaults=True, gc=False):
     accelerator_s: float = 0.0  # booked for the attempts that are over
     core_s: float = 0.0  # the same for a CPU job
@@ -39,6 +49,7 @@ class Totals(Struct, frozen=True, omit_defaults=True, gc=False):
     withdrawn: int = 0  # attempts before the latest that never ran
     evictions: int = 0  # of a borrower
     evicted_s: float = 0.0  # the part of `accelerator_s` whose work those lost
+    unrecorded: tuple[Unrecorded, ...] = ()  # see `attempts.late_evidence`
 
 
 class Habits(Struct, frozen=True, omit_defaults=True, gc=False):
