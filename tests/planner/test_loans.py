@@ -147,6 +147,13 @@ def test_a_small_borrower_makes_way_once_vacant_servers_have_stood_idle(priority
         assert set(site.placements) == {"wide"}
 
 
+def test_no_borrower_makes_way_in_the_round_in_which_it_starts():
+    site = Driver(one_spine(1, 8))
+    site.tell(lent("small", [0]), queued(borrower("wide", 64)))
+    site.tell(queued(borrower("new")), after_s=300)
+    assert "new" in site.placements and not site.stops
+
+
 def test_a_small_borrower_moves_so_that_scattered_slots_can_be_used():
     site = Driver(one_spine(1, 2))
     small = lent("small", [0], slots=[0])

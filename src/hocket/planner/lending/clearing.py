@@ -115,7 +115,7 @@ class Clearer:
             elsewhere = np.delete(vacant, server)
             if (
                 cost_s < gain_s
-                and all(_yields(it.request, request) for it in jobs)
+                and all(_yields(it, request, now_s) for it in jobs)
                 and _fit(jobs, elsewhere)
             ):
                 self._evict(jobs, request)
@@ -140,7 +140,7 @@ class Clearer:
             offered, servers = vacant.copy(), lent[np.isin(holders, chosen)]
             offered[servers], rows = True, borrowers.rows_on(servers)
             jobs = borrowers.jobs_in(rows.tolist())
-            if len(jobs) <= MOST_EVICTED and all(_yields(job.request, request) for job in jobs):
+            if len(jobs) <= MOST_EVICTED and all(_yields(it, request, now_s) for it in jobs):
                 gained = self._worth(request) - sum(self._worth(job.request) for job in jobs)
                 cost_s = costs_s[rows].sum() + gained * borrowers.rows["leave_s"][rows].max()
                 yield _Clearing(request, jobs, offered, gained, float(cost_s))
@@ -149,8 +149,10 @@ class Clearer:
         return request.accelerators / self._slots.width * (1 - EXPOSURE * self._risk(request))
 
 
-def _yields(job: Request, to: Request) -> bool:
-    return job.priority <= to.priority and job.accelerators < to.accelerators
+def _yields(job: Job, to: Request, now_s: float) -> bool:
+    """The start of one that has only just been placed may not be in the log."""
+    is_less = job.request.priority <= to.priority and job.request.accelerators < to.accelerators
+    return is_less and job.started_s < now_s
 
 
 def _fit(jobs: list[Job], vacant: Ints) -> bool:
