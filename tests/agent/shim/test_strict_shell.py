@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from hocket.agent.shim.strict_shell import jobs_in, strictly
+from tests.known_bugs import known_bug, the_bug
 
 FAILING = [
     "false | cat",
@@ -42,6 +43,12 @@ FAILING = [
     "echo | xargs false | cat",
     "true > >(sleep 0.1; false)",
     "cat <<END >file && false && :\n' & \nEND\necho on",
+    "[ -d . ] | false && :; echo on",
+    "said=`false | cat`; echo on",
+    'said="`false && :; echo on`"',
+    "cat <(exec false)",
+    "cat <(trap : EXIT; false)",
+    "echo $(((1 + (2)) << 1))\nfalse && :; echo on",
 ]
 SOUND = [
     "false || echo on",
@@ -63,7 +70,19 @@ SOUND = [
     "echo a |\n cat \\\n && echo if done }",
     "echo a | while read -r line; do echo $line && :; done | cat",
     "case a in a) echo a | cat;& *) echo b && :\nesac",
-    "cat <(echo on)",
+    "cat <(echo on) <() - < <(exec echo on)",
+    "head -n 1 <(yes); said=`yes | head -n 1`; echo $said | cat",
+    "[ -e missing ] && cat <(echo off); true || cat <(echo off)",
+    "for each in <(echo on); do cat $each; done",
+    "shopt -s extglob\ntouch best last old; rm !(best|last); ls; case a in @(a|b)) ls | cat;; esac",
+    "echo $(((1 + (2 * (3))) | 4)) $(($(echo $(echo 1)) | 2)) $[1|2] $((echo a) | cat)",
+    "((((1 + 1)) | 2)) && ((echo a) | cat) && ((echo a; echo b) && (echo c))",
+    "for ((at = 0; at < 2; at++)) do echo $at | cat; done; set a; for each do echo a | cat; done",
+    '[[ (a && b)]] && [[ "a ]] b" && b =~ (#|b) ]] && echo [[ a | cat; echo ]]',
+    "all=(if a\n# b's\n$(echo c | cat)); all[1|2]=d; echo ${all[@]} | cat",
+    "case a in (esac) ;; a | esac) echo a | cat;; esac",
+    "cat <<END\n\tEND\na | b && c\\\nEND\nd | e\nEND\ncat <<'END'\na\\\nEND\necho a | cat",
+    "{ time -p echo a | cat || :; time echo b | cat; } 2>/dev/null; !(false) | cat",
 ]
 
 
@@ -91,6 +110,21 @@ def test_a_failure_counts_and_nothing_follows_it(tmp_path, text):
 @pytest.mark.parametrize("text", SOUND)
 def test_one_that_is_handled_does_not_and_other_text_keeps_its_meaning(tmp_path, text):
     assert run(text, tmp_path) == (False, in_bash(text, tmp_path))
+
+
+@known_bug("`$!` is the job's parent, which passes on only TERM")
+def test_a_job_can_be_killed_outright(tmp_path):
+    text = "(: >begun; sleep 1; echo on) & until [ -e begun ]; do :; done; kill -9 $!"
+    ended = subprocess.run(strictly(text), cwd=tmp_path, capture_output=True, check=True)
+    with the_bug():
+        assert b"on" not in ended.stderr.split()
+
+
+@known_bug("its error looks like any other")
+def test_a_writer_that_outlives_the_loss_of_its_reader_is_excused_too(tmp_path):
+    has_failed, _ = run("(trap '' PIPE; yes) | head -n 1", tmp_path)
+    with the_bug():
+        assert not has_failed
 
 
 def test_without_bash_it_needs_pipefail_only_for_a_pipe(tmp_path):
