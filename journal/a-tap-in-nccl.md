@@ -63,6 +63,16 @@ The first trial of gloo failed, at a cost of 2.3%, on a machine with a load of 4
 Two things changed. The cost is now judged by the first quartile, which load moves less, and a pair is run up to three times. And gloo's step
 became 0.5 s, as on processors it would be. That makes gloo's trial three times less strict than NCCL's: its tap was not shown to cost under 1% at 0.15 s.
 
+A second reading found three ways in which a tap that costs over 1% could then pass, and closed them:
+
+| the tap | why it passed | now |
+| --- | --- | --- |
+| costs 3% of a step of 0.15 s | Gloo's step was longer. | Both libraries have 0.15 s again. |
+| stalls in up to three of four steps | The quartile does not see that. | The mean is judged too, beyond the plain runs' own noise, which is their mean less their quartile. |
+| costs 4%, and other load slowed the first plain run | The first pass ended the trial. | While every plain run has over 1% of noise, another is run, up to three. |
+
+Under that rule gloo's tap passed at a load of 70 to 80, with 154.7 ms plain and 156.0 watched. That is 0.9%, so it has little to spare. Load that slows all three plain runs can still hide a cost.
+
 ## A death by a signal
 
 The scheduler does not know whether a process had loaded the tap, nor whether that was the cause. It takes the tap from any job that was

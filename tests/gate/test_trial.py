@@ -4,13 +4,15 @@ import json
 import socket
 import subprocess
 import sys
+from itertools import chain, repeat
 
 import pytest
 
+from hocket.gate.trial import ranks as trial
 from hocket.gate.trial.ranks import judge
 from hocket.gate.trial.runs import Run
 
-PLAIN = Run("", 100.0, 99.0, "weights", "", (), 0)
+PLAIN = Run("", 100.0, 99.0, 99.5, "weights", "", (), 0)
 WATCHED = PLAIN._replace(brisk_ms=99.5, library="2.28.9", marker=(7, 30_000, 101_000))
 HELD = WATCHED._replace(step_ms=131.0, holds=40)
 
@@ -33,6 +35,7 @@ def test_a_sound_trial_passes():
         ({"weights": "other"}, {}, "weights differ"),
         ({}, {"weights": "other"}, "weights differ"),
         ({"brisk_ms": 100.1}, {}, "watching cost 1.1%"),
+        ({"mean_ms": 103.0}, {}, "watching cost 3.5%"),  # in a few of the steps
         ({"marker": ()}, {}, "loop was not found"),
         ({"marker": (7, 3000, 12_000)}, {}, "loop was not found"),
         ({}, {"step_ms": 260.0}, "a step took 260.0 ms"),
@@ -44,6 +47,19 @@ def test_a_sound_trial_passes():
 def test_each_fault_fails_it(watched, held, fault):
     (found,) = faults(WATCHED._replace(**watched), HELD._replace(**held))
     assert fault in found
+
+
+@pytest.mark.parametrize(("watched_ms", "passes"), [(99.5, True), (103.0, False)])
+def test_a_plain_run_that_other_load_has_slowed_hides_no_cost(monkeypatch, watched_ms, passes):
+    plains = chain([PLAIN._replace(brisk_ms=104.0, mean_ms=110.0)], repeat(PLAIN))
+    watched = WATCHED._replace(brisk_ms=watched_ms, mean_ms=watched_ms + 0.5)
+
+    def run(command, is_tapped, grid):
+        return HELD if grid else watched if is_tapped else next(plains)
+
+    monkeypatch.setattr(trial, "run", run)
+    monkeypatch.setattr(trial.meeting, "gather", lambda own: [own])
+    assert list(trial.try_tap(["train"]).faults) == ([] if passes else ["watching cost 4.0%"])
 
 
 def test_ranks_can_meet_again_and_again_on_one_port():

@@ -35,9 +35,13 @@ class Verdict(NamedTuple):
 
 
 def judge(plains: list[Runs], watcheds: list[Runs], held: Runs, period_ms: float) -> Verdict:
-    """Other load only slows a run, so the fastest of each kind counts."""
+    """Other load only slows a run, so the fastest of each kind counts.
+
+    A cost in only some steps shows in the mean, which is allowed the plain runs' own noise.
+    """
     plain_ms, watched_ms = (min(map(_brisk_ms, kind)) for kind in (plains, watcheds))
-    held_ms = _step_ms(held)
+    plain_mean_ms, watched_mean_ms = (min(map(_mean_ms, kind)) for kind in (plains, watcheds))
+    held_ms, noise_ms = _step_ms(held), max(0.0, *map(_noise_ms, plains))
 
     def faults() -> Iterator[str]:
         crashes = [*(_crash(runs, "watched") for runs in watcheds), _crash(held, "held")]
@@ -48,6 +52,8 @@ def judge(plains: list[Runs], watcheds: list[Runs], held: Runs, period_ms: float
             yield "the weights differ from a plain run's"
         if watched_ms >= (1 + MOST_COST) * plain_ms:
             yield f"watching cost {watched_ms / plain_ms - 1:.1%}"
+        elif watched_mean_ms - noise_ms >= (1 + MOST_COST) * plain_mean_ms:
+            yield f"watching cost {watched_mean_ms / plain_mean_ms - 1:.1%}"
         marker = _marker(watcheds[0])
         if not marker or abs(marker[2] / 1000 / _step_ms(watcheds[0]) - 1) > MOST_LOOP_ERROR:
             yield "the loop was not found"
@@ -85,9 +91,11 @@ def try_tap(command: Sequence[str]) -> Verdict:
         verdict = judge(plains, watcheds, held, period_us / 1000)
         is_slow_only = [it.startswith("watching cost") for it in verdict.faults] == [True]
         has_time = meeting.gather(time.monotonic() < began_s + BEGIN_A_PAIR_WITHIN_S)[0]
-        if not (is_slow_only and has_time and len(plains) < MOST_PAIRS):
+        is_unsure = not verdict.faults and all(map(_was_disturbed, plains))  # it may hide a cost
+        if not ((is_slow_only or is_unsure) and has_time and len(plains) < MOST_PAIRS):
             return verdict
-        watcheds.append(everywhere("watched"))
+        if is_slow_only:
+            watcheds.append(everywhere("watched"))
         plains.append(everywhere("plain"))
         if crash := _crash(plains[-1], "plain"):
             return Verdict(faults=[crash])
@@ -114,6 +122,18 @@ def _step_ms(runs: Runs) -> float:
 
 def _brisk_ms(runs: Runs) -> float:
     return max(each.brisk_ms for each in runs)
+
+
+def _mean_ms(runs: Runs) -> float:
+    return max(each.mean_ms for each in runs)
+
+
+def _noise_ms(runs: Runs) -> float:
+    return _mean_ms(runs) - _brisk_ms(runs)
+
+
+def _was_disturbed(runs: Runs) -> bool:
+    return _noise_ms(runs) > MOST_COST * _brisk_ms(runs)
 
 
 def _weights(runs: Runs) -> list[str]:

@@ -10,7 +10,7 @@ import time
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from statistics import median
+from statistics import fmean, median
 from typing import NamedTuple
 
 from hocket.gate.finder import find_marker, joined
@@ -41,6 +41,7 @@ class Run(NamedTuple):
     fault: str  # why it did not end well
     step_ms: float  # the median
     brisk_ms: float  # the first quartile, which other load moves less
+    mean_ms: float
     weights: str
     library: str  # empty if no tap was loaded
     marker: Sequence[int]  # its key, silence and loop, if one was found
@@ -85,6 +86,7 @@ def run(command: Sequence[str], is_tapped: bool, grid: Grid | None = None) -> Ru
         fault,
         median(steps_ms),
         steps_ms[len(steps_ms) // 4],
+        fmean(steps_ms),
         weights,
         library,
         (marker.key, marker.quiet_us, marker.loop_us) if marker else (),

@@ -8,8 +8,7 @@ import time
 import torch
 from torch import distributed, nn
 
-LAYERS = 8
-COMPUTE_S = {"nccl": 0.15, "gloo": 0.5}  # a short step, on GPUs and on processors
+COMPUTE_S, LAYERS = 0.15, 8
 
 
 def main(backend: str, steps: int) -> None:
@@ -27,7 +26,7 @@ def main(backend: str, steps: int) -> None:
     batch = torch.randn(4 * distributed.get_world_size(), width).to(device)
     for step in range(steps):
         began_s = time.perf_counter()
-        time.sleep(COMPUTE_S[backend])  # which varies far less than 1%, as real work would not
+        time.sleep(COMPUTE_S)  # which varies far less than 1%, as real work would not
         model(batch).square().mean().backward()
         distributed.all_to_all_single(swapped := torch.empty_like(batch), batch)
         batch = swapped.roll(1, 0)
