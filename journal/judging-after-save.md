@@ -21,7 +21,16 @@ Only the last was built.
 A job behind `&` gets a parent that reports its start and its code to the shim, and passes a `kill $!` on. Waiting for a pipe to close would have been shorter, but a daemon,
 or the `sleep` of a killed watchdog, would hold it open. A writer that dies of SIGPIPE is excused, or `yes | cp -i` would fail.
 
-`tests/agent/shim/test_strict_shell.py` has 33 commands that must fail, 20 that must print what bash prints, and random nests of them in which each part is made to fail.
+`tests/agent/shim/test_strict_shell.py` has commands that must fail, others that must print what bash prints, and random nests of them in which each part is made to fail.
+
+A second reader gave some 230 commands to both the rewriter and plain bash. The first reader of syntax matched nested things with patterns, and so inserted text where no command begins:
+
+- `rm !(best|last)` also removed `best`, and a here-document with an indented copy of its end word was changed.
+- Nested arithmetic, `[[ (a)]]`, `for ((...)) do` and `time -p` were errors, which showed only after the save.
+- `head <(list)` failed by SIGPIPE. A failure in backquotes, in `<(exec ...)` or in a pipe that began with a test was missed.
+
+It now descends into every kind of bracket. Bash accepts its rewriting of all 796 shell scripts on a Debian machine, and its `--pretty-print` showed no inserted text inside a word, in those that have no backquotes.
+Two things remain, as known issues: `kill -9 $!`, and a writer such as Python that reports the loss of its reader as an error.
 
 A step's container used to end with its step, and its `/tmp` with it. Under `--after-save` the shim now keeps that of the trainer's step, or of the latest step if it has seen no trainer.
 
