@@ -10,6 +10,7 @@ import os
 import sys
 import time
 from collections.abc import Iterator, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from hocket.gate.finder import LEAST_LOOP_US
@@ -64,12 +65,7 @@ def judge(plains: list[Runs], watcheds: list[Runs], held: Runs, period_ms: float
 
 
 def try_tap(command: Sequence[str]) -> Verdict:
-    began_s = time.monotonic()
-
-    def everywhere(name: str, grid: Grid | None = None) -> Runs:
-        print(f"running it {name}", flush=True)
-        return [Run(*each) for each in meeting.gather(run(command, name != "plain", grid))]
-
+    began_s, everywhere = time.monotonic(), partial(_run_everywhere, command)
     plains = [everywhere("plain")]
     if crash := _crash(plains[0], "plain"):
         return Verdict(faults=[crash])
@@ -99,6 +95,11 @@ def try_tap(command: Sequence[str]) -> Verdict:
         plains.append(everywhere("plain"))
         if crash := _crash(plains[-1], "plain"):
             return Verdict(faults=[crash])
+
+
+def _run_everywhere(command: Sequence[str], name: str, grid: Grid | None = None) -> Runs:
+    print(f"running it {name}", flush=True)
+    return [Run(*each) for each in meeting.gather(run(command, name != "plain", grid))]
 
 
 def _why_untapped() -> str:
