@@ -71,7 +71,8 @@ A second reading found three ways in which a tap that costs over 1% could then p
 | stalls in up to three of four steps | The quartile does not see that. | The mean is judged too, beyond the plain runs' own noise, which is their mean less their quartile. |
 | costs 4%, and other load slowed the first plain run | The first pass ended the trial. | While every plain run has over 1% of noise, another is run, up to three. |
 
-Under that rule gloo's tap passed at a load of 70 to 80, with 154.7 ms plain and 156.0 watched. That is 0.9%, so it has little to spare. Load that slows all three plain runs can still hide a cost.
+Under that rule gloo's tap was tried twice on 32 cores. It passed at a load of 70 to 80, with 154.7 ms plain and 156.0 watched, which is 0.9%. It failed at a load of 80 to 110, with 2.1%.
+It has not been tried on an idle machine. Load that slows all three plain runs can still hide a cost.
 
 ## A death by a signal
 
