@@ -1,6 +1,7 @@
 """Evictions of real processes."""
 
 import sys
+import time
 
 from hocket.client import JobSpec
 from tests.end_to_end.test_peers import ONLOOKER, WRAPPED, Pair, client, lab, paused
@@ -9,6 +10,7 @@ from tests.waiting import eventually
 __all__ = ["client", "lab"]
 
 OWNER = JobSpec(("true",))
+AWAITS_GO = "import os, time\nwhile not os.path.exists('go'): time.sleep(0.05)"
 SAVES_ONCE = """import time
 from hocket.gate.stops import Stops
 stops = Stops(any_of=bool)
@@ -38,3 +40,18 @@ def test_what_a_borrower_had_saved_is_not_counted_as_lost(client, tmp_path):
     evicted = eventually(lambda: (shown := client.status(job)).evictions and shown)
     client.cancel(job)
     assert evicted.evicted_accelerator_s < evicted.accelerator_s
+
+
+def test_a_borrower_that_finishes_in_its_grace_gets_no_longer_for_its_copy(client, tmp_path):
+    command = sys.executable, "-c", AWAITS_GO
+    saves = {"stoppable": True, "checkpoint": "last", "after_save": "sleep 3600"}
+    spec = JobSpec(command, 2, workdir=str(tmp_path), borrow=True, grace_s=4, **saves)
+    job = client.submit(spec).job
+    eventually(lambda: client.status(job).state == "running")
+    owner = client.submit(OWNER).job
+    eventually(lambda: client.status(job).state == "stopping")
+    time.sleep(1)  # nothing shows that its shim has the order
+    (tmp_path / "go").touch()
+    eventually(lambda: client.status(owner).state == "succeeded")
+    assert client.status(job).evictions == 1
+    client.cancel(job)

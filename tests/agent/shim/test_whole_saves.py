@@ -76,3 +76,13 @@ def test_a_save_is_synced_before_it_counts(unstarted, scheduler, tmp_path, error
     assert (end.save, error in end.fault) == (verdict, verdict == "failed")
     calls = (tmp_path / "calls").read_text()
     assert f"{tmp_path}/saves/weights" in calls and f"-f {tmp_path}/saves\n" in calls
+
+
+def test_a_borrower_s_slow_disk_keeps_no_owner_waiting(unstarted, scheduler, tmp_path):
+    """Any other job would wait for this `sync`."""
+    (tmp_path / "sync").write_text("#!/bin/sh\nsleep 9")
+    (tmp_path / "sync").chmod(0o755)
+    (tmp_path / "launcher").write_text(f'new=PATH={tmp_path}:; exec "${{@/#PATH=/$new}}"')
+    unstarted.start(scheduler, f"--launcher=bash {tmp_path}/launcher")
+    end = Script(scheduler, tmp_path, TRAIN, borrow=True, grace_s=5).force()
+    assert end.save == "failed" and "did not reach the disk in time" in end.fault

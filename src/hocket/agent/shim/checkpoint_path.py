@@ -62,7 +62,8 @@ class CheckpointPath:
         """Writes out what this server still holds of it. Returns why that failed, or nothing."""
         errors = self._run(_SYNC.replace("{since}", self._since or "0"), limit_s)
         if errors is None:
-            return "its checkpoint did not reach the disk in time; raise --save-limit"
+            cure = "raise --save-limit (for a borrower, --grace)"
+            return f"its checkpoint did not reach the disk in time; {cure}"
         error = re.search(r"^sync: .*: ([A-Za-z/ ]{1,40})$", errors, re.MULTILINE)
         return f"its checkpoint could not be written out: {error[1]}" if error else ""
 

@@ -97,9 +97,10 @@ def _lateness(state: State, job: Job) -> str:
     if not proposal or state.ledger.uptime_s < proposal.uptime_s + limit_s + PROPOSAL_SLACK_S:
         return ""
     late = next(row.server for row in job.latest.rows if row.phase not in _ANSWERED)
+    option = "--save-limit" if limit_s == job.spec.save_limit_s else "--grace"
     return (
         f"on {state.server_name(late)}, it was not ready within {words.duration(limit_s)}; "
-        "if it needs longer to save, submit it with a higher --save-limit"
+        f"if it needs longer to save, submit it with a higher {option}"
     )
 
 
