@@ -90,3 +90,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [comparing-with-the-newest-slurm](comparing-with-the-newest-slurm.md) | The tests compare with two releases of Slurm. |
 | [dashboard-logs-and-outages](dashboard-logs-and-outages.md) | What the dashboard shows of long logs, silent servers and a lost quorum. |
 | [the-last-wrong-answers](the-last-wrong-answers.md) | A script's end, a wrong clock, an old disk, foreign RDMA, sorted names and `MASTER_ADDR`: what was mended, and what was not. |
+| [whom-a-priority-stops](whom-a-priority-stops.md) | An urgent job takes quota too, from the lowest priority first, and beside other urgent jobs. |
+| [room-in-whole-segments](room-in-whole-segments.md) | Counting only whole segments gains a point on NVLink racks, and lengthens some waits. |
+| [a-lane-for-small-jobs](a-lane-for-small-jobs.md) | Where small jobs are few, large ones leave them some servers. That halves the guard's breaches. |
+| [steps-left](steps-left.md) | A trainer can say when it will end. With stops that gains little goodput. |
