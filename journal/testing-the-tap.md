@@ -23,11 +23,16 @@ Two tapped DDP jobs shared a link for 330 steps, on a machine with a load of abo
 - All hosts had one shift for each plan version, and all 802 holds ended within 15 ms of a turn.
 - A paused shim's job ran free within 3 s. A killed shim cost its job an attempt, and no restart.
 
+The run was repeated after the last fix, with the same results over 1,115 holds. In it a hung job stayed hung while both its agents were killed, and the pipeline was not blamed.
+
+The six `held-` schedules ran twice with seed 539521. The first run ended with a diverged replica: its checkout had been updated meanwhile, so the restarted replica had a
+field in `Job` that the others lacked. The second, on a checkout that stood still, had no violation and no miss.
+
 Twenty-two uses of `torch.distributed`, with `torch.compile`, `join` and sparse tensors among them, gave the same results and errors tapped and plain.
 So did forked data loaders. Stops under `pytorch_stops` and the Trainer, `srun`, a time limit, a cancel and an install with no compiler behaved as the manual says.
 
 ## What is left
 
 - A script can tell that the tap has set `PYTHONPATH` or `LD_LIBRARY_PATH`. `$PYTHONPATH:/x` and `${PYTHONPATH:+$PYTHONPATH:}/x` then give one value, though only the first would have meant the current folder. So the tap cannot put that back.
-- The `held-` schedules missed their situation in three of their first eight tries. Steady loops of 200 and 206 ms were planned as 210 to 258 ms, so the rule rightly declined the plan.
+- The `held-` schedules missed their situation in three of the first run's eight tries. Steady loops of 200 and 206 ms were planned as 210 to 258 ms, so the rule rightly declined the plan.
   The likely cause is that the servers' first rates come from windows of different lengths, and the planner lengthens the burst of a job that fills its link by that imbalance. It is not proven.
