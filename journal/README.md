@@ -65,6 +65,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [one-matching-for-ranks](one-matching-for-ranks.md) | A resume pairs a rank's saved objects with its live ones, one to one, before it writes any. |
 | [what-stays-open-on-servers](what-stays-open-on-servers.md) | Fixes that seemed likelier to hurt than their bugs. |
 | [what-a-restore-forgets](what-a-restore-forgets.md) | A release names a forgotten size, and no job leaves for the calendar by one replica's clock. |
+| [placing-borrowers](placing-borrowers.md) | Borrowers are a layer that owners do not see. Which start, whom an owner evicts, and what each rule gains. |
 | [loans](loans.md) | An owner claims its borrowers' slots in the log, and the entry that frees the last of them starts it. |
 | [the-calendar](the-calendar.md) | A job starts on reserved servers only if it can be gone in time, and nothing that runs is killed for them. |
 | [what-condemns-a-disk](what-condemns-a-disk.md) | Only Hocket's own reading of a disk can call it damaged, and never a program's failure. |
