@@ -275,3 +275,16 @@ def test_only_its_own_early_failures_make_an_owner_spare_borrowers(site, ends, e
         site.wait(site.state.jobs[owner].backoff.wait_s)
     site.place(owner, 0)
     assert site.state_of(lent) == ("stopping" if evicts else "running")
+
+
+def test_an_owner_does_not_wait_for_a_withdrawn_borrower_that_had_begun(site):
+    site.place(lent := site.submit(BORROWER), 0)
+    site.report(0, problem="its disk is full")
+    site.do(commands.AbortGang(lent, 1))
+    site.report(0)
+    site.place(owner := site.submit(OWNER), 0)
+    assert site.state.jobs[owner].claim
+    site.report(0, lent)
+    assert site.state_of(lent) == "running" and site.view(owner).waiting
+    site.place(owner, 0)
+    assert site.state.jobs[lent].stop_cause == "eviction"

@@ -90,9 +90,18 @@ def touched(state: State) -> Iterator[tuple[str, bool]]:
     while numbers := state.changes.claimed:
         state.changes.claimed, has_failed = [], defaultdict[str, bool](bool)
         for number in numbers:
-            for name in state.claims_on.get(number, ()):
+            for name in sorted(state.claims_on.get(number, ())):
                 has_failed[name] |= not state.servers[number].usable
+                _give_up_if_one_stays(state, state.jobs[name], number)
         yield from sorted(has_failed.items())
+
+
+def _give_up_if_one_stays(state: State, job: Job, number: int) -> None:
+    """A borrower that was being withdrawn got no order to leave, and may have begun after all."""
+    assert job.claim
+    there = in_the_way(state, Placement((number,), job.claim.placement.slots))
+    if any(each.state != "stopping" for each in there):
+        _give_up(state, job, f"a borrower has begun on {state.server_name(number)}")
 
 
 def with_emptied_counted(state: State, claimed: Claim) -> Claim:

@@ -44,6 +44,7 @@ def unwithdrawn(state: State, job: Job) -> Job:
     """Its only server has recovered, and started it before it heard of the withdrawal."""
     if not orders.orders_of(job).unless_begun:
         return job
+    state.changes.claimed += job.placement.servers  # an owner may count on its leaving
     job = job.with_attempt(orders=(), outcome=NO_OUTCOME, stopped_uptime_s=0.0)
     return move(state, replace(job, reason=""), "resume", "had been started after all")
 
