@@ -9,6 +9,7 @@ from hocket.scheduler.core.calendar.changes import in_the_way
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state.commands import Detached, Entry
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import OK
 from tests.scheduler.core.test_calendar import maintenance
 
@@ -25,6 +26,17 @@ def test_a_launch_that_is_now_too_late_is_called_off_in_the_first_entry(
     site.outage(seconds, is_missed=True)
     [launch] = desired(site.state, 0).launches
     assert launch.stop == is_called_off and not launch.must_end
+
+
+@known_bug("a clock that is set right looks like an outage that the uptime has missed")
+def test_a_launch_is_not_late_because_the_slow_clock_that_placed_it_is_set_right(site):
+    site.do(maintenance(20_000))
+    site.place(site.submit(TRAIN), 0)
+    site.clock_error_s += 15_000
+    site.wait(1)
+    [launch] = desired(site.state, 0).launches
+    with the_bug():
+        assert not launch.stop
 
 
 def test_but_not_because_the_leader_s_clock_has_jumped_ahead_of_another(site):

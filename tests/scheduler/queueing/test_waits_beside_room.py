@@ -8,6 +8,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
+from hocket.scheduler.planning.feed import Feed
 from tests.planner.views import view_of
 from tests.scheduler.core.test_cpu_jobs import cpu
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct, Site
@@ -63,7 +64,11 @@ def test_a_failed_job_keeps_no_server_of_another_s_reservation():
     assert job in site.started_s
 
 
-def test_a_new_leader_restarts_a_job_on_a_server_that_another_keeper_has_ceded():
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("is_open_again", [False, True])
+def test_a_new_leader_keeps_both_rooms_where_one_keeper_has_ceded_a_server(
+    monkeypatch, order, is_open_again
+):
     site, crash = with_a_true_clock(Site(Cluster.regular(1, 3))), Exit("exited", 1, rank=0)
     gang = site.submit(JobSpec(("train",), 16, restarts=1), Conduct(DAY_S, loops=True), "bob")
     site.run(60)
@@ -79,9 +84,15 @@ def test_a_new_leader_restarts_a_job_on_a_server_that_another_keeper_has_ceded()
     site.settle()
     assert site.state.jobs[job].room == (second,) and second in site.state.jobs[gang].room
     rival = site.submit(ours, Conduct(DAY_S))
+    outsider = site.submit(JobSpec(("train",), 8), Conduct(DAY_S), "carol")
+    if is_open_again:
+        site.do(commands.Unreserve("paper"))
+    views = Feed._job_views
+    monkeypatch.setattr(Feed, "_job_views", lambda it, jobs, *more: views(it, jobs[::order], *more))
     site.elect()
     site.run(60)
-    assert rival not in site.started_s and site.state.jobs[job].state == "running"
+    assert not {rival, outsider} & site.started_s.keys()
+    assert is_open_again or site.state.jobs[job].state == "running"
 
 
 def test_another_pool_s_entry_puts_off_no_latest_start():

@@ -114,7 +114,7 @@ class Rooms:
         self.leaving[view.job] = Leaving(job, placed.stopping_s, placed.saving, unusable)
         return not known or known.saving != placed.saving
 
-    def _follow_room(self, view: JobView) -> bool:
+    def _follow_room(self, view: JobView, ceded: frozenset[int] = frozenset()) -> bool:
         name, kept, known = view.job, None, self.kept.get(view.job)
         if view.request and view.keeping:
             kept = Kept(view.request.at_size(view.keeping.accelerators), view.keeping.until_s)
@@ -124,7 +124,7 @@ class Rooms:
         if is_moved:
             self._drop(name)
             if view.request:
-                self.keep(view.request, view.room, logged=True)
+                self.keep(view.request, view.room, logged=True, ceded=ceded)
         if view.room and name not in self._rooms:  # another job was to have some of them
             self._overlapping[name] = view
         elif kept:
@@ -143,13 +143,19 @@ class Rooms:
         leaving = (at for it, at in placed if out.intersection(at.servers) <= it.unusable)
         return Counter(s for at in leaving for s in at.servers if s not in out for _ in at.slots)
 
-    def keep(self, job: Request, servers: tuple[int, ...], logged: bool = False) -> None:
+    def keep(
+        self,
+        job: Request,
+        servers: tuple[int, ...],
+        logged: bool = False,
+        ceded: frozenset[int] = frozenset(),
+    ) -> None:
         self._drop(job.name)
-        if servers and self.closed_to(job).isdisjoint(servers):
-            self._rooms[job.name] = _Room(servers, logged)
+        if (own := [s for s in servers if s not in ceded]) and self.closed_to(job).isdisjoint(own):
+            self._rooms[job.name] = _Room(servers, logged, ceded=ceded)
             if job.accelerators < self._slots.width:
                 self._parts.setdefault(servers[0], {})[job.name] = job.accelerators
-            for server in servers:
+            for server in own:
                 self._slots.set_kept(server, True)
 
     def retry_overlaps(self) -> None:
@@ -162,6 +168,8 @@ class Rooms:
         self._cede(queue, calendar)
         if self._overlapping:  # a new planner has heard of those rooms before any was ceded
             self.retry_overlaps()
+            for view in [it for it in self._overlapping.values() if it.keeping]:
+                self._follow_room(view, frozenset(self._slots.kept.intersection(view.room)))
             self._cede(queue, calendar)
 
     def _cede(self, queue: Queue, calendar: Calendar) -> None:
