@@ -90,6 +90,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [one-reader-of-tables](one-reader-of-tables.md) | An import gives jobs their real sizes and pools. |
 | [comparing-with-the-newest-slurm](comparing-with-the-newest-slurm.md) | The tests compare with two releases of Slurm. |
 | [dashboard-logs-and-outages](dashboard-logs-and-outages.md) | What the dashboard shows of long logs, silent servers and a lost quorum. |
+| [what-else-saw-a-task-run](what-else-saw-a-task-run.md) | A fenced server's charge, a second try at a forced save, and why sockets do not show a job's number of flows. |
 | [the-last-wrong-answers](the-last-wrong-answers.md) | A script's end, a wrong clock, an old disk, foreign RDMA, sorted names and `MASTER_ADDR`: what was mended, and what was not. |
 | [whom-a-priority-stops](whom-a-priority-stops.md) | An urgent job takes quota too, from the lowest priority first, and beside other urgent jobs. |
 | [room-in-whole-segments](room-in-whole-segments.md) | Counting only whole segments gains a point on NVLink racks, and lengthens some waits. |

@@ -87,10 +87,12 @@ Some 1,600 further seeds, on four later commits, failed five times. One was 2144
 | 399186505 | An element that got its record while its array was held for its key kept its restarts after the release. | The release reaches such elements. |
 | 399186315 | The referee compared the replicas 2 ms after an entry was written. | It waits again if an entry comes meanwhile. |
 | 399186651 | The referee took the placed jobs of a first backup for adopted ones, and judged a fenced task's charge again. | It judges no adoption at the restore itself. |
-| 740060858 | A job kept servers that another keeper had ceded to the calendar. A new planner gave it no room in its first round. | Rooms that overlap are tried again once servers are ceded. If it hears of the two in the other order, the keeper that ceded still lacks its room until the other has gone. |
+| 740060858 | A job kept servers that another keeper had ceded to the calendar. A new planner gave it no room in its first round. | Rooms that overlap are tried again once servers are ceded. If it heard of the two in the other order, the keeper that had ceded lost all its room. It now cedes just the servers that the other has. |
 
 Seed 70054 fails before 56cdd4fd and passes with it. That commit let the referee accept a charge that two logs had each guessed.
 
 **A wrong guess.** For 454826936, any start that no server had measured was at first distrusted. But such a start still bounds the end of a task whose report was delayed, and a test showed that.
 
 **Left open.** If a job is placed by a clock that is far behind and is then set right, its launch still looks late. It is called off only if the calendar has also closed its servers since.
+The correction looks just like an outage that the uptime has missed. Counting from the fastest clock at the placement would spare it, but would miss a truly late launch whenever that clock was then lost or set back.
+That breaks a promise, where this costs a start. So it is a known issue, with an expected failure.

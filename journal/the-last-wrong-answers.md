@@ -27,7 +27,7 @@ But a log that has run for 20 s with no election or pause has heard of every ear
 In the test that is 100 s in place of 20, and a true reading stands after three outages of an hour. The time of each agent's last ping would be exact to 2 s, but relays answer those,
 and it dies with the replica that an outage takes.
 
-**A fenced server's charge is not mended,** and nothing was built for it.
+**A fenced server's charge was not mended** at first. Both ideas were [built later](what-else-saw-a-task-run.md), as floors.
 
 | idea | why not |
 | --- | --- |

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.messages import Exit, Status, TaskStatus
+from hocket.scheduler.core.attempts import late_evidence
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import OK
 from tests.scheduler.core.test_measured_times import GANG, LOST, TRAIN, charged_s, site
@@ -74,6 +75,14 @@ def test_a_finished_job_stays_as_it_is(site):
     before = site.state.jobs[job]
     come_back(site, job, 290)
     assert site.state.jobs[job] == before and charged_s(site, job) == 100
+    assert not before.totals.unrecorded
+
+
+def test_a_restore_books_no_record_that_the_forgotten_log_may_have(site):
+    job = fenced(site)
+    late_evidence.forget_all(site.state)
+    come_back(site, job, 290)
+    assert charged_s(site, job) == 100
 
 
 @pytest.mark.parametrize(("seen_s", "paid_s"), [(280, 280), (20, 100), (1e6, 300)])

@@ -61,8 +61,7 @@ def note_return(state: State, number: int, status: Status) -> None:
 def forget_all(state: State) -> None:
     """At a restore, since the tickets bring back whatever the forgotten log had booked."""
     for job in [job for job in state.jobs.values() if job.totals.unrecorded]:
-        if not job.is_finished:
-            state.put_job(job.with_totals(unrecorded=()))
+        state.put_job(job.with_totals(unrecorded=()))
 
 
 def _with_run_of_at_least(state: State, job: Job, node_rank: int, ran_s: float) -> Job:

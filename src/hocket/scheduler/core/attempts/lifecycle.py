@@ -246,11 +246,12 @@ def finish(state: State, job: Job, event: Event, at_s: float | None = None) -> N
     )
     job = replace(job, stored_spec=job.spec.without_secrets(), login=b"")
     job = job.with_recovered(found=None)
+    job = job.with_totals(unrecorded=()) if job.totals.unrecorded else job
     move(state, replace(job, holds=(), awaits=()), event, _OUTCOMES[event])
 
 
 def book_late(state: State, job: Job, cost_s: float) -> Job:
-    """For attempts that the log does not know."""
+    """For attempts that the log does not know, or has booked too low."""
     state.ledger.fair_share.add(state.holder_of(job), cost_s)
     return _booked(state, job, Cost(cost_s, 0.0) if job.spec.accelerators else Cost(0.0, cost_s))
 
