@@ -50,7 +50,7 @@ def has_news(job: Job, node_rank: int, seen: TaskStatus) -> bool:
 
 def note_report(state: State, task: Task, seen: TaskStatus) -> None:
     if has_news(job := state.jobs[task.job], task.node_rank, seen):
-        job = job.with_attempt(saved_run_s=max(seen.saved_run_s, job.latest.saved_run_s))
+        job = job.with_row(0, saved_run_s=max(seen.saved_run_s, job.latest.saved_run_s))
         state.put_job(job.with_habits(save_stall_s=seen.save_stall_s or job.habits.save_stall_s))
 
 

@@ -62,6 +62,7 @@ class Row(Struct, frozen=True, omit_defaults=True, gc=False):
     limit_version: int = 0  # as in `TaskStatus`
     success: Exit | None = None  # likewise
     times: Times | None = None  # from its start on, and always once it is gone
+    saved_run_s: float = 0.0  # so much of a borrower's run is in a checkpoint, by its trainer
 
     @property
     def is_broken(self) -> bool:
@@ -204,7 +205,6 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     looped: bool = False  # some task has looped often enough to be expected to go on
     last_loop_s: float = 0.0  # while it is hung, about when it last looped
     startup_s: float = 0.0  # until it looped
-    saved_run_s: float = 0.0  # so much of a borrower's run is in a checkpoint, by its trainer
     detours: tuple[Link, ...] = ()  # see `attempts.detours`
     lost_peers: tuple[int, ...] = ()  # the node ranks whose servers were fenced or rebooted
 
@@ -286,6 +286,11 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
         """The same for the planner, which need not hear of a launch that took its usual time."""
         begun_s, placed_s = self.begun_uptime_s, self.placed_uptime_s
         return placed_s if abs(begun_s - placed_s) <= USUAL_LAUNCH_S else begun_s
+
+    @property
+    def saved_run_s(self) -> float:
+        """How much of a borrower's run is in a checkpoint, by its first task, until it is over."""
+        return self.rows[0].saved_run_s if self.rows.pages else 0.0
 
     @property
     def lasted_s(self) -> float:
