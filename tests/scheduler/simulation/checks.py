@@ -228,7 +228,9 @@ class Checks:
             if is_told:
                 self._stopped.add((job_id, attempt))
             saving = (job_id, attempt) in self._stopped
-            is_spared = saving and (job_id, attempt) not in self.out_of_time
+            last = job_id, job.attempt  # a later one, if this command has adopted it
+            is_spared = saving and last not in self.out_of_time
+            is_spared &= last in self._stopped or last not in self._harmed
             is_spared &= (job_id, attempt) not in self._told_in_vain
             is_spared &= not job.recovered.from_ticket  # which cannot run again
             assert not is_spared or job.state != "failed", "P13: a stop failed a job"
