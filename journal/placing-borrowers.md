@@ -18,13 +18,13 @@ A job that passes another within a quota is never first. If it were, it would st
 
 | site | tuned Slurm | Hocket | seeds | guard use |
 | --- | --- | --- | --- | --- |
-| `few-teams` | 87.2 | 89.5 | 89.0, 89.6, 89.5 | 0.80 |
+| `few-teams` | 87.2 | 90.0 | 90.0, 90.9, 88.5 | 0.84 |
 | `itp-early` | 89.6 | 94.0 | 94.1, 94.0, 94.0 | 0.79 |
 | `itp-late` | 95.5 | 98.2 | 98.2, 98.1, 98.2 | 0.79 |
-| `itp-pods` | 94.2 | 94.5 | 94.7, 94.5, 94.4 | 0.82 |
-| `large-pods` | 93.1 | 92.9 | 92.9, 92.2, 93.1 | 0.83 |
-| `many-teams` | 86.1 | 88.5 | 88.7, 88.5, 88.3 | 0.85 |
-| `theta-pods` | 92.2 | 92.0 | 92.9, 91.7, 92.0 | 0.83 |
+| `itp-pods` | 94.2 | 94.6 | 94.6, 94.7, 94.5 | 0.82 |
+| `large-pods` | 93.1 | 93.1 | 93.1, 93.1, 93.1 | 0.86 |
+| `many-teams` | 86.1 | 87.9 | 87.8, 87.9, 88.2 | 0.79 |
+| `theta-pods` | 92.2 | 92.2 | 92.9, 92.1, 92.2 | 0.82 |
 | `thetagpu` | 95.6 | 97.3 | 97.4, 97.3, 97.2 | 0.80 |
 | mean | 91.7 | **93.4** | | |
 
@@ -55,6 +55,15 @@ These were measured as each was added, on the sites named, so they do not add up
 | making way for a wider borrower | +0.4 and +0.9 | `theta-pods` and `thetagpu` |
 | making way within servers | +0.2 and +0.6 | `itp-early` and `itp-late` |
 | if every borrower said when it had saved | +0.3 | all eight |
+
+Each rule was then taken out by itself, on five of the sites, where all together make 92.4:
+
+| without | goodput | sites that break the guard | worst use |
+| --- | --- | --- | --- |
+| choosing whom to evict | -3.2 | 0 | 1.00 |
+| advice to save often | -0.7 | 0 | 1.00 |
+| stoppable borrowers first | -1.2 | 0 | 0.95 |
+| making way | -0.8 | 0 | 0.92 |
 
 ## What did not work
 
