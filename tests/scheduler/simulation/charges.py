@@ -36,7 +36,9 @@ class Charges:
         self._timeline, self._counts = timeline, counts
         self._lives: dict[tuple[int, str, int], _Life] = {}  # by server, job and attempt
         self._placed_s: dict[tuple[str, int], float] = {}  # at the earliest
-        self._guessed: set[tuple[str, int]] = set()  # booked with no record, after a restore
+        self._guessed: dict[
+            tuple[str, int], int
+        ] = {}  # sizes, booked after a restore with no record
         self._entries_s = 0.0, 0.0  # when the last two were written
         self._has_true_dates = True
 
@@ -79,7 +81,9 @@ class Charges:
             self._note_report(command)
             self._check_late_records(state, command)
         adopted = {it for it in state.changes.replaced if self._was_adopted(state.jobs.get(it))}
-        for name in () if isinstance(command, Restored) else adopted:  # which only marks them
+        if isinstance(command, Restored):  # which only marks them
+            assert booked == self._booked, "usage: a restore booked some"
+        for name in () if isinstance(command, Restored) else adopted:
             self._check_adoption(self._all_jobs.get(name), state.jobs[name])
         for name in self._jobs.keys() & set(state.changes.ended) - adopted:
             charged_s = self._check_booking(old := self._jobs[name], state.jobs[name])
@@ -97,14 +101,14 @@ class Charges:
         attempts = range(_unbooked(old) if old else 1, _unbooked(job))
         own = [(n, it) for (_, name, n), it in self._lives.items() if name == job.id and it.size]
         lives = [(attempt, life) for attempt, life in own if attempt in attempts]
-        if old and (old.id, old.attempt) in self._guessed:
-            return  # the forgotten log may have guessed more, and the ticket has that
         recorded = Counter(attempt for attempt, life in lives if life.has_record)
         if len(recorded) < len(attempts) or any(recorded[n] < it.width for n, it in lives):
             return  # a task with no record has no bound that a restore keeps
         charged_s = _total_s(job) - (_total_s(old) if old else 0.0)
         bounds = [[it.size * each for each in self._bounds_s(job, it)] for _, it in lives]
         least_s, most_s = (sum(each[side] for each in bounds) for side in (0, 1))
+        if old and (size := self._guessed.get(guessed := (old.id, old.attempt))):
+            most_s += size * self._longest_s(guessed)  # the ticket may have a higher guess
         assert least_s - 10 * ROUNDING_S <= charged_s <= most_s + 10 * ROUNDING_S, (
             f"usage: adopted {job.id} is charged {charged_s:.2f} for {least_s:.2f} to {most_s:.2f}"
         )
@@ -154,7 +158,7 @@ class Charges:
             f"usage: job {job.id} is charged {charged_s:.2f} s for {least_s:.2f} to {most_s:.2f}"
         )
         if job.restored and not all(life.has_record for life in lives):
-            self._guessed.add((old.id, old.attempt))
+            self._guessed[old.id, old.attempt] = old.accelerators or old.cores
         self._counts["tasks with no record"] += sum(
             life.began_s < math.inf and not life.has_record for life in lives
         )
@@ -167,13 +171,17 @@ class Charges:
                 self._counts["ends dated over 1 s late"] += late_s > PROMISED_S
         return charged_s
 
+    def _longest_s(self, attempt) -> float:
+        since_s = self._timeline.now_s - self._placed_s.get(attempt, 0.0)
+        return since_s if self._has_true_dates else math.inf
+
     def _bounds_s(self, job, life: _Life) -> tuple[float, float]:
         if life.has_record:
             ran_s = life.ended_s - life.began_s
             return ran_s - PROMISED_S * life.was_cut_off, ran_s
         if not self._has_true_dates:
             return 0.0, math.inf
-        most_s = self._timeline.now_s - self._placed_s.get((job.id, job.attempt), 0.0)
+        most_s = self._longest_s((job.id, job.attempt))
         if job.restored or life.heard_s == math.inf:
             return 0.0, most_s
         known_s = min(life.ended_s, life.silent_s if life.silent_s > life.heard_s else life.heard_s)
