@@ -184,7 +184,7 @@ class Site:
         run_s = 1.0 if conduct.uneven and launch.node_rank == 0 else conduct.run_s
         if run_s <= (limit_s := spec.time_limit_s or math.inf):
             return self.now_s + run_s, Exit("exited", 0)
-        overtime_s = conduct.stubborn * (spec.save_limit_s if spec.stoppable else spec.grace_s)
+        overtime_s = conduct.stubborn * (spec.time_to_save_s if spec.stoppable else spec.grace_s)
         return self.now_s + limit_s + overtime_s, Exit("time_limit")
 
     def _when_told(self, launch: Launch) -> _End:
@@ -192,6 +192,6 @@ class Site:
         if not launch.save:
             return self.now_s + stubborn * spec.grace_s, Exit("exited", 143)
         if stubborn:
-            return self.now_s + spec.save_limit_s, Exit("exited", 137, save="too_late")
+            return self.now_s + spec.time_to_save_s, Exit("exited", 137, save="too_late")
         saved = Exit("exited", 0, save="in_time", checkpoint_changed=True)
-        return self.now_s + min(30.0, spec.save_limit_s), saved
+        return self.now_s + min(30.0, spec.time_to_save_s), saved
