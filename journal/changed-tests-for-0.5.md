@@ -46,8 +46,6 @@ After those, 100 new seeds from 7000 had no violation.
 
 ## Changed after that reading
 
-Nobody else has read these yet.
-
 | test | change |
 | --- | --- |
 | `test_hang_ups.py` | It always crashes the leader once. One seed no longer reached an election, which the test demands. |
@@ -57,7 +55,7 @@ Nobody else has read these yet.
 
 ## The fault run's usage, read again
 
-The reader of `checkers/usage.py` compared it with 0.4's and then changed it, so these need a reader too. Each has a case in `test_sharing_checkers.py`.
+The reader of `checkers/usage.py` compared it with 0.4's and then changed it. Each has a case in `test_sharing_checkers.py`.
 
 | what was looser than the promise needs | now |
 | --- | --- |
@@ -67,3 +65,48 @@ The reader of `checkers/usage.py` compared it with 0.4's and then changed it, so
 | Nothing compared an estimate with its booked part | It may not be less. |
 
 Two other tests changed with their rules. The stream's calendar referee no longer excuses a wait for a clock that has left the others. `test_calendar_clocks.py` demanded that such a clock keep a job waiting, and now demands that it does not, and that two which jump start none early.
+
+## A third reading
+
+This reader had written none of the above. It read the last two tables' changes, and every change to an existing check of the fault run, the simulation, the generator and the upgrade from 512f0ab1 to cfb7df42.
+
+### Looser than it had to be
+
+Each mend needs a reader in its turn.
+
+| check | what was looser | now |
+| --- | --- | --- |
+| The stream's charges, since 56cdd4fd | One guessed attempt took both bounds from an adopted job's later attempts. | The lower bound holds. The upper adds only the most that the guess can have been. |
+| The same, at `Restored` | It is right to judge no adoption there, but nothing took its place. | That command may book nothing. |
+| The tap's trial | A tap that costs over 1% [could pass in three ways](a-tap-in-nccl.md). | Gloo's step is 0.15 s again, the mean is judged, and a disturbed plain run is repeated. |
+| The outside check's rebooted server | It also excused an attempt that had begun there, and crashed by itself. | Only one with no process there. The run that needed the excuse still passes, and all 207 plants are caught. |
+| P14 beside borrowers | It was hardly judged: once in 40 seeds of loans and restores. A planted promise that was a grace too late passed four seeds. | `test_hostile_borrowers.py` judges it, and catches a wrong allowance either way. The rig's borrowers now have only their grace to save, as real ones do. |
+
+A doubled late booking at an adoption was planted, and caught by the third seed of restores, stops and kept servers. With restores alone, 12 seeds missed one that was half too high.
+The charges as they now are had no violation in 136 new seeds with restores.
+
+### Read, and left
+
+| change | verdict |
+| --- | --- |
+| `latest_starts.py`: a borrower's grace on top of the maximum delay | Needed. The reader first took the larger of the two, as the planner does. But a start in the same round counts a whole grace for a borrower that is already leaving, until the promise is brought forward. The referee's grace is the longest ever seen, which is at most 4 s. |
+| `latest_starts.py`: kept servers of a job with no limit | P14 has said so since 0.4. |
+| `world.py` waits up to ten times before it compares replicas | As strict: a replica still has no longer than before after the last entry. |
+| `Site.restore` keeps the count of servers | True to the product, where no end is judged until most replicas have told their marks. |
+| `recordings.py` | It allows for four words of one message. |
+| `checkers/usage.py` | Stricter than before. Three real runs of the shared site, with 91 faults, had no violation. They had 2,564 acknowledged jobs, and power cuts and old, empty and full disks, on a machine at two to three times its cores. |
+| `charges.py`: a fenced server's late record | It only adds a check. |
+| Loans in the checkers of attempts, quotas and reservations, and in the stream's referees | Every new excuse is for a borrower, and P19 or its manual gives it. Borrowers have a limit of their own, which is checked. `cpu_jobs.py` knows a start from a claim by the words of its reason, which is brittle. |
+| The calendar's referee, and `test_calendar_clocks.py` | Stricter. |
+| `test_worlds.py`, `test_launchers.py` | **Looser,** as ordered: a guess ends no job. Each scene now demands its warning, and the changelog has the step. |
+| `test_peers.py`, with a stop that holds the job first | The old case is still there, and the trap must still run for 5.5 s. |
+| `test_whole_traps.py` | Only its sign that the ending has begun is new. |
+| `test_loading.py`, `test_rendezvous.py`, `test_in_lab.py` | The first is stricter. The others follow changed arguments, and the second has a new known issue. |
+| `test_hang_ups.py`, `test_accounts.py` | One more fault and one more file, with the same assertions. |
+| `test_maintenance.py` | Stricter. `test_after_a_restore.py` now has the two scenes that it lost. |
+| `test_same_lines.py` | As strict against 22.05. A line may differ from the newest Slurm only if the manual says so. |
+| The outside check's lists and usage | As the promises now say. Its sums went from 1 s to 0.01 s, and it has an upper bound. |
+
+### The promises
+
+None is weaker than in 0.4 without a step in the changelog. Two exceptions were missing from their page: a borrower's grace beyond the maximum delay, and the end of a released run whose job a later backup has as finished.
