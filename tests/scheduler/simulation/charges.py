@@ -81,9 +81,9 @@ class Charges:
             self._note_report(command)
             self._check_late_records(state, command)
         adopted = {it for it in state.changes.replaced if self._was_adopted(state.jobs.get(it))}
-        if isinstance(command, Restored):  # which only marks them
-            assert booked == self._booked, "usage: a restore booked some"
-        for name in () if isinstance(command, Restored) else adopted:
+        only_marks = isinstance(command, Restored)
+        assert not only_marks or booked == self._booked, "usage: a restore booked some"
+        for name in () if only_marks else adopted:
             self._check_adoption(self._all_jobs.get(name), state.jobs[name])
         for name in self._jobs.keys() & set(state.changes.ended) - adopted:
             charged_s = self._check_booking(old := self._jobs[name], state.jobs[name])
