@@ -216,3 +216,44 @@ def test_an_array_s_release_allows_one_run_also_to_an_element_that_was_changed_b
         site.launch(job := f"{array}_{number}", number)
         site.end(job, Exit("exited", 3, rank=0))
         assert site.state_of(job) == "failed"
+
+
+def released_twice(site, server):
+    """A borrower. The backup has its first released run, which was then evicted from server 0."""
+    job = site.submit(JobSpec(("train",), 8, borrow=True), new_key(0))
+    site.restore(site.back_up())
+    site.do(commands.Release(job, "admin"))
+    site.launch(job, 0)
+    backup = site.back_up()
+    site.wait(100)
+    site.do(commands.Drain(0, "fan"), commands.MoveJobs(0))
+    site.settle()
+    site.do(commands.Drain(0, None), commands.Release(job, "admin"))
+    site.launch(job, server)
+    site.wait(50)
+    return job, backup
+
+
+def test_a_cancelled_borrower_is_held_while_a_later_release_may_run(site):
+    job, backup = released_twice(site, 1)
+    site.restore(backup, away=[0, 1])
+    site.do(commands.Cancel(job, "admin"))
+    site.hear(0)
+    assert site.state_of(job) == "held" and site.alive
+    site.hear(1)
+    assert site.state_of(job) == "cancelled" and not site.alive
+    assert site.charged_s() == pytest.approx(8 * 152, abs=8)
+
+
+@pytest.mark.parametrize("server", [0, 1])
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_a_cancelled_job_pays_for_an_attempt_that_the_last_server_tells_of(site, server, has_ended):
+    job, backup = released_twice(site, server)
+    if has_ended:
+        site.end(job)
+    site.restore(backup, away=[0, 1])
+    site.do(commands.Cancel(job, "admin"))
+    site.hear(1 - server)
+    site.hear(server)
+    assert site.state.jobs[job].is_finished and not site.alive
+    assert site.charged_s() == pytest.approx(8 * (150 if has_ended else 152), abs=8)

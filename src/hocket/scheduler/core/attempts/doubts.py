@@ -46,7 +46,8 @@ def _may_have_run_again(state: State, job: Job) -> bool:
     may_be_requeued = job.spec.stoppable or job.may_requeue
     may_be_withdrawn = not job.latest.all_started
     may_restart = job.has_restarts_left or hardware.outlives_faults(state, job)
-    return may_restart or may_be_requeued or may_be_withdrawn
+    may_be_evicted = job.spec.borrow or job.borrows  # a released one may then be released again
+    return may_restart or may_be_requeued or may_be_withdrawn or may_be_evicted
 
 
 def _may_have_been_overruled(state: State, job: Job) -> bool:
