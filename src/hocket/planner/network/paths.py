@@ -45,6 +45,12 @@ class Paths:
     pins: Pins
     exact: bool  # the route is the true one, not a stand-in for it
     timeable: bool  # it is exact, or even
+    overrated: float = 1.0  # the factor by which the job's bursts have shown its load to be less
+
+    @property
+    def slowdown(self) -> float:
+        """The factor by which its fullest link lengthens the job's bursts."""
+        return max(1.0, self.route.fullest / self.overrated)
 
     @property
     def flows_per_pair(self) -> int:
