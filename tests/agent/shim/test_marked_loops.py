@@ -56,11 +56,15 @@ class Gated:
     def give(self, timing):
         self.gate._channel[:TIMING_BYTES] = pack_timing(timing)
 
-    def loop(self, compute_ms):
+    @property
+    def now_us(self):
+        return self.now_s * 1e6
+
+    def loop(self, compute_ms, burst_ms=BURST_MS):
         self.sleep(compute_ms / 1000)
         with self.gate.burst():
             self.began_ms.append(self.now_s * 1000)
-            self.sleep(BURST_MS / 1000)
+            self.sleep(burst_ms / 1000)
 
 
 def timed(job, plan=PLAN):
@@ -99,6 +103,23 @@ def test_no_plan_costs_it_more_than_is_promised(period_ms, loop_ms, jitter, hide
     for compute_ms in computes_ms:
         job.loop(compute_ms)
     assert 1000 * (sum(computes_ms) + 1500 * BURST_MS) >= (1 - MOST_LOSS) * (job.now_us - began_us)
+
+
+def loops_lost_to_uneven_bursts(job, loops):
+    """Its plan rests on the fastest burst, so the period is shorter than the mean loop."""
+    draws = random.Random(7)
+    timed(job, Timing(1, 800.0, 100.0, 40.0, 775.0, 325.0))
+    began_us, bursts_ms = job.now_us, [draws.randint(325, 450) for _ in range(loops)]
+    for burst_ms in bursts_ms:
+        job.loop(450, burst_ms)
+    return (job.now_us - began_us) / 1000 / (450 + fmean(bursts_ms)) - loops
+
+
+@pytest.mark.parametrize("loops", [40, 80, 1000])
+def test_uneven_bursts_cost_it_what_they_cost_a_gate_and_no_more_than_is_promised(loops):
+    tapped, gated = (loops_lost_to_uneven_bursts(job, loops) for job in (Tapped(), Gated()))
+    assert tapped == pytest.approx(gated, abs=1 + loops / 500)
+    assert 0 < tapped < 10 + MOST_LOSS * loops
 
 
 def test_a_version_has_one_shift_and_an_older_one_is_ignored():
