@@ -34,5 +34,38 @@ So did forked data loaders. Stops under `pytorch_stops` and the Trainer, `srun`,
 ## What is left
 
 - A script can tell that the tap has set `PYTHONPATH` or `LD_LIBRARY_PATH`. `$PYTHONPATH:/x` and `${PYTHONPATH:+$PYTHONPATH:}/x` then give one value, though only the first would have meant the current folder. So the tap cannot put that back.
-- The `held-` schedules missed their situation in three of the first run's eight tries. Steady loops of 200 and 206 ms were planned as 210 to 258 ms, so the rule rightly declined the plan.
-  The likely cause is that the servers' first rates come from windows of different lengths, and the planner lengthens the burst of a job that fills its link by that imbalance. It is not proven.
+
+## Loops that were planned too long
+
+The `held-` schedules missed their situation in three of the first run's eight tries. Steady loops of 200 and 206 ms were planned as 210 to 258 ms, so the rule rightly declined the plan.
+
+1. Each server's first rate comes from a window of about 2 s, and its count begins whenever the agent first reads the job's record. In a model of those looks around the real `Window`, two equal
+   servers differed by over 1.2 times in 36% of tries. The failed run's own rates were not examined.
+2. The planner keeps a matrix that overlaps the latest by 0.9. So shares of 1.17 and 0.83 outlive every better measurement.
+3. A job that fills its link then seems to overfill it, and its burst is lengthened by that share. Rates of 1.4 to 1 gave a period of 221 ms, in `tests/planner/test_full_links.py`. The neighbour got that period too.
+
+| option | outcome |
+| --- | --- |
+| better first rates | Not built. Any window holds a whole number of bursts, so a gated job has the same error, and the first matrix would still be kept. |
+| follow every change of the matrix | Not built. Noise would change plans, and the recipe's matrix. |
+| never lengthen a measured burst | Not built. A declared burst is kept while its links explain the measured one, and a link may slow later. |
+| lengthen it by no more than is seen | Chosen. It covers any error in the matrix. The correction is a factor of the paths, and is dropped when a link's capacity changes. |
+
+The first version wanted three fast reports in a row. But a job that has declined its turns mostly collides, so now one is enough, after two that may be stale.
+Until then the plan is as wrong as before, and the job runs free.
+
+## Bursts that vary by themselves
+
+On an idle machine DeepSpeed gained 0.99 in one run and 0.949 in another, where its worse job had 0.940. The follower's budget was suspected, since a tap cannot split the wait for a turn that is given up.
+It is the same as the gate's. With 450 ms of compute, bursts of 325 to 450 ms, a period of 805 ms and no rival, on made-up time:
+
+| loops | gain, tapped | with a gate | most loops lost, by either |
+| --- | --- | --- | --- |
+| 44 | 0.873 | 0.873 | 6.8 |
+| 88 | 0.932 | 0.932 | 6.8 |
+| 1,000 | 0.990 | 0.990 | 9.7 |
+
+So the plan is wrong: its period is below the mean loop of 838 ms. The job spends two overdrafts in finding that out, which is within the promise's ten loops, but over 5% of the benchmark's 80 timed steps.
+
+**This is not mended.** A report of uneven bursts looks just like one of steady bursts that sometimes collide, so any rule on today's reports would change steady jobs' plans too.
+Planning on the mean is not enough either: a period of 860 ms with the same slip gained 0.92 over 88 loops. The planner needs the spread of the bursts that met no rival.
