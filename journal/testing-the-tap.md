@@ -54,6 +54,9 @@ The `held-` schedules missed their situation in three of the first run's eight t
 The first version wanted three fast reports in a row. But a job that has declined its turns mostly collides, so now one is enough, after two that may be stale.
 Until then the plan is as wrong as before, and the job runs free.
 
+The six schedules then ran once with the same seed, at a load of about 70, with no violation and no miss. Loops were still first planned as 210 to 231 ms, and each was put right within 50 loops.
+In simulations of five presets and six sites, with traffic reported, the correction never applied.
+
 ## Bursts that vary by themselves
 
 On an idle machine DeepSpeed gained 0.99 in one run and 0.949 in another, where its worse job had 0.940. The follower's budget was suspected, since a tap cannot split the wait for a turn that is given up.
