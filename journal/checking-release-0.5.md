@@ -65,22 +65,24 @@ Each had 10 minutes of faults, and a planner that had yet to compile. Two ran at
 | 761302 | bb455fab | 5 replicas | | | Ended by hand after 4 minutes and not judged, since it ran from a folder that was being edited |
 | 761402 | bb455fab | 5 replicas | 430 | 9,073 | None |
 | 761403 | dde4e8fe | trusted disks | 464 | 8,252 | 1: a charge of 5.1 s for over 10.8 |
+| 761501 | cfb7df42 | trusted disks | 434 | 7,812 | None |
 
-So no run with trusted disks has been free of reports. The last had no mend of the one before it.
+Seed 761403 had no mend of the run before it. Seed 761501 was the only run after [both causes were mended](what-else-saw-a-task-run.md). It had a compiled planner, and a load of up to 85.
+Both scenes are rare, and that run may have met neither, so it shows only that the mends broke nothing else. Their own tests show that they work.
 
 **The slow start is gone.** The planner's process says when its code is in no cache, and best-fit then stands in at once. Numba's own event for a compilation would not do, since an ordinary load has 14 small ones.
 
 **The low charge was the product's,** and only the bound that was put back saw it. The server's disk was emptied under a running job, and the next agent adopted the job without writing its record again.
 The server was then shut down while its relays were off, so the end was lost. An agent now copies a live shim's record to a disk that lacks it.
 
-**The other low charge is the known issue of a fenced server,** and is not mended. Its agent was killed just before all replicas lost power, and its task ran on for 8 s until a shutdown.
+**The other low charge is the known issue of a fenced server,** and was mended only later, in part. Its agent was killed just before all replicas lost power, and its task ran on for 8 s until a shutdown.
 The server was fenced before any agent was heard again, so the task paid until its silence. The check demands the task's whole life, as it did of 0.4, and stays so.
 
 **The job on the rebooted server was the check's error.** It was placed 4.4 s after the power went, before any silence could be found, and 1.1 s after it came back, before the new agent had called. The check allowed 1 s.
 It now also allows a placement within 7 s of a power cut, if the server's audit file shows no accepted order between its return and that placement. All 207 planted violations are still caught. **This change needs a second reader.**
 The product could tell from the age of the new boot that such a launch never began. That was not built: P2 would then rest on a clock, for a scene that needs a reboot of under 6 s.
 
-**The stop beside a shutdown is not mended,** and the check is unchanged. Both cases had a trainer whose first save raises. A peer's shutdown forced the end, that save raised, and the trainer was killed, as documented.
+**The stop beside a shutdown was mended only later,** by the last idea below, and the check is unchanged. Both cases had a trainer whose first save raises. A peer's shutdown forced the end, that save raised, and the trainer was killed, as documented.
 A stop was proposed 50 ms before those exits were heard. So it is recorded as `lost`, and the check wants its save limit for each process.
 
 | idea | why it was not built |
