@@ -68,7 +68,7 @@ Two other tests changed with their rules. The stream's calendar referee no longe
 
 ## A third reading
 
-This reader had written none of the above. It read the last two tables' changes, and every change to an existing check of the fault run, the simulation, the generator and the upgrade from 512f0ab1 to cfb7df42.
+This reader had written none of the above. It read the last two tables' changes, and every change to an existing check of the fault run, the simulation, the generator and the upgrade from 512f0ab1 to 793bf79d.
 
 ### Looser than it had to be
 
@@ -97,6 +97,8 @@ The charges as they now are had no violation in 136 new seeds with restores.
 | `checkers/usage.py` | Stricter than before. Three real runs of the shared site, with 91 faults, had no violation. They had 2,564 acknowledged jobs, and power cuts and old, empty and full disks, on a machine at two to three times its cores. |
 | `charges.py`: a fenced server's late record | It only adds a check. |
 | Loans in the checkers of attempts, quotas and reservations, and in the stream's referees | Every new excuse is for a borrower, and P19 or its manual gives it. Borrowers have a limit of their own, which is checked. `cpu_jobs.py` knows a start from a claim by the words of its reason, which is brittle. |
+| `checks.py`: a failure after a stop is judged by the attempt that failed | The same unless one command also adopts a later attempt, which then needs a reason of its own to fail. |
+| `test_waits_beside_room.py`: two kept rooms at an election | Stricter. The old scene is one of four. |
 | The calendar's referee, and `test_calendar_clocks.py` | Stricter. |
 | `test_worlds.py`, `test_launchers.py` | **Looser,** as ordered: a guess ends no job. Each scene now demands its warning, and the changelog has the step. |
 | `test_peers.py`, with a stop that holds the job first | The old case is still there, and the trap must still run for 5.5 s. |
@@ -110,3 +112,6 @@ The charges as they now are had no violation in 136 new seeds with restores.
 ### The promises
 
 None is weaker than in 0.4 without a step in the changelog. Two exceptions were missing from their page: a borrower's grace beyond the maximum delay, and the end of a released run whose job a later backup has as finished.
+
+At 28d126e4 the outside check ran for 2.5 minutes of faults on the new seed 771201, with two restores, on a machine at twice its cores. It had no violation in 2,485 acknowledged jobs and 29,257 calls.
+Five of its checks had nothing to judge in so short a run.
