@@ -140,6 +140,18 @@ def test_a_large_job_that_was_released_is_held_again_and_does_not_fail(site):
     assert site.state_of(large) == "succeeded"
 
 
+def test_a_large_job_that_was_released_may_have_run_again_by_a_second_restore(site):
+    large = site.submit(cpu(memory_gib=512.0, restarts=1))
+    restore(site)
+    site.do(release(large))
+    site.place(large, 0, slots=())
+    site.report(0, large, attempt=(attempt := site.state.jobs[large].attempt))
+    site.do(commands.Restored(2_100_000_000), commands.Cancel(large, "admin"))
+    void = site.state.servers[0].incarnation
+    site.report(0, large, OK, attempt=attempt, boot="third", replaces=void)
+    assert site.state_of(large) == "held"
+
+
 def test_a_gang_that_has_not_begun_goes_back_to_the_queue(site):
     site.place(job := site.submit(cpu(servers=2, memory_gib=512.0, restarts=1)), 0, 1, slots=())
     site.run(training(), 1)
