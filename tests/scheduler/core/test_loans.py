@@ -11,6 +11,7 @@ from hocket.model.plan import Plan, Turns
 from hocket.model.planning import JobView, Replan, Stop
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts import loans
+from hocket.scheduler.core.jobs import arrays
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands, snapshot
 from tests.scheduler.core.real_agents import Site
@@ -288,3 +289,12 @@ def test_an_owner_does_not_wait_for_a_withdrawn_borrower_that_had_begun(site):
     assert site.state_of(lent) == "running" and site.view(owner).waiting
     site.place(owner, 0)
     assert site.state.jobs[lent].stop_cause == "eviction"
+
+
+def test_an_array_moves_on_in_the_entry_in_which_an_element_s_claim_is_met(site, monkeypatch):
+    monkeypatch.setattr(arrays, "MOST_QUEUED", 1)
+    lent, array = site.run(BORROWER, 0), site.submit(replace(OWNER, array="0-1"))
+    site.place(f"{array}_0", 0)
+    site.report(0, lent, ENDED)
+    assert site.state_of(f"{array}_0") == "starting"
+    assert f"{array}_1" in site.state.by_state["queued"]

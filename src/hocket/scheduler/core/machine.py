@@ -176,8 +176,7 @@ def apply(state: State, entry: Entry) -> Changes:
     _ring_alarms(state)
     bad_servers.try_again(state)
     bad_links.try_again(state)
-    agenda.work(state)
-    validator.settle_claims(state)
+    _follow_up(state)
     for proposal in entry.proposals:
         try:
             result = HANDLERS[type(proposal.command)](state, proposal.command)
@@ -188,10 +187,8 @@ def apply(state: State, entry: Entry) -> Changes:
         if isinstance(result, Done):
             changes.notes.append(result.message)
         changes.results[proposal.ticket] = result
-        if ledger.agenda:
-            agenda.work(state)
-        if changes.claimed:
-            validator.settle_claims(state)
+        if ledger.agenda or changes.claimed:
+            _follow_up(state)
     if resources.note_growth(state):
         agenda.work(state)
     ledger.recovery.quotas_in_doubt = (
@@ -200,3 +197,11 @@ def apply(state: State, entry: Entry) -> Changes:
     resources.judge_sizes(state)
     history.expire(state)
     return changes
+
+
+def _follow_up(state: State) -> None:
+    """A claim that is met starts a job, which may put its array on the agenda."""
+    agenda.work(state)
+    while state.changes.claimed:
+        validator.settle_claims(state)
+        agenda.work(state)
