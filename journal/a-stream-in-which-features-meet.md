@@ -96,3 +96,21 @@ Seed 70054 fails before 56cdd4fd and passes with it. That commit let the referee
 **Left open.** If a job is placed by a clock that is far behind and is then set right, its launch still looks late. It is called off only if the calendar has also closed its servers since.
 The correction looks just like an outage that the uptime has missed. Counting from the fastest clock at the placement would spare it, but would miss a truly late launch whenever that clock was then lost or set back.
 That breaks a promise, where this costs a start. So it is a known issue, with an expected failure.
+
+## With loans, the tap and priorities
+
+Some 1,350 fresh seeds failed twice. Some 370 more, two thirds of them with loans, priorities, restores and stops together, failed three times. All five were the product's, and pass with these mends.
+
+| seed | cause | mend |
+| --- | --- | --- |
+| 847822549 | A met claim started an element, and its array moved on only after the next command. The replicas agreed, but the referee, which applies one command at a time, did not. | The agenda is worked on after claims too. |
+| 611526589 | Servers were kept from the head for the first job, and held from the first job for the head. Neither started. | Nothing is held from the first job then. |
+| 733100068, with pools | No small job could join a server that the head was thought to await, though it excluded it. | It awaits only servers that it may use. |
+| 733100202, with links, pools and quotas | A job waited beside room. It was not traced. | It passes with the three mends above, which may only have changed its course. |
+| 620894254 | A released borrower was evicted and released again, and a restore forgot that. Its cancellation was taken as final, and neither run was charged. | A job that can be evicted may have run again. |
+
+For 611526589, the held servers were at first offered only after the rest. The first job then took a spread place that spoilt the head's.
+What the two changes to the planner do to waits has not been measured.
+
+Two older seeds were traced at e14d3a58. Seed 521866387 passes there with 6ebcd944, the release of an array's elements.
+In 521866729 one report ended a stopped attempt, adopted the next, and rightly failed that at its time limit. The referee blamed the stop, and now judges the attempt that failed.

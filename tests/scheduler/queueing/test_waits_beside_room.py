@@ -293,3 +293,27 @@ def test_a_range_shrinks_to_the_servers_that_are_not_kept_for_the_first_job():
     job = site.submit(ranged, Conduct(10))
     site.run(1)
     assert site.state.jobs[job].placement.servers == (3,)
+
+
+def test_a_small_job_joins_a_server_that_the_first_job_excludes():
+    site = Site(Cluster.regular(1, 3))
+    small = site.submit(JobSpec(("train",), 2, time_limit_s=HOUR_S), Conduct(HOUR_S - 100))
+    site.submit(JobSpec(("train",), 16, time_limit_s=DAY_S), Conduct(DAY_S - 100))
+    site.run(10)
+    shared = site.state.server_name(site.state.jobs[small].placement.servers[0])
+    site.submit(JobSpec(("train",), 16, exclude=shared), Conduct(10))
+    site.run(10)
+    job = site.submit(JobSpec(("train",), 1, priority=-1), Conduct(10), "bob")
+    site.run(60)
+    assert job in site.started_s
+
+
+def test_the_first_job_and_the_head_do_not_keep_servers_from_each_other():
+    site = Site(replace(Cluster.regular(3, 4, spines=4), max_delay_s=HOUR_S))
+    names = [site.state.server_name(number) for number in range(12)]
+    site.submit(JobSpec(("train",), 32, exclude=",".join(names[:4] + names[8:])), Conduct(DAY_S))
+    site.run(10)
+    first = site.submit(JobSpec(("train",), 32, exclude=names[11]), Conduct(DAY_S))
+    head = site.submit(JobSpec(("other",), 32, segment=2, time_limit_s=4000), Conduct(500), "bob")
+    site.run(200)
+    assert first in site.started_s and head in site.started_s
