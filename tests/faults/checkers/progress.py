@@ -62,12 +62,31 @@ def _was_replanned(history: History, process: Process) -> bool:
     """Each restore in a job's life gives it one new version, which must have the same turns."""
     calls = history.calls_of[process.started.key]
     from_s = min((call.sent_s for call in calls), default=process.started.at_s)
-    restores = sum(
-        fault.detail == "a restore" and from_s < fault.began_s < process.last_sign_s
+    restores = [
+        fault
         for fault in history.faults
-    )
+        if fault.detail == "a restore" and fault.began_s < process.last_sign_s
+    ]
+    allowed = sum(from_s < fault.began_s for fault in restores)
+    if any(fault.began_s <= from_s < fault.ended_s for fault in restores):
+        allowed = min(allowed + 1, _logs_that_ordered(history, process) - 1)
     versions = {loop.version: loop.turns for loop in process.loops}
-    return len(versions) > 1 + restores or len(set(versions.values())) > 1
+    return len(versions) > 1 + max(0, allowed) or len(set(versions.values())) > 1
+
+
+def _logs_that_ordered(history: History, process: Process) -> int:
+    """The old log takes jobs for some seconds after a restore has been asked for."""
+    started = process.started
+    return len(
+        {
+            verdict.incarnation
+            for verdict in history.verdicts_on[started.server]
+            if verdict.verdict == "accept"
+            and any(
+                (it.job, it.attempt) == (started.job, started.attempt) for it in verdict.launches
+            )
+        }
+    )
 
 
 def _replanned_in(history: History, window: Window) -> Iterator[str]:
