@@ -90,3 +90,30 @@ A stop was proposed 50 ms before those exits were heard. So it is recorded as `l
 | Give the other servers the save limit at any shutdown | These trainers had answered, and more time changes nothing. |
 | Record such a stop as declined, or not at all | The first exit does not say why its peer ended it, and the record is true. |
 | Try a forced save that raises once more | It would pass the check, and might save work. But all ranks must agree to it while a peer is dying, and a slow second try takes the time of `--after-save`. It is the likeliest mend. |
+
+## The whole fault run
+
+| seed | commit | faults | acknowledged | violations |
+| --- | --- | --- | --- | --- |
+| 940202 | 512f0ab1, before loans and the tap | 1,353 | 58,696 | 0 |
+| 953417 | 8437c9ae | 1,365 | 60,208 | 11, of four kinds |
+
+The first ran beside other light work, and the second beside one core of tests.
+
+**Two P12 reports were the checker's error.** Two jobs were submitted 0.3 s after a restore was asked for, and the old log placed them. The restored log then gave each its one new version, with no turns.
+The checker took the start of the command for its effect. It now excuses such a job only if its agent accepted it from both logs. The other kinds have pages in [bugs](bugs).
+
+## Against 0.4
+
+On an idle machine of 32 cores, with the commits in turn. Goodput is the mean over sites, with stops.
+
+| | commit | 0.4, by seed | 0.5, by seed |
+| --- | --- | --- | --- |
+| 36 sites | 4238057e | 94.31, 94.40, 94.39 | 94.37, 94.48, 94.43 |
+| 36 sites with levers | 3db17cf8, then 4176bc8a | 95.94, 96.05 | **95.73, 96.01** |
+| 16 sites with pods and levers | the same | 98.74, 98.69 | 98.79, 98.76 |
+
+With levers the 36 sites are lower on both seeds. Most of that is on weeks of Theta's log, of which one lost 3.7 points and then 0.8. Twelve such sites had lost as much at 512f0ab1, before the queue changed. The cause is not known.
+
+Of 1,350 fresh seeds of the random stream at fff3357e, two failed: 847822549 and 611526589. Both are mended.
+At a104cafb, a decision that evicts among 100,000 servers took 43 ms at the 99th percentile, and 32 ms with pods.

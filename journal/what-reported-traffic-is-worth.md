@@ -24,3 +24,5 @@ The matrix arrives with a job's first report, after 32 simulated loops. A real t
 | mean | 94.08 | 95.10 | 95.18 | 0.92 | |
 
 Reports gain 1.0 point, with a standard error over sites of 0.3. Spines add 0.1. On the preset `tiny`, one seed lost 1.3 points by either kind of knowledge, so a single small site shows nothing.
+
+Tuned Slurm was added to the benchmark afterwards. With it, one seed of the 36 sites did not end within 8 minutes on 32 cores, so there is no such figure yet.
