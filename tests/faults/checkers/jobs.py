@@ -214,14 +214,22 @@ def _span_s(history: History, key: str, attempt: int) -> tuple[float, float]:
 
 
 def _was_released_for(history: History, key: str, attempt: int) -> bool:
-    """An operator's release is good for one attempt, however often a restore forgets it."""
+    """An operator's release is good for one attempt, however often a restore forgets it.
+
+    Only an eviction holds a released job again, and its next attempt needs a new release.
+    """
     starts = [p.started for p in history.processes_of[key] if p.started.attempt > RELEASED_ATTEMPTS]
-    began_s = min(start.at_s for start in starts) + history.setup.slack_s
+    earlier = [start for start in starts if start.attempt < attempt]
+    from_s = max((start.at_s for start in earlier), default=-math.inf)
+    began_s = min(one.at_s for one in starts if one.attempt == attempt) + history.setup.slack_s
     of_its_array = history.calls_of.get(key.rpartition("_")[0], [])
     calls = *history.calls_of[key], *of_its_array
     releases = (c for c in calls if c.verb == "release" and c.outcome != "refused")
-    is_only = all(start.attempt == attempt for start in starts)
-    return is_only and any(release.sent_s < began_s for release in releases)
+    is_released = any(from_s < release.sent_s < began_s for release in releases)
+    ended = {c.seen.attempt for c in history.calls_of[key] if c.seen and c.seen.state in FINISHED}
+    return is_released and all(
+        it.attempt not in ended and _was_evicted(history, key, it.job, it.attempt) for it in earlier
+    )
 
 
 def _share_a_placement(gang: list[Process]) -> bool:

@@ -18,6 +18,7 @@ from hocket.site.create import export_site
 from hocket.site.identity import Identity
 from hocket.store.operator import Operator
 from tests.faults import network
+from tests.faults.history import read_starts
 from tests.faults.load import Job
 from tests.faults.rig import Missed, expect
 from tests.faults.schedules.scene import BRIEF, RESIDENT, RESIDENT_GANG, TIMEOUTS_S, Scene
@@ -65,17 +66,23 @@ def restore_twice(scene: Scene) -> None:
         return rig.clients.release(job.key, job.job).outcome == "done"
 
     def has_run(job: Job) -> bool:
-        return any(start.attempt > RELEASED_ATTEMPTS for start in scene.starts(job.key))
+        return any(start.attempt > RELEASED_ATTEMPTS for start in read_starts(rig.records, job.key))
+
+    def end_of(job: Job) -> api.JobState:
+        """A release is good for one run, so an eviction holds a borrower again."""
+        seen = scene.until(job, *api.FINISHED, *(["held"] if job.order.borrow else []))
+        return seen.state
 
     scene.flood(life_s=4.0)
     with faults.window("forgettable"):
-        back_up(scene)
-        restore_backup(scene)
+        with faults.window("forgettable"):  # a miss below leaves the outer one unrecorded
+            back_up(scene)
+            restore_backup(scene)
         held = {job.job for job in expect("a job that is held", lambda: _held_from_backup(scene))}
         jobs = [job for job in list(scene.load.jobs.values()) if job.job in held][:8]
         for job in jobs:
             expect("a release", partial(release, job))
-        ends = {job.job: scene.until_finished(job).state for job in jobs}
+        ends = {job.job: end_of(job) for job in jobs}
         if not has_run(jobs[0]):
             raise Missed("a released job that runs")
         faults.stop(rig.lab.agents[::2])
