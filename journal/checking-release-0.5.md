@@ -101,7 +101,10 @@ A stop was proposed 50 ms before those exits were heard. So it is recorded as `l
 The first ran beside other light work, and the second beside one core of tests.
 
 **Two P12 reports were the checker's error.** Two jobs were submitted 0.3 s after a restore was asked for, and the old log placed them. The restored log then gave each its one new version, with no turns.
-The checker took the start of the command for its effect. It now excuses such a job only if its agent accepted it from both logs. The other kinds have pages in [bugs](bugs).
+The checker took the start of the command for its effect. It now excuses such a job only if it was accepted in an epoch of each log.
+A first version went by the agent's incarnation, which a second reader showed to be too loose.
+
+**The other nine were the tests' errors too,** where borrowers met restores. They have pages in [bugs](bugs). The whole run has not been repeated since.
 
 ## Against 0.4
 

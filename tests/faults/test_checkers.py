@@ -57,10 +57,6 @@ def accept(at_s: float, epoch: int = 2, version: int = 1, server: int = 0, **mor
     return Verdict(server, at_s, "accept", "boot", epoch, int(at_s * 10), (launch,))
 
 
-def restored(at_s: float, version: int) -> Verdict:
-    return replace(accept(at_s, version=version), incarnation="restored")
-
-
 def loop(at_s: float, version: int = 1, process: str = "a") -> Looped:
     return Looped(process, at_s, version, TURNS, turn_ms=1050.0)
 
@@ -111,7 +107,8 @@ PLACED_ANEW = [
 DROPPED = replace(accept(5.5), launches=())
 IN_ONE_RACK = replace(FIRST, servers=(0, 1))
 RESTORE = Fault("old disk", 3.0, 9.0, replicas=(0, 1, 2), detail="a restore")
-SLOW_RESTORE = IN_ONE_RACK, replace(RESTORE, began_s=0.5), restored(4.5, 2)
+BEGUN_RESTORE = IN_ONE_RACK, accept(0.4), replace(RESTORE, began_s=0.5)
+SLOW_RESTORE = *BEGUN_RESTORE, accept(4.5, epoch=2 * 10**9, version=2)
 NOT_FOUND = Call("status", "k", 2.0, 2.1, "refused", "not_found")
 ANNOUNCING = Setup((0, 0, 1, 1, 2, 2, 3, 3), announces=True)
 FENCING = Setup((0, 0, 1, 1, 2, 2, 3, 3), fencing=True)
@@ -286,6 +283,7 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P12", "uses no link", [FIRST], [IN_ONE_RACK, loop(4.6, 2)]),
     ("P12", "uses no link", [FIRST], [IN_ONE_RACK, replace(RESTORE, began_s=0.5), loop(4.6, 2)]),
     ("P12", "uses no link", [FIRST], [IN_ONE_RACK, RESTORE, loop(4.6, 2), loop(4.8, 3)]),
+    ("P12", "uses no link", [FIRST], [*BEGUN_RESTORE, accept(4.5, 3, 2), loop(4.6, 2)]),
     ("P12", "uses no link", [FIRST], [*SLOW_RESTORE, loop(4.6, 2), loop(4.8, 3)]),
     ("P12", "uses no link", [FIRST], [IN_ONE_RACK, RESTORE, replace(loop(4.6, 2), turns=None)]),
     ("P12", "nothing had changed", [], CALM),

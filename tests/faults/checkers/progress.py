@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator
+from itertools import chain
 
 from tests.faults.checkers.deadlines import FAILOVER_S, PROGRESS_S, RECOVERY_S, TOLERATING_S
 from tests.faults.checkers.plans import stalls
@@ -9,6 +10,7 @@ from tests.faults.history import History, Process, grouped
 from tests.faults.records import Window
 
 MOST_CALM_EPOCHS = 3  # a starved machine may have an election or two of its own
+RESTORED_EPOCHS = 10**9  # a restore takes its epoch from the clock
 
 
 def work_proceeds(history: History) -> Iterator[str]:
@@ -62,31 +64,28 @@ def _was_replanned(history: History, process: Process) -> bool:
     """Each restore in a job's life gives it one new version, which must have the same turns."""
     calls = history.calls_of[process.started.key]
     from_s = min((call.sent_s for call in calls), default=process.started.at_s)
-    restores = [
-        fault
+    restores = sum(
+        fault.detail == "a restore"
+        and fault.began_s < process.last_sign_s
+        and (from_s < fault.began_s or _spans_epochs(history, process, fault.began_s))
         for fault in history.faults
-        if fault.detail == "a restore" and fault.began_s < process.last_sign_s
-    ]
-    allowed = sum(from_s < fault.began_s for fault in restores)
-    if any(fault.began_s <= from_s < fault.ended_s for fault in restores):
-        allowed = min(allowed + 1, _logs_that_ordered(history, process) - 1)
-    versions = {loop.version: loop.turns for loop in process.loops}
-    return len(versions) > 1 + max(0, allowed) or len(set(versions.values())) > 1
-
-
-def _logs_that_ordered(history: History, process: Process) -> int:
-    """The old log takes jobs for some seconds after a restore has been asked for."""
-    started = process.started
-    return len(
-        {
-            verdict.incarnation
-            for verdict in history.verdicts_on[started.server]
-            if verdict.verdict == "accept"
-            and any(
-                (it.job, it.attempt) == (started.job, started.attempt) for it in verdict.launches
-            )
-        }
+        if from_s < fault.ended_s
     )
+    versions = {loop.version: loop.turns for loop in process.loops}
+    return len(versions) > 1 + restores or len(set(versions.values())) > 1
+
+
+def _spans_epochs(history: History, process: Process, restore_s: float) -> bool:
+    """Whether the old log ordered it after a restore was asked for, and the restored log too."""
+    started, verdicts = process.started, chain.from_iterable(history.verdicts_on.values())
+    accepted = [verdict for verdict in verdicts if verdict.verdict == "accept"]
+    old = max((verdict.epoch for verdict in accepted if verdict.at_s < restore_s), default=0)
+    epochs = {
+        verdict.epoch
+        for verdict in accepted
+        if any((it.job, it.attempt) == (started.job, started.attempt) for it in verdict.launches)
+    }
+    return old in epochs and max(epochs) > max(old, RESTORED_EPOCHS)
 
 
 def _replanned_in(history: History, window: Window) -> Iterator[str]:
