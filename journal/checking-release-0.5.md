@@ -120,3 +120,9 @@ With levers the 36 sites are lower on both seeds. Most of that is on weeks of Th
 
 Of 1,350 fresh seeds of the random stream at fff3357e, two failed: 847822549 and 611526589. Both are mended.
 At a104cafb, a decision that evicts among 100,000 servers took 43 ms at the 99th percentile, and 32 ms with pods.
+
+## Two keepers of one server
+
+CI at 4176bc8a failed one test of 9,284: seed 1 of the stream, with arrays, kept servers, links and loans. The planner moved a job off the servers that it kept, and gave those to another in the same round.
+The log handed the first start back and took the second. The second job then crashed, so both kept one server, and the planner gave it to the room that it had heard of first.
+Now the later keeper has it, since that one ran there last. That the first job can lose its servers so is in the known issues.

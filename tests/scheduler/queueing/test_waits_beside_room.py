@@ -92,7 +92,7 @@ def test_a_new_leader_keeps_both_rooms_where_one_keeper_has_ceded_a_server(
     site.elect()
     site.run(60)
     assert not {rival, outsider} & site.started_s.keys()
-    assert is_open_again or site.state.jobs[job].state == "running"
+    assert site.state.jobs[job].state == "running"
 
 
 def test_another_pool_s_entry_puts_off_no_latest_start():

@@ -168,9 +168,18 @@ class Rooms:
         self._cede(queue, calendar)
         if self._overlapping:  # a new planner has heard of those rooms before any was ceded
             self.retry_overlaps()
-            for view in [it for it in self._overlapping.values() if it.keeping]:
-                self._follow_room(view, frozenset(self._slots.kept.intersection(view.room)))
+            for view in list(self._overlapping.values()):
+                if view.keeping:
+                    self._cede_to(view.room, view.keeping.until_s)
+                    self._follow_room(view, frozenset(self._slots.kept.intersection(view.room)))
             self._cede(queue, calendar)
+
+    def _cede_to(self, servers: tuple[int, ...], until_s: float) -> None:
+        """Of two jobs that keep one server, the later has run on it since the other lost it."""
+        for room in (self._rooms[name] for name, it in self.kept.items() if it.until_s < until_s):
+            for server in set(room.servers).intersection(servers) - room.ceded:
+                self._slots.set_kept(server, False)
+                room.ceded |= {server}
 
     def _cede(self, queue: Queue, calendar: Calendar) -> None:
         for name, kept in self.kept.items():
