@@ -6,7 +6,9 @@ PIP_INSTALL := flock .venv $(BIN)/pip install --quiet
 
 TAP := src/hocket/gate/nccl/libnccl-profiler.so
 
+# As pip does for a wheel. Under PYTHONDONTWRITEBYTECODE each command would else compile all that it imports.
 setup: .venv/ready .venv/compiled $(TAP)
+	@$(BIN)/python -m compileall -q src
 
 $(TAP): $(wildcard $(dir $(TAP))*.[ch]) | .venv/ready
 	-@$(BIN)/python -m hocket.gate.nccl.library
