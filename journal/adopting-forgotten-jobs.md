@@ -70,8 +70,22 @@ So the log awaits those servers from the start. The price is that an operator mu
 
 A job that has left for the history is known only by its number. So the log keeps the ranges of numbers that restores jumped over, and spares those: after three restores, one of them can be a job that this log never knew.
 
+## Running a forgotten job again
+
+A ticket has no environment or script, so at first a job that the backup lacked failed after a stop or an eviction. P13 and P19 were given an exception for that, and their checks an excuse. Both are gone.
+
+| option | verdict |
+| --- | --- |
+| Never stop such a job | No mend. It may have saved before the restore, and P19 also promises the owner its start. |
+| Put the whole job into its ticket | Not built. A job may have 128 KB and a server 256 tasks, so tickets would fit no status. Each of a wide job's servers would send the same copy into the log. |
+| Fetch it from a server at the release | Not built. That may be days later, when newer logs have pushed it out. |
+| **A sealed submission beside the ticket** | Chosen. Only a job that may run again has one, and only on its first eight servers. A large one is sent once on a connection, with its spec. Agents show those of the job numbers that the backup had not given out, in the pages that they send anyway. |
+
+The job is then held and released like one of the backup. Two refusals are new: its key may have made a second job meanwhile, and a later singleton may not be waiting for it.
+A crash with no restart left still fails it, where a job of the backup is held, since a person may have requeued that.
+
 ## What is left
 
-- A job that was submitted after the backup cannot run again, since a ticket has no environment or script. If it was saving for a stop, it fails with that reason.
+- If all the servers that kept a forgotten job's submission are lost, and a ninth is not, the job fails in place of its hold.
 - The rules of holds and releases still name restores across the core: about 40 files do, where the aim was 10. The doubts about an end are now in `attempts/doubts.py`, and those about a release in `recovery/releases.py`.
   About ten other files read `Job.restored` for a rule of their own, and most of the rest have the word in a comment or a message.

@@ -1,5 +1,7 @@
 # A borrower that a restore forgot failed after it had saved
 
+**Superseded.** Such a job now [runs again](../adopting-forgotten-jobs.md#running-a-forgotten-job-again), and the excuse and its tests are gone.
+
 **How it showed.** A whole fault run (seed 953417, commit 8437c9ae) said twice that a job "was told to save, and is said to have failed" (P13).
 Both were stoppable borrowers of three servers. The times are the records' monotonic seconds.
 

@@ -41,30 +41,31 @@ class BulkySpecSender:
     def _lightened(self, launch: Launch, earlier: _Sent) -> Launch:
         name = split_id(launch.job)[0]
         known = *self._sent.get(name, ()), *earlier.get(name, ())
-        if not (bulky := next((one for one in known if one.spec == launch.spec), None)):
-            if len(msgpack.encode(launch.spec)) <= MOST_INLINE_BYTES:
+        parts = launch.spec, launch.submission
+        if not (bulky := next((it for it in known if (it.spec, it.submission) == parts), None)):
+            if len(msgpack.encode(parts)) <= MOST_INLINE_BYTES:
                 return launch
             self._count += 1
-            bulky = BulkySpec(self._count, launch.spec)
+            bulky = BulkySpec(self._count, *parts)
         if bulky not in self._sent.setdefault(name, []):
             self._sent[name].append(bulky)
-        return replace(launch, spec=_STAND_IN, bulky_spec=bulky.number)
+        return replace(launch, spec=_STAND_IN, submission=b"", bulky_spec=bulky.number)
 
 
 class BulkySpecReceiver:
     """The agent's end of one connection."""
 
     def __init__(self) -> None:
-        self._known: dict[int, JobSpec] = {}
+        self._known: dict[int, BulkySpec] = {}
 
     def join(self, messages: Iterator[ToAgent]) -> Iterator[ToAgent]:
         """The messages as they were before they were split. Raises `FrameError`."""
         for message in messages:
             if isinstance(message, BulkySpec):
-                self._known[message.number] = message.spec
+                self._known[message.number] = message
             elif isinstance(message, Desired):
                 numbers = {one.bulky_spec for one in message.launches}
-                self._known = {n: spec for n, spec in self._known.items() if n in numbers}
+                self._known = {n: bulky for n, bulky in self._known.items() if n in numbers}
                 yield replace(message, launches=tuple(map(self._whole, message.launches)))
             else:
                 yield message
@@ -72,6 +73,6 @@ class BulkySpecReceiver:
     def _whole(self, launch: Launch) -> Launch:
         if not launch.bulky_spec:
             return launch
-        if spec := self._known.get(launch.bulky_spec):
-            return replace(launch, spec=spec, bulky_spec=0)
+        if bulky := self._known.get(launch.bulky_spec):
+            return replace(launch, spec=bulky.spec, submission=bulky.submission, bulky_spec=0)
         raise FrameError(f"job {launch.job} came without its spec")

@@ -172,6 +172,7 @@ class Launch(Struct, frozen=True, gc=False):
     bulky_spec: int = 0  # only on a connection: the number of the `BulkySpec` that is its spec
     borrows: bool = False  # it is a CPU job that a training may end
     ticket: bytes = b""  # sealed; the agent keeps the latest, to show it after a restore
+    submission: bytes = b""  # sealed, and kept with that; what the job needs to run again
     tap: Tap | None = None
 
     @property
@@ -243,6 +244,7 @@ class Desired(Struct, frozen=True, tag=True, gc=False):
     spared: tuple[str, ...] = ()  # jobs whose tasks are to be left alone, and to stay listed
     accelerators: int = 0  # that the cluster file gives a server, for its health check
     since: EndStamp | None = None  # after a restore, it wants the ends that were kept from here on
+    first_job: int = 0  # and the submissions of the jobs from this number on
 
 
 class PeerList(Struct, frozen=True, tag=True, gc=False):
@@ -258,6 +260,7 @@ class BulkySpec(Struct, frozen=True, tag=True, gc=False):
 
     number: int
     spec: JobSpec
+    submission: bytes = b""  # as in `Launch`
 
 
 class Pong(Struct, frozen=True, tag=True):
@@ -436,8 +439,10 @@ class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     machine: Machine = UNMEASURED  # likewise only until then
     ready: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_TASKS)] = ()  # of those on standby
     # Until it is registered: the answer to `Desired.since`, and where the next page begins.
+    # Each of the submissions comes after a ticket of its job.
     since: EndStamp | None = None
     ended: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_KEPT_ENDS)] = ()
+    submissions: Annotated[tuple[tuple[bytes, bytes], ...], Meta(max_length=MAX_TASKS)] = ()
     next_page: EndStamp | None = None
     # The totals of the tasks that have ended, by job and attempt.
     consumed: Annotated[tuple[tuple[Name, Natural, Consumed], ...], Meta(max_length=MAX_TASKS)] = ()

@@ -7,9 +7,7 @@ from hocket.model.api import UNSAVED, JobStop
 from tests.faults.checkers.jobs import DESTROYING
 from tests.faults.checkers.limits import reached_its_limit
 from tests.faults.history import History, Process
-from tests.faults.records import SAVE_LIMIT_S, Call, Order
-
-FORGOTTEN = ", and a restore forgot what it needs to run again"
+from tests.faults.records import SAVE_LIMIT_S, Order
 
 
 def stops_lose_nothing(history: History) -> Iterator[str]:
@@ -17,16 +15,12 @@ def stops_lose_nothing(history: History) -> Iterator[str]:
         views = [call.seen for call in history.calls_of[key] if call.seen]
         succeeded = {seen.attempt for seen in views if seen.state == "succeeded"}
         failed = {seen.attempt for seen in views if seen.state == "failed"}
-        unexcused = [c for c in history.calls_of[key] if not _is_forgotten(history, made, c)]
-        blamed = {c.seen.attempt for c in unexcused if c.seen and c.seen.state == "failed"}
-        if any(_blames_a_restore(call) for call in unexcused):
-            yield f"job {made.job} failed for a restore that cannot have forgotten it"
         for attempt in {p.started.attempt for p in history.processes_of[key]} | failed:
             if (made.job, attempt) not in history.told_to_save:
                 continue
             if not (made.order and made.order.stoppable):
                 yield f"job {made.job} was told to save, though it is not stoppable"
-            elif attempt in blamed and not reached_its_limit(history, key, attempt):
+            elif attempt in failed and not reached_its_limit(history, key, attempt):
                 yield f"job {made.job} was told to save, and is said to have failed"
         for process in history.processes_of[key]:
             if process.signalled_s is None:
@@ -36,23 +30,6 @@ def stops_lose_nothing(history: History) -> Iterator[str]:
             deaf = made.order and made.order.deaf
             if not (process.exited or deaf or _had_cause_to_die(history, process)):
                 yield f"{process} was killed while it saved"
-
-
-def _blames_a_restore(call: Call) -> bool:
-    return bool(call.seen and call.seen.state == "failed" and call.seen.reason.endswith(FORGOTTEN))
-
-
-def _is_forgotten(history: History, made: Call, call: Call) -> bool:
-    """A job that the backup lacks cannot run again. The answer and the faults must both say so."""
-    if not _blames_a_restore(call):
-        return False
-    restores_s = [fault.began_s for fault in history.faults if fault.detail == "a restore"]
-    return any(
-        made.sent_s < back_s <= window.ended_s and back_s < call.answered_s
-        for window in history.windows("forgettable")
-        if window.began_s < made.answered_s
-        for back_s in (*restores_s, window.ended_s)  # a recovery follows its window
-    )
 
 
 def saves_are_real(history: History) -> Iterator[str]:

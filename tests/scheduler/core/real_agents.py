@@ -50,7 +50,7 @@ class Site(Driver):
         self.boot(number)
         self.agents[number].kept_ends = old.kept_ends
         self.agents[number].adopt(
-            Survivor(name, it.slots, exit=it.exit, ticket=it.ticket, lifetime=it.lifetime)
+            Survivor(name, it.slots, 0, it.exit, 0.0, None, it.ticket, it.lifetime, it.submission)
             for name, it in old._tasks.items()
         )
 

@@ -150,8 +150,8 @@ def test_it_never_runs_again_by_itself(site, is_known):
     site.launch(job, 0)
     site.restore(backup)
     site.end(job, CRASH)
-    assert site.state_of(job) == ("held" if is_known else "failed")
-    assert site.refusal(commands.Release(job, "admin")) == (None if is_known else "conflict")
+    assert site.state_of(job) == "held"
+    assert site.refusal(commands.Release(job, "admin")) is None
 
 
 @pytest.mark.parametrize("was_heard", [False, True])

@@ -232,7 +232,6 @@ class Checks:
             is_spared = saving and last not in self.out_of_time
             is_spared &= last in self._stopped or last not in self._harmed
             is_spared &= (job_id, attempt) not in self._told_in_vain
-            is_spared &= not job.recovered.from_ticket  # which cannot run again
             assert not is_spared or job.state != "failed", "P13: a stop failed a job"
             if is_withdrawn := job.stop_cause == "withdrawal" and job.state in ("queued", "held"):
                 run = _run_key(job.key, job_id), attempt
@@ -433,7 +432,7 @@ class Checks:
             attempts = ((job_id, n) for n in self._attempts[job_id])
             failures = sum(not (self._is_free(*each) or each in excused) for each in attempts)
             is_out_of_time = job.stop_cause == "time_limit" and job.spec.time_limit_s
-            failed = job.state == "failed" and not (is_out_of_time or job.recovered.from_ticket)
+            failed = job.state == "failed" and not is_out_of_time
             restarts = self._restarts_of(job)
             assert not failed or failures > restarts, f"P13: job {job_id} lost a restart"
         self.counts["stops"] = len(self._stopped)

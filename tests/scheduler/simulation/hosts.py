@@ -102,6 +102,7 @@ class Process:
             exit_,
             ticket=self.launch.ticket,
             lifetime=lifetime,
+            submission=self.launch.submission,
         )
 
 
@@ -262,7 +263,7 @@ class Host:
         name = TaskId(launch.job, launch.attempt)
         self._checks.started(self.number, launch)
         self.disk[name] = self._table[name] = Survivor(
-            name, launch.places, launch.version, ticket=launch.ticket
+            name, launch.places, launch.version, ticket=launch.ticket, submission=launch.submission
         )
         self.processes[name] = Process(launch, launch.version, began_s=self.loop.time())
         self._apply(launch)

@@ -37,6 +37,7 @@ class Survivor(Struct, frozen=True):
     meeting: Meeting | None = None
     ticket: bytes = b""
     lifetime: Lifetime | None = None  # none: no record of it is left
+    submission: bytes = b""
 
 
 class KeptEnd(Struct, frozen=True):
@@ -47,6 +48,7 @@ class KeptEnd(Struct, frozen=True):
     lifetime: Lifetime | None = None
     ticket: bytes = b""
     floor: tuple[int, int] = 0, 0  # the epoch and position by which the log had recorded it
+    submission: bytes = b""
 
 
 class Disconnected(Struct, frozen=True):

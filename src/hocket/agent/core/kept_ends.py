@@ -1,12 +1,36 @@
-"""The ends of a server's latest tasks, which a restored backup may not know of."""
+"""The ends of a server's latest tasks, which a restored backup may not know of.
 
-from collections.abc import Container, Iterable
+They are told in pages, with the submissions of the jobs that the backup lacks. Those of the tasks
+that the server still has come after all the ends.
+"""
+
+from collections.abc import Container, Iterable, Mapping
+from operator import attrgetter
+from typing import NamedTuple
 
 from hocket.agent.core.events import KeptEnd, TaskId
+from hocket.model.arrays import split_id
 from hocket.model.messages import MAX_KEPT_ENDS, EndStamp
 
 PAGE_ENDS = 32  # so that no entry of the log has much to do
-PAGE_BYTES = 32 * 1024  # of tickets, beside the first
+PAGE_BYTES = 32 * 1024  # of tickets and submissions, beside the first
+LAST_PAGE_BYTES = 192 * 1024  # with the tickets of the tasks that the server still has
+_AFTER_ANY_JOB = "~"
+
+Papers = tuple[bytes, bytes]  # a ticket, and the submission or nothing
+
+
+class Page(NamedTuple):
+    ends: list[KeptEnd]
+    submissions: tuple[Papers, ...]
+    next_page: EndStamp | None  # where that begins, if there is one
+
+
+class _Item(NamedTuple):
+    stamp: EndStamp
+    task: TaskId
+    papers: Papers
+    end: KeptEnd | None = None
 
 
 class KeptEnds:
@@ -20,22 +44,51 @@ class KeptEnds:
                 del self.by_task[next(iter(self.by_task))]
 
     def page(
-        self, since: EndStamp, in_the_log: Container[TaskId]
-    ) -> tuple[list[KeptEnd], EndStamp | None]:
-        """The next few, and where the page after that begins, if there is one.
+        self,
+        since: EndStamp,
+        first_job: int,
+        in_the_log: Container[TaskId],
+        present: Mapping[TaskId, Papers],
+    ) -> Page:
+        """The next few.
 
-        The last page also has those that the log takes to be running, since release 0.4 gave its
-        ends no stamps.
+        The last page also has the ends that the log takes to be running, since release 0.4 gave
+        its ends no stamps.
         """
-        due = sorted((it for it in self.by_task.values() if _stamp(it) >= since), key=_stamp)
-        size_bytes = 0
-        for count, end in enumerate(due):
+        ends, tickets, size_bytes = list[KeptEnd](), dict[bytes, bytes](), 0  # by submission
+        next_page, due = None, self._due(since, first_job, present)
+        for count, (stamp, task, (ticket, submission), end) in enumerate(due):
             if count == PAGE_ENDS or size_bytes > PAGE_BYTES:
-                return due[:count], _stamp(end)
-            size_bytes += len(end.ticket)
-        earlier = (it for it in self.by_task.values() if _stamp(it) < since)
-        return [*(it for it in earlier if it.task in in_the_log), *due], None
+                next_page = stamp
+                break
+            ends += [end] if end else []
+            size_bytes += len(ticket)
+            if submission and submission not in tickets and _is_since(task, first_job):
+                tickets[submission] = ticket
+                size_bytes += len(ticket) + len(submission)
+        size_bytes += sum(len(ticket) for ticket, _ in present.values())
+        if tickets and not next_page and size_bytes > LAST_PAGE_BYTES:
+            next_page = (*due[-1].stamp[:3], due[-1].task.attempt + 1)
+        if not next_page:
+            earlier = (it for it in self.by_task.values() if _stamp(it) < since)
+            ends[:0] = (it for it in earlier if it.task in in_the_log)
+        return Page(ends, tuple((ticket, it) for it, ticket in tickets.items()), next_page)
+
+    def _due(
+        self, since: EndStamp, first_job: int, present: Mapping[TaskId, Papers]
+    ) -> list[_Item]:
+        ends = self.by_task.values()
+        items = [_Item(_stamp(it), it.task, (it.ticket, it.submission), it) for it in ends]
+        floor = max([since[:2], *(it.floor for it in ends)])
+        for task, papers in present.items():
+            if papers[1] and _is_since(task, first_job):
+                items.append(_Item((*floor, _AFTER_ANY_JOB + task.job, task.attempt), task, papers))
+        return sorted((it for it in items if it.stamp >= since), key=attrgetter("stamp"))
 
 
 def _stamp(end: KeptEnd) -> EndStamp:
     return (*end.floor, *end.task)
+
+
+def _is_since(task: TaskId, first_job: int) -> bool:
+    return int(split_id(task.job)[0]) >= first_job

@@ -93,6 +93,7 @@ class _Task:
     exit: Exit | None = None
     meeting: Meeting | None = None
     ticket: bytes = b""
+    submission: bytes = b""
     starting: bool = False
     listed: bool = True  # in the status; a task that is starting is not, except in an inventory
     planned: bool = True  # false until this boot has applied a plan to it
@@ -122,6 +123,20 @@ class _Task:
     @property
     def is_cpu_job(self) -> bool:
         return self.slots[0] in SEATS
+
+    @property
+    def has_ended_its_job(self) -> bool:
+        """If so the job will not run again. Of a job of several servers, no one of them knows."""
+        end = self.exit
+        return bool(end and end.is_success and not (end.cut_short or end.requeue or self.meeting))
+
+    def takes_papers(self, launch: Launch) -> bool:
+        """Returns whether its ticket has changed."""
+        self.submission = launch.submission or self.submission
+        if launch.ticket == self.ticket or (self.starting and not self.exit):
+            return False
+        self.ticket = launch.ticket
+        return True
 
     def status(self, name: TaskId) -> TaskStatus:
         """While it runs."""
@@ -180,6 +195,7 @@ class AgentState:
         self._replaces: str | None = None  # none until this connection has brought a `Desired`
         self._in_the_log: set[TaskId] = set()  # the tasks of that `Desired`
         self._since: EndStamp | None = None  # of that too
+        self._first_job = 0  # likewise
         self._sent: Status | None = None  # on this connection
         self._tasks: dict[TaskId, _Task] = {}
         self._released: list[TaskStatus] = []  # by attempt
@@ -199,6 +215,7 @@ class AgentState:
                 found.exit,
                 found.meeting,
                 found.ticket,
+                found.submission,
                 planned=False,
                 adopted=True,
                 stalled_s=found.stalled_s,
@@ -316,7 +333,7 @@ class AgentState:
             return [self._audit(desired, desired.launches, why), Leave(why)]
         self._replaces = desired.incarnation
         self._in_the_log = {TaskId(launch.job, launch.attempt) for launch in desired.launches}
-        self._since = desired.since
+        self._since, self._first_job = desired.since, desired.first_job
         if desired.incarnation == self.incarnation:
             self.epoch, self.position = stamp
             self._desired = desired
@@ -362,10 +379,8 @@ class AgentState:
         launches = {TaskId(launch.job, launch.attempt): launch for launch in desired.launches}
         for name, task in list(self._tasks.items()):
             task.is_known |= (is_wanted := name in launches or name.job in desired.spared)
-            ticket = launches[name].ticket if name in launches else task.ticket
-            if ticket != task.ticket and (task.exit or not task.starting):
-                task.ticket = ticket
-                yield KeepTicket(name, ticket)
+            if name in launches and task.takes_papers(launches[name]):
+                yield KeepTicket(name, task.ticket)
             if task.exit and not (is_wanted or self._health.holds_back(name)):
                 yield self._forget(name, task, task.exit)
             elif not task.exit and not task.starting:
@@ -391,6 +406,7 @@ class AgentState:
                     launch.version,
                     meeting=launch.meeting,
                     ticket=launch.ticket,
+                    submission=launch.submission,
                     starting=True,
                     listed=False,
                     trainer=launch.spec.trainer,
@@ -404,7 +420,9 @@ class AgentState:
     def _forget(self, name: TaskId, task: _Task, end: Exit) -> ForgetTask:
         del self._tasks[name]
         end, floor = end if task.is_known else GIVEN_UP, (self.epoch, self.position)
-        self.kept_ends.keep([kept := KeptEnd(name, end, task.lifetime, task.ticket, floor)])
+        submission = b"" if task.has_ended_its_job else task.submission
+        kept = KeptEnd(name, end, task.lifetime, task.ticket, floor, submission)
+        self.kept_ends.keep([kept])
         self._ramp_ups[task.is_cpu_job].forget(name, task.stopping or task.called_off)
         return ForgetTask(name, kept)
 
@@ -478,9 +496,11 @@ class AgentState:
             return replace(task, ticket=self._tasks[name].ticket) if is_due else task
 
         if self._since is not None:
-            page, next_page = self.kept_ends.page(self._since, self._in_the_log)
-            ended = tuple(TaskStatus(*it.task, it.exit, ticket=it.ticket) for it in page)
-            status = replace(status, since=self._since, ended=ended, next_page=next_page)
+            present = {name: (it.ticket, it.submission) for name, it in self._tasks.items()}
+            page = self.kept_ends.page(self._since, self._first_job, self._in_the_log, present)
+            ended = tuple(TaskStatus(*it.task, it.exit, ticket=it.ticket) for it in page.ends)
+            status = replace(status, since=self._since, ended=ended, next_page=page.next_page)
+            status = replace(status, submissions=page.submissions)
         tasks = status.tasks if status.next_page else tuple(map(with_its_own, status.tasks))
         return replace(status, tasks=tasks)
 

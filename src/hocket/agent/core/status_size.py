@@ -18,6 +18,8 @@ def fitted(status: Status) -> Status:
         tasks = tuple(_cut(task, letters) for task in status.tasks)
         ended = tuple(_cut(task, letters) for task in status.ended)
         status = replace(status, tasks=tasks, ended=ended)
+    if len(AGENT_PROTOCOL.encode(status)) > MAX_FROM_AGENT_BYTES:
+        status = replace(status, submissions=())
     if len(AGENT_PROTOCOL.encode(status)) > MAX_FROM_AGENT_BYTES:  # they are spared, not adopted
         status = replace(status, tasks=tuple(replace(it, ticket=b"") for it in status.tasks))
     return status

@@ -5,7 +5,7 @@ held/TAG            a task's record, from before it starts until it is forgotten
 held/ran-TAG        how long it has run so far; see `shim.stopwatch`
 held/ticket-TAG     its latest ticket, if that is not the one in its record
 logs/JOB.ATTEMPT/   its output, kept until newer logs push it out, and a mark of its submission;
-                    and how it ended, with its ticket
+                    and how it ended, with its ticket and its sealed submission
 released/JOB.ATTEMPT  an empty file in place of that, if the job was released after a restore
 work/JOB.ATTEMPT/   its working folder if it named none; removed only if it is left empty
 audit.jsonl         every order that was accepted or rejected
@@ -61,6 +61,7 @@ class _StoredEnd(msgspec.Struct, omit_defaults=True):
     floor: tuple[int, int] = 0, 0
     age_s: int = 0  # in place of the reading, in format 4: how long it ran, rounded up
     ended_unseen: bool = False
+    submission: bytes = b""
 
     def lifetime(self, written_s: float) -> Lifetime | None:
         if self.reading or not self.age_s:
@@ -236,6 +237,7 @@ class AgentDisk:
             reading = Reading.at(lifetime.began_s, lifetime.ended_s)
         with suppress(OSError):
             stored = _StoredEnd(*end.task, end.exit, reading, end.ticket, end.floor)
+            stored.submission = end.submission
             stored.ended_unseen = bool(lifetime and lifetime.ended_unseen)
             (self.log_folder(end.task) / _END).write_bytes(msgspec.json.encode(stored))
 
@@ -249,7 +251,7 @@ class AgentDisk:
             with suppress(OSError, msgspec.DecodeError):  # cut short by a crash
                 it = msgspec.json.decode(file.read_bytes(), type=_StoredEnd)
                 task, lifetime = TaskId(it.job, it.attempt), it.lifetime(written_s)
-                found.append(KeptEnd(task, it.exit, lifetime, it.ticket, it.floor))
+                found.append(KeptEnd(task, it.exit, lifetime, it.ticket, it.floor, it.submission))
         return found
 
     def forget(self, task: TaskId, tag: int) -> None:

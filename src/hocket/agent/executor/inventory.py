@@ -38,6 +38,7 @@ class FoundTask:
     success: Exit | None = None  # its exit once its processes are gone, if it has no shim
     lifetime: Lifetime | None = None
     ticket: bytes = b""
+    submission: bytes = b""
 
 
 async def take_inventory(host: Host) -> dict[TaskId, FoundTask]:
@@ -54,6 +55,7 @@ async def take_inventory(host: Host) -> dict[TaskId, FoundTask]:
         known = tasks.setdefault(TaskId(found.entry.job, found.entry.attempt), found)
         if known.entry.tag == found.entry.tag:
             known.exit, known.ticket = known.exit or found.exit, found.ticket or known.ticket
+            known.submission = known.submission or found.submission
     for found in tasks.values():
         if not found.shim:
             found.lifetime = await in_own_thread(partial(host.disk.lifetime_of, found.entry.tag))
@@ -99,21 +101,23 @@ def _sightings(host: Host, records: list[tuple[int, Orders, Exit | None]]) -> li
         lifetime = lifetimes.so_far(shim)
         lifetime = lifetimes.at_its_end(shim, lifetime) if exit else lifetime
         entry = entry_of(orders, shim.tag)
-        found.append(FoundTask(entry, shim, exit, lifetime=lifetime, ticket=_ticket_in(orders)))
+        found.append(FoundTask(entry, shim, exit, None, lifetime, *_papers_in(orders)))
     found.sort(key=lambda each: each.exit is not None)
     found += map(FoundTask, host.table.entries())
     begun = {each.entry.tag for each in found}
     for tag, orders, exit in records:
         if exit or tag in begun or orders.get("table") != host.table.id:
-            found.append(FoundTask(entry_of(orders, tag), exit=exit, ticket=_ticket_in(orders)))
+            found.append(
+                FoundTask(entry_of(orders, tag), None, exit, None, None, *_papers_in(orders))
+            )
         else:
             host.disk.forget(TaskId(orders["job"], orders["attempt"]), tag)
     return found
 
 
-def _ticket_in(orders: Orders) -> bytes:
-    """Release 0.4 had none."""
-    return bytes.fromhex(orders.get("ticket", ""))
+def _papers_in(orders: Orders) -> tuple[bytes, bytes]:
+    """The ticket and the submission. Release 0.4 had neither."""
+    return bytes.fromhex(orders.get("ticket", "")), bytes.fromhex(orders.get("submission", ""))
 
 
 async def _end_orphans(found: FoundTask) -> None:

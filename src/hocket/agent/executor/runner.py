@@ -293,9 +293,8 @@ class ProcessRunner:
         stalled_s = note.stalled_s if note else 0.0
         meeting = task.shim.meeting() if task.shim else None
         slots = tuple(task.entry.slots)
-        return Survivor(
-            name, slots, version, found.exit, stalled_s, meeting, found.ticket, task.lifetime
-        )
+        kept = found.ticket, task.lifetime, found.submission
+        return Survivor(name, slots, version, found.exit, stalled_s, meeting, *kept)
 
     def _is_live(self, tag: int) -> bool:
         return any(task.entry.tag == tag and not task.ended for task in [*self._tasks.values()])

@@ -90,6 +90,7 @@ class Orders(TypedDict):
     after_save: str  # the job's command of that name, if it gave one
     script_name: str  # under which its batch script was submitted, if it has one
     ticket: str  # its launch's, in hex, for a later agent
+    submission: str  # likewise
     meeting: list[int] | None  # then its first server and its port there, for a later agent
     peers: list[tuple[str, int]]  # where their shims listen, by node rank, if they can be asked
     servers_text: str  # for the file that `gate.job_servers` describes

@@ -67,7 +67,8 @@ class Restores(Feature):
         if self.state.ledger.recovery.machines_in_doubt_since_s is not None:
             stream.propose(KeptRevocations(0, 1, 0))  # as the replicas' services would
         for job in self.state.jobs.values():
-            if "restore" in job.holds and "released after" in job.reason:
+            is_for_good = "released after" in job.reason or "made another job" in job.reason
+            if "restore" in job.holds and is_for_good:
                 stream.propose(Cancel(job.id, "admin"))  # as the refusal of a release advises
             elif "restore" in job.holds and not job.cancelled:
                 spec, pool = job.spec, stream.cluster.pool(job.spec.pool)

@@ -28,17 +28,18 @@ def in_place_of(state: State, job: Job, ending: Ending) -> Held | None:
     """For a job whose last task is gone."""
     if not job.restored:
         return None
+    hold_if_failed: Held = "hold_failed" if job.recovered.from_ticket else "hold"
     match ending, job.stop_cause:
         case "succeed", None if _may_have_been_overruled(state, job):
             return "hold"
         case "cancel", _ if _may_have_run_again(state, job) and state.why_it_may_run(job.id):
             return "hold_cancelled"
         case "fail", "time_limit" if _may_have_been_renewed(state, job):
-            return "hold"
+            return hold_if_failed
         case "fail", "time_limit" if _may_have_been_extended(state, job):
             return "hold_failed"
         case "fail", ("failure" | "hang") if _may_have_run_again(state, job):
-            return "hold"
+            return hold_if_failed
     return None
 
 
@@ -85,12 +86,20 @@ def why_it_may_have_begun(state: State, job: Job) -> str | None:
     return state.why_it_may_run(job.id) if any(each.may_have_run for each in own) else None
 
 
+def is_lost(job: Job) -> bool:
+    """Whether the backup lacks it, and no server has told both how to run it and that it ran."""
+    is_unseen = job.recovered.from_ticket and not (job.attempt or job.array)
+    return job.recovered.is_abridged or is_unseen
+
+
 def why_held(state: State, job: Job) -> str:
-    if job.recovered.from_ticket:
+    if is_lost(job):
         return "a restore forgot it, and some server has yet to tell what became of it"
     if job.recovered.released_to is not None:
         server = state.server_name(job.recovered.released_to)
         return f"it was released after an earlier restore, and started on {server}"
+    if job.recovered.shares_its_key:
+        return "a restore forgot it, and its key has since made another job"
     if job.may_repeat:
         is_singleton = SINGLETON in (job.spec.dependency or "")
         or_its_name = ", or such a job may have its name" * is_singleton

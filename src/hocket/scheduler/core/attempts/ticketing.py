@@ -1,9 +1,14 @@
-"""The ticket of a task. See `state.tickets`."""
+"""The ticket of a task, and the submission that goes with it. See `state.tickets`."""
 
-from hocket.scheduler.core.state import tickets
+from msgspec import msgpack
+from msgspec.structs import astuple
+
+from hocket.scheduler.core.state import elements, scripts, tickets
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.sealing import Keys
 from hocket.scheduler.core.state.server import Task
-from hocket.scheduler.core.state.tickets import Ticket
+from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.tickets import Submission, Ticket
 
 
 def ticket_of(job: Job, task: Task) -> Ticket:
@@ -30,3 +35,17 @@ def ticket_of(job: Job, task: Task) -> Ticket:
         totals.accelerator_s + totals.core_s,
         job.backoff.is_owed_time,
     )
+
+
+def sealed_submission(state: State, job: Job, task: Task, keys: Keys) -> bytes:
+    """Empty if this task is not to keep it."""
+    spec = job.spec
+    may_run_again = spec.stoppable or spec.restarts or spec.borrow or job.may_requeue
+    if not may_run_again or task.node_rank >= tickets.MOST_KEEPERS or job.recovered.is_abridged:
+        return b""
+    job = elements.array_of(state, job) if job.is_element else job
+    spec, pieces = job.submitted_spec, state.logins.pieces_of(job.login)
+    script = state.scripts.texts.get(scripts.name_in(spec), b"")
+    issued = astuple(job.credentials) if job.credentials else None
+    submission = Submission(job.id, job.user, job.key, spec, script, pieces, issued)
+    return keys.seal("submission", msgpack.encode(submission))

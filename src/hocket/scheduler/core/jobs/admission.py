@@ -163,7 +163,7 @@ def duplicate(state: State, job: Job, command: Submit) -> Acknowledgement:
 
 def _duplicate_of_a_ticket(job: Job, spec: JobSpec) -> Acknowledgement:
     """Its spec may have been abridged or updated, so a difference proves nothing."""
-    if tickets.abridged(replace(spec, tenant=job.spec.tenant)) != job.spec:
+    if tickets.abridged(replace(spec, tenant=job.spec.tenant)) != tickets.abridged(job.spec):
         raise Refused("key_expired", f"the key {job.key} made job {job.id}, before a restore")
     return Acknowledgement(job.id, True, job.spare_slots)
 

@@ -31,7 +31,7 @@ def namesakes(state: State, user: str, spec: JobSpec) -> tuple[Dependency, ...]:
     """What `singleton` stands for: the end of each of the user's jobs that has this one's name."""
     if not is_singleton(spec):
         return ()
-    found = [job.id for job in _unfinished(state, user, spec.name)]
+    found = [job.id for job in unfinished(state, user, spec.name)]
     pacing.charge(state, user, len(state.by_key[user]) // DEPENDENCIES_A_STEP)
     if len(found) > MOST_DEPENDENCIES:
         many = f"{MOST_DEPENDENCIES} jobs of this name are unfinished"
@@ -56,7 +56,7 @@ def check_renaming(state: State, job: Job, name: str, by: str) -> None:
         return
     pacing.check(state, job.user, by)
     pacing.charge(state, job.user, len(state.by_key[job.user]) // DEPENDENCIES_A_STEP)
-    for other in sorted(_unfinished(state, job.user, *names), key=_order):
+    for other in sorted(unfinished(state, job.user, *names), key=_order):
         earlier, later = sorted((job, other), key=_order)
         if split_id(other.id)[0] != split_id(job.id)[0] and is_singleton(later.spec):
             what = f"whether job {later.id}, a singleton, waits for job {earlier.id}"
@@ -72,7 +72,7 @@ def is_singleton(spec: JobSpec) -> bool:
     return SINGLETON in (spec.dependency or "").split(",")
 
 
-def _unfinished(state: State, user: str, *names: str) -> list[Job]:
+def unfinished(state: State, user: str, *names: str) -> list[Job]:
     jobs = map(state.jobs.__getitem__, state.by_key[user].values())
     whole = [job for job in jobs if not job.is_finished and job.spec.name in names]
     return whole + [job for job in renamed_elements(state, user) if job.spec.name in names]

@@ -21,6 +21,7 @@ from hocket.model.messages import RELEASED_ATTEMPTS, Exit, TaskStatus
 from hocket.model.plan import Placement, Plan
 from hocket.model.resources import SEATS
 from hocket.scheduler.core.attempts import (
+    doubts,
     gang_ports,
     lifecycle,
     measuring,
@@ -99,7 +100,7 @@ def _end_held(state: State, job_ids: Iterable[str]) -> None:
                 lifecycle.finish(state, job, "fail" if job.stop_cause else "succeed", ended_s)
             else:  # a later attempt, with no ticket
                 state.put_job(job.with_attempt(held_end_s=0.0))
-        elif job.recovered.from_ticket and not state.why_it_may_run(job.id):
+        elif doubts.is_lost(job) and not state.why_it_may_run(job.id):
             revival.end(state, job)
 
 

@@ -56,9 +56,9 @@ def _release_elements(state: State, held: list[Job], command: commands.Release) 
 def _objection(state: State, job: Job, accelerators: int | None) -> str | None:
     """Why a job that a restore holds may not run again."""
     advice = "cancel it, and submit it anew if it should run again"
-    if job.recovered.from_ticket:
+    if doubts.is_lost(job):
         return f"job {job.id} cannot run again, since a restore forgot its submission; {advice}"
-    if job.recovered.released_to is not None:
+    if job.recovered.released_to is not None or job.recovered.shares_its_key:
         return f"job {job.id} is held, because {holds.why_held(state, job)}; {advice}"
     if doubts.may_have_run_untold(state, job):
         why = "a server has run more released jobs than it can list"
@@ -67,7 +67,7 @@ def _objection(state: State, job: Job, accelerators: int | None) -> str | None:
     doubt = state.why_it_may_run(split_id(job.id)[0] if has_limit else job.id)
     if job.may_repeat and not doubt and (other := forgotten_keys.why_one_may_run(state, job)):
         doubt = f"{other}, and may have the same key"
-    if doubt := doubt or _why_a_namesake_may_run(state, job):
+    if doubt := doubt or _why_a_namesake_may_run(state, job) or _why_out_of_turn(state, job):
         return f"job {job.id} cannot be released yet, because {doubt}"
     return _objection_to_size(state, job, accelerators)
 
@@ -136,6 +136,25 @@ def _why_a_namesake_may_run(state: State, job: Job) -> str | None:
         if is_another and (other.user, other.spec.name) == (job.user, job.spec.name):
             return f"it is a singleton, and job {name}, which still runs, may have its name"
     return None
+
+
+def _why_out_of_turn(state: State, job: Job) -> str | None:
+    """A singleton does not wait for a forgotten job that came back after it was submitted."""
+    is_singleton, name = dependencies.is_singleton(job.spec), split_id(job.id)[0]
+    if not (is_singleton or job.recovered.from_ticket):
+        return None
+    for other in sorted(dependencies.unfinished(state, job.user, job.spec.name), key=_number):
+        earlier, later = sorted((state.jobs[name], other), key=_number)
+        is_unaware = earlier.recovered.from_ticket and dependencies.is_singleton(later.spec)
+        is_unaware = is_unaware and all(one.job != earlier.id for one in later.awaits)
+        is_at_work = state.admitted(other.id) if other.array else "restore" not in other.holds
+        if is_unaware and is_at_work and _number(other) != int(name):
+            return f"job {later.id} is a singleton, and job {earlier.id} has its name"
+    return None
+
+
+def _number(job: Job) -> int:
+    return int(split_id(job.id)[0])
 
 
 def note_released(state: State, number: int, status: Status) -> None:

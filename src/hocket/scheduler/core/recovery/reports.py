@@ -1,8 +1,9 @@
 """What an agent tells after a restore, before it registers.
 
 The server's `Gap` goes to its agent, which answers with the exits that it has kept since then, a
-page at a time, and with the tasks that it still has. Each comes with its ticket. The last page is
-the registration, so a server counts as unheard until it has told everything.
+page at a time, and with the tasks that it still has. Each comes with its ticket, and with its job's
+submission if the backup lacks that. The last page is the registration, so a server counts as
+unheard until it has told everything.
 
     a task's attempt is        then
     placed in the log          it gets the exit, and any orders to stop that were forgotten
@@ -37,7 +38,13 @@ def with_tickets_opened(command: Reported, keys: Keys) -> Reported:
     live, ended = (
         tuple(replace(it, ticket=b"") for it in some) for some in (status.tasks, status.ended)
     )
-    return replace(command, status=replace(status, tasks=live, ended=ended), tickets=found)
+    pairs = (
+        (tickets.opened(a, keys), tickets.opened_submission(b, keys)) for a, b in status.submissions
+    )
+    whole = tuple((ticket, submission) for ticket, submission in pairs if ticket and submission)
+    emptied = ((b"", b""),) * len(whole)  # `why_a_rival` asks whether there were any
+    status = replace(status, tasks=live, ended=ended, submissions=emptied)
+    return replace(command, status=status, tickets=found, submissions=whole)
 
 
 def report(state: State, command: Reported) -> None:
@@ -86,6 +93,11 @@ def _has_finished(state: State, job_id: str) -> bool:
 def _take_in(state: State, command: Reported, gap: Gap) -> None:
     number, status = command.server, command.status
     state.put_server(number, replace(state.servers[number], connected_s=state.ledger.uptime_s))
+    for shown, submission in command.submissions:
+        if shown.server == number and (
+            shown.job in state.jobs or revival.revive(state, shown, gap)
+        ):
+            revival.make_whole(state, submission)
     own = {(it.job, it.attempt): it for it in command.tickets if it.server == number}
     for seen in (*status.ended, *status.tasks):
         if ticket := own.get((seen.job, seen.attempt)):

@@ -1,23 +1,24 @@
 """A job that was submitted after the backup, made from one of its tickets.
 
-It begins as any job that waited in the backup: held, since it may have run. A ticket has neither
-its environment nor its script, so it is never released. Once no further attempt of it can be
-found, it ends as the last one did.
+It begins as any job that waited in the backup: held, since it may have run. It is *abridged* until
+some server shows its submission, and only then can it be released. Once no further attempt of it
+can be found, it ends as the last one did, unless it is whole and was due to run again.
 """
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
+from hocket.model.api import STATES_NAMED
 from hocket.model.arrays import parse_array, split_id
 from hocket.scheduler.core.attempts import holds, lifecycle
 from hocket.scheduler.core.jobs import admission, arrays
-from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state import elements, scripts
 from hocket.scheduler.core.state.array_progress import Progress
-from hocket.scheduler.core.state.job import Job, Recovered
+from hocket.scheduler.core.state.job import Issued, Job, Recovered
 from hocket.scheduler.core.state.ledger import Account
 from hocket.scheduler.core.state.recovery import Gap
 from hocket.scheduler.core.state.spent import Spent
 from hocket.scheduler.core.state.state import State
-from hocket.scheduler.core.state.tickets import Ticket
+from hocket.scheduler.core.state.tickets import Submission, Ticket
 
 
 def revive(state: State, ticket: Ticket, gap: Gap) -> Job | None:
@@ -53,7 +54,7 @@ def _as_submitted(state: State, ticket: Ticket, name: str) -> Job:
         Job(name, ticket.user, ticket.key, spec, size_bytes, ticket.submitted_s, spec.timing),
         state="held",
         restored=True,
-        recovered=Recovered(True, shares_its_key=ticket.key in state.by_key[ticket.user]),
+        recovered=Recovered(True, True, shares_its_key=ticket.key in state.by_key[ticket.user]),
         recipe=ticket.recipe,
         spare_slots=ticket.spare_slots,
         profile=spec.declared,
@@ -64,6 +65,34 @@ def _as_submitted(state: State, ticket: Ticket, name: str) -> Job:
 def _hold(state: State, job: Job) -> None:
     job = replace(job, holds=("restore",))
     state.put_job(replace(job, reason=holds.why_held(state, job)))
+
+
+def make_whole(state: State, submission: Submission) -> None:
+    """Gives an abridged job, or an array and its elements, all that their tickets left out."""
+    job = state.jobs.get(submission.job)
+    if not (job and job.recovered.is_abridged) or job.is_finished:
+        return
+    if (job.user, job.key) != (submission.user, submission.key):
+        return
+    spec = replace(submission.spec, pool=job.spec.pool, reservation=None)
+    state.logins.pieces.update(submission.pieces)
+    if submission.script:
+        state.scripts.texts.setdefault(scripts.name_in(spec), submission.script)
+    issued = Issued(*submission.credentials) if submission.credentials else None
+    login, size_bytes = b"".join(submission.pieces), admission.size_of(state, spec)
+    shared_bytes = admission.shared_by_elements(state, spec, size_bytes)
+    made = elements.made(state, job, STATES_NAMED["active"]) if job.array else []
+    if job.array:
+        job = replace(job, array=replace(job.array, shared_bytes=shared_bytes))
+    specs = {terms: replace(spec, **asdict(terms)) for terms in {it.terms for it in (job, *made)}}
+    for each in job, *made:
+        own_bytes = size_bytes - shared_bytes * each.is_element + each.event_bytes
+        each = replace(each, stored_spec=specs[each.terms], size_bytes=own_bytes, login=login)
+        each = replace(each.with_recovered(is_abridged=False), credentials=issued)
+        if each.state == "held" and not each.cancelled:
+            each = replace(each, reason=holds.why_held(state, each))
+        state.put_whole(each)
+        state.changes.servers.update(each.placement.servers if each.is_placed else ())
 
 
 def end(state: State, job: Job) -> None:

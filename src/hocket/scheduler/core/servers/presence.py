@@ -57,8 +57,8 @@ def desired(state: State, number: int, keys: Keys = PUBLIC_KEYS) -> Desired:
         (ledger.epoch, ledger.position),
         ledger.cluster.pool_of(number).accelerators_per_server,
     )
-    since = server.gap.since if server.gap else None
-    return Desired(*stamp, number, server.incarnation, launches, spared, width, since)
+    gap = (server.gap.since, server.gap.first_job) if server.gap else (None, 0)
+    return Desired(*stamp, number, server.incarnation, launches, spared, width, *gap)
 
 
 def _may_finish(state: State, job_id: str) -> bool:
@@ -79,7 +79,8 @@ def why_a_rival(server: Server, status: Status | None, issued_ms: int) -> str:
     if server.unheard:  # the log does not know its jobs, and one that runs any was given them
         runs_some = any(task.exit is None for task in status.tasks)
         told = replace(status, tasks=(*status.tasks, *status.ended))
-        knows_some = (status.since and status.ended) or any(seen for _, seen in _pair(server, told))
+        has_a_page = status.since and (status.ended or status.submissions)
+        knows_some = has_a_page or any(seen for _, seen in _pair(server, told))
         may_miss_some = not (runs_some or knows_some)  # other ends may be from long ago
     else:
         misses_tasks = any(seen is None for _, seen in _pair(server, status))
@@ -143,6 +144,7 @@ def _launch(state: State, task: Task, keys: Keys) -> Launch:
         limit_version=attempt.limit_version,
         spread=job.spread(cluster, state.servers[row.server].machine.interfaces),
         ticket=tickets.sealed(ticketing.ticket_of(job, task), keys),
+        submission=ticketing.sealed_submission(state, job, task, keys),
         size=ServerSize.of(cluster.pool(spec.pool)),
     )
 

@@ -33,7 +33,7 @@ from hocket.model.tap_api import TapSwitches, TapTrial
 from hocket.scheduler.core.state.announcements import Announcements
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.core.state.server import PowerOrder
-from hocket.scheduler.core.state.tickets import Ticket
+from hocket.scheduler.core.state.tickets import Submission, Ticket
 from hocket.scheduler.core.state.times import NO_DOWNTIME, Downtime
 
 SERVERS_A_COMMAND = 4096
@@ -315,6 +315,7 @@ class Reported(_Command, frozen=True):
     losses: dict[str, float] = {}  # by exited job, the share of its time lost to the network
     issued_ms: int = 0  # the date of its agent's credentials
     tickets: tuple[Ticket, ...] = ()  # those of the status, opened
+    submissions: tuple[tuple[Ticket, Submission], ...] = ()  # likewise
 
 
 class Detached(_Command, frozen=True):

@@ -71,7 +71,8 @@ NO_BACKOFF = Backoff()
 class Recovered(Struct, frozen=True, omit_defaults=True, gc=False):
     """What agents have told of a job since a restore."""
 
-    from_ticket: bool = False  # the backup lacks it, so its spec is abridged; see `revival`
+    from_ticket: bool = False  # the backup lacks it; see `revival`
+    is_abridged: bool = False  # and no server has shown its submission, so it cannot run again
     shares_its_key: bool = False  # it is from a ticket, and its key has since made another job
     found: Found | None = None  # a later attempt, which has yet to be adopted
     released_to: int | None = None  # a server where it ran, after a release that the backup lacks

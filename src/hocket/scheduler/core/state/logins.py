@@ -48,6 +48,9 @@ class Logins:
             found |= msgpack.decode(text)
         return found
 
+    def pieces_of(self, login: bytes) -> Pieces:
+        return {digest: self.pieces[digest] for digest in _digests(login)}
+
     def key_of(self, login: bytes) -> str:
         """Its name, or empty if it takes none. One key seals all the pieces of a login."""
         return key_name(self.pieces[login[:DIGEST_BYTES]]) if login else ""

@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
-Purpose = Literal["environment", "ticket"]
+Purpose = Literal["environment", "ticket", "submission"]
 
 _MARK = b"\xc1"
 _NAME_BYTES, _KEY_BYTES = 4, 64

@@ -215,6 +215,12 @@ class State:
         self._index_holdings(old, job)
         return job
 
+    def put_whole(self, job: Job) -> None:
+        """Stores a job that has so far had neither its login nor its script."""
+        self._count_login(job, +1)
+        self._count_script(job, +1, 0)
+        self.put_job(job)
+
     def _index_holdings(self, old: Job | None, job: Job) -> None:
         if more := job.counted_accelerators - (old.counted_accelerators if old else 0):
             (self.borrowed_by if job.spec.borrow else self.held_by)[job.spec.tenant] += more

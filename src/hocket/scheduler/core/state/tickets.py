@@ -3,7 +3,10 @@
 Each launch has one, sealed so that no server can invent or read it. The agent keeps the latest with
 the task, and then with its exit. `recovery.adoption` turns tickets into jobs.
 
-Agents keep tickets across upgrades, so a field may be added here, but never changed.
+A ticket is small, and says too little to run its job. So if that may run again, its first few
+launches also have its *submission*, which an agent shows only if the backup lacks the job.
+
+Agents keep tickets across upgrades, so a field may be added to either, but never changed.
 """
 
 import zlib
@@ -21,6 +24,7 @@ from hocket.scheduler.core.state.sealing import Keys
 MOST_SPEC_BYTES = 600  # so that the tickets of a full server fit one status
 MOST_COMMAND_LETTERS = 256
 MOST_LISTED = 32  # numbers; more are compressed
+MOST_KEEPERS = 8  # servers of an attempt, that get its submission
 NO_SCRIPT = "#!/bin/sh\necho 'A restore has forgotten this script.' >&2\nexit 1\n"
 
 Numbers = tuple[int, ...] | bytes  # see `packed`
@@ -50,6 +54,18 @@ class Ticket(Struct, frozen=True, omit_defaults=True, gc=False):
     is_owed_time: bool = False
 
 
+class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
+    """A job's, or its array's. The parts are as `admission.split` made them."""
+
+    job: str
+    user: str
+    key: str
+    spec: JobSpec
+    script: bytes = b""
+    pieces: dict[bytes, bytes] = {}  # of its login, in order
+    credentials: tuple[str, int] | None = None
+
+
 class Sighting(Struct, frozen=True, array_like=True, gc=False):
     task: TaskStatus
     uptime_s: float  # when that was true
@@ -65,7 +81,7 @@ class Found(Struct, frozen=True, gc=False):
     sightings: dict[int, Sighting] = {}  # by server
 
 
-_DECODER = msgpack.Decoder(Ticket)
+_DECODER, _OF_SUBMISSIONS = msgpack.Decoder(Ticket), msgpack.Decoder(Submission)
 
 
 def sealed(ticket: Ticket, keys: Keys) -> bytes:
@@ -76,6 +92,13 @@ def opened(sealed: bytes, keys: Keys) -> Ticket | None:
     """None if it is damaged, or another site's."""
     try:
         return _DECODER.decode(keys.open("ticket", sealed) or b"")
+    except DecodeError:
+        return None
+
+
+def opened_submission(sealed: bytes, keys: Keys) -> Submission | None:
+    try:
+        return _OF_SUBMISSIONS.decode(keys.open("submission", sealed) or b"")
     except DecodeError:
         return None
 
