@@ -315,7 +315,9 @@ def test_a_new_agent_shows_the_latest_ticket_of_a_task_that_the_log_lacks(
     monkeypatch.setattr(scheduler, "_hear", note)
     peers = Peer(7, "127.0.0.1", 9000), Peer(0, "127.0.0.2", 9000)
     job = launch("1", "echo ready; exec sleep 600", peers=peers)
-    scheduler.desire(job := replace(job, node_rank=1, gang_port=9300, ticket=first))
+    scheduler.desire(
+        job := replace(job, node_rank=1, gang_port=9300, ticket=first, submission=b"all")
+    )
     eventually(lambda: scheduler.log("1"))
     scheduler.desire(replace(job, ticket=b"sealed"))
     eventually(lambda: first == b"sealed" or any((agent.data / "held").glob("ticket-*")))
@@ -325,6 +327,7 @@ def test_a_new_agent_shows_the_latest_ticket_of_a_task_that_the_log_lacks(
     eventually(
         lambda: any(it.ticket == b"sealed" for each in heard for it in getattr(each, "tasks", ()))
     )
+    assert any(getattr(each, "submissions", ()) == ((b"sealed", b"all"),) for each in heard)
 
 
 @pytest.mark.parametrize("is_early", [False, True])
