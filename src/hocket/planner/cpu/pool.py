@@ -35,7 +35,7 @@ from hocket.model.pool import Pool
 from hocket.model.resources import ServerSize
 from hocket.model.usage import cores_of
 from hocket.planner.cpu.reach import islands_by_server
-from hocket.planner.cpu.room import BLOCK, Numbers, Room, kind_of
+from hocket.planner.cpu.room import BLOCK, Kind, Room, kind_of
 from hocket.planner.queueing.calendar import Calendar
 from hocket.planner.queueing.fair_share import ADVANCE_S
 from hocket.planner.queueing.queue import Queue, User, user_of
@@ -69,7 +69,6 @@ class _Holder:
 
     request: Request
     placement: Placement
-    servers: Numbers  # those, by the pool's own numbers
     started_s: float
 
     @property
@@ -92,6 +91,7 @@ class CpuPool:
         self._servers: list[int] = []  # the cluster's numbers, by the pool's own
         self._own: dict[int, int] = {}
         self._holders: dict[str, _Holder] = {}
+        self._uncounted: dict[_Holder, None] = {}  # trainings, until a CPU job needs the room
         self._on: list[tuple[_Holder, ...]] = []  # by server
         self._resized: dict[int, tuple[int, float]] = {}  # since the last decision
         self._site = UsageCounted(False, math.inf, math.inf, {}, {})
@@ -163,18 +163,23 @@ class CpuPool:
         self.is_due = True
 
     def run(self, request: Request, placement: Placement, started_s: float) -> None:
-        self._forget(request.name)
-        servers = np.fromiter(map(self._own.__getitem__, placement.servers), np.int64)
-        holder = _Holder(request, placement, servers, started_s)
-        self._holders[request.name] = holder
-        self._count(holder, +1)
+        holder = _Holder(request, placement, started_s)
+        if request.name in self._holders or not placement.slots:
+            self._forget(request.name)
+        self._holders[request.name], self.is_due = holder, True
+        if placement.slots:
+            self._uncounted[holder] = None
+        else:
+            self._count([holder], +1)
 
     def _forget(self, name: str) -> None:
         self.queue.discard(name)
         self._calendar.forget(name)
         self._next_s.pop(name, None)
-        if holder := self._holders.pop(name, None):
-            self._count(holder, -1)
+        if (holder := self._holders.pop(name, None)) in self._uncounted:
+            del self._uncounted[holder]
+        elif holder:
+            self._count([holder], -1)
         self._keepers = {key: it for key, it in self._keepers.items() if it.request.name != name}
         self.is_due = True
 
@@ -236,13 +241,19 @@ class CpuPool:
             return Waiting("behind", behind=keeper.request.name)
         return Waiting("new")
 
-    def _count(self, holder: _Holder, sign: int) -> None:
-        self._room.hold(request := holder.request, servers := holder.servers, holder.slots, sign)
-        for server in servers.tolist():
-            others = [each for each in self._on[server] if each is not holder]
-            self._on[server] = (*others, holder) if sign > 0 else tuple(others)
-        if not holder.slots:
-            self._cores[user_of(request)] += sign * len(servers) * (request.cores or 1)
+    def _count(self, holders: Iterable[_Holder], sign: int) -> None:
+        alike = defaultdict[tuple[Kind, int], list[int]](list)
+        for holder in holders:
+            request, servers = holder.request, holder.placement.servers
+            held = alike[kind_of(request), holder.slots]
+            for own in map(self._own.__getitem__, servers):
+                held.append(own)
+                on = self._on[own]
+                self._on[own] = (*on, holder) if sign > 0 else tuple(it for it in on if it != holder)
+            if not holder.slots:
+                self._cores[user_of(request)] += sign * len(servers) * (request.cores or 1)
+        for (kind, slots), held in alike.items():
+            self._room.hold(kind, np.array(held), slots, sign)
 
     def _update_room(self) -> None:
         if cluster := self._relinked:
@@ -255,7 +266,9 @@ class CpuPool:
             self._room.resize(servers, *size)
             for server in servers:
                 for holder in self._on[server]:
-                    self._room.hold(holder.request, np.array([server]), holder.slots, +1)
+                    self._room.hold(kind_of(holder.request), np.array([server]), holder.slots, +1)
+        self._count(self._uncounted, +1)
+        self._uncounted = {}
 
     def _never(self, request: Request) -> list[Collection[int]]:
         excluded = fit.barred(request, self._scene, "names", "equipment")

@@ -100,14 +100,14 @@ class Room:
         self._taken[:, at] = 0
         self._note_release({server // BLOCK for server in servers})
 
-    def hold(self, request: Request, servers: Numbers, slots: int, sign: int) -> None:
-        """With -1 it gives back what it held."""
-        needs, keeps_to_margin = self._needs(request, slots, servers)
+    def hold(self, kind: Kind, servers: Numbers, slots: int, sign: int) -> None:
+        """A server comes once for each such job on it. With -1 they give back what they held."""
+        needs, keeps_to_margin = self._needs(kind, slots, servers)
         if slots:
-            self._beside_trainings[:, servers] -= sign * needs
+            np.subtract.at(self._beside_trainings.T, servers, sign * needs.T)
         else:
-            self._taken[:, servers] += sign * needs
-            self._margin[:, servers] -= sign * needs * keeps_to_margin
+            np.add.at(self._taken.T, servers, sign * needs.T)
+            np.subtract.at(self._margin.T, servers, (sign * needs * keeps_to_margin).T)
         blocks = set((servers // BLOCK).tolist())
         self._note_release(blocks if sign < 0 else ())
         for block in blocks:
@@ -133,7 +133,7 @@ class Room:
         self, request: Request, barred: Sequence[Collection[int]], kept: Collection[int]
     ) -> list[int] | None:
         """Servers that would hold it once the fewest CPU jobs have gone. `kept` come first."""
-        needs, keeps_to_margin = self._needs(request, 0, slice(None))
+        needs, keeps_to_margin = self._needs(kind_of(request), 0, slice(None))
         could = self._usable & (self._beside_trainings >= needs).all(axis=0)
         for size, index in self._sizes.items():
             if not (request.may_run_again or size.fits_margin(_need(size, kind_of(request), 0)[0])):
@@ -203,7 +203,7 @@ class Room:
         The last server comes first among equals, since trainings are placed from the other end.
         """
         at = slice(number * BLOCK, (number + 1) * BLOCK)
-        needs, keeps_to_margin = self._needs(request, 0, at)
+        needs, keeps_to_margin = self._needs(kind_of(request), 0, at)
         free = self._beside_trainings[:, at] - self._taken[:, at]
         fits = np.where(keeps_to_margin, self._within_margin(free, at), free) >= needs
         (able,) = np.nonzero(self._usable[at] & fits.all(axis=0))
@@ -215,9 +215,9 @@ class Room:
         best = able[np.lexsort((-able, free[0, able], is_idle, overflows))] + at.start
         return list(best.tolist())
 
-    def _needs(self, request: Request, slots: int, at: Numbers | slice) -> tuple[Numbers, Numbers]:
+    def _needs(self, kind: Kind, slots: int, at: Numbers | slice) -> tuple[Numbers, Numbers]:
         """What it holds on each of these servers, and whether it must keep to the margin."""
-        needs = (_need(size, kind_of(request), slots) for size in self._sizes)
+        needs = (_need(size, kind, slots) for size in self._sizes)
         by_size = [(*amount, not slots, keeps_to_margin) for amount, keeps_to_margin in needs]
         table = np.array(by_size, np.int64).T[:, self._size_of[at]]
         return table[:3], table[3]

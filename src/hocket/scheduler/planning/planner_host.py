@@ -22,7 +22,7 @@ from hocket.model.planning import AND, WHOLE_QUEUE, JobView, Policy, Reasons, Si
 from hocket.planner.code_cache import CodeCache
 from hocket.planner.cpu.planner import WithCpuJobs
 from hocket.planner.warm import warm_up, warm_up_the_stand_in
-from hocket.scheduler.core.state.interning import interned_request
+from hocket.scheduler.core.state.interning import interned_requests
 from hocket.scheduler.memory import tune_memory
 from hocket.scheduler.planning.planner_process import PlannerReply, Round
 from hocket.scheduler.planning.pools import planner_for
@@ -41,9 +41,11 @@ class PlannerHost:
         if round_.cluster:
             self._planner = self._new_planner(_as_steered(round_.cluster), round_.plainly)
         planner = self._planner
+        views = (fact for fact in round_.facts if isinstance(fact, JobView))
+        requests = interned_requests(view.request for view in views if view.request)
         for fact in round_.facts:
             if isinstance(fact, JobView) and fact.request:
-                planner.tell(replace(fact, request=interned_request(fact.request)))
+                planner.tell(replace(fact, request=next(requests)))
             elif isinstance(fact, SiteView) and fact.cluster:
                 planner.tell(replace(fact, cluster=_as_steered(fact.cluster)))
             else:

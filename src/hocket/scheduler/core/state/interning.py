@@ -3,12 +3,13 @@
 The thousands of jobs of a parameter sweep repeat nearly all their arguments and variables.
 """
 
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterable, Iterator
 from functools import lru_cache
+from itertools import starmap
 from typing import Any
 
 from msgspec import msgpack
-from msgspec.structs import replace
+from msgspec.structs import astuple, fields, replace
 
 from hocket.model.job import Profile, Request
 from hocket.model.spec import JobSpec
@@ -17,7 +18,8 @@ from hocket.scheduler.core.state.job import Job
 WORDS_KEPT = 8192
 LONGEST_WORD = 256
 
-_OFTEN_ALIKE = set(Request.__struct_fields__) - {"name", "number", "submit_s"}
+_SELDOM_ALIKE = {"name", "number", "submit_s"}
+_WORTH_SHARING = [it.name not in _SELDOM_ALIKE and it.type not in (bool, int) for it in fields(Request)]
 
 
 def interned(job: Job) -> Job:
@@ -45,10 +47,14 @@ def _interned_spec(spec: JobSpec) -> JobSpec:
     )
 
 
-def interned_request(request: Request) -> Request:
-    """An equal request that shares its values with others. A planner keeps one for every job."""
-    alike = {name: _first_equal(getattr(request, name)) for name in _OFTEN_ALIKE}
-    return replace(request, **alike)
+def interned_requests(requests: Iterable[Request]) -> Iterator[Request]:
+    """Equal requests that share their values with others. A planner keeps one for every job.
+
+    It works on whole columns, so that no line of Python runs for each value.
+    """
+    columns = zip(_WORTH_SHARING, zip(*map(astuple, requests), strict=True), strict=False)
+    shared = (map(_first_equal, column) if is_worth else column for is_worth, column in columns)
+    return starmap(Request, zip(*shared, strict=True))
 
 
 def _shared(word: str) -> str:
