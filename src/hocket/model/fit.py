@@ -117,7 +117,10 @@ FILTERS = (
 
 
 def depends_on(job: Request, basis: Basis) -> bool:
-    return any(each.basis == basis and each.applies(job) for each in FILTERS)
+    for each in FILTERS:  # noqa: SIM110 (it runs for every job, and a generator is slower)
+        if each.basis == basis and each.applies(job):
+            return True
+    return False
 
 
 def bars(job: Request, scene: Scene, *bases: Basis) -> Iterator[Bar]:

@@ -5,6 +5,7 @@ stand, and not what happened, so telling it twice does no harm. The planner work
 comparing it with what it believes, which includes its own decisions.
 """
 
+from collections.abc import Iterator
 from typing import Literal
 
 from msgspec import Struct
@@ -75,6 +76,16 @@ class JobView(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
         return None if self.placed or self.in_backoff else self.request
 
 
+class RunningJobs(Struct, frozen=True, tag=True):
+    """Stands for the views of owners' trainings that only run, and are new to the planner."""
+
+    requests: list[Request]
+    placed: list[Placed]
+
+    def __iter__(self) -> Iterator[tuple[Request, Placed]]:
+        return zip(self.requests, self.placed, strict=True)
+
+
 class ServerView(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     """Of servers that are alike. The defaults hold until one is told, but for an added server."""
 
@@ -134,7 +145,7 @@ class RecipeLearned(Struct, frozen=True, tag=True):
     stats: RecipeStats
 
 
-Fact = JobView | ServerView | SiteView | RecipeLearned | JobMeasured | FlowsMeasured
+Fact = JobView | RunningJobs | ServerView | SiteView | RecipeLearned | JobMeasured | FlowsMeasured
 
 
 class Start(Struct, frozen=True, tag=True):

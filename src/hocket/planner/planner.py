@@ -23,6 +23,7 @@ from hocket.model.planning import (
     JobView,
     Placed,
     Running,
+    RunningJobs,
     ServerView,
     SiteView,
     Waiting,
@@ -133,6 +134,10 @@ class Planner(ABC):
         match fact:
             case JobView():
                 self._route(fact)
+            case RunningJobs():
+                for request, at in fact:
+                    marked = self._marked(request)
+                    self._adopt(Job(marked, at.placement, at.started_s, at.plan, at.profile))
             case ServerView():
                 self._follow_servers(fact)
             case SiteView():

@@ -6,6 +6,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import asdict, replace
 
 from hocket.planner.policies.baselines import StandIn
+from hocket.scheduler.planning.columns import in_columns
 from hocket.scheduler.planning.feed import Feed
 from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import Round
@@ -20,7 +21,7 @@ def play(host, round_):
 def briefed(state, policy="hocket", plainly=False):
     """A new follower's planner, and its feed."""
     host, feed = PlannerHost(policy), Feed(state)
-    facts = list(filter(None, feed.take(state)))
+    facts = list(filter(None, in_columns(feed.take(state))))
     play(host, Round(state.ledger.cluster, facts, plainly=plainly, follows=True))
     return host, feed
 

@@ -19,6 +19,7 @@ from hocket.model.planning import (
     Fact,
     Forecast,
     JobView,
+    RunningJobs,
     ServerView,
     SiteView,
     Standing,
@@ -43,6 +44,8 @@ class CpuPlanner:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._pools = {pool.name: CpuPool(pool, cluster.min_run_s) for pool in cluster.pools}
+        self._named: dict[str | None, CpuPool] = {None: self._pools[cluster.pool(None).name]}
+        self._named.update(self._pools.items())
         self._requests: dict[str, Request] = {}  # of queued and running jobs of both kinds
         self._link_gbps = list(cluster.link_gbps)
         self._is_relinked = True  # since the pools were last told
@@ -65,6 +68,10 @@ class CpuPlanner:
                 if request := request or known:
                     self._pool_for(request).follow_job(fact)
                     return not request.accelerators
+            case RunningJobs():
+                for request, at in fact:
+                    self._requests[request.name] = request
+                    self._pool_for(request).run(request, at.placement, at.started_s)
             case ServerView(servers):
                 for server in servers:
                     self._pool_of(server).follow_server(server, fact)
@@ -113,10 +120,11 @@ class CpuPlanner:
             pool.add_servers(self._cluster, own, usable)
 
     def _pool_of(self, server: int) -> CpuPool:
-        return self._pools[self._cluster.pool_of(server).name]
+        numbers = self._cluster.pool_numbers
+        return self._named[self._cluster.pool_of(server).name if numbers else None]
 
     def _pool_for(self, request: Request) -> CpuPool:
-        return self._pools[self._cluster.pool(request.pool).name]
+        return self._named[request.pool]
 
 
 class WithCpuJobs:

@@ -249,7 +249,9 @@ class CpuPool:
             for own in map(self._own.__getitem__, servers):
                 held.append(own)
                 on = self._on[own]
-                self._on[own] = (*on, holder) if sign > 0 else tuple(it for it in on if it != holder)
+                self._on[own] = (
+                    (*on, holder) if sign > 0 else tuple(it for it in on if it != holder)
+                )
             if not holder.slots:
                 self._cores[user_of(request)] += sign * len(servers) * (request.cores or 1)
         for (kind, slots), held in alike.items():

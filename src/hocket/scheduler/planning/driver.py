@@ -37,6 +37,7 @@ from hocket.model.planning import (
     JobView,
     PlannerAnswer,
     Replan,
+    RunningJobs,
     Start,
     Waiting,
 )
@@ -46,6 +47,7 @@ from hocket.scheduler.core.state.commands import Decided, Result
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.state import Changes, State
+from hocket.scheduler.planning.columns import in_columns
 from hocket.scheduler.planning.explanations import Explanations
 from hocket.scheduler.planning.feed import Feed
 from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
@@ -192,14 +194,16 @@ class Planning:
     async def _brief(self, plainly: bool) -> None:
         state = self._log_follower.state
         self._briefed, self._deciding_in, self._feed = self._settings(), None, Feed(state)
-        facts = chain(self._feed.take(state), _measured(self._flows.take_all))
+        facts = chain(in_columns(self._feed.take(state)), _measured(self._flows.take_all))
         self.plainly = plainly
         if plainly and self._keeps_failing():
             logger.error("Placing jobs by best-fit for a while, because the planner keeps failing.")
         elif plainly:
             logger.warning("Placing jobs by best-fit until the planner has loaded or compiled.")
-        await self._play(Round(cluster=state.ledger.cluster, plainly=self.plainly))
-        await self._tell(facts)
+        round_ = Round(cluster=state.ledger.cluster, plainly=self.plainly)
+        while (round_.cluster or round_.facts) and self._is_briefed():
+            _, some = await asyncio.gather(self._play(round_), _next_round_of(facts))
+            round_ = Round(facts=some, follows=not self._leadership.leading)
 
     async def _follow(self) -> None:
         """Tells the planner what the log has changed. On a leader, it then takes over."""
@@ -303,13 +307,14 @@ def _measured(take: Callable[[], Sequence[Fact]]) -> Sequence[Fact]:
 
 
 async def _next_round_of(facts: Iterator[Fact | None]) -> list[Fact]:
-    some: list[Fact] = []
+    some, size = list[Fact](), 0
     for steps, fact in enumerate(facts, 1):
         if fact:
             some.append(fact)
+            size += len(fact.placed) if isinstance(fact, RunningJobs) else 1
         if steps % FACTS_A_SLICE == 0:
             await asyncio.sleep(0)
-        if len(some) == FACTS_A_ROUND:
+        if size >= FACTS_A_ROUND:
             break
     return some
 

@@ -93,14 +93,17 @@ class Feed:
 
         The `doubted` jobs are told even if their records have not changed.
         """
-        started = []
+        started: list[tuple[str, Job | None, Job]] = []
         for name, old, new in jobs:
-            self._index(name, old, new)
+            if old is None and new and new.is_placed:  # as most of a briefing is
+                started.append((name, old, new))
+                continue
             had = _holding(old)
             if new and _holding(new) not in (None, had):
-                started.append(new)
+                started.append((name, old, new))
                 yield JobView(name) if had else None
                 continue
+            self._index(name, old, new)
             view = views.job_view(name, new, ledger)
             if new and _has_ended(old, new):
                 yield replace(view, ended=views.end_of(new, ledger.uptime_s))
@@ -108,8 +111,9 @@ class Feed:
                 yield view
             else:
                 yield None
-        for job in started:
-            view = views.job_view(job.id, job, ledger)
+        for name, old, job in started:
+            self._index(name, old, job)
+            view = views.job_view(name, job, ledger)
             is_over = job.is_placed and job.latest.partly_released
             yield replace(view, ended=views.end_of(job, ledger.uptime_s)) if is_over else view
 

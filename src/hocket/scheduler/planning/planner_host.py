@@ -18,7 +18,16 @@ from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
 from hocket.model.frames import frame
-from hocket.model.planning import AND, WHOLE_QUEUE, JobView, Policy, Reasons, SiteView, Waiting
+from hocket.model.planning import (
+    AND,
+    WHOLE_QUEUE,
+    JobView,
+    Policy,
+    Reasons,
+    RunningJobs,
+    SiteView,
+    Waiting,
+)
 from hocket.planner.code_cache import CodeCache
 from hocket.planner.cpu.planner import WithCpuJobs
 from hocket.planner.warm import warm_up, warm_up_the_stand_in
@@ -46,6 +55,8 @@ class PlannerHost:
         for fact in round_.facts:
             if isinstance(fact, JobView) and fact.request:
                 planner.tell(replace(fact, request=next(requests)))
+            elif isinstance(fact, RunningJobs):
+                planner.tell(replace(fact, requests=list(interned_requests(fact.requests))))
             elif isinstance(fact, SiteView) and fact.cluster:
                 planner.tell(replace(fact, cluster=_as_steered(fact.cluster)))
             else:

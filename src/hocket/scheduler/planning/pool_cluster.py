@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterable
 from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
-from hocket.model.job import Outflows
+from hocket.model.job import Outflows, Request
 from hocket.model.plan import Pin, Placement, Plan
 from hocket.model.planning import (
     Decision,
@@ -19,6 +19,7 @@ from hocket.model.planning import (
     Fact,
     FlowsMeasured,
     JobView,
+    Placed,
     RecipeLearned,
     Replan,
     RoomKept,
@@ -64,7 +65,9 @@ class PoolCluster:
         own = self._own_server.__getitem__
         match fact:
             case JobView():
-                return _job_view(fact, own)
+                request = fact.request and self.request_within(fact.request)
+                placed = fact.placed and self.placed_within(fact.placed)
+                return replace(fact, request=request, placed=placed, room=self._within(fact.room))
             case ServerView(servers):
                 servers = tuple(own(server) for server in servers if server in self._own_server)
                 return replace(fact, servers=servers) if servers else None
@@ -76,6 +79,18 @@ class PoolCluster:
             case FlowsMeasured(job, outflows):
                 return FlowsMeasured(job, tuple(filter(None, map(self._outflows, outflows))))
         return fact
+
+    def request_within(self, request: Request) -> Request:
+        return replace(request, avoid=self._within(request.avoid)) if request.avoid else request
+
+    def placed_within(self, placed: Placed) -> Placed:
+        own = self._own_server.__getitem__
+        placement, plan = _placement(placed.placement, own), _plan(placed.plan, own)
+        still_on = self._within(placed.still_on)
+        return replace(placed, placement=placement, plan=plan, still_on=still_on)
+
+    def _within(self, servers: tuple[int, ...]) -> tuple[int, ...]:
+        return tuple(map(self._own_server.__getitem__, servers))
 
     def _site_view(self, view: SiteView) -> SiteView:
         """Without the cluster, which is `Pools`' business."""
@@ -121,20 +136,6 @@ def _gbps_by_rack_and_pod(cluster: Cluster, servers: Iterable[int]) -> list[dict
         for totals, place in zip(gbps, cluster.place_of(server), strict=True):
             totals[place] += pool.server_gbps if pool.accelerators_per_server else 0.0
     return gbps
-
-
-def _job_view(view: JobView, number: _Number) -> JobView:
-    request, placed = view.request, view.placed
-    if request and request.avoid:
-        request = replace(request, avoid=tuple(map(number, request.avoid)))
-    if placed:
-        placed = replace(
-            placed,
-            placement=_placement(placed.placement, number),
-            plan=_plan(placed.plan, number),
-            still_on=tuple(map(number, placed.still_on)),
-        )
-    return replace(view, request=request, placed=placed, room=tuple(map(number, view.room)))
 
 
 def _placement(placement: Placement, number: _Number) -> Placement:

@@ -31,6 +31,7 @@ from hocket.model.planning import (
     JobMeasured,
     JobView,
     Policy,
+    RunningJobs,
     SiteView,
     Standing,
     Start,
@@ -96,6 +97,8 @@ class Pools:
                     self._standings[name] = fact.standing
                 if not request:
                     self._pool_of.pop(name, None)
+            case RunningJobs():
+                self._tell_of_running(fact)
             case JobMeasured(name) | FlowsMeasured(name):
                 self._tell_of_job(name, fact)
             case _:
@@ -150,6 +153,15 @@ class Pools:
 
     def _tell_of_job(self, name: str, fact: Fact) -> None:
         if (pool := self._pool_of.get(name)) and (own := pool.part.fact_within(fact)):
+            pool.planner.tell(own)
+
+    def _tell_of_running(self, jobs: RunningJobs) -> None:
+        by_pool = defaultdict[_Pool, RunningJobs](lambda: RunningJobs([], []))
+        for request, placed in jobs:
+            pool = self._pool_of[request.name] = self._pools[self._cluster.pool(request.pool).name]
+            by_pool[pool].requests.append(pool.part.request_within(request))
+            by_pool[pool].placed.append(pool.part.placed_within(placed))
+        for pool, own in by_pool.items():
             pool.planner.tell(own)
 
     def _note(self, news: Decision) -> None:

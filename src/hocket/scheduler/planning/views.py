@@ -30,10 +30,12 @@ def job_view(name: str, job: Job | None, ledger: Ledger) -> JobView:
 
 
 def _request(job: Job, ledger: Ledger) -> Request:
-    stoppable = is_sure_to_save(ledger, job)
-    request = replace(job.request, stoppable=stoppable, mesh=job.mesh(ledger.cluster))
-    request = replace(request, expected_s=job.habits.expected_s)
-    if not job.spec.min_accelerators:
+    request, spec, expected_s = job.request, job.spec, job.habits.expected_s
+    stoppable = request.stoppable and is_sure_to_save(ledger, job)
+    mesh = job.mesh(ledger.cluster) if spec.mesh or spec.accelerators > 1 else ()
+    if stoppable != request.stoppable or mesh or expected_s:
+        request = replace(request, stoppable=stoppable, mesh=mesh, expected_s=expected_s)
+    if not spec.min_accelerators:
         return request
     if len(sizes := job.sizes(ledger.cluster)) == 1:
         return replace(request.at_size(sizes[0]), asked=0, asked_mesh=())

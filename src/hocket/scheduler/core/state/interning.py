@@ -19,7 +19,9 @@ WORDS_KEPT = 8192
 LONGEST_WORD = 256
 
 _SELDOM_ALIKE = {"name", "number", "submit_s"}
-_WORTH_SHARING = [it.name not in _SELDOM_ALIKE and it.type not in (bool, int) for it in fields(Request)]
+_WORTH_SHARING = [
+    it.name not in _SELDOM_ALIKE and it.type not in (bool, int) for it in fields(Request)
+]
 
 
 def interned(job: Job) -> Job:
@@ -53,8 +55,14 @@ def interned_requests(requests: Iterable[Request]) -> Iterator[Request]:
     It works on whole columns, so that no line of Python runs for each value.
     """
     columns = zip(_WORTH_SHARING, zip(*map(astuple, requests), strict=True), strict=False)
-    shared = (map(_first_equal, column) if is_worth else column for is_worth, column in columns)
+    shared = (_firsts_equal(column) if is_worth else column for is_worth, column in columns)
     return starmap(Request, zip(*shared, strict=True))
+
+
+def _firsts_equal(values: tuple[Hashable, ...]) -> Iterable[Hashable]:
+    if values[0] == values[-1] and values.count(values[0]) == len(values):
+        return (_first_equal(values[0]),) * len(values)
+    return map(_first_equal, values)
 
 
 def _shared(word: str) -> str:
