@@ -1,11 +1,13 @@
 """The one stand-in: a runner whose tasks are arithmetic and not processes.
 
 A task loops in real time under the real gate rule, with the jitter of its true profile, and its
-loops are summarised by the agent's own code. Its bursts meet no network, so they never collide.
-Its flows are those of its declared pattern, over spines drawn at random.
+loops are summarised by the agent's own code. Those of a task with no turns are drawn many at once.
+Its bursts meet no network, so they never collide. Its flows are those of its declared pattern, over
+spines drawn at random.
 """
 
 import asyncio
+import math
 import random
 import time
 from collections import defaultdict
@@ -14,6 +16,7 @@ from functools import cache
 from typing import NoReturn
 
 from msgspec import Struct, json
+from msgspec.structs import replace
 
 from bench.scale.records import Began, Ended, Planned, Recorder
 from hocket.agent.core.events import (
@@ -36,6 +39,7 @@ from hocket.model.flows import MOST_DESTINATIONS
 from hocket.model.job import BYTES_PER_GBIT_MS, Outflows, Profile
 from hocket.model.mesh import Mesh, edges, mesh_of
 from hocket.model.messages import (
+    MAX_LOOPS,
     CheckRack,
     Exit,
     Flows,
@@ -50,6 +54,8 @@ from hocket.model.messages import (
 from hocket.model.use import Consumed, TaskUse, UseReport
 
 TERMINATED = 143
+
+_NORMALS = [random.gauss() for _ in range(100_000)]
 
 
 class Truth(Struct, frozen=True):
@@ -72,12 +78,44 @@ class _Task:
     def replan(self, launch: Launch) -> None:
         self._timing, self._turn = timing_of(launch), NO_TURN
 
-    def loops_until(self, now_ms: float) -> list[Loop]:
+    @property
+    def loops(self) -> int:
+        return self._loop.number
+
+    def measure(self, name: TaskId, now_ms: float) -> Measurement | None:
+        if self._loop.version == self._timing.version and not self._timing.period_ms:
+            return self._run_free(name, now_ms)
         loops = []
         while (ended_ms := self._loop.began_ms + self._loop.burst_ms) <= now_ms:
             loops.append(self._loop)
             self._loop = self._loop_after(self._loop.number + 1, ended_ms)
-        return loops
+        return summarise(name, loops) if loops else None
+
+    def _run_free(self, name: TaskId, now_ms: float) -> Measurement | None:
+        """One by one, the loops of 100,000 servers would take four cores."""
+        profile, first = self.truth.profile, self._loop
+        more = int((now_ms - first.began_ms - first.burst_ms) // profile.iteration_ms)
+        if more < 0:
+            return None
+        last = first._replace(
+            number=first.number + more, began_ms=first.began_ms + more * profile.iteration_ms
+        )
+        self._loop = self._loop_after(last.number + 1, last.began_ms + last.burst_ms)
+        count, at = min(more + 1, MAX_LOOPS), random.randrange(len(_NORMALS) - MAX_LOOPS)
+        usual_ms, jitter_ms = profile.compute_ms, profile.jitter * profile.iteration_ms
+        times_ms = tuple([usual_ms + jitter_ms * each for each in _NORMALS[at : at + count]])
+        mean_ms, one = sum(times_ms) / count, summarise(name, [last])
+        sd_ms = math.dist(times_ms, [mean_ms] * count) / math.sqrt(count)
+        report = replace(
+            one.report, loops=count, free_loops=count, compute_ms=mean_ms, compute_sd_ms=sd_ms
+        )
+        return replace(
+            one,
+            report=report,
+            first_loop=last.number + 1 - count,
+            compute_ms=times_ms,
+            burst_ms=one.burst_ms * count,
+        )
 
     def _loop_after(self, number: int, ended_ms: float) -> Loop:
         profile = self.truth.profile
@@ -142,11 +180,12 @@ class FakeRunner:
                 asyncio.get_running_loop().call_soon(self._end, name, TERMINATED)
 
     def measure(self, name: TaskId) -> Measurement | None:
-        task = self.tasks.get(name)
-        loops = task.loops_until(time.time() * 1000) if task else []
-        if any(loop.number == LOOPS_TO_A_HABIT for loop in loops):
+        if not (task := self.tasks.get(name)):
+            return None
+        before, measurement = task.loops, task.measure(name, time.time() * 1000)
+        if before <= LOOPS_TO_A_HABIT < task.loops:
             asyncio.get_running_loop().call_soon(self._tell, TaskLooped(name))
-        return summarise(name, loops) if loops else None
+        return measurement
 
     def flows(self) -> list[Flows]:
         return [task.flows for task in self.tasks.values() if task.flows]

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from pathlib import Path
 
 from msgspec import Struct, msgpack
@@ -15,6 +15,7 @@ from hocket.model.messages import Peer
 from hocket.model.plan import Plan
 
 FLUSH_S = 0.05
+KILLED = 137
 
 
 class _Record(Struct, frozen=True, tag=True, array_like=True, gc=False):
@@ -52,7 +53,13 @@ class Left(_Record, frozen=True):
     """The agent's connection to a replica has ended."""
 
 
-Record = Audited | Began | Planned | Ended | Left
+class Entered(_Record, frozen=True):
+    """A relay or a replica has let the agent in."""
+
+    relay: str  # empty for a replica
+
+
+Record = Audited | Began | Planned | Ended | Entered | Left
 _DECODER: "msgpack.Decoder[Record]" = msgpack.Decoder(Record)
 
 
@@ -72,7 +79,10 @@ class Recorder:
     async def keep_flushed(self) -> None:
         while True:
             await asyncio.sleep(FLUSH_S)
-            self._file.flush()
+            self.flush()
+
+    def flush(self) -> None:
+        self._file.flush()
 
 
 class Observer:
@@ -111,9 +121,23 @@ class Observer:
             self.catch_up()
         return bool(holds())
 
+    def note_power_cut(self, servers: Container[int], at_s: float) -> None:
+        """Their tasks could not write down their own ends."""
+        self.catch_up()
+        alive = {}
+        for one in self.records:
+            if (
+                one.server in servers
+                and isinstance(one, Began | Ended)
+                and one.at_s <= at_s + FLUSH_S
+            ):
+                alive[one.server, one.job, one.attempt] = isinstance(one, Began)
+        for task in (task for task, is_alive in alive.items() if is_alive):
+            self._note(Ended(at_s, *task, KILLED))
+
     def under_epoch_above(self, epoch: int) -> dict[int, float]:
         """By server, when it first accepted the newest epoch, if that is above this one."""
-        newest = max(self.epochs)
+        newest = max(self.epochs, default=0)
         return self.epochs[newest] if newest > epoch else {}
 
     def disturbed(self, from_s: float, to_s: float) -> set[str]:

@@ -73,7 +73,7 @@ class Users:
         self._room: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(CONNECTIONS_OF_A_USER)
         )
-        self._context = cache(self._make_context)
+        self.context = cache(self._make_context)
 
     async def submit(
         self, user: str, spec: JobSpec, intended_s: float | None = None
@@ -126,25 +126,18 @@ class Users:
         try:
             async with asyncio.timeout(patience_s):
                 connection = idle.pop() if idle else await self.connect(call.user, replica)
-                reader, writer = connection
-                writer.write(request(call))
-                head = await reader.readuntil(b"\r\n\r\n")
-                body = await reader.readexactly(int(_LENGTH.findall(head)[0]))
+                is_served, body = await exchange(connection, request(call))
         except (OSError, EOFError, RuntimeError) as error:
             if connection is None:
                 return api.Problem("unavailable", repr(error))
             connection[1].transport.abort()
             return api.Problem("unknown", repr(error))
         idle.append(connection)
-        if head.startswith(b"HTTP/1.1 200"):
-            return json.decode(body, type=call.route.gives)
-        return json.decode(body, type=api.Problem)
+        return json.decode(body, type=call.route.gives if is_served else api.Problem)
 
     async def connect(self, user: str, replica: int) -> _Connection:
         address = self._site.replicas[replica]
-        return await asyncio.open_connection(
-            address.host, address.api_port, ssl=self._context(user)
-        )
+        return await asyncio.open_connection(address.host, address.api_port, ssl=self.context(user))
 
     def close(self) -> None:
         for _, writer in itertools.chain(*self._idle.values()):
@@ -155,10 +148,23 @@ class Users:
         return client_context(self._site, identity)
 
 
+async def exchange(connection: _Connection, asked: bytes) -> tuple[bool, bytes]:
+    """Whether the request was served, and the answer's body."""
+    reader, writer = connection
+    writer.write(asked)
+    head = await reader.readuntil(b"\r\n\r\n")
+    body = await reader.readexactly(int(_LENGTH.findall(head)[0]))
+    return head.startswith(b"HTTP/1.1 200"), body
+
+
 def request(call: Call[Any]) -> bytes:
     method, path = call.route.method, call.route.path.format(job=call.job)
     body = b"" if method == "GET" else json.encode(call.given)
     if method == "GET":
         path += "?" + urlencode(to_builtins(call.given))
+    return http(method, path, body)
+
+
+def http(method: str, path: str, body: bytes = b"") -> bytes:
     head = f"{method} {path} HTTP/1.1\r\nHost: hocket\r\nContent-Length: {len(body)}\r\n\r\n"
     return head.encode() + body

@@ -149,6 +149,8 @@ def _server_records(all_: list[records.Record]) -> Iterator[checked.Record | che
             stamp = it.incarnation, it.epoch, it.position
             yield checked.Verdict(one.server, one.at_s, it.verdict, *stamp, it.launches)
             continue
+        if isinstance(one, records.Entered):
+            continue
         if isinstance(one, records.Left):
             # It excuses an attempt that was withdrawn. A partition would also excuse one that ran.
             yield checked.Fault("pause", one.at_s, one.at_s, (one.server,))

@@ -27,6 +27,7 @@ SLOW = {
     "lab",
     "maintenance",
     "mesh",
+    "peak",
     "pods",
     "recipes",
     "scale",

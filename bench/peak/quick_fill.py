@@ -1,0 +1,41 @@
+"""`hocket`, with a best-fit that takes servers in order, and leaves out a tenth at random.
+
+The real ones would take a quarter of an hour to fill the site. As a replica this module names
+itself as the planner's program, which is given only its policy.
+"""
+
+import itertools
+import random
+import runpy
+import sys
+
+from bench.scale.wide import VICTIM
+from hocket.entry_points import hocket
+from hocket.model.job import Request
+from hocket.scheduler.planning import planner_process
+
+LEFT_OUT = 0.1
+
+
+def _plan() -> None:
+    from hocket.planner.policies.baselines import BestFit
+
+    order = (n for n in itertools.count() if n == VICTIM or random.random() > LEFT_OUT)
+    usual = BestFit.choose
+
+    def choose(self: BestFit, request: Request) -> list[int]:
+        if (shared := self.slots.fullest_shared(request.accelerators)) is not None:
+            return [shared]
+        servers = list(itertools.islice(order, self.cluster.servers_for(request.accelerators)))
+        return servers if servers[-1] < self.cluster.servers else usual(self, request)
+
+    BestFit.choose = choose  # type: ignore[method-assign]
+    runpy.run_module(planner_process.HOST, run_name="__main__")
+
+
+if __name__ == "__main__":
+    if sys.argv[1] == "scheduler":
+        planner_process.HOST = "bench.peak.quick_fill"
+        hocket()
+    else:
+        _plan()
