@@ -3,12 +3,14 @@
 Hocket's dependencies come in extras, so a command may lack one. It then says which extra has it.
 """
 
+import atexit
+import gc
 import os
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from hocket.site.slurm_commands import SLURM_COMMANDS
+from hocket.site.slurm_names import SLURM_COMMANDS
 
 # Every other command needs only `cli`.
 COMMANDS_BY_EXTRA = {
@@ -26,12 +28,15 @@ def hocket() -> None:
     if sys.getfilesystemencoding() != "utf-8":  # a job would get other bytes than it was given
         os.execv(sys.executable, [sys.executable, "-X", "utf8", *sys.orig_argv[1:]])
     if (name := sys.argv[0].rpartition("/")[2]) in SLURM_COMMANDS:
+        _collect_seldom()
         with _needing("cli"):
             from hocket.slurm.main import run
 
             sys.exit(run(name, sys.argv[1:]))
     needs = (extra for extra, names in COMMANDS_BY_EXTRA.items() if names & set(sys.argv[1:2]))
-    with _needing(next(needs, "cli")):
+    if (extra := next(needs, "cli")) == "cli":
+        _collect_seldom()
+    with _needing(extra):
         from hocket.cli.main import main
 
         main()
@@ -42,6 +47,12 @@ def emulate() -> None:
         from hocket.lab.emulated.job import main
 
         main()
+
+
+def _collect_seldom() -> None:
+    """A command makes little garbage, and looking for it took a fifth of its time."""
+    gc.set_threshold(100_000)
+    atexit.register(gc.freeze)
 
 
 def _fill_closed_streams() -> None:

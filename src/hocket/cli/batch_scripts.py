@@ -8,18 +8,19 @@ from typing import Any
 
 from hocket.cli.output import note
 from hocket.client import Client
+from hocket.model import patterns
 from hocket.model.errors import HocketError
 from hocket.slurm.batch import job_fields, tell_if_no_gpu, with_sizes
 from hocket.slurm.script import is_batch_script, options_of, read_script
 
 # The options that change how the script's lines are read.
 _SLURM_NAMES = {"pool": "partition", "array": "array", "image": "container-image"}
-_SHELL = re.compile(r"(ba|da|z|k|c|tc)?sh")
-_BEFORE_A_COMMAND = re.compile(
+_SHELL = patterns.lazy(r"(ba|da|z|k|c|tc)?sh")
+_BEFORE_A_COMMAND = patterns.lazy(
     r"(.*/)?(env|nohup|nice|time|timeout|stdbuf)|\w+=.*|-.*|[0-9.]+[smhd]?", re.S
 )
-_SHELL_OPTION = re.compile(r"[-+].*")
-_TAKES_A_WORD = re.compile(r"[-+][a-zA-Z]*[oO]|--(rc|init-)file")
+_SHELL_OPTION = patterns.lazy(r"[-+].*")
+_TAKES_A_WORD = patterns.lazy(r"[-+][a-zA-Z]*[oO]|--(rc|init-)file")
 
 
 def check_lines_are_not_ignored(fields: dict[str, Any]) -> None:

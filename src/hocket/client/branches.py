@@ -11,25 +11,26 @@ import re
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from hocket.model import patterns
 from hocket.model.launchers import Command
 
 MOST_WAYS = 64
 MOST_COMMANDS = 50_000
 MOST_DEPTH = 50  # of blocks, functions and scripts within each other
 
-_OPERATOR = re.compile(r";;&?|;&|&&|\|\||\(\)")
+_OPERATOR = patterns.lazy(r";;&?|;&|&&|\|\||\(\)")
 _KEYWORDS = {"if", "then", "elif", "else", "fi", "while", "until", "do", "done", "esac", "{", "}"}
 _TESTS = {"[", "[[", "test", "command", "which", "type", "hash", "grep"}
 _RUNS_NOTHING = {"echo", "printf", "cat", "cp", "ls", "cd", "mkdir", "for", "[", "[[", "test"}
 _ASSIGNS = {"export", "local", "declare", "typeset", "readonly"}
-_ASSIGNMENT = re.compile(r"(\w+)(\+?)=(.*)", re.DOTALL)
-_VARIABLE = re.compile(r"\$\{?(\w+)")
-_PROGRAM = re.compile(
+_ASSIGNMENT = patterns.lazy(r"(\w+)(\+?)=(.*)", re.DOTALL)
+_VARIABLE = patterns.lazy(r"\$\{?(\w+)")
+_PROGRAM = patterns.lazy(
     r"^(exec )?(\./\S+|\S+\.py\b)|(python[\d.]*|\$\S+|\brun)( -\S+)* (\S+\.py\b|-m (?!pip|venv))"
     r"|python[\d.]*( -[^c\s]\S*)* \$"
 )
-_MAY_LAUNCH = re.compile(r"(\btorchrun|torch\.distributed\.\w+) ")  # behind an unknown wrapper
-_TRAINS = re.compile(r"(train|tune)[^\s/]*\.py\b|-m \S*(train|tune)|^(exec )?\./\S*(train|tune)")
+_MAY_LAUNCH = patterns.lazy(r"(\btorchrun|torch\.distributed\.\w+) ")  # behind an unknown wrapper
+_TRAINS = patterns.lazy(r"(train|tune)[^\s/]*\.py\b|-m \S*(train|tune)|^(exec )?\./\S*(train|tune)")
 _LAUNCHER, _PLAIN = "a launcher", "a program"
 
 _Token = str | Command

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from hocket.client.errors import Refused
 from hocket.gate.tap_paths import without_taps
+from hocket.model import patterns
 from hocket.model.batch import DEFAULTS_VARIABLE, TORCHRUN_VARIABLE
 from hocket.model.errors import complain
 from hocket.model.flow_settings import (
@@ -25,15 +26,15 @@ from hocket.model.spec import JobSpec
 
 SITE_VARIABLES = "HOCKET_SITE", "HOCKET_USER"  # with these, a job can submit others
 OWN_UMASK_VARIABLE = "HOCKET_UMASK"  # as in the shim, which cannot import this
-NOT_TEXT = re.compile("[\ud800-\udfff]")  # as Python holds bytes that are not UTF-8
+NOT_TEXT = patterns.lazy("[\ud800-\udfff]")  # as Python holds bytes that are not UTF-8
 
 # And of its steps.
 _OF_A_JOB = SEPARATE_VARIABLE, SORTED_VARIABLE, "HOCKET_SAVE_EVERY_S"
-_OF_THIS_PROCESS = re.compile(
+_OF_THIS_PROCESS = patterns.lazy(
     r"(HOCKET|SLURMD)_.*|(CUDA|NVIDIA|ROCR|HIP)_VISIBLE_DEVICES|GPU_DEVICE_ORDINAL|HOSTNAME|_"
 )
 # Slurm's output variables. Any other SLURM_ variable is the user's own.
-_OF_AN_ALLOCATION = re.compile(
+_OF_AN_ALLOCATION = patterns.lazy(
     r"""SLURM_(
         JOB_(ID|NAME|NODELIST|NUM_NODES|CPUS_PER_NODE|GPUS|ACCOUNT|PARTITION|QOS|RESERVATION)
         |JOB_(DEPENDENCY|USER|UID|GID|START_TIME|END_TIME|SEGMENT_SIZE)|ARRAY_JOB_ID
@@ -46,18 +47,18 @@ _OF_AN_ALLOCATION = re.compile(
     )""",
     re.VERBOSE,
 )
-_OF_A_RENDEZVOUS = re.compile(
+_OF_A_RENDEZVOUS = patterns.lazy(
     r"(LOCAL|GROUP|ROLE|NODE|CROSS)_(RANK|WORLD_SIZE)|WORLD_SIZE|(PET_)?MASTER_(ADDR|PORT)"
     r"|PET_(NNODES|NODE_RANK|LOCAL_ADDR|RDZV_(ID|ENDPOINT))|(TORCHELASTIC|OMPI_COMM_WORLD|PMIX?)_.*"
 )
 # These differ between two logins of one person.
-_OF_A_LOGIN = re.compile(
+_OF_A_LOGIN = patterns.lazy(
     r"(SSH|XDG_SESSION|DBUS|TMUX|VSCODE|ITERM|LC_TERMINAL)(_.*)?|KRB5CCNAME"
     r"|DISPLAY|XAUTHORITY|COLORTERM|COLUMNS|LINES|TERMCAP|STY|WINDOWID|GPG_TTY|MOTD_SHOWN"
     r"|TERM(_PROGRAM(_VERSION)?|_SESSION_ID)?|OLDPWD|SHLVL|PS1|LS_COLORS|INVOCATION_ID"
     r"|JOURNAL_STREAM|SLURM_SUBMIT_HOST|HOCKET_UMASK"
 )
-_JOBS_COMMANDS = re.compile(r"/dev/shm/hocket-[^/:]*/bin:")
+_JOBS_COMMANDS = patterns.lazy(r"/dev/shm/hocket-[^/:]*/bin:")
 _PATH_FIELDS = "output", "error", "checkpoint"
 _PYTHON_S_LOCALES = "C.UTF-8", "C.utf8", "UTF-8"
 

@@ -1,18 +1,18 @@
 """Reads the scripts that a command names, as far as the one who runs this may."""
 
-import re
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
 
+from hocket.model import patterns
 from hocket.model.launchers import ReadScript
 
 MOST_SCRIPT_BYTES = 1 << 16
 MOST_SCRIPTS = 16
 
-_OTHER_INTERPRETER = re.compile(r"#!(?!.*sh\b)")
-_SCRIPT_NAME = re.compile(r"[\w./-]+\.(?:ba)?sh\b|(?<![\w./-])\./[\w./-]+")
-_COMMENT = re.compile(r"(^|\s)#.*")
+_OTHER_INTERPRETER = patterns.lazy(r"#!(?!.*sh\b)")
+_SCRIPT_NAME = patterns.lazy(r"[\w./-]+\.(?:ba)?sh\b|(?<![\w./-])\./[\w./-]+")
+_COMMENT = patterns.lazy(r"(^|\s)#.*")
 
 
 def readers(workdir: str | None) -> tuple[ReadScript, ReadScript]:

@@ -3,7 +3,6 @@
 An array has a number, as any job does. Its *elements* are named by that and their index: 12_3.
 """
 
-import re
 from bisect import bisect_right
 from collections.abc import Iterator
 from functools import lru_cache
@@ -13,13 +12,14 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from hocket.model import patterns
 from hocket.model.job_ids import split_id as split_id
 
 MOST_ELEMENTS = 10_000
 HIGHEST_INDEX = 9_999_999
 
-_SPAN = re.compile(r"([0-9]{1,9})(?:-([0-9]{1,9})(?::([0-9]{1,9}))?)?")
-_LIMIT = re.compile(r"[0-9]{1,9}")
+_SPAN = patterns.lazy(r"([0-9]{1,9})(?:-([0-9]{1,9})(?::([0-9]{1,9}))?)?")
+_LIMIT = patterns.lazy(r"[0-9]{1,9}")
 
 
 class Indices(Struct, frozen=True, array_like=True, gc=False):

@@ -1,15 +1,15 @@
 """Dates as people type them."""
 
-import re
 import time
 from datetime import datetime, timedelta
 
+from hocket.model import patterns
 from hocket.model.errors import HocketError
 
-_NOW = re.compile(r"now(?:([-+][0-9]{1,9})(s|seconds?|m|minutes?|h|hours?|d|days?|w|weeks?)?)?")
+_NOW = patterns.lazy(r"now(?:([-+][0-9]{1,9})(s|seconds?|m|minutes?|h|hours?|d|days?|w|weeks?)?)?")
 _UNITS_S = {"s": 1, "m": 60, "h": 3600, "d": 86_400, "w": 7 * 86_400}
 _DAYS_AHEAD = {"yesterday": -1, "today": 0, "midnight": 0, "tomorrow": 1}
-_TIME_OF_DAY = re.compile(r"[0-9]{2}:[0-9:]+")
+_TIME_OF_DAY = patterns.lazy(r"[0-9]{2}:[0-9:]+")
 
 
 def parse_date(text: str) -> float:

@@ -1,15 +1,16 @@
 """Dependencies: the jobs that must end before another may be queued, and how they must end."""
 
-import re
 from functools import lru_cache
 from typing import Literal, NamedTuple, cast, get_args
+
+from hocket.model import patterns
 
 MOST_DEPENDENCIES = 256
 SINGLETON = "singleton"  # the scheduler finds the jobs that it stands for
 
 After = Literal["afterok", "afternotok", "afterany"]
 
-_JOB = re.compile(r"[0-9]{1,18}(?:_[0-9]{1,9})?")
+_JOB = patterns.lazy(r"[0-9]{1,18}(?:_[0-9]{1,9})?")
 _VERBS: dict[After, str] = {"afterok": "succeed", "afternotok": "fail", "afterany": "end"}
 
 

@@ -9,6 +9,8 @@ from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
+from hocket.model import patterns
+
 QUEUE_PAIRS = "NCCL_IB_QPS_PER_CONNECTION"
 THREADS, SOCKETS = "NCCL_SOCKET_NTHREADS", "NCCL_NSOCKS_PERTHREAD"  # their product is the sockets
 INTERFACES = "GLOO_SOCKET_IFNAME"  # Gloo connects once for each name, even for a repeated one
@@ -23,10 +25,10 @@ MOST_FLOWS = 64
 
 _NAME = rf"\b({'|'.join(SETTINGS)})\b"
 # NAME=4, ${NAME:-4} or ${NAME:=4}. NAME=$NAME only shows it, or passes it on.
-_ASSIGNMENT = re.compile(_NAME + r"""(?::?=|:?-)(?!["']?\$\{?\1\b|\})["']?([^\s"';}]*)""")
-_LINE = re.compile(rf"^{_NAME}=[ \t]*([^\s#]*)", re.MULTILINE)  # of an nccl.conf
-_UNSETTING = re.compile(r"\bunset [\w -]*")
-_COMMENT = re.compile(r"(?<!\S)#.*")
+_ASSIGNMENT = patterns.lazy(_NAME + r"""(?::?=|:?-)(?!["']?\$\{?\1\b|\})["']?([^\s"';}]*)""")
+_LINE = patterns.lazy(rf"^{_NAME}=[ \t]*([^\s#]*)", re.MULTILINE)  # of an nccl.conf
+_UNSETTING = patterns.lazy(r"\bunset [\w -]*")
+_COMMENT = patterns.lazy(r"(?<!\S)#.*")
 
 
 def assigned_in(text: str) -> dict[str, str]:

@@ -3,17 +3,17 @@
 Such a job needs the real ports; see `agent.executor.usual_ports`. A wrong yes only leaves it those.
 """
 
-import re
 from collections.abc import Iterable
 
+from hocket.model import patterns
 from hocket.model.spec import JobSpec
 
 MEETS_VARIABLE = "HOCKET_MEETS_OTHER_JOBS"
 
-_NODES = re.compile(r"""(?:--nnodes|--num[-_]machines|PET_NNODES(?==))[=\s]+["']?([^\s"';)]+)""")
-_ASSIGNMENT = re.compile(r"""\b(\w+)=["']?([^\s"';]*)""")
-_VARIABLE = re.compile(r"\$\{?(\w+)(?::?[-=]([^}]*))?\}?")  # with its default
-_OWN_COUNT = re.compile(
+_NODES = patterns.lazy(r"""(?:--nnodes|--num[-_]machines|PET_NNODES(?==))[=\s]+["']?([^\s"';)]+)""")
+_ASSIGNMENT = patterns.lazy(r"""\b(\w+)=["']?([^\s"';]*)""")
+_VARIABLE = patterns.lazy(r"\$\{?(\w+)(?::?[-=]([^}]*))?\}?")  # with its default
+_OWN_COUNT = patterns.lazy(
     r"1(:1)?|\$\{?(SLURM_(NNODES|JOB_NUM_NODES)|GROUP_WORLD_SIZE|PET_NNODES)\b.*"
 )
 

@@ -6,11 +6,10 @@ docs/traffic.md has the whole syntax.
 """
 
 import math
-import re
 from functools import lru_cache
 from typing import NamedTuple, cast, get_args
 
-from hocket.model import words
+from hocket.model import patterns, words
 from hocket.model.mesh import Collective, Dimension, Mesh, replicas_at
 
 
@@ -28,8 +27,8 @@ _KINDS = {  # innermost first
     "pp": _Kind("chain", 1),
 }
 _ALIASES = {"shard": "fsdp", "dp_shard": "fsdp", "replicate": "dp", "dp_replicate": "dp"}
-_SIZE = re.compile(r"[1-9][0-9]{0,6}")
-_SHARE = re.compile(r"0?\.[0-9]+|[01](\.0*)?")
+_SIZE = patterns.lazy(r"[1-9][0-9]{0,6}")
+_SHARE = patterns.lazy(r"0?\.[0-9]+|[01](\.0*)?")
 
 
 class _Part(NamedTuple):

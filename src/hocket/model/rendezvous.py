@@ -7,19 +7,19 @@ after any digit. Each other server gets the spelling of its own address that sor
 See journal/rank-order.md.
 """
 
-import re
 import socket
 from collections.abc import Iterable, Sequence
 from functools import cache
 from itertools import pairwise, product
 from math import ceil
 
+from hocket.model import patterns
 from hocket.model.job_hosts import for_the_agent
 
 _ZERO_GROUPS = "0:", "00:", "000:", "0000:"
 _MOST_ZERO_GROUPS = 4  # of five, since `::` stands for one at least
 _ANY_PORT = 9
-_MEETS_ALONE = re.compile(r"--standalone|--rdzv[-_]endpoint[= ]+[\"']?(localhost|127\.)")
+_MEETS_ALONE = patterns.lazy(r"--standalone|--rdzv[-_]endpoint[= ]+[\"']?(localhost|127\.)")
 
 
 def meets_alone(code: Iterable[str]) -> bool:

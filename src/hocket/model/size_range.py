@@ -9,19 +9,19 @@ import re
 
 from msgspec.structs import replace
 
-from hocket.model import parallelism
+from hocket.model import parallelism, patterns
 from hocket.model.batch import GPUS_VARIABLE
 from hocket.model.errors import HocketError
 from hocket.model.mesh import replicas_at
 from hocket.model.spec import JobSpec
 
-_TEXT = re.compile(r"([0-9]{1,9})(?:-([0-9]{1,9})(?::([1-9][0-9]{0,8}))?)?")
+_TEXT = patterns.lazy(r"([0-9]{1,9})(?:-([0-9]{1,9})(?::([1-9][0-9]{0,8}))?)?")
 # Slurm's variables that are fixed at the submission. The last number in each grows with the job.
 _COUNTS = (
     *("SLURM_NTASKS", "SLURM_NPROCS", "SLURM_GPUS"),
     *("SLURM_TASKS_PER_NODE", "SLURM_JOB_CPUS_PER_NODE", GPUS_VARIABLE),
 )
-_LAST_NUMBER = re.compile(r"[0-9]{1,12}(?=\)?$)")
+_LAST_NUMBER = patterns.lazy(r"[0-9]{1,12}(?=\)?$)")
 
 
 def fields_of(text: str) -> dict[str, int | None]:

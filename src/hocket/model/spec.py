@@ -1,7 +1,6 @@
 """What a user submits, with the bounds that every part of Hocket may rely on."""
 
 import posixpath
-import re
 import secrets
 import time
 from typing import Annotated, Any, Literal
@@ -9,7 +8,7 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct, ValidationError, convert
 from msgspec.structs import replace
 
-from hocket.model import file_patterns, parallelism
+from hocket.model import file_patterns, parallelism, patterns
 from hocket.model.arrays import parse_array
 from hocket.model.batch import Batch, WarningSignal
 from hocket.model.containers import FOLDER, MOUNTS, ContainerOptions
@@ -36,7 +35,7 @@ _IN_WORDS = {
     _LINE: "one line of text",
     _VARIABLE: "the name of a variable",
 }
-_BOUND = re.compile(r"`(?:int|float)` ([<>]=?)")
+_BOUND = patterns.lazy(r"`(?:int|float)` ([<>]=?)")
 _BOUNDS = {">=": "at least", ">": "more than", "<=": "at most", "<": "less than"}
 
 Name = Annotated[str, Meta(pattern=_NAME, max_length=128)]
@@ -70,9 +69,9 @@ _PROFILE_BOUNDS = {
     "jitter": (0.0, 1.0),
 }
 _LONGEST_PATH = 4096
-_SPLITS_A_MOUNT = re.compile(r'[:,\\"\x00-\x1f]')  # in an option of a container runtime
-_DATED_KEY = re.compile(r"([0-9]{13})\.")
-_KEY_WITH_RESTORE = re.compile(r"[0-9]{13}\.[0-9a-f]{16}\.r([0-9]{1,18})")
+_SPLITS_A_MOUNT = patterns.lazy(r'[:,\\"\x00-\x1f]')  # in an option of a container runtime
+_DATED_KEY = patterns.lazy(r"([0-9]{13})\.")
+_KEY_WITH_RESTORE = patterns.lazy(r"[0-9]{13}\.[0-9a-f]{16}\.r([0-9]{1,18})")
 
 
 class Window(Struct, frozen=True, forbid_unknown_fields=True, gc=False):

@@ -3,12 +3,15 @@
 import re
 from pathlib import PurePosixPath
 
+from hocket.model import patterns
 from hocket.model.spec import JobSpec
 
-_TRAP = re.compile(r"^(?:[^#\n]*[;&|({\s])?trap\s+(?!''|\"\"|-).*\b(SIG)?(TERM|EXIT|15|0)\b", re.M)
-_NOT_RUN = re.compile(r"\(\s*trap\s")  # in a subshell
-_FOR_SUCCESS = re.compile(r'\$\?"? +(==?|-eq) +"?0')
-_OTHER_SHELL = re.compile(r"(#!\s*)?(\S*/)?(env\s+)?(da|z|k)?sh\s")
+_TRAP = patterns.lazy(
+    r"^(?:[^#\n]*[;&|({\s])?trap\s+(?!''|\"\"|-).*\b(SIG)?(TERM|EXIT|15|0)\b", re.M
+)
+_NOT_RUN = patterns.lazy(r"\(\s*trap\s")  # in a subshell
+_FOR_SUCCESS = patterns.lazy(r'\$\?"? +(==?|-eq) +"?0')
+_OTHER_SHELL = patterns.lazy(r"(#!\s*)?(\S*/)?(env\s+)?(da|z|k)?sh\s")
 
 
 def trap_notice(spec: JobSpec) -> str:

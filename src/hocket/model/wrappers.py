@@ -6,7 +6,9 @@ A switch is an option that takes no value. The word after one is the command, wh
 import re
 from collections.abc import Sequence
 
-BARE_OPTION = re.compile(r"-\w|--[\w-]+")  # the next word may be its value
+from hocket.model import patterns
+
+BARE_OPTION = patterns.lazy(r"-\w|--[\w-]+")  # the next word may be its value
 
 _OF_ANY = "ilqv"
 _SHORT_SWITCHES = {
@@ -24,7 +26,7 @@ _SHORT_SWITCHES = {
     **dict.fromkeys(("docker", "podman", "apptainer", "singularity"), ""),
     **dict.fromkeys(("export", "local", "declare", "typeset", "readonly"), ""),
 }
-_LONG_SWITCH = re.compile(
+_LONG_SWITCH = patterns.lazy(
     r"""--(
         (no|all)-(?!extra$|group$|mount$|.*-package$).*|quiet|verbose|debug(-wrapper-scripts)?
         |frozen|locked|offline|active|isolated|exact|(only-)?dev|upgrade|reinstall|refresh
@@ -35,8 +37,8 @@ _LONG_SWITCH = re.compile(
     )""",
     re.VERBOSE,
 )
-_PYTHON = re.compile(r"python[\d.]*")
-_OPERAND = re.compile(r"run|exec|\w+=.*|[\d.]+[smhd]?|0x\w+|.*\.(sif|sqsh)|\w+://.*", re.DOTALL)
+_PYTHON = patterns.lazy(r"python[\d.]*")
+_OPERAND = patterns.lazy(r"run|exec|\w+=.*|[\d.]+[smhd]?|0x\w+|.*\.(sif|sqsh)|\w+://.*", re.DOTALL)
 
 
 def is_a_wrapper(name: str) -> bool:

@@ -1,4 +1,4 @@
-"""The commands of Slurm's that Hocket has. Each is a link to the `hocket` program."""
+"""Each of Slurm's commands is a link to the `hocket` program."""
 
 import os
 import shutil
@@ -9,20 +9,8 @@ from functools import cache
 from pathlib import Path
 
 from hocket.model.errors import HocketError
+from hocket.site.slurm_names import SLURM_COMMANDS
 
-SLURM_COMMANDS = (
-    "sbatch",
-    "srun",
-    "salloc",
-    "sbcast",
-    "squeue",
-    "sacct",
-    "scancel",
-    "scontrol",
-    "sinfo",
-    "sacctmgr",
-    "sshare",
-)
 PYTHON_VARIABLE = "HOCKET_PYTHON"  # which the next program's first line names
 _IN_JOBS = Path(__file__).with_name("slurm-command")
 LISTED_HOSTNAME = Path(__file__).with_name("listed-hostname")

@@ -4,6 +4,7 @@ import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Literal
 
+from hocket.model import patterns
 from hocket.model.errors import HocketError
 from hocket.slurm import pyxis
 from hocket.slurm.options import Options, Syntax, cannot_honour, opposite, option_of
@@ -13,7 +14,7 @@ UNKNOWN = "\0"  # in a word, stands for text that the shell will put there
 
 _EXCLUSIVE = {"mem", "mem-per-cpu", "mem-per-gpu"}, {"cpus-per-task", "cpus-per-gpu"}
 _RIVALS = *_EXCLUSIVE, *pyxis.RIVALS, {"requeue", "no-requeue"}, {"gres", "gpus-per-node"}
-_ON = re.compile(r"|yes|true|0*[1-9][0-9]*", re.IGNORECASE)
+_ON = patterns.lazy(r"|yes|true|0*[1-9][0-9]*", re.IGNORECASE)
 
 
 class Command:

@@ -1,10 +1,10 @@
 """Looks at a script's `srun` commands as it is submitted, so that it does not wait only to fail."""
 
 import os
-import re
 from collections.abc import Callable
 from pathlib import PurePath
 
+from hocket.model import patterns
 from hocket.model.errors import HocketError
 from hocket.slurm.allocation import Allocation
 from hocket.slurm.commands import SRUN, UNKNOWN, check_one_component
@@ -12,10 +12,10 @@ from hocket.slurm.options import Options
 from hocket.slurm.shape import gpu_counts, node_range
 from hocket.slurm.shell import commands_of
 
-_NOT_A_SHELL = re.compile(r"#!(?!.*\b(ba|da|z|k)?sh\b)")
-_HAS_ITS_OWN_SRUN = re.compile(r"\b(function\s+srun\b|srun\s*\(\s*\)|alias\s+srun=)")
-_MISSING_COMMAND = re.compile(r"(sstat|sattach) ")
-_KNOWN_OPTION = re.compile(r"--[\w-]+=|-\w")
+_NOT_A_SHELL = patterns.lazy(r"#!(?!.*\b(ba|da|z|k)?sh\b)")
+_HAS_ITS_OWN_SRUN = patterns.lazy(r"\b(function\s+srun\b|srun\s*\(\s*\)|alias\s+srun=)")
+_MISSING_COMMAND = patterns.lazy(r"(sstat|sattach) ")
+_KNOWN_OPTION = patterns.lazy(r"--[\w-]+=|-\w")
 
 
 def check_steps(

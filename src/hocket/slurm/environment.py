@@ -1,15 +1,14 @@
 """Which of the caller's variables a job or a step gets, as `--export` says."""
 
 import os
-import re
 from typing import NamedTuple
 
-from hocket.agent.shim.launcher import UMASK_VARIABLE
 from hocket.client.logins import NOT_TEXT, SITE_VARIABLES, own_umask
+from hocket.model import patterns
 from hocket.model.batch import slurm_number
 from hocket.model.errors import HocketError
 
-_ITEM = re.compile(r"""(?:"[^"]*"|'[^']*'|[^,"'])+""")
+_ITEM = patterns.lazy(r"""(?:"[^"]*"|'[^']*'|[^,"'])+""")
 
 
 class Exported(NamedTuple):
@@ -33,7 +32,7 @@ def exported(export: str, everything: dict[str, str]) -> Exported:
 
 def umask_variable() -> dict[str, str]:
     """The caller's umask, which a job or a step gets whatever is exported."""
-    return {UMASK_VARIABLE: own_umask()}
+    return {"SLURM_UMASK": own_umask()}
 
 
 def job_named(word: str) -> str:

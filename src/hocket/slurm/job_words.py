@@ -1,10 +1,10 @@
 """A job in Slurm's words, for `squeue`, `sacct` and `scontrol show job`."""
 
 import os
-import re
 import time
 from datetime import datetime
 
+from hocket.model import patterns
 from hocket.model.api import PENDING, JobState, JobSummary, WaitsFor
 from hocket.slurm.options import cannot_honour
 
@@ -52,7 +52,7 @@ _REASONS = {
     "OUT_OF_MEMORY": "OutOfMemory",
 }
 # Shims tell this only in words.
-_SIGNALLED = re.compile(r" ended by signal [0-9]")
+_SIGNALLED = patterns.lazy(r" ended by signal [0-9]")
 
 
 def name(job: JobSummary) -> str:

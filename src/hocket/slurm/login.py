@@ -5,7 +5,6 @@ joined to this process.
 """
 
 import os
-import re
 import signal
 import subprocess
 import sys
@@ -25,6 +24,7 @@ from hocket.client.attach import attach, await_start, own_window, why_it_ended
 from hocket.client.errors import Refused, naming_the_key, submitted
 from hocket.client.logins import login_variables
 from hocket.client.steps import Output, Step, StepLost, StepSpec, Window
+from hocket.model import patterns
 from hocket.model.batch import KILL_WAIT_S, STEPS_VARIABLE, through_env
 from hocket.model.errors import HocketError
 from hocket.model.spec import in_words, to_spec
@@ -47,7 +47,7 @@ _DEPUTY = f"""
 exec "${{{STEPS_VARIABLE}%/*}}/{COMMANDS_FOLDER}/srun" "$@"
 """
 _NEED_A_LAYOUT = {"nodelist", "nodefile", "exclude", "relative", "gpu-bind", *GPU_OPTIONS}
-_OF_TORCHRUN = re.compile(r"((LOCAL|GROUP|NODE)_)?(RANK|WORLD_SIZE)|MASTER_(ADDR|PORT)|PET_.*")
+_OF_TORCHRUN = patterns.lazy(r"((LOCAL|GROUP|NODE)_)?(RANK|WORLD_SIZE)|MASTER_(ADDR|PORT)|PET_.*")
 # It prints the job's variables and an empty one, and exits as it is then told.
 _HOLDER = r'env -0; printf "\0"; read -r code; exit "${code:-1}"'
 

@@ -5,6 +5,7 @@ import re
 from collections.abc import Iterable
 from typing import Any
 
+from hocket.model import patterns
 from hocket.model.errors import HocketError
 from hocket.slurm.options import Options, cannot_honour
 
@@ -16,8 +17,8 @@ _SWITCHES = {  # of `ContainerOptions`, with the options that turn each on and o
 REPEATABLE = "container-mounts", "container-env"
 RIVALS = tuple(map(set, _SWITCHES.values()))
 
-_WITH_REGISTRY = re.compile(r"(?:docker://)?(?:[^#]*@)?([^#@]+)#(.*)")
-_MOUNT_FLAG = re.compile(r"|r[ow]|r?bind|r?private|x-create=(auto|dir|file)")
+_WITH_REGISTRY = patterns.lazy(r"(?:docker://)?(?:[^#]*@)?([^#@]+)#(.*)")
+_MOUNT_FLAG = patterns.lazy(r"|r[ow]|r?bind|r?private|x-create=(auto|dir|file)")
 
 
 def without(options: Options) -> Options:

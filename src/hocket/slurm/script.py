@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from hocket.client.logins import NOT_TEXT
+from hocket.model import patterns
 from hocket.model.batch import MOST_SCRIPT_LETTERS
 from hocket.model.errors import HocketError
 from hocket.slurm import pyxis
@@ -14,10 +15,10 @@ from hocket.slurm.options import Options, cannot_honour, opposite
 
 SUFFIXES = ".sbatch", ".slurm"
 
-_DIRECTIVE = re.compile(r"#SBATCH|#SLURM(?=\s+-)")
-_OF_ANOTHER_SCHEDULER = re.compile(r"#(PBS|BSUB)(?=\s+-)")
-_WORD = re.compile(r"""\s*((?:\\.?|"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|[^\s"'#\\])+)""")
-_QUOTING = re.compile(r"""\\(.?)|"((?:\\.|[^"\\])*)"|'((?:\\.|[^'\\])*)'""")
+_DIRECTIVE = patterns.lazy(r"#SBATCH|#SLURM(?=\s+-)")
+_OF_ANOTHER_SCHEDULER = patterns.lazy(r"#(PBS|BSUB)(?=\s+-)")
+_WORD = patterns.lazy(r"""\s*((?:\\.?|"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|[^\s"'#\\])+)""")
+_QUOTING = patterns.lazy(r"""\\(.?)|"((?:\\.|[^"\\])*)"|'((?:\\.|[^'\\])*)'""")
 
 
 def is_batch_script(path: Path) -> bool:

@@ -6,9 +6,10 @@ Where it is in doubt, a command is not sure, or is not found.
 import re
 from typing import NamedTuple
 
+from hocket.model import patterns
 from hocket.slurm.commands import UNKNOWN
 
-_TOKEN = re.compile(
+_TOKEN = patterns.lazy(
     r"""(?P<gap>(?:[^\S\n]|\\\n)+|\#[^\n]*)
     |(?P<document><<(?!<)-?)
     |(?P<redirection>[0-9]*(?:<<<|>>|[<>][&|]?)(?!\()|&>>?)
@@ -17,15 +18,15 @@ _TOKEN = re.compile(
 )
 _EXPANSION = r"(?P<unknown>`(?:\\.|[^`\\])*`|\$\{[^}]*\}|\$(?:\w+|[^\s'\"])?)"
 _COMMON = rf"\\\n|(?P<inner>\$\()|(?P<quote>\")|{_EXPANSION}"
-_QUOTED = re.compile(rf'{_COMMON}|\\?(?P<text>.[^"\\$`]*)', re.S)
-_UNQUOTED = re.compile(
+_QUOTED = patterns.lazy(rf'{_COMMON}|\\?(?P<text>.[^"\\$`]*)', re.S)
+_UNQUOTED = patterns.lazy(
     rf"(?P<escapes>\$'(?:\\.|[^'\\])*')|{_COMMON}|'(?P<literal>[^']*)'?"
     r"|\\(?P<escaped>.)|(?P<text>[^\s;&|()<>\"'\\$`]+)",
     re.S,
 )
 _OPENS = {"if", "case", "for", "while", "until", "select", "{"}
 _CLOSES = {"fi", "esac", "done", "}"}
-_BEFORE_A_COMMAND = re.compile(r"\w+\+?=.*|then|else|elif|do|!|time|env|nohup|command", re.S)
+_BEFORE_A_COMMAND = patterns.lazy(r"\w+\+?=.*|then|else|elif|do|!|time|env|nohup|command", re.S)
 
 
 class ShellCommand(NamedTuple):
