@@ -97,7 +97,7 @@ link_daemons = for name in slurmctld slurmd slurmstepd; do [ -e usr/sbin/$$name 
 # conda-forge builds for an old glibc, so its Python lacks some of Linux's calls.
 .venv/conda-python: | .venv/ready
 	@micromamba create --quiet --yes --prefix $(CURDIR)/$@ --channel conda-forge python=3.14 pip >/dev/null && \
-		$@/bin/pip install --quiet --constraint requirements.lock msgspec pyyaml typer cryptography uvloop psutil || \
+		$@/bin/pip install --quiet --constraint requirements.lock msgspec pyyaml click cryptography uvloop psutil || \
 		{ rm -rf $@; echo "micromamba could not install a Python, so its tests are skipped"; }
 
 test-tools: setup .venv/torch .venv/submitit .venv/slurm .venv/slurmdbd .venv/newest-slurm .venv/apptainer .venv/conda-python browser network-tools fence-agents podman openmpi

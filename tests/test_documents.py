@@ -6,11 +6,10 @@ import subprocess
 import sysconfig
 from pathlib import Path
 
+import click
 import pytest
-from typer.core import TyperGroup
-from typer.main import get_command
 
-from hocket.cli.main import build_app
+from hocket.cli.main import hocket
 
 ROOT = Path(__file__).parent.parent
 DOCUMENTS = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")])
@@ -62,13 +61,13 @@ def test_the_tutorial_can_be_followed(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("document", DOCUMENTS, ids=lambda document: document.name)
 def test_every_command_and_option_that_is_named_exists(document: Path) -> None:
-    hocket = get_command(build_app([]))
+    context = click.Context(hocket)
     lines = re.findall(r"(?:`|^(?:\$ )?)hocket ([a-z][^`\n|&;#]*)", document.read_text(), re.M)
     for line in lines:
         command, words = hocket, line.partition(" -- ")[0].split()
-        while words and isinstance(command, TyperGroup) and not words[0].startswith("-"):
-            assert words[0] in command.commands, f"hocket {line}"
-            command = command.commands[words.pop(0)]
+        while words and isinstance(command, click.Group) and not words[0].startswith("-"):
+            assert words[0] in command.list_commands(context), f"hocket {line}"
+            command = command.get_command(context, words.pop(0))
         known = {
             "--help",
             *(name for each in command.params for name in each.opts + each.secondary_opts),

@@ -29,8 +29,8 @@ def test_the_version_and_the_help_need_only_the_cli_extra() -> None:
 @pytest.mark.parametrize(
     ("missing", "line", "extra"),
     [
-        ("typer msgspec", "jobs", "cli"),
-        ("typer msgspec", "agent", "agent"),
+        ("click msgspec", "jobs", "cli"),
+        ("click msgspec", "agent", "agent"),
         (BEYOND_CLI, "agent", "agent"),
         (BEYOND_CLI, "scheduler", "scheduler"),
         (BEYOND_CLI, "demo", "all"),

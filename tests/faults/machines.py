@@ -11,10 +11,11 @@ from functools import partial
 from pathlib import Path
 from typing import Annotated
 
+import click
 import msgspec
-import typer
 from msgspec.structs import replace
 
+from hocket.cli.signatures import Argument, Group
 from hocket.lab.lab import lab_cluster
 from hocket.site.cluster_file import load_cluster
 from hocket.site.config import ReplicaAddress, load_site
@@ -38,18 +39,18 @@ from tests.faults.tally import tally
 
 SLACK_S = 0.1
 
-app = typer.Typer(help=__doc__)
-Numbers = Annotated[list[int] | None, typer.Argument()]
+app = Group(help=__doc__)
+Numbers = Annotated[list[int] | None, Argument()]
 
 
-@app.command()
+@app.subcommand()
 def init(site: Path, servers: int, hosts: list[str]) -> None:
     """Make a site, to be copied to every machine."""
     cluster = lab_cluster(servers // SERVERS_A_RACK, SERVERS_A_RACK, accelerators_per_server=SLOTS)
     create_site(site, cluster, [ReplicaAddress(host) for host in hosts])
 
 
-@app.command()
+@app.subcommand()
 def prepare(records: Path, names: list[str]) -> None:
     """Run on each machine while the clocks agree, with its servers' numbers or with `clients`."""
     (records / "locks").mkdir(parents=True, exist_ok=True)
@@ -57,7 +58,7 @@ def prepare(records: Path, names: list[str]) -> None:
         (records / f"origin-{name}").write_text(str(time.time() - time.monotonic()))
 
 
-@app.command()
+@app.subcommand()
 def load(site: Path, records: Path, jobs_per_s: float = 20.0, gangs: int = 5) -> None:
     """Runs the load until the file RECORDS/stop appears."""
     found = load_site(site)
@@ -69,20 +70,20 @@ def load(site: Path, records: Path, jobs_per_s: float = 20.0, gangs: int = 5) ->
     _journal(records).append(steady.end())
 
 
-@app.command()
+@app.subcommand()
 def fault(records: Path, kind: FaultKind, detail: str, servers: Numbers = None) -> None:
     """Records a fault. Run it just before the fault."""
     pending = Fault(kind, time.monotonic(), 0, tuple(servers or ()), detail=detail)
     RecordFile(records / "pending").append(pending)
 
 
-@app.command()
+@app.subcommand()
 def window(records: Path, kind: WindowKind, seconds: float) -> None:
     """Say what must hold from now, for so long."""
     _journal(records).append(Window(kind, time.monotonic(), time.monotonic() + seconds))
 
 
-@app.command()
+@app.subcommand()
 def healed(site: Path, records: Path) -> None:
     """Records a healing, and waits until the cluster is whole."""
     found, healed_s = load_site(site), time.monotonic()
@@ -96,13 +97,13 @@ def healed(site: Path, records: Path) -> None:
     _journal(records).append(Episode(name, faults[0].began_s, healed_s, now_s, ailing))
 
 
-@app.command()
+@app.subcommand()
 def judge(records: Path) -> None:
     """Judges a run, once every machine's records are copied into one folder."""
     history = read_history(records)
     violations = checkers.judge(history)
     print(*violations, json.dumps({"violations": len(violations)} | tally([history])), sep="\n")
-    raise typer.Exit(bool(violations))
+    raise click.exceptions.Exit(bool(violations))
 
 
 def _journal(records: Path) -> RecordFile:

@@ -5,12 +5,12 @@ import shlex
 import socket
 from ipaddress import IPv4Address
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated
 
 import msgspec
-import typer
 
 from hocket.cli.options import SiteFolder
+from hocket.cli.signatures import Option
 from hocket.model.errors import HocketError
 from hocket.model.spec import Name
 from hocket.site.config import find_site
@@ -18,111 +18,102 @@ from hocket.site.files import read_toml
 from hocket.site.identity import Identity
 from hocket.site.node_logs import start_logging
 
-# Typer would look at such a path, and so wait for ever on a disk that hangs.
-_UNTOUCHED: dict[str, Any] = {"parser": Path, "metavar": "PATH"}
-
 
 def agent(
     site: SiteFolder = None,
     server: Annotated[
         int | None,
-        typer.Option(min=0, help="This server's number. By default the one with credentials here."),
+        Option(min=0, help="This server's number. By default the one with credentials here."),
     ] = None,
-    data: Annotated[
-        Path, typer.Option(help="The folder for jobs' logs and records.", **_UNTOUCHED)
-    ] = Path("/var/lib/hocket/agent"),
+    data: Annotated[Path, Option(help="The folder for jobs' logs and records.")] = Path(
+        "/var/lib/hocket/agent"
+    ),
     runtime: Annotated[
         Path | None,
-        typer.Option(help="A folder that is never restored from a copy. For root, /run/hocket."),
+        Option(help="A folder that is never restored from a copy. For root, /run/hocket."),
     ] = None,
     address: Annotated[
-        str, typer.Option(help="Where other servers' jobs reach this one. By default its name.")
+        str, Option(help="Where other servers' jobs reach this one. By default its name.")
     ] = "",
     first_port: Annotated[
-        int, typer.Option(min=1, max=65_000, help="Jobs get one port a slot, from this one up.")
+        int, Option(min=1, max=65_000, help="Jobs get one port a slot, from this one up.")
     ] = 29_500,
     accounts: Annotated[
         Path | None,
-        typer.Option(help='A file of lines such as `alice = "asmith"`: a user and her account.'),
+        Option(help='A file of lines such as `alice = "asmith"`: a user and her account.'),
     ] = None,
     # With this the agent needs no root, and users no accounts; there is no gain to measure. It is
     # off because any job could then act as the agent. Turn it on for a lab or a machine of one's
     # own. See journal/lab-without-root.md.
     single_user: Annotated[
-        bool, typer.Option("--single-user", help="Run every job under the agent's own account.")
+        bool, Option("--single-user", help="Run every job under the agent's own account.")
     ] = False,
     cgroups: Annotated[
-        bool | None, typer.Option(help="Hold each job in a cgroup. By default, if run by root.")
+        bool | None, Option(help="Hold each job in a cgroup. By default, if run by root.")
     ] = None,
     cgroup_parent: Annotated[
         str,
-        typer.Option(
-            help="The cgroup in which those are made, such as /hocket. By default its own."
-        ),
+        Option(help="The cgroup in which those are made, such as /hocket. By default its own."),
     ] = "",
     limits: Annotated[
         bool | None,
-        typer.Option(
+        Option(
             help="Keep each job to its cores, memory and devices. By default, unless --single-user."
         ),
     ] = None,
     devices: Annotated[
         str | None,
-        typer.Option(
+        Option(
             help="The slots' device files, in order. Separate several lists by spaces. "
             "By default NVIDIA's GPUs, if there are any. With '', accelerators are emulated."
         ),
     ] = None,
     private_shm: Annotated[
-        bool, typer.Option(help="Give each job a /dev/shm of its own, unless --single-user.")
+        bool, Option(help="Give each job a /dev/shm of its own, unless --single-user.")
     ] = True,
     # A launcher puts every job into a sandbox, a network or a memory policy. No gain was measured.
     # It is off because the command is the site's own. Name one if all jobs need such a wrapper. See
     # journal/holding-jobs-by-cgroups.md.
     launcher: Annotated[
-        str, typer.Option(help="A command to put before every job's, such as `numactl -l`.")
+        str, Option(help="A command to put before every job's, such as `numactl -l`.")
     ] = "",
     # With a hook, flows take the spines that were planned: the simulated `tallow-pinned` made a
     # goodput of 98.4%. No gain was measured on real switches. It is off because the command depends
     # on the fabric. Name one under `pinned` routing. See journal/goodput.md.
     route_hook: Annotated[
-        str, typer.Option(help="A command that pins spines. It reads `SERVER ADDRESS SPINE` lines.")
+        str, Option(help="A command that pins spines. It reads `SERVER ADDRESS SPINE` lines.")
     ] = "",
     spine_addresses: Annotated[
         str,
-        typer.Option(
+        Option(
             help="From which this pod's spines answer probes, in order, with commas; or learned."
         ),
     ] = "",
     enter_network: Annotated[
         str,
-        typer.Option(help="A command that enters the jobs' network namespace, if they have one."),
+        Option(help="A command that enters the jobs' network namespace, if they have one."),
     ] = "",
     # NVIDIA's GPUs are always checked. A further check takes out a server with another fault before
     # jobs fail on it. That gain was not measured. It is off because the command is the site's own.
     # Name one for file systems, the network or other accelerators. See journal/bad-servers.md.
     health_check: Annotated[
         str,
-        typer.Option(
-            help="A command to run after jobs and at intervals. Failing drains the server."
-        ),
+        Option(help="A command to run after jobs and at intervals. Failing drains the server."),
     ] = "",
-    health_every: Annotated[float, typer.Option(min=1, help="That interval, in seconds.")] = 60,
+    health_every: Annotated[float, Option(min=1, help="That interval, in seconds.")] = 60,
     health_timeout: Annotated[
-        float, typer.Option(min=1, help="After this many seconds, the check has failed.")
+        float, Option(min=1, help="After this many seconds, the check has failed.")
     ] = 30,
     ramp_up: Annotated[
         float,
-        typer.Option(
+        Option(
             min=0,
             help="Seconds that one of a burst's first three jobs must last before the rest start.",
         ),
     ] = 3,
     audit: Annotated[
         Path | None,
-        typer.Option(
-            help="The file of accepts and rejects. By default in the data folder.", **_UNTOUCHED
-        ),
+        Option(help="The file of accepts and rejects. By default in the data folder."),
     ] = None,
 ) -> None:
     """Run this server's agent. Its jobs outlive it, and the next agent adopts them."""

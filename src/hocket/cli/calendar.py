@@ -3,19 +3,15 @@
 import time
 from typing import Annotated, Any
 
-import typer
-from typer import Argument, Option
-
 from hocket.cli.options import SiteFolder, duration_s
 from hocket.cli.output import AsJson, note, print_json, print_table, say, tell_of
+from hocket.cli.signatures import Argument, Group, Option
 from hocket.client import Client
 from hocket.model import words
 from hocket.model.calendar_api import NewReservation, ReservationChange, ReservationView, checked
 from hocket.model.dates import parse_next_date
 
-reservation = typer.Typer(
-    no_args_is_help=True, help="Set servers aside for maintenance, or for some tenants."
-)
+reservation = Group(help="Set servers aside for maintenance, or for some tenants.")
 
 Name = Annotated[str, Argument(help="What its jobs give as --reservation.")]
 Start = Annotated[str | None, Option(metavar="DATE", help="Such as 2027-03-02T08:00 or now+2h.")]
@@ -62,7 +58,7 @@ def _row(entry: ReservationView) -> list[object]:
     ]
 
 
-@reservation.command()
+@reservation.subcommand()
 def add(
     name: Name,
     start: Start = None,
@@ -92,7 +88,7 @@ def add(
     tell_of(done, as_json)
 
 
-@reservation.command()
+@reservation.subcommand()
 def change(
     name: Name,
     start: Start = None,
@@ -113,7 +109,7 @@ def change(
     tell_of(done, as_json)
 
 
-@reservation.command()
+@reservation.subcommand()
 def remove(name: Name, site: SiteFolder = None, as_json: AsJson = False) -> None:
     """Call a reservation off, or end it early. Its jobs run on, or join the common queue."""
     with Client.for_site(site) as client:

@@ -3,17 +3,18 @@
 import asyncio
 from typing import Annotated
 
-import typer
+import click
 
 from hocket.agent.checks import nvidia
 from hocket.agent.checks.health_check import ACCELERATORS_VARIABLE, HealthCheck
+from hocket.cli.signatures import Option
 from hocket.model.errors import HocketError
 
 
 def check_nvidia(
     accelerators: Annotated[
         int | None,
-        typer.Option(
+        Option(
             envvar=ACCELERATORS_VARIABLE,
             help="How many there should be. An agent sets this from the cluster file.",
         ),
@@ -27,5 +28,5 @@ def check_nvidia(
             problems.insert(0, nvidia.wrong_count(len(gpus), accelerators or 0))
     except HocketError as error:
         problems = [str(error)]
-    typer.echo("; ".join(problems) or "No GPU reports a fault.")
-    raise typer.Exit(bool(problems))
+    click.echo("; ".join(problems) or "No GPU reports a fault.")
+    raise click.exceptions.Exit(bool(problems))

@@ -13,11 +13,12 @@ from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 from typing import Annotated, Literal
 
-import typer
+import click
 from msgspec import Struct, json
 
 from hocket.cli.options import SiteFolder
 from hocket.cli.output import AsJson, note, print_json, print_table
+from hocket.cli.signatures import Argument, Option
 from hocket.model import words
 from hocket.model.api import ClusterView, FinishedJobCommand, Problem, ServerState, ServerView
 from hocket.model.errors import HocketError
@@ -46,14 +47,14 @@ class Finding(Struct):
 def doctor(
     command: Annotated[
         list[str] | None,
-        typer.Argument(metavar="[-- COMMAND...]", help="A trial's job, in place of PyTorch's DDP."),
+        Argument(metavar="[-- COMMAND...]", help="A trial's job, in place of PyTorch's DDP."),
     ] = None,
     nccl: Annotated[
-        bool, typer.Option("--nccl", help="Try the tap on two servers, and record the result.")
+        bool, Option("--nccl", help="Try the tap on two servers, and record the result.")
     ] = False,
-    gloo: Annotated[bool, typer.Option("--gloo", help="Likewise for PyTorch's gloo.")] = False,
-    pool: Annotated[str | None, typer.Option(help="In which a trial runs.")] = None,
-    image: Annotated[str | None, typer.Option(help="In which a trial runs.")] = None,
+    gloo: Annotated[bool, Option("--gloo", help="Likewise for PyTorch's gloo.")] = False,
+    pool: Annotated[str | None, Option(help="In which a trial runs.")] = None,
+    image: Annotated[str | None, Option(help="In which a trial runs.")] = None,
     site: SiteFolder = None,
     as_json: AsJson = False,
 ) -> None:
@@ -97,11 +98,11 @@ def _report(findings: list[Finding], as_json: bool) -> None:
     else:
         print_table(["check", "result", "finding"], ((f.check, f.level, f.what) for f in findings))
     if any(finding.level == "problem" for finding in findings):
-        raise typer.Exit(1)
+        raise click.exceptions.Exit(1)
     if skipped := [finding.check for finding in findings if finding.level == "skipped"]:
         advice = "the site folder that `hocket init` made has the credentials for all of it"
         note(f"This is not the whole check, without the {words.listing(skipped)}: {advice}.")
-        raise typer.Exit(INCOMPLETE)
+        raise click.exceptions.Exit(INCOMPLETE)
 
 
 def _run(

@@ -2,16 +2,15 @@
 
 from typing import Annotated
 
-import typer
-
 from hocket.cli.options import SiteFolder
 from hocket.cli.output import AsJson, note, print_json, print_table
+from hocket.cli.signatures import Argument
 from hocket.client import Client
 from hocket.model.api import JobFlows
 
 
 def flows(
-    job: Annotated[str, typer.Argument(help="A running job that spans servers.")],
+    job: Annotated[str, Argument(help="A running job that spans servers.")],
     site: SiteFolder = None,
     as_json: AsJson = False,
 ) -> None:

@@ -3,9 +3,10 @@
 from pathlib import Path
 from typing import Annotated
 
-import typer
+import click
 
 from hocket.cli.output import note, print_fields
+from hocket.cli.signatures import Argument, Option
 from hocket.model.cluster import Routing
 from hocket.sim.importing import LogFormat
 from hocket.sim.importing.assumptions import Assumptions
@@ -15,17 +16,15 @@ _LOG, _FABRIC, _TEAMS, _JOBS = "The log", "The fabric", "The teams", "The jobs"
 
 
 def _option(panel: str, text: str, least: float | None = None, most: float | None = None) -> object:
-    return typer.Option(help=text, min=least, max=most, rich_help_panel=panel)
+    return Option(help=text, min=least, max=most, panel=panel)
 
 
 def import_(
-    log: Annotated[
-        Path, typer.Argument(help="sacct output, an SWF file or a CSV; may be gzipped.")
-    ],
-    out: Annotated[Path, typer.Option(help="A folder for cluster.toml and jobs.jsonl.")],
+    log: Annotated[Path, Argument(help="sacct output, an SWF file or a CSV; may be gzipped.")],
+    out: Annotated[Path, Option(help="A folder for cluster.toml and jobs.jsonl.")],
     log_format: Annotated[
         LogFormat | None,
-        typer.Option("--format", help="Guessed if left out.", rich_help_panel=_LOG),
+        Option("--format", help="Guessed if left out.", panel=_LOG),
     ] = None,
     column: Annotated[
         list[str] | None, _option(_LOG, "FIELD=HEADER: a table's own name for a column. Repeat it.")
@@ -94,10 +93,10 @@ def import_(
 
     columns = dict(pair.partition("=")[::2] for pair in column or ())
     if unknown := set(columns).difference(COLUMNS):
-        raise typer.BadParameter(f"{min(unknown)} is no field; there are {', '.join(COLUMNS)}")
+        raise click.BadParameter(f"{min(unknown)} is no field; there are {', '.join(COLUMNS)}")
     quotas = dict(pair.rpartition("=")[::2] for pair in quota or ())
     if "" in quotas or not all(most.isdecimal() and len(most) < 15 for most in quotas.values()):
-        raise typer.BadParameter("a quota is a tenant and a number, as in --quota vision=512")
+        raise click.BadParameter("a quota is a tenant and a number, as in --quota vision=512")
     assumed = Assumptions(
         from_day=from_day,
         days=days,

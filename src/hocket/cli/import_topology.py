@@ -3,11 +3,11 @@
 from pathlib import Path
 from typing import Annotated, Any
 
-import typer
+import click
 from msgspec import structs
-from typer import Argument, Option
 
 from hocket.cli.output import note
+from hocket.cli.signatures import Argument, Option
 from hocket.model.cluster import Routing
 from hocket.model.errors import HocketError
 from hocket.model.topology import MOST_CORES
@@ -82,6 +82,6 @@ def import_topology(
         hash_known=False,  # a real switch's hash is its own
     )
     cluster, of_pools = with_a_pool_for_each(cluster, tree.models)
-    typer.echo(format_cluster(with_usual_most_flows(cluster)), nl=False)
+    click.echo(format_cluster(with_usual_most_flows(cluster)), nl=False)
     for each in notes + of_pools:
         note(each)

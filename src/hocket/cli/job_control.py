@@ -7,13 +7,13 @@ from functools import partial
 from pathlib import Path
 from typing import Annotated
 
-import typer
+import click
 from msgspec.structs import replace
-from typer import Option
 
 from hocket.cli.jobs import JOBS_A_PAGE, exit_as, time_taken
 from hocket.cli.options import ByName, ByState, ByTenant, ByUser, JobIds, SiteFolder, duration_s
 from hocket.cli.output import AsJson, after_a_change, note, print_json, tell_of
+from hocket.cli.signatures import Argument, Option
 from hocket.client import Client
 from hocket.client.several import cancel_each, for_each
 from hocket.model import routes
@@ -22,7 +22,7 @@ from hocket.model.errors import HocketError
 
 SomeJobs = Annotated[
     list[str] | None,
-    typer.Argument(metavar="[JOB]...", help="Jobs, arrays or elements. Or else give filters."),
+    Argument(metavar="[JOB]...", help="Jobs, arrays or elements. Or else give filters."),
 ]
 
 
@@ -55,7 +55,7 @@ def wait(
             if as_json:
                 print_json(job)
             elif job.state == "succeeded":
-                typer.echo(f"Job {job.job} succeeded after {time_taken(job)}.")
+                click.echo(f"Job {job.job} succeeded after {time_taken(job)}.")
         if query:  # a failure may be the cause of the later ones, and of cancellations
             ended.sort(key=lambda job: (job.state != "failed", job.finished_s))
         for job in ended:
@@ -83,7 +83,7 @@ def cancel(
                 if as_json:
                     print_json(answer)
                 else:
-                    typer.echo(_after_cancelling(answer, state))
+                    click.echo(_after_cancelling(answer, state))
 
 
 def hold(jobs: JobIds, site: SiteFolder = None, as_json: AsJson = False) -> None:

@@ -7,12 +7,12 @@ from functools import partial
 from itertools import chain, islice
 from typing import Annotated
 
-import typer
-from typer import Option
+import click
 
 from hocket.cli.log_pages import print_failure, print_log, read_tail
 from hocket.cli.options import ByName, ByState, ByTenant, ByUser, JobId, SiteFolder
 from hocket.cli.output import AsJson, coloured, note, print_fields, print_json, print_table, say
+from hocket.cli.signatures import Argument, Option
 from hocket.client import Client
 from hocket.model import size_range, words
 from hocket.model.api import FINISHED, JobDetail, JobQuery, JobSummary
@@ -32,7 +32,7 @@ class JobFailed(HocketError):
 
 def jobs(
     array: Annotated[
-        str | None, typer.Argument(metavar="[ARRAY]", help="List this array's elements.")
+        str | None, Argument(metavar="[ARRAY]", help="List this array's elements.")
     ] = None,
     every: Annotated[bool, Option("--all", "-a", help="Finished jobs too.")] = False,
     state: ByState = None,
@@ -108,9 +108,9 @@ def status(job: JobId, site: SiteFolder = None, as_json: AsJson = False) -> None
         | _stop_fields(detail)
         | _outage_fields(detail)
     )
-    typer.secho("\nHistory", bold=True)
+    click.secho("\nHistory", bold=True)
     for event in detail.history:
-        typer.echo(f"{_moment(event.at_s)}  {words.printable(event.what)}")
+        click.echo(f"{_moment(event.at_s)}  {words.printable(event.what)}")
 
 
 def why(job: JobId, site: SiteFolder = None, as_json: AsJson = False) -> None:

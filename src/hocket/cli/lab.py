@@ -9,10 +9,11 @@ from pathlib import Path
 from statistics import mean
 from typing import TYPE_CHECKING, Annotated
 
-import typer
+import click
 
 from hocket.cli.options import SiteFolder
 from hocket.cli.output import note, print_table
+from hocket.cli.signatures import Option
 from hocket.model.cluster import Routing
 from hocket.model.planning import Policy
 from hocket.site.config import site_folder
@@ -25,42 +26,40 @@ RESTART_AFTER_S = 5.0
 # With this a lab needs no namespaces; there is no gain to measure. It is off because no link is
 # then ever full, so timing shows nothing. Turn it on where the machine allows no namespaces. See
 # journal/lab-without-root.md.
-Loopback = Annotated[
-    bool, typer.Option("--loopback", help="Use no namespaces, and so no rate limits.")
-]
+Loopback = Annotated[bool, Option("--loopback", help="Use no namespaces, and so no rate limits.")]
 
 
 def up(
     site: SiteFolder = None,
-    racks: Annotated[int, typer.Option(min=1, max=32)] = 4,
-    servers_per_rack: Annotated[int, typer.Option(min=1, max=32)] = 2,
-    spines: Annotated[int, typer.Option(min=1, max=16)] = 2,
-    link_mbps: Annotated[float, typer.Option(min=1, help="Each spine link, each way.")] = 100,
+    racks: Annotated[int, Option(min=1, max=32)] = 4,
+    servers_per_rack: Annotated[int, Option(min=1, max=32)] = 2,
+    spines: Annotated[int, Option(min=1, max=16)] = 2,
+    link_mbps: Annotated[float, Option(min=1, help="Each spine link, each way.")] = 100,
     racks_per_pod: Annotated[
-        int | None, typer.Option(min=1, max=32, help="Makes pods, each with its own spines.")
+        int | None, Option(min=1, max=32, help="Makes pods, each with its own spines.")
     ] = None,
     cores: Annotated[
-        int | None, typer.Option(min=1, max=32, help="That join pods. By default one a spine.")
+        int | None, Option(min=1, max=32, help="That join pods. By default one a spine.")
     ] = None,
     core_link_mbps: Annotated[
-        float | None, typer.Option(min=1, help="By default as a spine link.")
+        float | None, Option(min=1, help="By default as a spine link.")
     ] = None,
     routing: Routing = "hashed",
     flows_per_pair: Annotated[
-        int, typer.Option(min=1, max=64, help="Connections from one server of a job to another.")
+        int, Option(min=1, max=64, help="Connections from one server of a job to another.")
     ] = 1,
     most_flows_per_pair: Annotated[
-        int | None, typer.Option(min=1, max=64, help="That the planner may give a job.")
+        int | None, Option(min=1, max=64, help="That the planner may give a job.")
     ] = None,
     flows_seen: Annotated[
-        bool, typer.Option(help="Whether agents see sockets. Without, it is as on RoCE.")
+        bool, Option(help="Whether agents see sockets. Without, it is as on RoCE.")
     ] = True,
     cluster: Annotated[
-        Path | None, typer.Option(help="A cluster file to use in place of the options above.")
+        Path | None, Option(help="A cluster file to use in place of the options above.")
     ] = None,
     policy: Policy = "hocket",
     loopback: Loopback = False,
-    detach: Annotated[bool, typer.Option("--detach", "-d", help="Return once it is up.")] = False,
+    detach: Annotated[bool, Option("--detach", "-d", help="Return once it is up.")] = False,
 ) -> None:
     """Start a lab: a store, three replicas, and emulated servers on a rate-limited network.
 
@@ -72,7 +71,7 @@ def up(
     from hocket.store.programs import find_or_fetch_programs
 
     if (cores or core_link_mbps) and not racks_per_pod:
-        raise typer.BadParameter("--cores and --core-link-mbps need --racks-per-pod")
+        raise click.BadParameter("--cores and --core-link-mbps need --racks-per-pod")
     if cluster:
         shape = load_cluster(cluster)
     else:
@@ -115,8 +114,8 @@ def down(site: SiteFolder = None) -> None:
 
 
 def demo(
-    picture: Annotated[Path, typer.Option(help="Where the picture goes.")] = Path("demo.png"),
-    seconds: Annotated[float, typer.Option(min=5, help="How long each half lasts.")] = 30,
+    picture: Annotated[Path, Option(help="Where the picture goes.")] = Path("demo.png"),
+    seconds: Annotated[float, Option(min=5, help="How long each half lasts.")] = 30,
     loopback: Loopback = False,
 ) -> None:
     """Run six jobs in a lab of their own, first untimed and then timed, and compare."""
@@ -139,12 +138,12 @@ def demo(
     note("")
     print_table(["job", "servers", "loop alone", "free", "timed", "of which held", "gain"], rows)
     before, after = Slowdown.of(free), Slowdown.of(timed)
-    typer.echo(
+    click.echo(
         f"\nRunning free, the mean loop took {before.mean / after.mean:.2f} times as long as "
         f"timed, and the 99th percentile {before.p99 / after.p99:.2f} times. Holds are counted."
     )
     draw(free, timed, neighbours, picture)
-    typer.echo(f"The bursts are pictured in {picture}")
+    click.echo(f"The bursts are pictured in {picture}")
 
 
 def _welcome(lab: "Lab", first_step: str) -> str:
@@ -187,7 +186,7 @@ def _fork() -> Callable[[], None]:
     readable, writable = os.pipe()
     if child := os.fork():
         os.close(writable)
-        raise typer.Exit(0 if os.read(readable, 1) else _exit_code(child))
+        raise click.exceptions.Exit(0 if os.read(readable, 1) else _exit_code(child))
 
     def let_go() -> None:
         os.setsid()

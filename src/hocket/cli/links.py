@@ -3,10 +3,11 @@
 from collections.abc import Sequence
 from typing import Annotated
 
-import typer
+import click
 
 from hocket.cli.options import SiteFolder, link_name
 from hocket.cli.output import AsJson, coloured, note, print_json, print_table
+from hocket.cli.signatures import Argument, Option
 from hocket.client import Client
 from hocket.model import words
 from hocket.model.api import Arc, Circle, LinkView
@@ -16,15 +17,11 @@ STRIP_CELLS = 40
 
 def links(
     link: Annotated[
-        str | None, typer.Argument(help="Show the jobs on this link, such as rack3:spine0.")
+        str | None, Argument(help="Show the jobs on this link, such as rack3:spine0.")
     ] = None,
-    shared: Annotated[
-        bool, typer.Option("--shared", help="Only links that carry several jobs.")
-    ] = False,
-    pod: Annotated[int | None, typer.Option(help="Only this pod's, and its racks'.")] = None,
-    core: Annotated[
-        bool, typer.Option("--core", help="Only links between pods and cores.")
-    ] = False,
+    shared: Annotated[bool, Option("--shared", help="Only links that carry several jobs.")] = False,
+    pod: Annotated[int | None, Option(help="Only this pod's, and its racks'.")] = None,
+    core: Annotated[bool, Option("--core", help="Only links between pods and cores.")] = False,
     site: SiteFolder = None,
     as_json: AsJson = False,
 ) -> None:
@@ -62,7 +59,7 @@ def _show_circle(circle: Circle, as_json: bool) -> None:
     if not circle.arcs:
         return
     span_ms = max((arc.turns.period_ms for arc in circle.arcs if arc.turns), default=0)
-    typer.echo()
+    click.echo()
     print_table(
         ["job", "name", "est-rate", "planned-loop", "planned-burst", "period", "turns"],
         [[arc.job, arc.name, *_arc_cells(arc), _strip(arc, span_ms)] for arc in circle.arcs],

@@ -4,17 +4,16 @@ import sys
 from collections.abc import Sequence
 from importlib import import_module
 from keyword import iskeyword
-from typing import Annotated, Any
 
-import typer
-from typer.core import TyperCommand, TyperGroup
+import click
 
 from hocket import __version__
 from hocket.cli.hints import advice_for
+from hocket.cli.signatures import Command, write_panels
 from hocket.model.errors import HocketError, complain
 from hocket.model.words import printable
 
-# By help panel, then by module: the functions, or the Typer groups, that are commands.
+# By help panel, then by module: the functions, or the groups, that are commands.
 COMMANDS: dict[str, dict[str, list[str]]] = {
     "Run jobs": {
         "submit": ["submit"],
@@ -78,23 +77,10 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
 ENDS_WITH_A_COMMAND = {"submit", "shell"}  # whose options must not be mistaken for ours
 
 
-class _PlainFlags:
-    """Leaves out the `<bool>` that Typer's help shows beside a flag, as if it took a value."""
-
-    def format_help(self: Any, context: Any, formatter: Any) -> None:
-        for parameter in self.get_params(context):
-            if getattr(parameter, "is_flag", False):
-                parameter.metavar = ""
-        super().format_help(context, formatter)  # type: ignore[misc]
-
-
-class _Command(_PlainFlags, TyperCommand): ...
-
-
-class _Exec(_Command):
+class _Exec(Command):
     """Its options may follow the job, but none may be taken from the job's command."""
 
-    def parse_args(self, context: Any, args: list[str]) -> list[str]:
+    def parse_args(self, context: click.Context, args: list[str]) -> list[str]:
         options = (each for each in self.params if not getattr(each, "is_flag", False))
         with_value = {name for each in options for name in each.opts if name.startswith("-")}
         words, plain = iter(args), 0
@@ -111,71 +97,63 @@ class _Exec(_Command):
         return super().parse_args(context, args)
 
 
-class _Group(_PlainFlags, TyperGroup): ...
+_PLACES = {
+    name: (panel, module)
+    for panel, modules in COMMANDS.items()
+    for module, names in modules.items()
+    for name in names
+}
 
 
-def _print_version(asked: bool) -> None:
-    if asked:
-        typer.echo(f"hocket {__version__}")
-        raise typer.Exit
+class _Hocket(click.Group):
+    """Only the subcommand asked for is imported, so that it starts quickly."""
 
+    def list_commands(self, context: click.Context) -> list[str]:
+        return list(_PLACES)
 
-def hocket(
-    _: Annotated[
-        bool, typer.Option("--version", callback=_print_version, help="Show the version and exit.")
-    ] = False,
-) -> None:
-    """Place training jobs, and time their bursts so that they take turns on the network."""
-
-
-def build_app(arguments: Sequence[str]) -> typer.Typer:
-    """The `hocket` command.
-
-    Only the subcommand asked for is imported, so that it starts quickly.
-    """
-    commands = [
-        (name, module, panel)
-        for panel, modules in COMMANDS.items()
-        for module, names in modules.items()
-        for name in names
-    ]
-    asked_for = [command for command in commands if command[0] in arguments[:1]]
-    app = typer.Typer(
-        cls=_Group,
-        callback=hocket,
-        pretty_exceptions_enable=False,
-        rich_markup_mode="markdown",
-        context_settings={"help_option_names": ["-h", "--help"]},
-    )
-    for name, module, panel in asked_for or commands:
+    def get_command(self, context: click.Context, name: str) -> click.Command | None:
+        if name not in _PLACES:
+            if context.resilient_parsing:  # as when a shell completes a word
+                return None
+            raise click.exceptions.NoSuchCommand(name, possibilities=_PLACES, ctx=context)
         function = f"{name}_" if iskeyword(name) else name.replace("-", "_")
-        command = getattr(import_module(f"hocket.cli.{module}"), function)
-        if isinstance(command, typer.Typer):
-            for each in command.registered_commands:
-                each.cls = _Command
-            app.add_typer(
-                command, name=name, cls=_Group, no_args_is_help=True, rich_help_panel=panel
-            )
-        else:
-            settings = {"allow_interspersed_args": name not in ENDS_WITH_A_COMMAND}
-            kind = _Exec if name == "exec" else _Command
-            add = app.command(name, cls=kind, rich_help_panel=panel, context_settings=settings)
-            add(command)
-    return app
+        found = getattr(import_module(f"hocket.cli.{_PLACES[name][1]}"), function)
+        if isinstance(found, click.Group):
+            return found
+        kind = _Exec if name == "exec" else Command
+        return kind(found, name, allow_interspersed_args=name not in ENDS_WITH_A_COMMAND)
+
+    def format_commands(self, context: click.Context, formatter: click.HelpFormatter) -> None:
+        panels: dict[str, list[tuple[str, str]]] = {panel: [] for panel in COMMANDS}
+        for name, (panel, _) in _PLACES.items():
+            if command := self.get_command(context, name):
+                panels[panel].append((name, (command.help or "").partition("\n\n")[0]))
+        write_panels(formatter, panels)
+
+
+@click.group(
+    cls=_Hocket, context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100}
+)
+@click.version_option(__version__, message="hocket %(version)s")
+def hocket() -> None:
+    """Place training jobs, and time their bursts so that they take turns on the network."""
 
 
 def run(arguments: Sequence[str]) -> int:
     """Carry out one command line, and return its exit code."""
     try:
-        return build_app(arguments)(arguments or ["--help"], "hocket", standalone_mode=False) or 0
-    except typer.TyperException as error:
+        return hocket(arguments or ["--help"], "hocket", standalone_mode=False) or 0
+    except click.exceptions.NoArgsIsHelpError as error:
+        click.echo(error.message)
+        return error.exit_code
+    except click.ClickException as error:
         advice = advice_for(arguments, getattr(error, "option_name", None))
         return _fail(advice or " ".join(error.format_message().split()), error.exit_code)
     except HocketError as error:
         return _fail(str(error), error.exit_code)
     except OSError as error:
         return _fail(f"{error.filename}: {error.strerror}" if error.filename else str(error), 1)
-    except typer.Abort:
+    except click.Abort:
         return _fail("nothing was done", 1)
 
 

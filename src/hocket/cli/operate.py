@@ -5,11 +5,11 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Literal
 
-import typer
-from typer import Argument, Option
+import click
 
 from hocket.cli.options import SiteFolder, duration_s, host_names, link_name
 from hocket.cli.output import AsJson, tell_of
+from hocket.cli.signatures import Argument, Group, Option
 from hocket.client import Client, Unavailable
 from hocket.client.errors import OutcomeUnknown, Refused
 from hocket.client.several import for_each
@@ -23,8 +23,8 @@ Reason = Annotated[str, Option("--reason", "-r", help="Shown by `hocket servers`
 Link = Annotated[str, Argument(help="Such as rack3:spine0, or pod1:core4.")]
 OneWay = Annotated[bool, Option("--one-way", help="Leave the other direction as it is.")]
 
-server = typer.Typer(help="Add, remove or reclaim a server, with no restart.")
-link = typer.Typer(help="Mark a link as down, degraded or up, so that jobs are planned around it.")
+server = Group(help="Add, remove or reclaim a server, with no restart.")
+link = Group(help="Mark a link as down, degraded or up, so that jobs are planned around it.")
 
 
 def drain(
@@ -75,7 +75,7 @@ def fence(
         raise HocketError(f"name at most {api.MOST_FENCED:,} servers at a time, or give --rack")
     if sys.stdin.isatty() and not yes:
         what = words.listing([*racks, *(servers or ())])
-        typer.confirm(f"Are you sure that no power is on in {what}?", abort=True)
+        click.confirm(f"Are you sure that no power is on in {what}?", abort=True)
     with Client.for_site(site) as client:
         tell_of(_fence_patiently(client, api.Fences(reason, tuple(names), rack)), as_json)
 
@@ -90,10 +90,10 @@ def _fence_patiently(client: Client, fences: api.Fences) -> api.Done:
         except Unavailable as error:
             if UNANSWERED not in str(error):
                 raise
-            typer.echo("Waiting for the power command.", err=True)
+            click.echo("Waiting for the power command.", err=True)
 
 
-@server.command("add")
+@server.subcommand("add")
 def add_server(
     name: str,
     rack: Annotated[int, Option(help="The number after the last rack's makes a new rack.")],
@@ -113,13 +113,13 @@ def add_server(
         tell_of(client.call(routes.ADD_SERVER, new), as_json)
 
 
-@server.command("remove")
+@server.subcommand("remove")
 def remove_server(servers: Servers, site: SiteFolder = None, as_json: AsJson = False) -> None:
     """Remove servers for good. Drain them first."""
     _change(site, as_json, routes.REMOVE_SERVER, api.Input(), server=host_names(*servers))
 
 
-@server.command("reclaim")
+@server.subcommand("reclaim")
 def reclaim_server(
     servers: Servers,
     dead_replica: Annotated[int, Option(help="The replica that `hocket servers` names.")],
@@ -132,11 +132,11 @@ def reclaim_server(
     If it is only cut off, or its machine is suspended, it may yet switch one off under a new job.
     """
     if sys.stdin.isatty() and not yes:
-        typer.confirm(f"Are you sure that replica {dead_replica}'s process is gone?", abort=True)
+        click.confirm(f"Are you sure that replica {dead_replica}'s process is gone?", abort=True)
     _change(site, as_json, routes.RECLAIM, api.Reclaim(dead_replica), server=host_names(*servers))
 
 
-@link.command("down")
+@link.subcommand("down")
 def link_down(
     link: Link, one_way: OneWay = False, site: SiteFolder = None, as_json: AsJson = False
 ) -> None:
@@ -144,7 +144,7 @@ def link_down(
     _change(site, as_json, routes.SET_LINK, api.LinkCapacity(0), link=_directions(link, one_way))
 
 
-@link.command("degraded")
+@link.subcommand("degraded")
 def link_degraded(
     link: Link,
     gbps: Annotated[float, Option(help="What it still carries.")],
@@ -156,7 +156,7 @@ def link_degraded(
     _change(site, as_json, routes.SET_LINK, api.LinkCapacity(gbps), link=_directions(link, one_way))
 
 
-@link.command("up")
+@link.subcommand("up")
 def link_up(
     link: Link, one_way: OneWay = False, site: SiteFolder = None, as_json: AsJson = False
 ) -> None:
@@ -267,7 +267,7 @@ def borrow_limit(
 
 def _limit(accelerators: str) -> api.Quota:
     if not (accelerators.isdecimal() or accelerators == "none"):
-        raise typer.BadParameter(f"{accelerators!r} is neither a number of accelerators nor none")
+        raise click.BadParameter(f"{accelerators!r} is neither a number of accelerators nor none")
     return api.Quota(None if accelerators == "none" else int(accelerators))
 
 
@@ -311,7 +311,7 @@ def set_shares(
 ) -> None:
     """Give a tenant its shares. Under fair share, busy tenants get time in proportion to them."""
     if not (shares.isdecimal() or shares == "none"):
-        raise typer.BadParameter(f"{shares!r} is neither a number of shares nor none")
+        raise click.BadParameter(f"{shares!r} is neither a number of shares nor none")
     with Client.for_site(site) as client:
         tell_of(client.set_shares(tenant, None if shares == "none" else int(shares)), as_json)
 
@@ -349,7 +349,7 @@ def handover(
 def _directions(link: str, one_way: bool) -> list[str]:
     source, _, destination = (name := link_name(link)).partition(">")
     if not destination:
-        raise typer.BadParameter(f"{link!r} is not a link such as rack3:spine0")
+        raise click.BadParameter(f"{link!r} is not a link such as rack3:spine0")
     return [name] if one_way else [name, f"{destination}>{source}"]
 
 

@@ -4,30 +4,29 @@ import re
 from pathlib import Path
 from typing import Annotated
 
-import typer
+import click
 
+from hocket.cli.signatures import Argument, Option
 from hocket.model import hostlist
 from hocket.model.api import StateFilter
 from hocket.model.errors import HocketError
 
 SiteFolder = Annotated[
     Path | None,
-    typer.Option(
-        "--site", help="The site folder. By default $HOCKET_SITE, ~/.hocket or /etc/hocket."
-    ),
+    Option("--site", help="The site folder. By default $HOCKET_SITE, ~/.hocket or /etc/hocket."),
 ]
 JobId = Annotated[
     str,
-    typer.Argument(metavar="JOB", help="The number that `submit` printed, or 12_3 for an element."),
+    Argument(metavar="JOB", help="The number that `submit` printed, or 12_3 for an element."),
 ]
-JobIds = Annotated[list[str], typer.Argument(metavar="JOB", help="One or more job numbers.")]
+JobIds = Annotated[list[str], Argument(metavar="JOB", help="One or more job numbers.")]
 
 ByState = Annotated[
-    StateFilter | None, typer.Option(help="Only jobs in this state. Pending is queued or held.")
+    StateFilter | None, Option(help="Only jobs in this state. Pending is queued or held.")
 ]
-ByName = Annotated[str | None, typer.Option(help="Only jobs of this name.")]
-ByUser = Annotated[str | None, typer.Option(help="Only this user's.")]
-ByTenant = Annotated[str | None, typer.Option(help="Only this tenant's.")]
+ByName = Annotated[str | None, Option(help="Only jobs of this name.")]
+ByUser = Annotated[str | None, Option(help="Only this user's.")]
+ByTenant = Annotated[str | None, Option(help="Only this tenant's.")]
 
 _UNIT_S = {"d": 86_400, "h": 3600, "m": 60, "s": 1}
 _UNIT_GIB = {"K": 1 / 1024**2, "M": 1 / 1024, "G": 1.0, "T": 1024.0}
@@ -45,14 +44,14 @@ def duration_s(text: str) -> float:
     if clock := re.fullmatch(_SLURM, text):
         parts = zip(clock.groups(), _UNIT_S.values(), strict=True)
         return sum(float(amount or 0) * unit_s for amount, unit_s in parts)
-    raise typer.BadParameter(f"{text!r} is not a duration such as 90s, 30m, 1d12h or 04:30:00")
+    raise click.BadParameter(f"{text!r} is not a duration such as 90s, 30m, 1d12h or 04:30:00")
 
 
 def size_gib(text: str) -> float:
     """Parses an amount of memory. A bare number is refused, since tools differ on its unit."""
     if size := re.fullmatch(r"(\d+(?:\.\d+)?)([KMGT])(?:I?B)?", text.upper()):
         return float(size[1]) * _UNIT_GIB[size[2]]
-    raise typer.BadParameter(f"{text!r} is not an amount of memory such as 500M, 64G or 1.5T")
+    raise click.BadParameter(f"{text!r} is not an amount of memory such as 500M, 64G or 1.5T")
 
 
 def host_names(*lists: str) -> list[str]:

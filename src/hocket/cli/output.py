@@ -13,14 +13,15 @@ from contextlib import contextmanager, suppress
 from functools import cache, lru_cache
 from typing import Annotated
 
+import click
 import msgspec
-import typer
 
+from hocket.cli.signatures import Option
 from hocket.model.api import Done
 from hocket.model.errors import complain
 from hocket.model.words import printable
 
-AsJson = Annotated[bool, typer.Option("--json", help="Print JSON, for scripts.")]
+AsJson = Annotated[bool, Option("--json", help="Print JSON, for scripts.")]
 
 NOTHING = "-"
 
@@ -32,7 +33,7 @@ _COLOURS = {
 }
 _COLOUR_OF = {state: colour for colour, states in _COLOURS.items() for state in states}
 _COLOURED = re.compile(
-    f"({'|'.join(re.escape(typer.style(state, fg=fg)) for state, fg in _COLOUR_OF.items())})"
+    f"({'|'.join(re.escape(click.style(state, fg=fg)) for state, fg in _COLOUR_OF.items())})"
 )
 _BEYOND_ASCII = re.compile(r"[^\x00-\x7e]")
 
@@ -40,7 +41,7 @@ _BEYOND_ASCII = re.compile(r"[^\x00-\x7e]")
 def print_json(value: object) -> None:
     """Prints one line of JSON, so that a command with several answers prints JSON Lines."""
     text = msgspec.json.format(msgspec.json.encode(value), indent=2 * sys.stdout.isatty()).decode()
-    typer.echo(_BEYOND_ASCII.sub(_safe_in_json, text))
+    click.echo(_BEYOND_ASCII.sub(_safe_in_json, text))
 
 
 def print_table(
@@ -50,7 +51,7 @@ def print_table(
     cells = [[_cell(value) for value in row] for row in rows]
     dull = {header.index(title): value for title, value in (usual or {}).items()}
     hidden = {at for at, value in dull.items() if all(row[at] == value for row in cells)}
-    titles = [typer.style(title.upper(), bold=True) for title in header]
+    titles = [click.style(title.upper(), bold=True) for title in header]
     _print_columns(
         [[c for at, c in enumerate(row) if at not in hidden] for row in (titles, *cells)]
     )
@@ -60,7 +61,7 @@ def print_fields(fields: Mapping[str, object]) -> None:
     """Each field that has a value, beside its name."""
     _print_columns(
         [
-            ["" if at else typer.style(name, bold=True), _safe(line)]
+            ["" if at else click.style(name, bold=True), _safe(line)]
             for name, value in fields.items()
             if value
             for at, line in enumerate(str(value).rstrip("\n").split("\n"))
@@ -70,11 +71,11 @@ def print_fields(fields: Mapping[str, object]) -> None:
 
 @cache
 def coloured(state: str) -> str:
-    return typer.style(state, fg=_COLOUR_OF[state]) if state in _COLOUR_OF else state
+    return click.style(state, fg=_COLOUR_OF[state]) if state in _COLOUR_OF else state
 
 
 def say(message: str, err: bool = False) -> None:
-    typer.echo("\n".join(map(printable, message.split("\n"))), err=err)
+    click.echo("\n".join(map(printable, message.split("\n"))), err=err)
 
 
 def note(message: str) -> None:
@@ -129,4 +130,4 @@ def _print_columns(rows: Sequence[Sequence[str]]) -> None:
         ).rstrip()
         for row in rows
     )
-    typer.echo("\n".join(lines))
+    click.echo("\n".join(lines))

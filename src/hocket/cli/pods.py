@@ -5,10 +5,10 @@ from pathlib import Path
 from typing import Annotated
 
 import msgspec
-from typer import Argument, Option
 
 from hocket.cli.options import SiteFolder, host_names
 from hocket.cli.output import AsJson, note, print_json, print_table, tell_of
+from hocket.cli.signatures import Argument, Option
 from hocket.client import Client
 from hocket.model import routes, words
 from hocket.model.api import ClusterView, PodSettings

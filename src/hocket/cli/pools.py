@@ -4,10 +4,10 @@ from collections.abc import Sequence
 from typing import Annotated, Any
 
 import msgspec
-from typer import Argument, Option
 
 from hocket.cli.options import SiteFolder, duration_s
 from hocket.cli.output import AsJson, print_json, print_table, tell_of
+from hocket.cli.signatures import Argument, Option
 from hocket.client import Client
 from hocket.model import routes, words
 from hocket.model.api import PoolSettings

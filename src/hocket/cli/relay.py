@@ -3,9 +3,8 @@
 import resource
 from typing import Annotated
 
-import typer
-
 from hocket.cli.options import SiteFolder
+from hocket.cli.signatures import Option
 from hocket.model.errors import HocketError
 from hocket.site.config import find_site
 from hocket.site.identity import Identity
@@ -16,9 +15,7 @@ def relay(
     site: SiteFolder = None,
     relay: Annotated[
         int | None,
-        typer.Option(
-            min=0, help="Its place in site.toml. By default the one with credentials here."
-        ),
+        Option(min=0, help="Its place in site.toml. By default the one with credentials here."),
     ] = None,
 ) -> None:
     """Run a relay, which holds agents' connections on a very large site."""

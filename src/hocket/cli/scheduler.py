@@ -4,9 +4,8 @@ import resource
 from pathlib import Path
 from typing import Annotated
 
-import typer
-
 from hocket.cli.options import SiteFolder
+from hocket.cli.signatures import Option
 from hocket.model.errors import HocketError
 from hocket.model.planning import Policy
 from hocket.site.config import find_site
@@ -18,27 +17,23 @@ def scheduler(
     site: SiteFolder = None,
     replica: Annotated[
         int | None,
-        typer.Option(
-            min=0, help="Its place in site.toml. By default the one with credentials here."
-        ),
+        Option(min=0, help="Its place in site.toml. By default the one with credentials here."),
     ] = None,
-    data: Annotated[Path, typer.Option(help="The folder for its member of the store.")] = Path(
+    data: Annotated[Path, Option(help="The folder for its member of the store.")] = Path(
         "/var/lib/hocket/scheduler"
     ),
-    policy: Annotated[Policy, typer.Option(help="How it plans when it leads.")] = "hocket",
+    policy: Annotated[Policy, Option(help="How it plans when it leads.")] = "hocket",
     # With this a replica's restart spares its member a new join, which copies the whole store. The
     # time saved was not measured. It is off so that stopping a replica by hand leaves no process
     # behind. Turn it on under a service manager, as deploy/hocket-scheduler.service does. See
     # journal/never-restart-from-a-disk.md.
     keep_store: Annotated[
         bool,
-        typer.Option("--keep-store", help="Leave its member of the store running when it stops."),
+        Option("--keep-store", help="Leave its member of the store running when it stops."),
     ] = False,
     store_quota_gib: Annotated[
         int,
-        typer.Option(
-            min=2, max=8, help="How large its member of the store may grow, once restarted."
-        ),
+        Option(min=2, max=8, help="How large its member of the store may grow, once restarted."),
     ] = 2,
 ) -> None:
     """Run a replica of the scheduler, and beside it a member of the store."""

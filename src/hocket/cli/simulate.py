@@ -6,10 +6,11 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar, cast, get_args
 
-import typer
+import click
 from msgspec import Struct, structs
 
 from hocket.cli.output import AsJson, note, print_fields, print_json, print_table
+from hocket.cli.signatures import Argument, Option
 from hocket.model.cluster import Routing
 from hocket.sim import DEFAULT_STRIDE, SimulatedPolicy
 from hocket.sim.presets import PRESETS
@@ -24,31 +25,27 @@ Settings = TypeVar("Settings", bound=Struct)
 COMPARED: list[SimulatedPolicy] = ["hocket", "hocket-no-stops", "hocket-untimed"]
 
 WorkloadFolder = Annotated[
-    Path, typer.Argument(metavar="WORKLOAD", help="A folder with cluster.toml and jobs.jsonl.")
+    Path, Argument(metavar="WORKLOAD", help="A folder with cluster.toml and jobs.jsonl.")
 ]
-Seed = Annotated[int, typer.Option(min=0, help="The same seed gives the same result.")]
+Seed = Annotated[int, Option(min=0, help="The same seed gives the same result.")]
 Stride = Annotated[
-    int, typer.Option(min=1, help="Real loops that each simulated loop stands for. 1 is exact.")
+    int, Option(min=1, help="Real loops that each simulated loop stands for. 1 is exact.")
 ]
-Stops = Annotated[bool, typer.Option(help="Whether jobs that can checkpoint may be stopped.")]
+Stops = Annotated[bool, Option(help="Whether jobs that can checkpoint may be stopped.")]
 CheckpointS = Annotated[
-    float | None, typer.Option(min=0, help="Seconds to save, and to load, in place of each job's.")
+    float | None, Option(min=0, help="Seconds to save, and to load, in place of each job's.")
 ]
 DrawFaults = Annotated[
     bool,
-    typer.Option(
-        "--draw-faults", help="Draw hardware faults from --seed, in place of faults.jsonl."
-    ),
+    Option("--draw-faults", help="Draw hardware faults from --seed, in place of faults.jsonl."),
 ]
 
 
 def simulate(
     folder: WorkloadFolder,
-    out: Annotated[
-        Path | None, typer.Option(help="A folder for events.jsonl and summary.json.")
-    ] = None,
+    out: Annotated[Path | None, Option(help="A folder for events.jsonl and summary.json.")] = None,
     name: Annotated[
-        str, typer.Option("--policy", help="Who decides: hocket, best-fit, tidy+flows+ranges, ...")
+        str, Option("--policy", help="Who decides: hocket, best-fit, tidy+flows+ranges, ...")
     ] = "hocket",
     seed: Seed = 0,
     stride: Stride = DEFAULT_STRIDE,
@@ -84,13 +81,13 @@ def simulate(
 
 def compare(
     folder: WorkloadFolder,
-    out: Annotated[Path, typer.Option(help="The HTML report.")] = Path("comparison.html"),
+    out: Annotated[Path, Option(help="The HTML report.")] = Path("comparison.html"),
     policies: Annotated[
         list[str] | None,
-        typer.Option("--policy", help="Repeat it for each.", show_default=", ".join(COMPARED)),
+        Option("--policy", help="Repeat it for each.", show_default=", ".join(COMPARED)),
     ] = None,
-    seeds: Annotated[int, typer.Option(min=1, max=100, help="Runs of each policy.")] = 5,
-    seed: Annotated[int, typer.Option(min=0, help="The first run's.")] = 0,
+    seeds: Annotated[int, Option(min=1, max=100, help="Runs of each policy.")] = 5,
+    seed: Annotated[int, Option(min=0, help="The first run's.")] = 0,
     stride: Stride = DEFAULT_STRIDE,
     stops: Stops = True,
     checkpoint_s: CheckpointS = None,
@@ -133,9 +130,9 @@ def compare(
 
 def score(
     folder: WorkloadFolder,
-    log: Annotated[Path, typer.Argument(metavar="EVENTS", help="A run's events.jsonl.")],
-    from_s: Annotated[float | None, typer.Option(min=0, help="Measure from then.")] = None,
-    to_s: Annotated[float | None, typer.Option(min=0, help="Measure until then.")] = None,
+    log: Annotated[Path, Argument(metavar="EVENTS", help="A run's events.jsonl.")],
+    from_s: Annotated[float | None, Option(min=0, help="Measure from then.")] = None,
+    to_s: Annotated[float | None, Option(min=0, help="Measure until then.")] = None,
     seed: Seed = 0,
     checkpoint_s: CheckpointS = None,
     draw_faults: DrawFaults = False,
@@ -147,7 +144,7 @@ def score(
     loaded = _load(folder, True, checkpoint_s, seed if draw_faults else None)
     loaded = _with(loaded, from_s=from_s, to_s=to_s)
     if loaded.to_s <= loaded.from_s:
-        raise typer.BadParameter("the window must end after it begins")
+        raise click.BadParameter("the window must end after it begins")
     with _progress("replay") as show:
         result = replay(loaded, read_events(log), seed=seed, on_progress=show)
     if as_json:
@@ -159,22 +156,20 @@ def score(
 
 
 def workload(
-    preset: Annotated[
-        str, typer.Argument(help=f"`random`, `teams`, or one of {', '.join(PRESETS)}.")
-    ],
-    out: Annotated[Path, typer.Option(help="A folder for cluster.toml and jobs.jsonl.")],
+    preset: Annotated[str, Argument(help=f"`random`, `teams`, or one of {', '.join(PRESETS)}.")],
+    out: Annotated[Path, Option(help="A folder for cluster.toml and jobs.jsonl.")],
     seed: Seed = 0,
-    racks: Annotated[int | None, typer.Option(min=1, max=10_000)] = None,
-    servers_per_rack: Annotated[int | None, typer.Option(min=1, max=1000)] = None,
-    spines: Annotated[int | None, typer.Option(min=1, max=256)] = None,
-    oversubscription: Annotated[float | None, typer.Option(min=0.01)] = None,
+    racks: Annotated[int | None, Option(min=1, max=10_000)] = None,
+    servers_per_rack: Annotated[int | None, Option(min=1, max=1000)] = None,
+    spines: Annotated[int | None, Option(min=1, max=256)] = None,
+    oversubscription: Annotated[float | None, Option(min=0.01)] = None,
     routing: Routing | None = None,
-    flows_per_pair: Annotated[int | None, typer.Option(min=1, max=64)] = None,
+    flows_per_pair: Annotated[int | None, Option(min=1, max=64)] = None,
     load: Annotated[
-        float | None, typer.Option(min=0.01, max=100, help="Work offered, over capacity.")
+        float | None, Option(min=0.01, max=100, help="Work offered, over capacity.")
     ] = None,
     hours: Annotated[
-        float | None, typer.Option(min=0.01, max=10_000, help="The measured window's length.")
+        float | None, Option(min=0.01, max=10_000, help="The measured window's length.")
     ] = None,
 ) -> None:
     """Make a workload from a preset. The options override it."""
@@ -184,7 +179,7 @@ def workload(
     from hocket.sim.workload import save_workload
 
     if preset not in (*PRESETS, "random", "teams"):
-        raise typer.BadParameter(f"{preset} is not a preset; there are {', '.join(PRESETS)}")
+        raise click.BadParameter(f"{preset} is not a preset; there are {', '.join(PRESETS)}")
     chosen = _with(
         PRESETS.get(preset) or (team_preset if preset == "teams" else random_preset)(seed),
         racks=racks,
@@ -205,7 +200,7 @@ def faults(
     folder: WorkloadFolder,
     seed: Seed = 0,
     rate: Annotated[
-        float, typer.Option(min=0.01, max=1000, help="Times the usual 4 in 1,000 server-days.")
+        float, Option(min=0.01, max=1000, help="Times the usual 4 in 1,000 server-days.")
     ] = 1.0,
 ) -> None:
     """Draw hardware faults for a workload, and write them to its faults.jsonl."""
@@ -215,7 +210,7 @@ def faults(
     from hocket.sim.workload import load_workload
 
     if (path := plain_or_gzipped(folder / FAULTS_FILE)).exists():
-        raise typer.BadParameter(f"{path} exists; remove it to draw new faults")
+        raise click.BadParameter(f"{path} exists; remove it to draw new faults")
     loaded = load_workload(folder, gets_faults=True)
     write_lines(path, drawn := draw_faults(loaded.cluster, loaded.to_s, seed, rate))
     note(f"Wrote {len(drawn):,} faults to {path}.")
@@ -225,7 +220,7 @@ def _policy(name: str) -> SimulatedPolicy:
     from hocket.sim.policies import without_levers
 
     if without_levers(name) not in (known := get_args(SimulatedPolicy)):
-        raise typer.BadParameter(f"{name} is not a policy; there are {', '.join(known)}")
+        raise click.BadParameter(f"{name} is not a policy; there are {', '.join(known)}")
     return cast(SimulatedPolicy, name)
 
 
@@ -269,12 +264,12 @@ def _print_comparison(compared: "Comparison", caveat: str) -> None:
     from hocket.sim.conclusion import COLUMNS, conclusion, fault_rows, rows, terms
 
     if opening := f"{conclusion(compared)} {caveat}".strip():
-        typer.echo(textwrap.fill(opening, 100, break_on_hyphens=False) + "\n")
+        click.echo(textwrap.fill(opening, 100, break_on_hyphens=False) + "\n")
     print_table(["policy", *COLUMNS], rows(compared))
-    typer.echo()
+    click.echo()
     print_fields(terms(compared))
     if costs := fault_rows(compared):
-        typer.echo()
+        click.echo()
         print_table(["faults", *compared.standings], costs)
 
 
@@ -297,14 +292,14 @@ def _print_score(score: "Score", **more: str) -> None:
     if loans := score.loans:
         print_fields({"borrowed": f"{loans.borrowed:.2%}, with {loans.evictions:,} evictions"})
     if score.faults:
-        typer.echo()
+        click.echo()
         print_fields(score.faults.in_words())
     waits = {"all jobs": score.wait} | {
         f"{kind}: {group}": wait
         for kind in (*GUARDED, *OWNERS_GUARDED)
         for group, wait in score.waits.get(kind, {}).items()
     }
-    typer.echo()
+    click.echo()
     print_table(
         ["wait", "jobs", "mean", "p99"],
         [

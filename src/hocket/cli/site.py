@@ -5,11 +5,11 @@ import socket
 from pathlib import Path
 from typing import Annotated, Literal
 
-import typer
-from typer import Argument, Option
+import click
 
 from hocket.cli.options import SiteFolder, host_names
 from hocket.cli.output import note
+from hocket.cli.signatures import Argument, Option
 from hocket.client import Client
 from hocket.client.errors import Refused, Unavailable
 from hocket.client.timeouts import CONNECT_WITHIN_S, WITHIN_S
@@ -115,9 +115,9 @@ def issue(
         note_stays(found, [identity.number for identity in identities])
     for identity in identities:
         if out:
-            typer.echo(export_site(found, identity, out / str(identity)).folder)
+            click.echo(export_site(found, identity, out / str(identity)).folder)
         else:
-            typer.echo(found.credentials_file(identity))
+            click.echo(found.credentials_file(identity))
 
 
 def revoke(

@@ -3,8 +3,9 @@
 from pathlib import Path
 from typing import Annotated
 
-import typer
+import click
 
+from hocket.cli.signatures import Argument
 from hocket.model import words
 from hocket.model.errors import HocketError
 from hocket.site.slurm_commands import command_links
@@ -12,7 +13,7 @@ from hocket.site.slurm_commands import command_links
 
 def slurm_commands(
     folder: Annotated[
-        Path | None, typer.Argument(help="A folder on your PATH. By default, that of `hocket`.")
+        Path | None, Argument(help="A folder on your PATH. By default, that of `hocket`.")
     ] = None,
 ) -> None:
     """Add sbatch, srun, sacct, scancel and scontrol, as submitit and Hydra need."""
@@ -27,6 +28,6 @@ def slurm_commands(
         link.parent.mkdir(parents=True, exist_ok=True)
         link.unlink(missing_ok=True)
         link.symlink_to(target)
-    typer.echo(
+    click.echo(
         f"{words.listing([each.name for each in links], most=len(links))} are in {link.parent}."
     )

@@ -5,13 +5,13 @@ import os
 from pathlib import Path
 from typing import Annotated, Any, NoReturn
 
+import click
 import msgspec
-import typer
-from typer import Option
 
 from hocket.cli import submit
 from hocket.cli.options import JobId, SiteFolder
 from hocket.cli.output import note
+from hocket.cli.signatures import Argument, Option
 from hocket.client import Client
 from hocket.client.attach import attach, await_start, own_window, why_it_ended
 from hocket.client.errors import naming_the_key, submitted
@@ -30,7 +30,7 @@ SHARED_OPTIONS = {
 
 Command = Annotated[
     list[str] | None,
-    typer.Argument(metavar="COMMAND", help="What to run. By default, your $SHELL."),
+    Argument(metavar="COMMAND", help="What to run. By default, your $SHELL."),
 ]
 Terminal = Annotated[
     bool | None,
@@ -138,4 +138,4 @@ def _await_shell(client: Client, job: str) -> Step:
 def _exit(client: Client, job: str, code: int, wait_s: float) -> NoReturn:
     if reason := why_it_ended(client, job, code, wait_s):
         note(f"Job {job} has ended, because {reason}.")
-    raise typer.Exit(code)
+    raise click.exceptions.Exit(code)

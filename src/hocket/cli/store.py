@@ -6,10 +6,11 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
 
-import typer
+import click
 
 from hocket.cli.options import SiteFolder
 from hocket.cli.output import AsJson, after_a_change, print_json, print_table
+from hocket.cli.signatures import Group, Option
 from hocket.model.errors import HocketError
 from hocket.site.config import find_site
 
@@ -18,17 +19,17 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
-Yes = Annotated[bool, typer.Option("--yes", "-y", help="Do not ask first.")]
+Yes = Annotated[bool, Option("--yes", "-y", help="Do not ask first.")]
 HELD = "Jobs that may already have run are held: see `hocket jobs --state held`."
 VOUCHING = (
     "You vouch that no running replica's disk has been put back from a snapshot or a copy, or has "
     "lost synced writes. If one has, acknowledged jobs may be lost or run twice."
 )
 
-store = typer.Typer(help="Create, back up, restore and recover the store, on a replica's machine.")
+store = Group(help="Create, back up, restore and recover the store, on a replica's machine.")
 
 
-@store.command()
+@store.subcommand()
 def status(site: SiteFolder = None, as_json: AsJson = False) -> None:
     """Show what each member is doing, or waiting for."""
     members = _run(site, lambda operator: operator.members())
@@ -42,15 +43,15 @@ def status(site: SiteFolder = None, as_json: AsJson = False) -> None:
     print_table(["replica", "state", "generation", "index", "MiB", "note"], rows)
 
 
-@store.command()
+@store.subcommand()
 def create(site: SiteFolder = None) -> None:
     """Make a new site's empty store, once every replica is running."""
     _run(site, lambda operator: operator.create())
     with after_a_change():
-        typer.echo("The store is running.")
+        click.echo("The store is running.")
 
 
-@store.command()
+@store.subcommand()
 def backup(file: Path, site: SiteFolder = None) -> None:
     """Save every job and setting, and the history, to a file, while the cluster runs."""
     from hocket.scheduler.backup import back_up
@@ -61,20 +62,20 @@ def backup(file: Path, site: SiteFolder = None) -> None:
         raise HocketError(f"{file} is a folder; name a file")
     lacks = _run(site, lambda operator: back_up(operator, file))
     with after_a_change():
-        typer.echo(
+        click.echo(
             f"Saved and checked {file}. It holds users' commands. Their environments are sealed "
             f"with {find_site(site).token_key_file}, which is in no backup. Keep a copy of that "
             "file in another safe place, since restored jobs are held without it."
         )
         for what in lacks:
-            typer.echo(f"It lacks {what}.", err=True)
+            click.echo(f"It lacks {what}.", err=True)
 
 
-@store.command()
+@store.subcommand()
 def restore(
     file: Path,
     replica: Annotated[
-        int | None, typer.Option(help="This machine's. By default the one with credentials here.")
+        int | None, Option(help="This machine's. By default the one with credentials here.")
     ] = None,
     yes: Yes = False,
     site: SiteFolder = None,
@@ -86,44 +87,44 @@ def restore(
     _confirm("Jobs submitted since the backup will be forgotten.", absent, yes)
     _run(site, lambda operator: backup.restore(operator, file, absent), replica)
     with after_a_change():
-        typer.echo(f"The store is restored. {HELD}")
+        click.echo(f"The store is restored. {HELD}")
 
 
-@store.command()
+@store.subcommand()
 def restore_history(file: Path, site: SiteFolder = None) -> None:
     """Give the replicas what they lack of a backup's history. Nothing is forgotten."""
     from hocket.scheduler import backup
 
     _run(site, lambda operator: backup.restore_history(operator, file))
     with after_a_change():
-        typer.echo("The history is whole.")
+        click.echo("The history is whole.")
 
 
-@store.command()
+@store.subcommand()
 def vouch(yes: Yes = False, site: SiteFolder = None) -> None:
     """Declare that the running replicas' disks are intact, and go on without the missing ones."""
     _run(site, lambda operator: operator.check_vouching())
     _confirm(VOUCHING, frozenset(), yes)
     _run(site, lambda operator: operator.vouch())
     with after_a_change():
-        typer.echo(
+        click.echo(
             "The store is running, and no job is held. Missing replicas rejoin when they start."
         )
 
 
-@store.command()
+@store.subcommand()
 def recover(yes: Yes = False, site: SiteFolder = None) -> None:
     """Go on from the best disk that is left, when you cannot vouch for the disks."""
     absent = _run(site, lambda operator: operator.absent())
     _confirm("The last few acknowledged jobs may be lost.", absent, yes)
     _run(site, lambda operator: operator.recover(absent))
     with after_a_change():
-        typer.echo(f"The store is running. {HELD}")
+        click.echo(f"The store is running. {HELD}")
 
 
-@store.command()
+@store.subcommand()
 def stop(
-    data: Annotated[Path, typer.Option(help="The replica's data folder.")],
+    data: Annotated[Path, Option(help="The replica's data folder.")],
 ) -> None:
     """End a member that a stopped replica has left running."""
     from hocket.store.opening import stop_member
@@ -139,7 +140,7 @@ def _confirm(warning: str, absent: frozenset[int], yes: bool) -> None:
     if not yes and not sys.stdin.isatty():
         raise HocketError(f"nothing was done. {warning} Add --yes to go on.")
     if not yes:
-        typer.confirm(f"{warning} Go on?", abort=True)
+        click.confirm(f"{warning} Go on?", abort=True)
 
 
 def _run(

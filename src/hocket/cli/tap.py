@@ -2,10 +2,11 @@
 
 from typing import Annotated, Literal
 
-import typer
+import click
 
 from hocket.cli.options import SiteFolder
 from hocket.cli.output import AsJson, print_json, print_table, tell_of
+from hocket.cli.signatures import Argument
 from hocket.client import Client
 from hocket.model import dates
 from hocket.model.tap import library_name
@@ -15,7 +16,7 @@ from hocket.model.tap_api import RecordedTrial
 def tap(
     setting: Annotated[
         Literal["off", "watch", "hold"] | None,
-        typer.Argument(help="`hold` also watches. With none, show the setting and the trials."),
+        Argument(help="`hold` also watches. With none, show the setting and the trials."),
     ] = None,
     site: SiteFolder = None,
     as_json: AsJson = False,
@@ -31,7 +32,7 @@ def tap(
         elif as_json:
             print_json(client.tap())
         else:
-            typer.echo((found := client.tap()).in_words)
+            click.echo((found := client.tap()).in_words)
             if found.trials:
                 print_table(["library", "tried", "by", "job", "result"], map(_row, found.trials))
 

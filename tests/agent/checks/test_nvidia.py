@@ -1,7 +1,7 @@
 """`hocket check-nvidia` fails whatever the driver calls unfit, and passes a sound GPU."""
 
+import click
 import pytest
-import typer
 
 from hocket.cli.checks import check_nvidia
 from tests.agent.fake_nvidia import report
@@ -16,7 +16,7 @@ def check(nvidia, capsys):
 
     def check(output, code=0):
         nvidia.says(output, code)
-        with pytest.raises(typer.Exit) as exit:
+        with pytest.raises(click.exceptions.Exit) as exit:
             check_nvidia(2)
         return exit.value.exit_code, capsys.readouterr().out.strip()
 
