@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import re
 import resource
 import select
 import stat
@@ -14,7 +15,7 @@ from pathlib import Path
 from hocket.agent.shim import step_files
 from hocket.agent.shim.output_files import TASK_FILES_VARIABLE, file_behind, packed
 from hocket.agent.shim.process_tree import read_process
-from hocket.model import file_patterns, patterns
+from hocket.model import file_patterns
 from hocket.model.errors import HocketError
 from hocket.slurm.options import Options
 
@@ -23,7 +24,7 @@ LONGEST_LINE_BYTES = 1 << 20
 _STDOUT, _STDERR = 1, 2
 _LOCK = struct.Struct("h22xi4x")  # its type, and who has it
 _TURN_POLL_S = 0.002
-_PIECE = patterns.lazy(rb"(?s).{0,%d}\n|[^\n]+\n?" % (select.PIPE_BUF - 1))
+_PIECE = re.compile(rb"(?s).{0,%d}\n|[^\n]+\n?" % (select.PIPE_BUF - 1))
 
 
 def say(line: str) -> None:
