@@ -5,12 +5,12 @@ import webbrowser
 from collections.abc import Mapping
 from typing import Annotated, Any
 
-import typer
-from typer import Option
+import click
 
 from hocket.cli.options import SiteFolder, duration_s
 from hocket.cli.output import AsJson, coloured, note, print_fields, print_json, print_table
 from hocket.cli.pools import print_pools
+from hocket.cli.signatures import Option
 from hocket.client import Client
 from hocket.model import routes, words
 from hocket.model.api import ClusterView, ReplicaView, ServerState, ServerView, TokenRequest, Usage
@@ -29,15 +29,15 @@ def cluster(site: SiteFolder = None, as_json: AsJson = False) -> None:
         return
     print_fields(_summary(view))
     if len(view.pools) > 1:
-        typer.echo()
+        click.echo()
         print_pools(view.pools)
-    typer.echo()
+    click.echo()
     print_table(
         ["replica", "role", "position", "agents"],
         [[each.name, _role(each), each.position, each.agents] for each in view.replicas],
     )
     if view.relays:
-        typer.echo()
+        click.echo()
         rows = [[each.name, each.home or "unreachable", each.agents] for each in view.relays]
         print_table(["relay", "at", "agents"], rows)
 
@@ -67,10 +67,10 @@ def servers(
 
 def usage(
     since: Annotated[
-        str | None, typer.Option(metavar="DATE", help="From this on, such as 2026-03-01.")
+        str | None, Option(metavar="DATE", help="From this on, such as 2026-03-01.")
     ] = None,
     until: Annotated[
-        str | None, typer.Option(metavar="DATE", help="Up to this. A day stands for its beginning.")
+        str | None, Option(metavar="DATE", help="Up to this. A day stands for its beginning.")
     ] = None,
     site: SiteFolder = None,
     as_json: AsJson = False,
@@ -103,13 +103,13 @@ def usage(
     note("Time lost to the network is counted only for jobs whose loops were measured.")
     _print_loans(used)
     if used.quotas:
-        typer.echo()
+        click.echo()
         print_table(["tenant", "quota"], sorted(used.quotas.items()))
     if used.priority_limits:
-        typer.echo()
+        click.echo()
         print_table(["tenant", "priority-limit"], sorted(used.priority_limits.items()))
     if used.members:
-        typer.echo()
+        click.echo()
         print_table(["tenant", "members"], [(t, " ".join(u)) for t, u in used.members.items()])
 
 
@@ -117,7 +117,7 @@ def _print_loans(used: Usage) -> None:
     if rows := [
         it for it in used.rows if it.borrowed_accelerator_hours or it.borrowed_accelerators
     ]:
-        typer.echo()
+        click.echo()
         print_table(
             ["tenant", "user", "borrowed-hours", "evictions", "lost-to-evictions", "borrowed-now"],
             [
@@ -134,7 +134,7 @@ def _print_loans(used: Usage) -> None:
         )
         note("What is borrowed is part of the first table, but counts against no quota.")
     if used.borrow_limits:
-        typer.echo()
+        click.echo()
         print_table(["tenant", "borrow-limit"], sorted(used.borrow_limits.items()))
     if used.borrow_qos:
         note(f"A batch script borrows with --qos={' or '.join(used.borrow_qos)}.")
@@ -152,7 +152,7 @@ def dashboard(
     if as_json:
         print_json({"url": url})
     else:
-        typer.echo(url)
+        click.echo(url)
         note("Keep this link to yourself: it signs you in.")
         authority = find_site(site).browser_ca_file
         note(f"A browser will warn of the certificate until you import {authority}.")
@@ -177,7 +177,7 @@ def token(
     if as_json:
         print_json(answer)
     else:
-        typer.echo(answer.token)
+        click.echo(answer.token)
 
 
 def _summary(view: ClusterView) -> dict[str, object]:
