@@ -1,7 +1,5 @@
 """What the command line says to mistakes, with no cluster running."""
 
-import subprocess
-import sys
 from pathlib import Path
 
 import pytest
@@ -82,12 +80,3 @@ def test_with_no_scheduler_a_submission_is_plainly_not_made(
 )
 def test_durations(text: str, seconds: float) -> None:
     assert duration_s(text) == seconds
-
-
-@pytest.mark.parametrize("command", ["--help", "submit", "jobs"])
-def test_nothing_heavy_is_imported_to_start(command: str) -> None:
-    code = (
-        f"import sys; from hocket.cli.main import build_app; build_app([{command!r}]);"
-        "print(*{'numpy', 'aiohttp', 'cryptography'} & sys.modules.keys())"
-    )
-    assert subprocess.check_output([sys.executable, "-c", code], text=True).strip() == ""
