@@ -13,7 +13,7 @@ from hocket.agent.core.events import Audit, AuditedLaunch
 from hocket.model import api, routes
 from hocket.model.plan import Plan, Turns
 from hocket.model.spec import JobSpec
-from hocket.scheduler.api.job_lists import summary
+from hocket.scheduler.api.job_summaries import summary
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 from tests.faults import records as checked

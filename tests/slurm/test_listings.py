@@ -8,7 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.client import Client
-from hocket.model.api import JobSummary, ServerView
+from hocket.model.api import FINISHED, JobSummary, ServerView
+from hocket.model.listings import JobRows, ServerGroup, ServerGroups
 from hocket.slurm.main import run
 
 HOUR_S = 3600
@@ -25,6 +26,9 @@ RUNNING = replace(JOB, job="2", state="running", exit_code=None, finished_s=None
 def site(monkeypatch):
     site = Mock()
     site.all_jobs.return_value = [JOB, RUNNING]
+    site.call.side_effect = lambda route, query: JobRows(
+        [job for job in site.all_jobs.return_value if job.state not in FINISHED], None
+    )
     monkeypatch.setattr(Client, "for_site", lambda: nullcontext(site))
     return site
 
@@ -131,8 +135,8 @@ def test_sinfo_cuts_no_name_unasked(lines, site):
         pool=pool.name,
         address="gpu001.rack1.example.org",
     )
-    site.pools.return_value, site.servers.return_value = [pool], [server]
-    site.calendar.return_value = []
+    group = ServerGroup(server, 1, server.address, names=server.name, numbers="0")
+    site.call.side_effect = lambda route, query: ServerGroups([pool], [group])
     assert lines("sinfo -hN")[0].split() == [server.address, "1", f"{pool.name}*", "idle"]
     assert lines("sinfo -h", SINFO_PARTITION="cpu") == lines("sinfo -h --states=") == []
 
@@ -146,7 +150,7 @@ def test_squeue_joins_only_the_waiting_elements_that_look_alike(lines, site):
         replace(waiting, job="3_3"),
         replace(waiting, job="3_4", time_limit_s=120),
     ]
-    assert lines("squeue -h -o %i|%r|%l") == [
+    assert lines("squeue -h -t all -o %i|%r|%l") == [
         "3_[1,3]|Priority|1:00",
         "3_2|JobHeldUser|1:00",
         "3_4|Priority|2:00",

@@ -5,7 +5,7 @@ import pytest
 from hocket.model.messages import Exit
 from hocket.model.planning import Standing
 from hocket.model.spec import JobSpec
-from hocket.scheduler.api.job_lists import summary
+from hocket.scheduler.api.job_summaries import summary
 from hocket.scheduler.core.state import commands
 from hocket.slurm import job_words
 from tests.scheduler.core.driver import Driver

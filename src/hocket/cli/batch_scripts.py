@@ -52,7 +52,7 @@ def script_fields(given: dict[str, Any], site: Path | None) -> dict[str, Any]:
     options = options_of(script, {})
     options |= {name: given[field] for field, name in _SLURM_NAMES.items() if field in given}
     with Client.for_site(site) as client:
-        pools = client.cluster().pools
+        pools = client.pools()
     options = with_sizes(options, given, pools)
     if given.get("min_accelerators") and "ntasks" in options:
         raise HocketError("with a range of sizes, use --ntasks-per-node in place of --ntasks")

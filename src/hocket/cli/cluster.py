@@ -16,6 +16,7 @@ from hocket.model import routes, words
 from hocket.model.api import ClusterView, ReplicaView, ServerState, ServerView, TokenRequest, Usage
 from hocket.model.cluster import EARLY_STOP_S
 from hocket.model.dates import parse_period
+from hocket.model.listings import ServerQuery
 from hocket.model.pool import DEFAULT_POOL
 from hocket.site.config import find_site
 
@@ -52,12 +53,7 @@ def servers(
 ) -> None:
     """List servers, with their state and their jobs."""
     with Client.for_site(site) as client:
-        found = [
-            server
-            for server in client.servers()
-            if state in (None, server.state) and rack in (None, server.rack)
-            if pool in (None, server.pool) and pod in (None, server.pod)
-        ]
+        found = client.servers(ServerQuery(state, pool=pool, rack=rack, pod=pod))
     if as_json:
         print_json(found)
     else:

@@ -2,14 +2,17 @@
 
 import itertools
 import re
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
 
 MOST_NAMES = 100_000
 MOST_LETTERS = 128 * 1024 - len("SLURM_STEP_NODELIST=\0")  # that a variable can hold
 MOST_EXCLUDED = 1024  # by one job
 
+_ANY_NUMBER = 10**9
 _PATTERN = re.compile(r"(?:\[[^\[\]]*\]|[^,\s])+")  # up to a comma or space outside brackets
+_PLAIN_PATTERN = re.compile(r"(?=[^,])([^,\[]*)(?:\[([^\]]*)\]([^,]*))?")  # as `shortest` writes
 _BRACKETS = re.compile(r"\[([^\[\]]*)\]")
 _HOST = re.compile(r"\w[\w.@:+=-]{0,127}", re.ASCII)  # any name that a server may have
 
@@ -32,11 +35,53 @@ def compress(names: Iterable[str]) -> str:
     Fewer programs can read `n[1-2].example.com`, so only a list too long for a variable has that.
     """
     names = list(names)
-    if len(text := ",".join(_parts(names))) <= MOST_LETTERS:
+    return text if len(text := ",".join(_parts(names))) <= MOST_LETTERS else shortest(names)
+
+
+def shortest(names: Sequence[str]) -> str:
+    """As `compress`, for a reader that knows `n[1-2].example.com`."""
+    text = ",".join(_parts(names))
+    if "." not in text:
         return text
     by_domain = itertools.groupby((name.partition(".") for name in names), lambda it: it[1] + it[2])
     parts = (part + domain for domain, some in by_domain for part in _parts(it[0] for it in some))
     return min(text, ",".join(parts), key=len)
+
+
+def merged(lists: Iterable[str]) -> str:
+    """`compress` of all their names `in_order`, without writing each name out."""
+    whole = ",".join(lists)
+    numbers = defaultdict[str, defaultdict[int, list[int]]](lambda: defaultdict(list))
+    for stem, spans, rest in _PLAIN_PATTERN.findall(whole):
+        if rest:
+            return compress(in_order(expand(whole, _ANY_NUMBER)))
+        if not spans:
+            stem, spans = _stem_and_number(stem)
+        by_digits = numbers[stem]
+        for span in spans.split(","):
+            first, _, last = span.partition("-")
+            low, high = int(first or 0), int(last or first or 0)
+            for digits in range(len(first), len(last or first) + 1):
+                end = min(high + 1, 10**digits)
+                by_digits[digits] += range(low, end)
+                low = end
+    parts = []
+    for stem, by_digits in sorted(numbers.items()):
+        parts += [stem] * len(by_digits.pop(0, ()))
+        runs = [run for digits, own in sorted(by_digits.items()) for run in _runs(own, digits)]
+        if sum(map(len, by_digits.values())) > 1:
+            parts.append(f"{stem}[{_ranges(runs)}]")
+        elif runs:
+            parts.append(stem + runs[0][0])
+    is_long = len(text := ",".join(parts)) > MOST_LETTERS and "." in text
+    return shortest(expand(text, _ANY_NUMBER)) if is_long else text
+
+
+def _runs(numbers: list[int], digits: int) -> Iterator[tuple[str, str]]:
+    numbers.sort()
+    cuts = [at for at, (one, then) in enumerate(itertools.pairwise(numbers), 1) if then != one + 1]
+    for start, end in itertools.pairwise([0, *cuts, len(numbers)]):
+        yield str(numbers[start]).zfill(digits), str(numbers[end - 1]).zfill(digits)
 
 
 def _parts(names: Iterable[str]) -> list[str]:
@@ -46,7 +91,7 @@ def _parts(names: Iterable[str]) -> list[str]:
     ):
         numbers = [number for _, number in group]
         if len(numbers) > 1 and numbers[0]:
-            parts.append(f"{stem[0]}[{_ranges(numbers)}]")
+            parts.append(f"{stem[0]}[{_ranges(zip(numbers, numbers, strict=True))}]")
         else:
             parts += [stem[0] + number for number in numbers]
     return parts
@@ -64,13 +109,14 @@ def _stem_and_number(name: str) -> tuple[str, str]:
     return name[:cut], name[cut:]
 
 
-def _ranges(numbers: list[str]) -> str:
+def _ranges(runs: Iterable[tuple[str, str]]) -> str:
+    """Joins each run of numbers, given by its first and last, to the one that it continues."""
     spans: list[list[str]] = []
-    for number in numbers:
-        if spans and number == str(int(spans[-1][-1]) + 1).zfill(len(spans[-1][0])):
-            spans[-1][1:] = [number]
+    for first, last in runs:
+        if spans and first == str(int(spans[-1][-1]) + 1).zfill(len(spans[-1][0])):
+            spans[-1][1:] = [last]
         else:
-            spans.append([number])
+            spans.append([first] if first == last else [first, last])
     return ",".join(map("-".join, spans))
 
 

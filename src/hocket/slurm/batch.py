@@ -1,6 +1,6 @@
 """From a batch script and its #SBATCH lines to a job.
 
-spec = batch_job(Path("train.sbatch"), client.cluster().pools)
+spec = batch_job(Path("train.sbatch"), client.pools())
 client.submit(spec)
 """
 

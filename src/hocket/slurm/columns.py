@@ -2,7 +2,8 @@
 
 import re
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from itertools import chain, repeat
 from typing import Generic, NamedTuple, TypeVar
 
 from hocket.model.errors import HocketError
@@ -30,9 +31,9 @@ class Column(NamedTuple, Generic[Row]):
     to_the_right: bool
     suffix: str
 
-    def cell(self, value: object) -> str:
-        text = printable(str(value))[: self.width or None]
-        return (text.rjust if self.to_the_right else text.ljust)(self.width) + self.suffix
+    def cells(self, values: Iterable[object]) -> Iterator[str]:
+        most = f"{'>' if self.to_the_right else '<'}{self.width}.{self.width}" * bool(self.width)
+        return (format(text, most) + self.suffix for text in map(printable, map(str, values)))
 
 
 class Layout(Generic[Row]):
@@ -60,13 +61,16 @@ class Layout(Generic[Row]):
     def has(self, *names: str) -> bool:
         return any(column.field.name in names for column in self.columns)
 
-    def print(self, rows: Iterable[Row]) -> None:
-        if self._has_header:
-            if self._is_dated:
-                print(time.strftime("%a %b %d %H:%M:%S %Y"))
-            print(self._prefix + "".join(each.cell(each.field.title) for each in self.columns))
-        for row in rows:
-            print(self._prefix + "".join(each.cell(each.field.read(row)) for each in self.columns))
+    def print(self, rows: Collection[Row]) -> None:
+        if self._has_header and self._is_dated:
+            print(time.strftime("%a %b %d %H:%M:%S %Y"))
+        columns = [
+            each.cells(chain([each.field.title] * self._has_header, map(each.field.read, rows)))
+            for each in self.columns
+        ]
+        count = len(rows) + self._has_header
+        lines = zip(repeat(self._prefix, count), *columns, repeat("\n", count), strict=True)
+        print("".join(map("".join, lines)), end="")
 
     def _long(self, text: str) -> Column[Row]:
         if not (found := _LONG.fullmatch(text)):

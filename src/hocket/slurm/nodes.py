@@ -1,13 +1,17 @@
-"""A server in Slurm's words, for `sinfo` and `scontrol show node`."""
+"""Servers in Slurm's words, for `sinfo` and `scontrol show node`."""
 
+from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from hocket.client import Client
-from hocket.model import hostlist
+from hocket.model import hostlist, routes
 from hocket.model.api import ServerView
-from hocket.model.calendar_api import ReservationView
+from hocket.model.listings import MOST_HOSTS, GroupQuery, ServerGroup
 from hocket.model.pool import PoolView
 
+MOST_HOST_LETTERS = 2000  # in a URL, where each may take three
 SHORT_STATES = {
     "idle": "idle",
     "mixed": "mix",
@@ -22,10 +26,14 @@ SHORT_STATES = {
 
 
 class Node(NamedTuple):
-    server: ServerView
+    """One server, or several that are alike in all that their query names."""
+
+    server: ServerView  # the first
     pool: PoolView
     is_default: bool  # its pool
     set_aside_as: str = ""  # "maint" or "reserved", while the calendar has it
+    servers: int = 1
+    hosts: str = ""  # if they are several
 
     @property
     def name(self) -> str:
@@ -81,29 +89,35 @@ class Node(NamedTuple):
         return ":".join(filter(None, ["gpu", self.pool.accelerator.lower(), str(count)]))
 
 
-def nodes_of(client: Client) -> list[Node]:
-    """Pool by pool, the default first."""
-    servers, pools = client.servers(), client.pools()
-    nodes = [
-        Node(server, pool, pool is pools[0])
-        for pool in pools
-        for server in servers
-        if server.pool == pool.name
-    ]
-    active = sorted((it for it in client.calendar() if it.active), key=lambda it: it.maintenance)
-    states = {
-        node.server.server: "maint" if each.maintenance else "reserved"
-        for each in active
-        for node in nodes_in(each, nodes)
-    }
-    return [
-        it._replace(set_aside_as=word) if (word := states.get(it.server.server)) else it
-        for it in nodes
-    ]
+def names_of(nodes: Iterable[Node]) -> str:
+    return hostlist.merged(node.hosts or node.name for node in nodes)
 
 
-def nodes_in(reservation: ReservationView, nodes: list[Node]) -> list[Node]:
-    if not reservation.servers:
-        return [node for node in nodes if node.pool.name in reservation.sizes]
-    names = set(hostlist.expand(reservation.servers, sum(reservation.sizes.values())))
-    return [node for node in nodes if node.server.name in names]
+def nodes_of(
+    client: Client, query: GroupQuery, hosts: Collection[str] | None = None
+) -> tuple[list[Node], list[PoolView]]:
+    """Pool by pool, the default first. With the query's `names`, or with `hosts`, one by one."""
+    if hosts is not None:
+        listed = hostlist.shortest(hostlist.in_order(hosts))
+        is_short = len(hosts) <= MOST_HOSTS and 0 < len(listed) <= MOST_HOST_LETTERS
+        query = replace(query, hosts=listed if is_short else None, names=True)
+    answer, nodes = client.call(routes.SERVER_GROUPS, query), []
+    for pool in answer.pools:
+        own, is_default = [], pool is answer.pools[0]
+        for it in (group for group in answer.groups if group.first.pool == pool.name):
+            if query.names:
+                own += [Node(one, pool, is_default, it.set_aside) for one in _members(it, hosts)]
+            else:
+                own.append(Node(it.first, pool, is_default, it.set_aside, it.count, it.hosts))
+        nodes += sorted(own, key=lambda node: node.server.server)
+    return nodes, answer.pools
+
+
+def _members(group: ServerGroup, hosts: Collection[str] | None) -> Iterator[ServerView]:
+    """What the group does not share is as its first server has it."""
+    addresses, names = (hostlist.expand(it, group.count) for it in (group.hosts, group.names))
+    spans = (span.partition("-") for span in group.numbers.split(","))
+    numbers = (n for first, _, last in spans for n in range(int(first), int(last or first) + 1))
+    for number, name, address in zip(numbers, names, addresses, strict=True):
+        if hosts is None or name in hosts or address in hosts:
+            yield replace(group.first, server=number, name=name, address=address)

@@ -39,7 +39,7 @@ def sbatch(arguments: Sequence[str]) -> int:
 
     with Client.for_site() as client:
         with one_deadline(), naming_the_key():
-            pools = client.cluster().pools
+            pools = client.pools()
             spec = to_spec(job_fields(script, command, options, pools, tell))
             answer = client.submit(spec)
         with submitted(job := answer.job):

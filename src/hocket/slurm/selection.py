@@ -2,17 +2,18 @@
 
 import getpass
 import re
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from itertools import groupby, product
 
 from msgspec.structs import replace
 
 from hocket.client import Client, Refused
-from hocket.model import hostlist
+from hocket.model import hostlist, routes
 from hocket.model.api import PENDING, STATES_NAMED, JobQuery, JobSummary
 from hocket.model.arrays import element_id, id_order, parse_array, split_id
 from hocket.model.batch import CLUSTER_NAME
 from hocket.model.errors import HocketError
+from hocket.model.listings import RowQuery
 from hocket.slurm import job_words
 from hocket.slurm.environment import job_named
 from hocket.slurm.options import Options, cannot_honour
@@ -21,8 +22,15 @@ JOBS_A_PAGE = 1000
 RECENT_S = 300  # for so long squeue shows a finished job to those who ask for its state
 # The options that take lists.
 FILTERS = "jobs", "user", "name", "partition", "account", "states", "reservation", "qos"
-
-
+_ATTRIBUTES: dict[str, Callable[[JobSummary], str]] = {
+    "user": lambda job: job.user,
+    "name": lambda job: job.name,
+    "partition": lambda job: job.pool,
+    "account": lambda job: job.tenant,
+    "qos": lambda job: job.qos,
+    "states": job_words.state,
+    "reservation": lambda job: job.reservation or "",
+}
 _ID = re.compile(r"([0-9]+)_\[([^\]]*)\]|[^,]+")
 
 
@@ -66,6 +74,43 @@ def selected(
     The filters named in `whole` have one value, which may hold a comma.
     """
     query = replace(query, limit=JOBS_A_PAGE)
+    wanted = _wanted(client, options, whole)
+    if "jobs" in wanted:
+        found = _with_ids(client, job_ids([options["jobs"]]), query)
+    else:
+        found = _listed(client, wanted.get("user"), wanted.get("name"), query)
+    jobs = {
+        job.job: job
+        for job in found
+        if job.state in STATES_NAMED[query.state] and query.covers(job.submitted_s, job.finished_s)
+    }
+    return _filtered([jobs[job] for job in sorted(jobs, key=id_order)], wanted)
+
+
+def selected_rows(client: Client, options: Options) -> list[JobSummary]:
+    """Likewise of unfinished jobs, `with_waiting_elements_joined`. No element may be named."""
+    wanted, found = _wanted(client, options, ()), list[JobSummary]()
+    query = RowQuery(pending=wanted.get("states") == ["PENDING"])
+    if "jobs" in wanted:
+        for job in _statuses(client, job_ids([options["jobs"]])):
+            found += _rows(client, replace(query, job=int(job.job))) if job.array else [job]
+    else:
+        anyone: list[str | None] = [None]
+        for user, name in product(wanted.get("user", anyone), set(wanted.get("name", anyone))):
+            found += _rows(client, replace(query, user=user, name=name))
+    found.sort(key=lambda job: int(job_words.array_id(job)))
+    return _filtered(found, wanted)
+
+
+def _rows(client: Client, query: RowQuery) -> Iterator[JobSummary]:
+    while True:
+        yield from (page := client.call(routes.ROWS, query)).rows
+        if page.before is None:
+            return
+        query = replace(query, before=page.before)
+
+
+def _wanted(client: Client, options: Options, whole: Collection[str]) -> dict[str, list[str]]:
     wanted = {
         name: [options[name]] if name in whole else options[name].split(",")
         for name in FILTERS
@@ -81,17 +126,14 @@ def selected(
         wanted["states"] = list(states_named(options["states"]))
     if "qos" in wanted:
         wanted["qos"] = _known_qos(client, wanted["qos"])
-    if "jobs" in wanted:
-        found = _with_ids(client, job_ids([options["jobs"]]), query)
-    else:
-        found = _listed(client, wanted.get("user"), wanted.get("name"), query)
-    jobs = {
-        job.job: job
-        for job in found
-        if job.state in STATES_NAMED[query.state] and query.covers(job.submitted_s, job.finished_s)
-        if all(it in wanted.get(name, [it]) for name, it in _attributes(job).items())
-    }
-    return [jobs[job] for job in sorted(jobs, key=id_order)]
+    return wanted
+
+
+def _filtered(jobs: list[JobSummary], wanted: Mapping[str, list[str]]) -> list[JobSummary]:
+    for name, read in _ATTRIBUTES.items():
+        if name in wanted:
+            jobs = [job for job in jobs if read(job) in wanted[name]]
+    return jobs
 
 
 def with_waiting_elements_joined(jobs: list[JobSummary]) -> Iterator[JobSummary]:
@@ -131,12 +173,6 @@ def has_jobs(client: Client, user: str) -> bool:
     return bool(client.jobs(JobQuery(user=user, limit=1)).jobs)
 
 
-def _attributes(job: JobSummary) -> dict[str, str]:
-    names = {"user": job.user, "name": job.name, "partition": job.pool, "account": job.tenant}
-    names["qos"] = job.qos
-    return names | {"states": job_words.state(job), "reservation": job.reservation or ""}
-
-
 def _listed(
     client: Client, users: Collection[str] | None, names: Collection[str] | None, query: JobQuery
 ) -> Iterator[JobSummary]:
@@ -148,11 +184,22 @@ def _listed(
 
 def _with_ids(client: Client, ids: Sequence[str], query: JobQuery) -> Iterator[JobSummary]:
     """Several elements of one array are picked from its list, which takes far fewer requests."""
+    named = set(ids)
+    for job in _statuses(client, ids):
+        try:
+            jobs = _elements(client, job, query)
+            yield from (each for each in jobs if job.job in named or each.job in named)
+        except Refused as refusal:
+            if refusal.code != "not_found":
+                raise
+
+
+def _statuses(client: Client, ids: Sequence[str]) -> Iterator[JobSummary]:
+    """Of those that are known. An array stands for several of its elements."""
     for array, group in groupby(sorted(ids, key=id_order), lambda job: split_id(job)[0]):
         own = set(group)
         try:
-            jobs = _elements(client, client.status(array if len(own) > 1 else min(own)), query)
-            yield from (job for job in jobs if array in own or job.job in own)
+            yield client.status(array if len(own) > 1 else min(own))
         except Refused as refusal:
             if refusal.code != "not_found":
                 raise

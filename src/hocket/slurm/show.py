@@ -10,13 +10,20 @@ from hocket.model.api import JobDetail, JobQuery, JobSummary
 from hocket.model.arrays import MOST_ELEMENTS, split_id
 from hocket.model.batch import CLUSTER_NAME
 from hocket.model.errors import HocketError
+from hocket.model.listings import GroupQuery
 from hocket.model.spec import JobSpec
 from hocket.model.words import printable
 from hocket.slurm import job_words as words
 from hocket.slurm.binding import hosts_in
-from hocket.slurm.nodes import Node, nodes_in, nodes_of
+from hocket.slurm.nodes import Node, names_of, nodes_of
 from hocket.slurm.options import Options
-from hocket.slurm.selection import RECENT_S, job_ids, selected, with_waiting_elements_joined
+from hocket.slurm.selection import (
+    RECENT_S,
+    job_ids,
+    selected,
+    selected_rows,
+    with_waiting_elements_joined,
+)
 
 REQUESTS_AT_ONCE = 8
 CONFIG = {
@@ -45,14 +52,17 @@ def show(kind: str, name: str | None, options: Options) -> None:
 
 
 def _jobs(client: Client, job: str | None) -> Iterator[Record]:
-    jobs = selected(client, {"jobs": job} if job else {}, JobQuery(None if job else "active"))
+    if job:
+        jobs = list(with_waiting_elements_joined(selected(client, {"jobs": job}, JobQuery())))
+    else:
+        jobs = selected_rows(client, {})
 
     def record(each: JobSummary) -> Record:
         first = job_ids([each.job])[0]
         return _job(each if isinstance(each, JobDetail) else client.status(first), each.job)
 
     with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
-        yield from pool.map(record, with_waiting_elements_joined(jobs))
+        yield from pool.map(record, jobs)
 
 
 def _job(job: JobDetail, row: str) -> Record:
@@ -107,10 +117,12 @@ def _command(spec: JobSpec) -> str:
 
 
 def _nodes(client: Client, names: str | None) -> Iterator[Record]:
-    nodes = nodes_of(client)
-    if names:
+    hosts = hosts_in(names) if names else None
+    query = GroupQuery(reason=True, size=True, use=True, names=True)
+    nodes = nodes_of(client, query, hosts and set(hosts))[0]
+    if hosts:
         known = {name: node for node in nodes for name in (node.server.name, node.name)}
-        if unknown := set(hosts := hosts_in(names)).difference(known):
+        if unknown := set(hosts).difference(known):
             raise HocketError(f"there is no node {min(unknown)}")
         nodes = [known[host] for host in hosts]
     return map(_node, nodes)
@@ -136,32 +148,39 @@ def _node(node: Node) -> Record:
 
 
 def _partitions(client: Client, name: str | None) -> Iterator[Record]:
-    nodes, pools = nodes_of(client), client.pools()
+    nodes, pools = nodes_of(client, GroupQuery(size=True))
     for pool in (pool for pool in pools if name in (None, pool.name)):
         own = [node for node in nodes if node.pool.name == pool.name]
-        cores = sum(node.cores for node in own)
+        cores = sum(node.servers * node.cores for node in own)
+        count = sum(node.servers for node in own)
         yield [
             {"PartitionName": pool.name},
             {"Default": "YES" if pool is pools[0] else "NO"},
             {"DefaultTime": words.clock(pool.usual_limit_s) if pool.usual_limit_s else "NONE"}
             | {"MaxTime": words.clock(pool.longest_limit_s or None)},
-            {"Nodes": hostlist.compress(hostlist.in_order(node.name for node in own)) or "(null)"},
-            {"State": "UP", "TotalCPUs": cores, "TotalNodes": len(own)},
-            {"TRES": f"cpu={cores},node={len(own)},gres/gpu={pool.accelerators}"},
+            {"Nodes": names_of(own) or "(null)"},
+            {"State": "UP", "TotalCPUs": cores, "TotalNodes": count},
+            {"TRES": f"cpu={cores},node={count},gres/gpu={pool.accelerators}"},
         ]
 
 
 def _reservations(client: Client, name: str | None) -> Iterator[Record]:
     found = [each for each in client.calendar() if name in (None, each.name)]
-    nodes = nodes_of(client) if found else []
     for each in found:
-        own = [node.name for node in nodes_in(each, nodes)]
+        named = (
+            set(hostlist.expand(each.servers, sum(each.sizes.values()))) if each.servers else None
+        )
+        own = [
+            node
+            for node in nodes_of(client, GroupQuery(), named)[0]
+            if (node.server.name in named if named else node.pool.name in each.sizes)
+        ]
         flags = ["MAINT"] * each.maintenance + ["IGNORE_JOBS"] + ["ALL_NODES"] * (not each.servers)
         yield [
             {"ReservationName": each.name, "StartTime": words.date(each.start_s)}
             | {"EndTime": words.date(each.end_s)}
             | {"Duration": words.clock(round(each.end_s - each.start_s))},
-            {"Nodes": hostlist.compress(hostlist.in_order(own)), "NodeCnt": len(own)}
+            {"Nodes": names_of(own), "NodeCnt": sum(node.servers for node in own)}
             | {"PartitionName": ",".join(each.sizes), "Flags": ",".join(flags)},
             {"Users": ",".join(each.users) or "(null)"}
             | {"Accounts": ",".join(each.tenants) or "(null)"}

@@ -4,12 +4,12 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 
 from hocket.client import Client
-from hocket.model import hostlist
 from hocket.model.errors import HocketError
+from hocket.model.listings import GroupQuery
 from hocket.slurm.binding import hosts_in
 from hocket.slurm.columns import Field, Layout
 from hocket.slurm.job_words import clock
-from hocket.slurm.nodes import SHORT_STATES, Node, nodes_of
+from hocket.slurm.nodes import SHORT_STATES, Node, names_of, nodes_of
 from hocket.slurm.options import Options
 from hocket.slurm.other_tables import SINFO
 
@@ -39,29 +39,36 @@ def _limit(limit_s: float) -> str:
     return clock(limit_s, is_padded=False) if limit_s else ""
 
 
+def _size(nodes: Nodes) -> int:
+    return sum(node.servers for node in nodes)
+
+
 def _count(nodes: Nodes, states: set[str]) -> int:
-    return sum(node.state in states for node in nodes)
+    return sum(node.servers for node in nodes if node.state in states)
 
 
 def _nodes_by_use(nodes: Nodes) -> str:
     counts = (
         _count(nodes, states) for states in (_IN_USE, {"idle", "reserved", "maint"}, _OUT_OF_USE)
     )
-    return "/".join(map(str, [*counts, len(nodes)]))
+    return "/".join(map(str, [*counts, _size(nodes)]))
 
 
 def _cores_by_use(nodes: Nodes) -> str:
-    busy, total = sum(node.busy_cores for node in nodes), sum(node.cores for node in nodes)
-    idle = sum(node.cores - node.busy_cores for node in nodes if node.state not in _OUT_OF_USE)
+    busy = sum(it.servers * it.busy_cores for it in nodes)
+    total = sum(it.servers * it.cores for it in nodes)
+    idle = sum(
+        it.servers * (it.cores - it.busy_cores) for it in nodes if it.state not in _OUT_OF_USE
+    )
     return f"{busy}/{idle}/{total - busy - idle}/{total}"
 
 
 def _names(nodes: Nodes) -> str:
-    return hostlist.compress(hostlist.in_order(node.name for node in nodes))
+    return nodes[0].name if len(nodes) == nodes[0].servers == 1 else names_of(nodes)
 
 
 _TOTALS: list[Field[Nodes]] = [
-    Field("D", "Nodes", "NODES", len),
+    Field("D", "Nodes", "NODES", _size),
     Field("N", "NodeList", "NODELIST", _names),
     Field("A", "NodeAI", "NODES(A/I)", lambda nodes: _nodes_by_use(nodes).rsplit("/", 2)[0]),
     Field("F", "NodeAIOT", "NODES(A/I/O/T)", _nodes_by_use),
@@ -94,9 +101,21 @@ def sinfo(arguments: Sequence[str]) -> int:
     options, others = SINFO.parse(arguments)
     if others:
         raise HocketError(f"{others[0]} is not an option; name nodes with -n")
-    usual = next(text for name, text in _FORMATS.items() if name in options or not name)
+    asked = Layout(_FIELDS, options, _usual_format(options).format(pool=1, node=1))
+    query = GroupQuery(
+        reason=asked.has("Reason"),
+        size=asked.has("CPUs", "Memory", "CPUsState"),
+        use=asked.has("GresUsed", "CPUsState"),
+        names="Node" in options or asked.has("NodeHost", "NodeAddr"),
+    )
+    hosts = set(hosts_in(options["nodes"])) if "nodes" in options else None
     with Client.for_site() as client:
-        nodes = list(_selected(nodes_of(client), options))
+        print_table(nodes_of(client, query, hosts)[0], options)
+    return 0
+
+
+def print_table(nodes: list[Node], options: Options) -> None:
+    nodes, usual = list(_selected(nodes, options)), _usual_format(options)
     pool_width = max(map(len, ["PARTITION", *(f"{node.pool.name}*" for node in nodes)]))
     node_width = max(map(len, ["NODELIST", *(node.name for node in nodes)]))
     layout = Layout(_FIELDS, options, usual.format(pool=pool_width, node=node_width))
@@ -106,7 +125,10 @@ def sinfo(arguments: Sequence[str]) -> int:
     for node in nodes:
         rows[tuple(read([node]) for read in apart)].append(node)
     layout.print(rows.values())
-    return 0
+
+
+def _usual_format(options: Options) -> str:
+    return next(text for name, text in _FORMATS.items() if name in options or not name)
 
 
 def _selected(nodes: list[Node], options: Options) -> Iterator[Node]:
@@ -119,9 +141,7 @@ def _selected(nodes: list[Node], options: Options) -> Iterator[Node]:
             )
         states = set().union(*(_NAMED[word] for word in words))
     pools = options["partition"].split(",") if "partition" in options else None
-    hosts = set(hosts_in(options["nodes"])) if "nodes" in options else None
     for node in nodes:
-        is_named = hosts is None or not hosts.isdisjoint([node.name, node.server.name])
         is_left_out = ("responding" if node.mark else "dead") in options
-        if is_named and node.state in states and not is_left_out:
+        if node.state in states and not is_left_out:
             yield from [node] * (pools is None or node.pool.name in pools)

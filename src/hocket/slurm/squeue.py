@@ -19,6 +19,8 @@ from hocket.slurm.selection import (
     RECENT_S,
     job_ids,
     selected,
+    selected_rows,
+    states_named,
     with_waiting_elements_joined,
 )
 
@@ -29,9 +31,10 @@ _FORMATS = {
     "long": "%.18i %.9P %.8j %.8u %.8T %.10M %.9l %.6D %R",
     "": "%.18i %.9P %.8j %.8u %.2t %.10M %.6D %R",
 }
+_RANKS = {state: rank for rank, state in enumerate(words.SHORT_STATES)}
 _ORDERS: dict[str, Callable[[JobSummary], object]] = {  # of fields whose text does not sort
     **dict.fromkeys("iAFK", lambda job: [int(n) for n in re.findall("[0-9]+", job.job)]),
-    **dict.fromkeys("tT", lambda job: list(words.SHORT_STATES).index(words.state(job))),
+    **dict.fromkeys("tT", lambda job: _RANKS[words.state(job)]),
     "V": lambda job: int(job.submitted_s),
     "e": lambda job: words.end_s(job) or float("inf"),
     "M": words.ran_s,
@@ -56,8 +59,6 @@ def squeue(arguments: Sequence[str]) -> int:
         jobs = _jobs(client, options, layout.has("NodeList", "ReasonList", "BatchHost"))
         if layout.has("StartTime") and any(job.state == "queued" for job in jobs):
             estimates |= client.estimated_starts()
-        if "array" not in options:
-            jobs = [_with_its_limit(client, row) for row in with_waiting_elements_joined(jobs)]
     orders = _ORDERS | {"S": lambda job: _start_s(job, estimates) or float("inf")}
     for key in reversed(options.get("sort", "S" if "start" in options else "P,t,-p").split(",")):
         field = layout.by_letter(key.lstrip("+-"))
@@ -68,10 +69,17 @@ def squeue(arguments: Sequence[str]) -> int:
 
 def _jobs(client: Client, options: Options, with_nodes: bool) -> list[JobSummary]:
     query, since_s = JobQuery(nodes=with_nodes or "nodelist" in options), time.time() - RECENT_S
-    if options["states"] in (ACTIVE, "PENDING"):
-        jobs = selected(client, options, replace(query, state="active"))
+    ended = states_named(",".join(filter(None, options["states"].split(","))) or ACTIVE) - set(
+        ACTIVE.split(",")
+    )
+    query = replace(query, since_s=since_s) if ended else replace(query, state="active")
+    if "array" in options:
+        jobs = selected(client, options, query)
+    elif ended or "_" in options.get("jobs", ""):
+        rows = with_waiting_elements_joined(selected(client, options, query))
+        jobs = [_with_its_limit(client, row) for row in rows]
     else:
-        jobs = selected(client, options, replace(query, since_s=since_s))
+        jobs = selected_rows(client, options)
     if not jobs and "jobs" in options and len(ids := job_ids([options["jobs"]])) == 1:
         finished_s = client.status(ids[0]).finished_s
         if finished_s and finished_s < since_s:  # scripts poll until Slurm has forgotten their job

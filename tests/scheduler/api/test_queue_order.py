@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock, Mock
 
 from hocket.model import api
 from hocket.model.spec import JobSpec
+from hocket.scheduler.api.indexes import Indexes
 from hocket.scheduler.api.job_lists import list_queue
 from hocket.scheduler.core.state import commands, snapshot
 from hocket.scheduler.core.state.state import State
@@ -13,7 +14,8 @@ from tests.scheduler.invariants import loaded
 
 
 async def listed(state: State) -> list[str]:
-    call = Mock(input=api.QueueQuery(), replica=Mock(read=AsyncMock(return_value=state)))
+    replica = Mock(state=state, read=AsyncMock(return_value=state))
+    call = Mock(input=api.QueueQuery(), replica=replica, indexes=Indexes(replica))
     return [found.job for found in (await list_queue(call)).jobs]
 
 

@@ -1,5 +1,5 @@
 from hocket.model.spec import JobSpec
-from hocket.scheduler.api.job_lists import summary
+from hocket.scheduler.api.job_summaries import summary
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import Driver
 

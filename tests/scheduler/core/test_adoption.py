@@ -20,6 +20,7 @@ from hocket.model.batch import Batch
 from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler.api import job_lists, steps
+from hocket.scheduler.api.indexes import Indexes
 from hocket.scheduler.core.recovery.reports import with_tickets_opened
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands, snapshot, tickets
@@ -268,7 +269,7 @@ def client_of(site, user):
     def page(query):
         replica = Mock(state=site.state, read=AsyncMock(return_value=site.state))
         call = Mock(input=replace(query, limit=1), is_operator=False, replica=replica, caller=me)
-        call.job = AsyncMock(side_effect=site.state.job)
+        call.job, call.indexes = AsyncMock(side_effect=site.state.job), Indexes(replica)
         return asyncio.run(job_lists.list_jobs(call))
 
     me = SimpleNamespace(name=user, operator=False)

@@ -1,5 +1,6 @@
 """A running site is told of its pods, and grows."""
 
+import asyncio
 from unittest.mock import Mock
 
 import pytest
@@ -19,6 +20,7 @@ from hocket.model.spec import JobSpec
 from hocket.model.topology import UP, Link
 from hocket.scheduler.agents import rack_checks
 from hocket.scheduler.api import cluster_views
+from hocket.scheduler.api.indexes.racks import Racks
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state.commands import AddServer, LinkFound, SetLink, SetPods
 from hocket.scheduler.planning.pool_cluster import PoolCluster
@@ -85,7 +87,7 @@ def test_links_keep_their_marks_and_rates_as_the_site_grows():
     assert marked(site) == {"core3>pod1": 0, "rack3>spine1": 7, "pod0>core1": 5}
     cluster = site.state.ledger.cluster
     assert cluster.link_gbps == (100.0,) * 16 + (30.0,) * 8 + (50.0,) * 24
-    pods = cluster_views._pods(site.state, cluster_views._racks(site.state))
+    pods = asyncio.run(Racks(Mock(state=site.state)).current()).pods()
     assert [(pod.racks, pod.servers, pod.core_gbps) for pod in pods] == [
         ([0, 2, 4], 5, 155),
         ([1, 3], 4, 200),

@@ -9,7 +9,7 @@ from hocket.model.api import StopSettings
 from hocket.model.cluster import Cluster
 from hocket.model.messages import Exit, Status
 from hocket.model.spec import JobSpec
-from hocket.scheduler.api import cluster_views
+from hocket.scheduler.api import server_views
 from hocket.scheduler.core.attempts import bad_servers
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands
@@ -127,9 +127,9 @@ def test_a_straggler_is_avoided_by_that_user_for_longer_each_time(site):
     for pause_s in 600, 2400:
         lag(site, job, 1)
         site.wait(pause_s - 1)
-        assert avoided(site) == {1} and "slow" in cluster_views._reason(replica, 1)
+        assert avoided(site) == {1} and "slow" in server_views.reason(replica, 1)
         site.wait(1)
-        assert not avoided(site) and not cluster_views._reason(replica, 1)
+        assert not avoided(site) and not server_views.reason(replica, 1)
         site.say(1, job, answered_stop=1, declined="it is busy")
 
 

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.messages import PROPOSAL_SLACK_S
-from hocket.scheduler.api.job_lists import summary
+from hocket.scheduler.api.job_summaries import summary
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import elements, snapshot

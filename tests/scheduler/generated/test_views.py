@@ -10,7 +10,8 @@ from types import SimpleNamespace
 import pytest
 
 from hocket.model.api import Period
-from hocket.scheduler.api import cluster_views
+from hocket.scheduler.api import cluster_views, server_views
+from hocket.scheduler.api.indexes.totals import Totals
 from hocket.scheduler.core.calendar import upkeep
 from hocket.scheduler.core.calendar.changes import in_the_way
 from hocket.scheduler.core.calendar.choosing import rivals, servers_of
@@ -37,9 +38,13 @@ class Views:
 
     def __init__(self, runner):
         self.history, self.readings, self._run = self, {}, runner.run
+        self.listeners = []
+        self._totals = Totals(self)
 
     def follow(self, state):
         self.state = state
+        for listener in self.listeners:
+            listener(state.changes)
         self.readings |= state.ledger.history.readings
 
     async def ask(self, _, query):
@@ -47,11 +52,12 @@ class Views:
         return query(SimpleNamespace(dates_of_readings=dates_s.copy, reading=self.readings.get))
 
     def servers(self):
-        return self._run(cluster_views.servers(self)).servers
+        numbers = (n for n, server in enumerate(self.state.servers) if not server.removed)
+        return [server_views.view(self, number) for number in numbers]
 
     def usage_s(self, *period, booked=False):
         totals = Counter()
-        for row in self._run(cluster_views.usage(self, None, Period(*period))).rows:
+        for row in self._run(cluster_views.usage(self, self._totals, None, Period(*period))).rows:
             totals[row.user, row.tenant, "accelerators"] += 3600 * (
                 row.booked_accelerator_hours if booked else row.accelerator_hours
             )

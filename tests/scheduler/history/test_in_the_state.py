@@ -14,6 +14,7 @@ from hocket.model.api import Period
 from hocket.model.batch import Batch
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api import cluster_views
+from hocket.scheduler.api.indexes.totals import Totals
 from hocket.scheduler.core.jobs import admission, history
 from hocket.scheduler.core.state import elements, snapshot
 from hocket.scheduler.core.state.commands import (
@@ -185,10 +186,14 @@ def hours_until(site, database, hour):
     async def ask(_, question):
         return question(Queries(database, Span.of(site.state.ledger.history)))
 
-    replica = SimpleNamespace(state=site.state, ask=ask)
+    replica = SimpleNamespace(state=site.state, ask=ask, listeners=[])
     replica.history, replica.telemetry = replica, SimpleNamespace(loss=lambda job: 0.0)
     period = Period(until_s=START_S + hour * HOUR_S)
-    return asyncio.run(cluster_views.usage(replica, None, period)).rows[0].accelerator_hours
+    return (
+        asyncio.run(cluster_views.usage(replica, Totals(replica), None, period))
+        .rows[0]
+        .accelerator_hours
+    )
 
 
 @pytest.mark.parametrize("stored", [False, True])

@@ -11,7 +11,7 @@ from hocket.model.job import Report
 from hocket.model.messages import Desired, Exit, Measurement, Status, TaskStatus, Uses
 from hocket.model.spec import JobSpec
 from hocket.model.use import Consumed, TaskUse, UseReport
-from hocket.scheduler.api.job_lists import summary
+from hocket.scheduler.api.job_summaries import summary
 from hocket.scheduler.core.state.commands import Reported
 from hocket.scheduler.telemetry.loops import LoopTelemetry
 from hocket.scheduler.telemetry.trends import goodput

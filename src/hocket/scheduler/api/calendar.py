@@ -1,13 +1,12 @@
 """The routes about the calendar, and what it means for a job in plain words."""
 
-import asyncio
 from collections.abc import Iterator
 
-from hocket.model import api, dates, hostlist, routes
-from hocket.model.calendar import Reservation, numbers_in
+from hocket.model import api, dates, routes
+from hocket.model.calendar import Reservation
 from hocket.model.calendar_api import Calendar, NewReservation, ReservationChange, ReservationView
 from hocket.scheduler.api.calls import Call, Handlers
-from hocket.scheduler.core.calendar.changes import in_the_way
+from hocket.scheduler.api.indexes.calendar import InTheWay
 from hocket.scheduler.core.state import calendar, commands, leaving, places
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
@@ -19,11 +18,9 @@ handlers = Handlers()
 
 @handlers.of(routes.CALENDAR)
 async def show(call: Call[api.Input]) -> Calendar:
-    state, views = await call.replica.read(), []
-    for entry in state.ledger.calendar:
-        views.append(_view(state, entry))
-        await asyncio.sleep(0)
-    return Calendar(views)
+    await call.replica.read()
+    index = await call.indexes.in_the_way.current()
+    return Calendar([_view(index, entry) for entry in index.state.ledger.calendar])
 
 
 @handlers.of(routes.RESERVE)
@@ -41,9 +38,9 @@ async def unreserve(call: Call[api.Input]) -> api.Done:
     return await call.change(commands.Unreserve(call.path["reservation"]))
 
 
-def _view(state: State, entry: Reservation) -> ReservationView:
-    jobs, pools = in_the_way(state, entry), state.ledger.cluster.pools
-    numbers = sorted(n for n in numbers_in(entry.servers or "") if not state.servers[n].removed)
+def _view(index: InTheWay, entry: Reservation) -> ReservationView:
+    state, (jobs, count) = index.state, index.of(entry, JOBS_NAMED)
+    pools = state.ledger.cluster.pools
     return ReservationView(
         name=entry.name,
         start_s=entry.start_s,
@@ -52,11 +49,11 @@ def _view(state: State, entry: Reservation) -> ReservationView:
         maintenance=entry.maintenance,
         tenants=entry.tenants,
         users=entry.users,
-        servers=hostlist.compress(map(state.server_name, numbers)),
+        servers=index.names_in(entry),
         sizes={it.name: size for it in pools if (size := calendar.size_in(state, entry, it.name))},
         reason=entry.reason,
-        in_the_way=tuple(jobs[:JOBS_NAMED]),
-        jobs_in_the_way=len(jobs),
+        in_the_way=tuple(jobs),
+        jobs_in_the_way=count,
     )
 
 

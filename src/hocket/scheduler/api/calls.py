@@ -3,6 +3,7 @@
 import re
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from hashlib import blake2b
 from typing import Any, Generic
 
@@ -14,6 +15,7 @@ from hocket.model.arrays import element_id, parse_array
 from hocket.model.cluster import Cluster
 from hocket.model.planning import Policy
 from hocket.model.routes import KEY_HEADER, Gives, Route, Takes
+from hocket.scheduler.api.indexes import Indexes
 from hocket.scheduler.api.link_views import LinkLoads
 from hocket.scheduler.core.state.commands import Command, Once, Refused
 from hocket.scheduler.core.state.job import Job
@@ -31,6 +33,10 @@ class Services:
     authenticator: Authenticator
     link_loads: LinkLoads
     addresses: Sequence[ReplicaAddress] = ()
+
+    @cached_property
+    def indexes(self) -> Indexes:
+        return Indexes(self.replica)
 
 
 @dataclass(frozen=True)
@@ -51,6 +57,10 @@ class Call(Generic[Takes]):
     @property
     def replica(self) -> Replica:
         return self.services.replica
+
+    @property
+    def indexes(self) -> Indexes:
+        return self.services.indexes
 
     @property
     def caller(self) -> Identity:

@@ -24,7 +24,8 @@ from hocket.model.planning import Running, Waiting
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api import bad_hardware, calendar, loan_reasons, time_limits
 from hocket.scheduler.api.calls import Call, Handlers
-from hocket.scheduler.api.job_lists import summary, with_use
+from hocket.scheduler.api.job_lists import with_use
+from hocket.scheduler.api.job_summaries import summary
 from hocket.scheduler.api.reasons import Circumstances, explain
 from hocket.scheduler.api.sharing import estimated_starts
 from hocket.scheduler.core.attempts import (
@@ -278,9 +279,8 @@ async def _overloaded(call: Call[api.Input], job: Job) -> dict[int, tuple[str, .
         return {}
     survey = await call.services.link_loads.survey(call.replica.state)
     return {
-        link.link: tuple(other for other in link.jobs if other != job.id)
-        for link in survey.links
-        if link.peak_gbps > link.gbps and job.id in link.jobs
+        number: tuple(other for other in survey.links[number].jobs if other != job.id)
+        for number in survey.overloaded.get(job.id, ())
     }
 
 

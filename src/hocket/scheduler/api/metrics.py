@@ -10,15 +10,15 @@ from prometheus_client import CollectorRegistry, Histogram, ProcessCollector, ge
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from hocket.model.api import ServerState
+from hocket.model.api import PodView, ServerState
 from hocket.model.detours import cable_name
 from hocket.scheduler.api import cluster_views
 from hocket.scheduler.api.calls import Services
+from hocket.scheduler.api.indexes.totals import Totals
 from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.api.tenant_metrics import TenantMetrics
 from hocket.scheduler.core.state.fault_rate import DAY_S
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.state import State
 from hocket.store import metrics as store_metrics
 
 MOST_JOBS = 50  # with a label of their own
@@ -52,9 +52,10 @@ _OF_A_POD = {
 class Metrics(Collector):
     def __init__(self, services: Services) -> None:
         self._services = services
-        self._tenants = TenantMetrics(services.replica)
+        self._tenants = TenantMetrics(services.replica, services.indexes)
         self._by_tenant: list[Metric] = []  # as of the latest scrape
         self._costliest: list[Job] = []  # likewise
+        self._pods: list[PodView] = []  # likewise
         self._registry = CollectorRegistry()
         self._registry.register(self)
         self._registry.register(store_metrics.REGISTRY)
@@ -71,7 +72,8 @@ class Metrics(Collector):
         """Until the log is read the caller may be revoked, so it gets only what /readyz says."""
         if not self._services.replica.failure:
             self._by_tenant = await self._tenants.survey()
-            self._costliest = await _with_costliest_outages(self._services.replica.state)
+            self._costliest = await _with_costliest_outages(self._services.indexes.totals)
+            self._pods = (await self._services.indexes.racks.current()).pods()
         return generate_latest(self._registry) if self._services.replica.has_caught_up else _UNREADY
 
     def collect(self) -> Iterator[Metric]:
@@ -97,7 +99,7 @@ class Metrics(Collector):
 
     def _of_the_cluster(self) -> Iterator[Metric]:
         replica = self._services.replica
-        view = cluster_views.cluster(replica, self._services.policy)
+        view = cluster_views.cluster(replica, self._services.policy, [], self._pods)
         worst_clock_ms = max(map(abs, view.clock_errors_ms.values()), default=0.0)
         sick = sum(map(len, replica.state.sick_and_busy.values()))
         for name, meaning, value in (
@@ -154,14 +156,15 @@ class Metrics(Collector):
             yield _by("pod", f"pod_{name}", meaning, by_pod)
 
 
-async def _with_costliest_outages(state: State) -> list[Job]:
+async def _with_costliest_outages(totals: Totals) -> list[Job]:
+    state = (await totals.current()).state
+
     def cost(job: Job) -> float:
         return job.accelerators * job.totals.outages.total_s(state.ledger.uptime_s)
 
     found: list[Job] = []
-    async for some in in_slices([*state.placed(), *state.by_state["queued"].values()]):
-        found += (job for job in some if job.totals.outages.count)
-        found = nlargest(MOST_JOBS, found, key=cost)
+    async for some in in_slices(map(state.jobs.__getitem__, totals.with_outages)):
+        found = nlargest(MOST_JOBS, found + some, key=cost)
     return found
 
 

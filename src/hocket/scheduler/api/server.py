@@ -26,6 +26,8 @@ from hocket.scheduler.api import (
     job_lists,
     jobs,
     openapi,
+    overview,
+    server_lists,
     sharing,
     site,
     steps,
@@ -46,6 +48,8 @@ PROBERS, PROBES = "a probe without valid credentials", ("/healthz", "/readyz")  
 HANDLERS = (
     jobs.handlers
     | job_lists.handlers
+    | overview.handlers
+    | server_lists.handlers
     | sharing.handlers
     | site.handlers
     | steps.handlers
@@ -59,6 +63,7 @@ SURVEYS = {
     for it in (
         routes.FLOWS,
         routes.JOBS,
+        routes.ROWS,
         routes.QUEUE,
         routes.SERVERS,
         routes.LINKS,

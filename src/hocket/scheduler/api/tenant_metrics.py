@@ -17,6 +17,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from hocket.model.api import UsageRow
 from hocket.model.spec import DEFAULT_TENANT
 from hocket.scheduler.api import cluster_views
+from hocket.scheduler.api.indexes import Indexes
 from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.core.state.state import Changes
 from hocket.scheduler.replica import Replica
@@ -48,8 +49,9 @@ class _Rises:
 
 
 class TenantMetrics:
-    def __init__(self, replica: Replica) -> None:
+    def __init__(self, replica: Replica, indexes: Indexes) -> None:
         self._replica = replica
+        self._indexes = indexes
         self._labelled = {DEFAULT_TENANT}  # it only grows, so no series moves to and fro
         self._waits = Histogram(
             "hocket_tenant_wait_seconds",
@@ -99,7 +101,9 @@ class TenantMetrics:
                 self._outage_costs.labels(self._label(tenant)).inc(lasted_s * accelerators)
 
     async def _usage(self) -> list[Metric]:
-        usage = await cluster_views.usage(self._replica, only_user=None)
+        usage = await cluster_views.usage(
+            self._replica, self._indexes.totals, None, with_losses=False
+        )
         held, lent = self._zeros(), self._zeros()
         for row in usage.rows:
             held[self._label(row.tenant)] += row.held_accelerators
@@ -136,10 +140,8 @@ class TenantMetrics:
 
     async def _objecting(self) -> Metric:
         jobs = self._zeros()
-        async for some in in_slices(list(self._replica.state.placed())):
-            for job in some:
-                if job.state == "running" and job.latest.rows.objecting:
-                    jobs[self._label(job.spec.tenant)] += 1
+        for (tenant, _), held in (await self._indexes.totals.current()).sums.items():
+            jobs[self._label(tenant)] += held.objecting
         meaning = "Stoppable jobs that would decline a stop now"
         return _family(GaugeMetricFamily, "unstoppable_jobs", meaning, jobs)
 
@@ -152,16 +154,12 @@ class TenantMetrics:
         return _family(GaugeMetricFamily, "unused_accelerators", "Held by idle jobs", unused)
 
     async def _queue(self) -> list[Metric]:
-        state = self._replica.state
+        index = await self._indexes.jobs.current()
         jobs, wanted, longest_s = self._zeros(), self._zeros(), self._zeros()
-        async for some in in_slices(state.queued()):
-            for job in some:
-                count = job.progress.unmade.count if job.array else 1
-                label = self._label(job.spec.tenant)
-                jobs[label] += count
-                wanted[label] += count * job.accelerators
-                waited_s = state.ledger.uptime_s - job.queued_uptime_s
-                longest_s[label] = max(longest_s[label], waited_s)
+        for tenant, since_s in index.oldest_by_tenant().items():
+            jobs[label := self._label(tenant)] += index.queued_jobs[tenant]
+            wanted[label] += index.queued_accelerators[tenant]
+            longest_s[label] = max(longest_s[label], index.state.ledger.uptime_s - since_s)
         return [
             _family(GaugeMetricFamily, "queued_jobs", "Jobs in the queue", jobs),
             _family(GaugeMetricFamily, "queued_accelerators", "What they ask for", wanted),

@@ -5,7 +5,7 @@ from hocket.model.arrays import element_id
 from hocket.model.planning import Waiting
 from hocket.model.sharing import Waits, WaitsQuery
 from hocket.scheduler.api.calls import Call, Handlers
-from hocket.scheduler.api.job_lists import summary
+from hocket.scheduler.api.job_summaries import summary
 from hocket.scheduler.core.state import calendar
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State

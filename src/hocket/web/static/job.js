@@ -21,7 +21,7 @@ export async function jobPage({ id, attempt, node_rank: nodeRank }) {
     await Promise.all(["why", "loops", "attempts"].map((part) => get(`jobs/${id}/${part}`)));
   const { job } = why;
   const links = onePerGroup(why.shared_links).slice(0, CIRCLES).map(({ link }) => link);
-  const circles = await gallery(links);
+  const circles = gallery(await Promise.all(links.map((link) => get(`links/${link}`))));
   return [
     heading(`Job ${job.job}`, jobBadge(job), h("span.name", job.name), cancelButton(job)),
     h("div", { class: links.length > 0 && "columns" },

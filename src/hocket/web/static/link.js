@@ -6,7 +6,7 @@ import { burstMs, circle, jobColour, layOut, measuredLoopMs } from "./circle.js"
 import { h } from "./dom.js";
 import * as format from "./format.js";
 import { card, empty, heading, jobLink, legend, swatch, table } from "./parts.js";
-import { CONTENTION, contention } from "./racks.js";
+import { CONTENTION } from "./racks.js";
 
 export const RING_LEGEND = { pale: "planned burst", solid: "measured burst" };
 
@@ -28,8 +28,7 @@ export async function linkPage({ id }) {
 }
 
 // The small circles of the overview and of a job's page.
-export async function gallery(links) {
-  const circles = await Promise.all(links.map((link) => get(`links/${link}`)));
+export function gallery(circles) {
   return h("div.gallery", circles.map(({ link, arcs }) =>
     h("figure",
       h("a", { href: `#/links/${link.link}` }, circle(layOut(arcs)), format.linkName(link.name)),
@@ -49,7 +48,7 @@ export function onePerGroup(links) {
 const jobLabel = (arc, index) => [swatch(jobColour(index)), jobLink(arc.job), " ", arc.name];
 
 function verdict(link) {
-  const kind = contention(link);
+  const kind = link.contention;
   return h("span.badge", { class: kind }, CONTENTION[kind]);
 }
 

@@ -9,17 +9,14 @@ import { badge, card, choices, empty, jobLink, poolColumn, table } from "./parts
 const ROWS = 100;
 const ORPHANS = "takes no jobs while a forgotten one runs";
 
-export async function serversPage({ rack, pod, show = "all", from = 0 }) {
-  const { servers } = await get("servers");
-  const found = servers.filter((server) =>
-    (!rack || server.rack === Number(rack)) && (!pod || server.pod === Number(pod))
-    && (show === "all" || server.state !== "up" || server.maintenance));
-  const next = Number(from) + ROWS;
+export async function serversPage({ rack, pod, show = "all", from }) {
+  const query = { rack: rack || undefined, pod: pod || undefined, out: show !== "all", first: from, limit: ROWS };
+  const { servers, count, next } = await get("servers", query);
   const hrefOf = (value) => `#/servers?show=${value}&rack=${rack ?? ""}&pod=${pod ?? ""}`;
   const place = (rack && `rack${rack}`) || (pod && `pod${pod}`);
   return card(place ? `Servers in ${place}` : "Servers",
     choices({ all: "All", out: "Out of service" }, show, hrefOf),
-    found.length === 0 ? empty("There are no such servers.") : table({
+    servers.length === 0 ? empty("There are no such servers.") : table({
       Server: (server) => server.name,
       ...poolColumn(servers),
       ...(servers[0].pod !== null && {
@@ -32,9 +29,9 @@ export async function serversPage({ rack, pod, show = "all", from = 0 }) {
       Jobs: (server) => server.jobs.map((job) => [jobLink(job), " "]),
       Replica: (server) => server.replica,
       Note: note,
-    }, found.slice(from, next)),
-    next < found.length && h("a.more", { href: `${hrefOf(show)}&from=${next}` },
-      `${format.number(found.length - next)} more`));
+    }, servers),
+    next !== null && h("a.more", { href: `${hrefOf(show)}&from=${next}` },
+      `More of the ${format.number(count)}`));
 }
 
 function note({ reason, maintenance, orphans }) {

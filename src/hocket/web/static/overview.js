@@ -4,12 +4,11 @@ import { get } from "./api.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
 import { jobTable } from "./jobs.js";
-import { gallery, onePerGroup, RING_LEGEND } from "./link.js";
+import { gallery, RING_LEGEND } from "./link.js";
 import { badge, card, empty, facts, legend, swatch, table, time } from "./parts.js";
-import { contention, rackMap } from "./racks.js";
+import { rackMap } from "./racks.js";
 import { trendCards } from "./trends.js";
 
-const CIRCLES = 6;
 const QUEUED_JOBS = 8;
 
 const SHARES = {
@@ -22,21 +21,21 @@ const SHARES = {
   unavailable: "out of service",
 };
 
-export async function overviewPage() {
-  const [cluster, { links }, queue, { reservations }, trends] = await Promise.all([
-    get("cluster"),
-    get("links"),
+export async function overviewPage({ pod, first_rack: firstRack }) {
+  const [overview, queue, { reservations }, trends] = await Promise.all([
+    get("overview", { pod, first_rack: firstRack }),
     get("queue", { limit: QUEUED_JOBS }),
     get("calendar"),
     trendCards(Object.keys(SHARES)),
   ]);
+  const { cluster } = overview;
   return [
-    h("div.columns.wide-first", goodputCard(cluster.goodput), clusterCard(cluster)),
+    h("div.columns.wide-first", goodputCard(cluster.goodput), clusterCard(overview)),
     reservations.length > 0 && calendarCard(reservations),
-    await turnsCard(links, cluster),
+    turnsCard(overview),
     trends,
     cluster.pools.length > 1 && poolsCard(cluster),
-    rackMap(cluster, links),
+    rackMap(overview, pod),
     h("div.columns.wide-first", queueCard(queue, cluster), replicasCard(cluster)),
   ];
 }
@@ -52,9 +51,8 @@ function goodputCard(goodput) {
       "seen to lose to the network. Where Hocket cannot tell whether a job trains, it is not measured."));
 }
 
-function clusterCard(cluster) {
-  const servers = cluster.racks.reduce((sum, rack) => sum + rack.servers, 0);
-  const inMaintenance = cluster.racks.reduce((sum, rack) => sum + rack.servers_in_maintenance, 0);
+function clusterCard({ cluster, servers_in_maintenance: inMaintenance }) {
+  const servers = cluster.pools.reduce((sum, pool) => sum + pool.servers, 0);
   const outOf = (part, whole) => [format.number(part), h("small", ` of ${format.number(whole)}`)];
   return card("Cluster", `${cluster.policy} policy, ${cluster.routing} routing`,
     h("div.figures", facts({
@@ -101,21 +99,12 @@ function poolsCard({ pools }) {
   }, pools));
 }
 
-// The busiest links, half of them with turns and half without where there are enough of each.
-async function turnsCard(links, cluster) {
-  const load = (link) => link.mean_gbps / link.gbps;
-  const busiest = (...kinds) =>
-    links.filter((link) => kinds.includes(contention(link))).sort((a, b) => load(b) - load(a));
-  const [turns, collides] = [busiest("turns", "partly"), busiest("collides")];
-  const [timed, free] = [onePerGroup(turns), onePerGroup(collides)];
-  const chosen = [...timed.slice(0, Math.max(CIRCLES / 2, CIRCLES - free.length)), ...free];
+function turnsCard({ cluster, circles, links_with_turns: turns, colliding_links: collides }) {
   return card("Who takes turns with whom", legend(RING_LEGEND),
-    chosen.length > 0
-      ? await gallery(chosen.slice(0, CIRCLES).map((link) => link.link))
-      : empty("No link is known to be fought over just now."),
-    chosen.length > 0 && h("p.caption",
-      `Jobs take turns on ${format.count(turns.length, "link")} `,
-      `and are estimated to collide on ${format.number(collides.length)}. `,
+    circles.length > 0 ? gallery(circles) : empty("No link is known to be fought over just now."),
+    circles.length > 0 && h("p.caption",
+      `Jobs take turns on ${format.count(turns, "link")} `,
+      `and are estimated to collide on ${format.number(collides)}. `,
       "Each circle is one of the busiest, with a ring for each job."),
     !cluster.timing && h("p.warning", "Timing is switched off for the whole cluster."));
 }

@@ -4,7 +4,6 @@ import { h } from "./dom.js";
 import * as format from "./format.js";
 import { card, legend } from "./parts.js";
 
-const SLACK = 1.02; // learned rates are no more exact than this
 const LARGE_TILES_UP_TO = 16;
 
 export const CONTENTION = {
@@ -18,32 +17,49 @@ export const CONTENTION = {
   down: "down",
 };
 
-export function contention(link) {
-  if (link.gbps === 0) return "down";
-  if (link.jobs.length === 0) return "unused";
-  if (link.peak_gbps <= link.gbps * SLACK) return link.unknown_jobs ? "not_measured" : "roomy";
-  if (link.jobs.length === 1) return "overloaded";
-  return { all: "turns", some: "partly", none: "collides" }[link.take_turns];
+function grouped(items, keyOf) {
+  const groups = new Map(items.map((item) => [keyOf(item), []]));
+  items.forEach((item) => groups.get(keyOf(item)).push(item));
+  return groups;
 }
 
-export function rackMap(cluster, links) {
-  const [ofRack, ofPod] = [cluster.racks, cluster.pods].map((places) => places.map(() => []));
-  links.forEach((link) => (link.rack === null ? ofPod[link.pod] : ofRack[link.rack])?.push(link));
-  const size = cluster.racks.length <= LARGE_TILES_UP_TO && "large";
+// A large site shows a tile for each pod, and the racks of one pod or one page at a time.
+export function rackMap(overview, pod) {
+  const { cluster, links } = overview;
+  const ofRack = grouped(links, (link) => link.rack);
+  const ofPod = grouped(ofRack.get(null) ?? [], (link) => link.pod);
+  const racksOf = grouped(cluster.racks, (rack) => rack.pod);
+  const size = overview.racks <= LARGE_TILES_UP_TO && "large";
   const tiles = (racks) => h("div.racks", { class: size, "--spines": cluster.spines },
-    racks.map((rack) => tile(rack, ofRack[rack.rack])));
+    racks.map((rack) => tile(rack, ofRack.get(rack.rack) ?? [])));
   const hasPods = cluster.pods.length > 0;
+  const podTiles = hasPods && cluster.racks.length < overview.racks && h("div.racks.pods",
+    cluster.pods.map((each) => podTile(each, overview.colliding_links_by_pod[each.pod])));
+  const next = overview.next_rack !== null && h("a.more",
+    { href: `#/?first_rack=${overview.next_rack}${pod ? `&pod=${pod}` : ""}` }, `From rack${overview.next_rack} on`);
   return card(hasPods ? "Pods, racks and links" : "Racks and links", legend(CONTENTION),
     hasPods
-      ? cluster.pods.map((pod) => h("div.pod", { class: size },
-        podHead(pod, ofPod[pod.pod]), tiles(pod.racks.map((rack) => cluster.racks[rack]))))
+      ? cluster.pods.filter((each) => racksOf.has(each.pod)).map((each) => h("div.pod", { class: size },
+        podHead(each, ofPod.get(each.pod) ?? []), tiles(racksOf.get(each.pod))))
       : tiles(cluster.racks),
+    next,
+    podTiles,
     h("p.caption",
+      podTiles && "Choose a pod to see its racks and links. ",
       "The bar is the share of a rack's accelerators that jobs hold. ",
       "Below it, a column for each spine: the link up, and under that the link down. ",
       hasPods && "A pod likewise has a column for each core. ",
       "The deeper the red, the more that its jobs ask beyond what it carries. ",
       "Links are not measured: capacities are as configured, and loads are estimates."));
+}
+
+function podTile(pod, colliding) {
+  const busy = pod.busy_slots / (pod.slots || 1);
+  const out = pod.servers - pod.servers_up;
+  return h("div.rack",
+    h("a.name", { href: `#/?pod=${pod.pod}` }, `pod${pod.pod}`, out > 0 && h("span.out", `${out} out`)),
+    h("div.fill", { "--share": busy, title: `${format.percent(busy, 0)} held` }),
+    colliding > 0 && h("span.out", { title: "links on which jobs likely collide" }, `${colliding} collide`));
 }
 
 function podHead(pod, links) {
@@ -68,7 +84,7 @@ function tile(rack, links) {
 }
 
 function cell(link) {
-  const kind = contention(link);
+  const kind = link.contention;
   const title = `${format.linkName(link.name)}: ${CONTENTION[kind]}`;
   const excess = kind === "collides" ? link.peak_gbps / link.gbps - 1 : null;
   const degraded = link.gbps < link.built_gbps && "degraded";

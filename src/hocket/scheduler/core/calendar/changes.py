@@ -14,6 +14,7 @@ from hocket.model.spec import DEFAULT_TENANT
 from hocket.scheduler.core.calendar import choosing
 from hocket.scheduler.core.state import calendar, pools
 from hocket.scheduler.core.state.commands import ChangeReservation, Refused, Reserve, Unreserve
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 
@@ -113,21 +114,27 @@ def _in_pod(state: State, numbers: Iterable[int], pod: int) -> list[int]:
 
 def in_the_way(state: State, entry: Reservation) -> list[str]:
     """The jobs that may still be on its servers once it has begun, and that nothing will stop."""
-    start_s = max(entry.start_s, state.ledger.date_s)
     there = (
         job for job in state.placed() if calendar.has_any(state, entry, job.latest.live_servers)
     )
-    staying = (job for job in there if calendar.free_s(state, job) > start_s)
-    strangers = (
-        job
-        for job in staying
-        if not job.spec.reservation or any(binding(calendar.own(state, job.request), [entry]))
+    staying = (
+        job for job in there if is_in_the_way(state, entry, job, calendar.free_s(state, job))
     )
-    forgotten = (
-        state.servers[n].spared for n in state.orphans if calendar.has_any(state, entry, [n])
-    )
-    known = sorted((job.id for job in strangers), key=id_order)
-    return known + sorted(set[str]().union(*forgotten).difference(known))
+    known = sorted((job.id for job in staying), key=id_order)
+    return known + sorted(forgotten_on(state, entry).difference(known))
+
+
+def is_in_the_way(state: State, entry: Reservation, job: Job, free_s: float) -> bool:
+    """Of a job that is on its servers until that date."""
+    if free_s <= max(entry.start_s, state.ledger.date_s):
+        return False
+    return not job.spec.reservation or any(binding(calendar.own(state, job.request), [entry]))
+
+
+def forgotten_on(state: State, entry: Reservation) -> set[str]:
+    """The jobs that a restore has left on its servers."""
+    there = (number for number in state.orphans if calendar.has_any(state, entry, [number]))
+    return set[str]().union(*(state.servers[number].spared for number in there))
 
 
 def _with_terms(

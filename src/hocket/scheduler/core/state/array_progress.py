@@ -31,5 +31,11 @@ class Progress(Struct, frozen=True, omit_defaults=True, gc=False):
     def dropped_count(self) -> int:
         return self.dropped.indices.count if self.dropped else 0
 
+    def kind_of(self, index: int) -> str | None:
+        """Elements of one kind differ only in their ids. None for one that got a record."""
+        if index in self.unmade:
+            return "unmade"
+        return "dropped" if self.dropped and index in self.dropped.indices else None
+
     def with_ended(self, state: JobState, count: int) -> "Progress":
         return replace(self, ended=self.ended | {state: self.ended.get(state, 0) + count})

@@ -39,6 +39,7 @@ class Changes:
     results: dict[int, Result] = field(default_factory=dict)  # by ticket
     servers: set[int] = field(default_factory=set)  # whose desired state may differ
     replaced: dict[str, Job | None] = field(default_factory=dict)  # jobs, as they were before
+    forgotten: list[str] = field(default_factory=list)  # jobs that have left for the history
     replaced_servers: dict[int, Server] = field(default_factory=dict)  # as they were before
     recipes: list[RecipeLearned] = field(default_factory=list)  # that the planner has learned
     ended: list[str] = field(default_factory=list)  # jobs whose attempt is over
@@ -234,6 +235,7 @@ class State:
             self.claims_on.setdefault(number, set()).add(job.id)
 
     def forget(self, job: Job) -> None:
+        self.changes.forgotten.append(job.id)
         del self.jobs[job.id], self.finished[job.id], self.finished_of[job.user][job.id]
         if job.array:
             self.dropped -= job.array.dropped_count
