@@ -106,7 +106,7 @@ Some 1,350 fresh seeds failed twice. Some 370 more, two thirds of them with loan
 | 847822549 | A met claim started an element, and its array moved on only after the next command. The replicas agreed, but the referee, which applies one command at a time, did not. | The agenda is worked on after claims too. |
 | 611526589 | Servers were kept from the head for the first job, and held from the first job for the head. Neither started. | Nothing is held from the first job then. |
 | 733100068, with pools | No small job could join a server that the head was thought to await, though it excluded it. | It awaits only servers that it may use. |
-| 733100202, with links, pools and quotas | A job waited beside room. It was not traced. | It passes with the three mends above, which may only have changed its course. |
+| 733100202, with links, pools and quotas | The same. A job of 2 accelerators waited behind a head that excluded the only server with room. | The same mend. The seed fails at 835a7e7c. With that mend switched on only 1 s into the wait it passes, and with the one for 611526589 it does not. |
 | 620894254 | A released borrower was evicted and released again, and a restore forgot that. Its cancellation was taken as final, and neither run was charged. | A job that can be evicted may have run again. |
 
 For 611526589, the held servers were at first offered only after the rest. The first job then took a spread place that spoilt the head's.

@@ -125,4 +125,8 @@ At a104cafb, a decision that evicts among 100,000 servers took 43 ms at the 99th
 
 CI at 4176bc8a failed one test of 9,284: seed 1 of the stream, with arrays, kept servers, links and loans. The planner moved a job off the servers that it kept, and gave those to another in the same round.
 The log handed the first start back and took the second. The second job then crashed, so both kept one server, and the planner gave it to the room that it had heard of first.
-Now the later keeper has it, since that one ran there last. That the first job can lose its servers so is in the known issues.
+Now the later keeper has it, since that one ran there last.
+
+The first job no longer loses them. A round now ends at a start that leaves sound servers, so the log has taken or refused it before they are given out. The next round follows at once.
+A restart that only replaces broken servers ends no round, so a flood of them is as quick as before. `test_contested_rooms.py` has both scenes.
+With three keepers, 8 of its 12 cases fail without the rule for the later keeper. A promised start still goes first: a later keeper with no time limit gives way to it.
