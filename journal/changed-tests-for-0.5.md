@@ -115,3 +115,16 @@ None is weaker than in 0.4 without a step in the changelog. Two exceptions were 
 
 At 28d126e4 the outside check ran for 2.5 minutes of faults on the new seed 771201, with two restores, on a machine at twice its cores. It had no violation in 2,485 acknowledged jobs and 29,257 calls.
 Five of its checks had nothing to judge in so short a run.
+
+## A fourth reading
+
+This reader had written none of these changes. Each looseness was first shown by a history that passed and should not. **The three mends need a reader in their turn.**
+
+| change | verdict | now |
+| --- | --- | --- |
+| P12 and restores, db0914b5 | **Looser.** Any later epoch above 10⁹ counted as the restored log's. After a first restore all epochs are that high, so during a second an ordinary election excused a replan. | The epoch must be one that the clock could have given at that restore. |
+| P2 and a second release, 6f991cb0 | **Looser.** Any release that was sent after the earlier run began would do, even one that was answered while that still ran. A borrower that then ran again unasked passed. Taking `began_s` from each attempt is right, and for a first release it is as it was. | A release that was done must have been answered after the earlier run's last sign of life. |
+| `apart` for CPU jobs and priorities, e93023aa | **Looser.** It is true that no priority stops a CPU job. But their queue goes by priority, and the pair then counted mere neighbours. | The entry is gone. A CPU job's attempt meets priorities if it passed an earlier one of a lower priority. Three seeds have 84 such, against 20 neighbours. |
+| P13 and forgotten jobs, 9ebc2594, and the stream's two like excuses | **Looser,** with the promise. | The product is [mended](adopting-forgotten-jobs.md#running-a-forgotten-job-again), and the checker is again that of 9ebc2594's parent. The stream's excuses are gone too. |
+
+Two tests changed with that mend. `test_it_never_runs_again_by_itself` demands a hold that can be released, where it demanded a failure. The stream's operator also cancels a forgotten job whose key has made another.

@@ -109,6 +109,7 @@ IN_ONE_RACK = replace(FIRST, servers=(0, 1))
 RESTORE = Fault("old disk", 3.0, 9.0, replicas=(0, 1, 2), detail="a restore")
 BEGUN_RESTORE = IN_ONE_RACK, accept(0.4), replace(RESTORE, began_s=0.5)
 SLOW_RESTORE = *BEGUN_RESTORE, accept(4.5, epoch=2 * 10**9, version=2)
+BEGUN_AGAIN = *BEGUN_RESTORE, accept(-20.0, 2 * 10**9), accept(1.5, 2 * 10**9)
 NOT_FOUND = Call("status", "k", 2.0, 2.1, "refused", "not_found")
 ANNOUNCING = Setup((0, 0, 1, 1, 2, 2, 3, 3), announces=True)
 FENCING = Setup((0, 0, 1, 1, 2, 2, 3, 3), fencing=True)
@@ -285,6 +286,7 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P12", "uses no link", [FIRST], [IN_ONE_RACK, RESTORE, loop(4.6, 2), loop(4.8, 3)]),
     ("P12", "uses no link", [FIRST], [*BEGUN_RESTORE, accept(4.5, 3, 2), loop(4.6, 2)]),
     ("P12", "uses no link", [FIRST], [*SLOW_RESTORE, loop(4.6, 2), loop(4.8, 3)]),
+    ("P12", "uses no link", [FIRST], [*BEGUN_AGAIN, accept(4.5, 2 * 10**9 + 1, 2), loop(4.6, 2)]),
     ("P12", "uses no link", [FIRST], [IN_ONE_RACK, RESTORE, replace(loop(4.6, 2), turns=None)]),
     ("P12", "nothing had changed", [], CALM),
     ("P12", "4 epochs", [], [Window("no election", 0, 9), *(accept(n, n) for n in (3, 4, 5))]),
@@ -380,6 +382,7 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("full store", [], [*FULL, READ]),
     ("P12", [FIRST], [IN_ONE_RACK, RESTORE, loop(4.6, 2)]),
     ("P12", [FIRST], [*SLOW_RESTORE, loop(4.6, 2)]),
+    ("P12", [FIRST], [*BEGUN_AGAIN, accept(4.5, 2 * 10**9 + 22, 2), loop(4.6, 2)]),
     ("P12", [], [*STORM, NEWCOMER, loop(3.5, process="c")]),
     ("announcements", GOOD[:1], [ANNOUNCING, Heard("1", "succeeded")]),
     ("restores", [], [NOT_FOUND, Window("forgettable", 0.5, 1.5)]),

@@ -38,6 +38,7 @@ def test_an_evicted_borrower_may_be_released_again():
         (SECOND_RELEASE, []),
         (SECOND_RELEASE, [replace(SECOND_RELEASE, outcome="refused")]),
         (SECOND_RELEASE, [replace(RELEASE, sent_s=5.7, answered_s=5.8)]),
+        (SECOND_RELEASE, [replace(RELEASE, sent_s=6.1, answered_s=6.15)]),
         (SECOND_RELEASE, [replace(RELEASE, sent_s=9.0, answered_s=9.1)]),
     ],
 )

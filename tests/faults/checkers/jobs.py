@@ -216,7 +216,7 @@ def _span_s(history: History, key: str, attempt: int) -> tuple[float, float]:
 def _was_released_for(history: History, key: str, attempt: int) -> bool:
     """An operator's release is good for one attempt, however often a restore forgets it.
 
-    Only an eviction holds a released job again, and its next attempt needs a new release.
+    Only an eviction holds a released job again, and its next attempt needs a release after that.
     """
     starts = [p.started for p in history.processes_of[key] if p.started.attempt > RELEASED_ATTEMPTS]
     earlier = [start for start in starts if start.attempt < attempt]
@@ -225,7 +225,12 @@ def _was_released_for(history: History, key: str, attempt: int) -> bool:
     of_its_array = history.calls_of.get(key.rpartition("_")[0], [])
     calls = *history.calls_of[key], *of_its_array
     releases = (c for c in calls if c.verb == "release" and c.outcome != "refused")
-    is_released = any(from_s < release.sent_s < began_s for release in releases)
+    ran = (p for p in history.processes_of[key] if p.started in earlier)
+    held_s = max((p.last_sign_s for p in ran), default=-math.inf) - history.setup.slack_s
+    is_released = any(
+        from_s < it.sent_s < began_s and (it.outcome != "done" or it.answered_s > held_s)
+        for it in releases
+    )
     ended = {c.seen.attempt for c in history.calls_of[key] if c.seen and c.seen.state in FINISHED}
     return is_released and all(
         it.attempt not in ended and _was_evicted(history, key, it.job, it.attempt) for it in earlier

@@ -11,6 +11,7 @@ from tests.faults.records import Window
 
 MOST_CALM_EPOCHS = 3  # a starved machine may have an election or two of its own
 RESTORED_EPOCHS = 10**9  # a restore takes its epoch from the clock
+CLOCKS_APART_S = 5.0  # or a restore is refused
 
 
 def work_proceeds(history: History) -> Iterator[str]:
@@ -79,13 +80,16 @@ def _spans_epochs(history: History, process: Process, restore_s: float) -> bool:
     """Whether the old log ordered it after a restore was asked for, and the restored log too."""
     started, verdicts = process.started, chain.from_iterable(history.verdicts_on.values())
     accepted = [verdict for verdict in verdicts if verdict.verdict == "accept"]
-    old = max((verdict.epoch for verdict in accepted if verdict.at_s < restore_s), default=0)
+    before = [verdict for verdict in accepted if verdict.at_s < restore_s]
+    old = max((verdict.epoch for verdict in before), default=0)
+    # The epochs of an earlier restore are that high too, but its elections fall behind the clock.
+    date_s = max((it.epoch + restore_s - it.at_s - CLOCKS_APART_S for it in before), default=0)
     epochs = {
         verdict.epoch
         for verdict in accepted
         if any((it.job, it.attempt) == (started.job, started.attempt) for it in verdict.launches)
     }
-    return old in epochs and max(epochs) > max(old, RESTORED_EPOCHS)
+    return old in epochs and max(epochs) > max(old, RESTORED_EPOCHS, date_s)
 
 
 def _replanned_in(history: History, window: Window) -> Iterator[str]:

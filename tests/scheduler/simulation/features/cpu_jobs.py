@@ -12,7 +12,6 @@ class CpuJobs(Feature):
     fields, stage = ("cores", "memory_gib", "servers"), 4
     apart: ClassVar = {
         "kept_servers": "only a job with whole servers of accelerators keeps them",
-        "priorities": "no CPU job is stopped for a priority, or has another stopped",
         "quotas": "a quota counts only accelerators",
         "ranges": "a range is of accelerators",
         "segments": "a CPU job may not name a segment",

@@ -27,7 +27,7 @@ class Priorities(Feature):
 
     def __init__(self, stream):
         super().__init__(stream)
-        self._jobs = set()  # that were stopped for a priority, or had others stopped
+        self._jobs = set()  # that were stopped for a priority, had others stopped, or passed one
         self._small_share = self.random.choice([0.0, 0.3])
         self._numbers, self._rushed = count(1000), {}
 
@@ -73,6 +73,11 @@ class Priorities(Feature):
             case RoomKept(name, (server,)), job if job:
                 others = (it for it in state.by_state["queued"].values() if it.id != name)
                 self._count("rooms that share a server", any(server in it.room for it in others))
+            case Start(), job if job and not job.spec.accelerators:  # which no priority stops
+                waiting = (it for it in state.by_state["queued"].values() if it.cores)
+                earlier = (it for it in waiting if it.submitted_s < job.submitted_s)
+                if any(it.spec.priority < job.spec.priority for it in earlier):
+                    self._jobs.add(job.id)
             case Start(_, placement), job if job and job.attempt and job.spec.resizable:
                 is_smaller = len(placement.servers) < len(job.placement.servers)
                 self._count("restarts at a smaller size", is_smaller)
