@@ -65,6 +65,8 @@ def test_a_borrower_is_evicted_shown_as_requeued_and_comes_back(client, commands
     (warned,) = Path().glob("warned?")
     evicted = f"{array}_{warned.name[-1]}"
     assert says(f"sacct -nP -j {evicted} -o State,QOS") == "PENDING|scavenger\n"
+    preempted = says("sacct -nP -S today -E tomorrow -s PR -o JobID,State,NNodes")
+    assert preempted == f"{evicted}|PREEMPTED|1\n"
     assert "Restarts=1" in says(f"scontrol show job {evicted}")
     assert "It was evicted 1 time" in says(f"hocket why {evicted}")
     assert "LOST-TO-EVICTIONS" in says("hocket usage")

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.client import Client
-from hocket.model.api import FINISHED, JobSummary, ServerView
+from hocket.model.api import FINISHED, EvictedRun, JobSummary, ServerView
 from hocket.model.listings import JobRows, ServerGroup, ServerGroups
 from hocket.slurm.main import run
 
@@ -162,3 +162,14 @@ def test_squeue_fails_for_one_job_that_ended_long_ago(lines, site):
     assert lines("squeue -h -j 1") == []
     site.status.return_value = JOB
     assert "Invalid job id specified" in lines("squeue -h -j 1", 1)[0]
+
+
+def test_sacct_shows_the_run_that_was_preempted_in_the_period(lines, site):
+    first = EvictedRun(DAY_S + HOUR_S, DAY_S + HOUR_S + 60, 16, 2, "n[7-8]")
+    second = EvictedRun(DAY_S + 2 * HOUR_S, DAY_S + 2 * HOUR_S + 90, 16, 2)
+    site.all_jobs.return_value = [replace(JOB, evicted_runs=(first, second)), RUNNING]
+    asked = "sacct -nP -o JobID,State,Elapsed,ExitCode,NodeList,NNodes -S 2020-03-02"
+    assert lines(f"{asked} -E 2020-03-02T01:30 -s PR") == ["1|PREEMPTED|00:01:00|0:0|n[7-8]|2"]
+    assert lines(f"{asked} -E now -s preempted") == ["1|PREEMPTED|00:01:30|0:0|Unknown|2"]
+    assert lines(f"{asked}T04:00 -E now -s PR") == []
+    assert lines(f"{asked} -E now -s PR,F") == ["1|FAILED|02:00:00|3:0|None assigned|1"]

@@ -4,8 +4,10 @@ import os
 import time
 from datetime import datetime
 
+from msgspec.structs import replace
+
 from hocket.model import patterns
-from hocket.model.api import PENDING, JobState, JobSummary, WaitsFor
+from hocket.model.api import PENDING, EvictedRun, JobState, JobSummary, WaitsFor
 from hocket.slurm.options import cannot_honour
 
 SHORT_STATES = {
@@ -18,10 +20,10 @@ SHORT_STATES = {
     "TIMEOUT": "TO",
     "NODE_FAIL": "NF",
     "OUT_OF_MEMORY": "OOM",
+    "PREEMPTED": "PR",
     # Hocket has no job in these, but programs ask for them.
     "SUSPENDED": "S",
     "CONFIGURING": "CF",
-    "PREEMPTED": "PR",
     "BOOT_FAIL": "BF",
     "DEADLINE": "DL",
     "REQUEUED": "RQ",
@@ -51,6 +53,7 @@ _REASONS = {
     "NODE_FAIL": "NodeDown",
     "OUT_OF_MEMORY": "OutOfMemory",
 }
+_EVICTED = "it was evicted, and this is that run"
 # Shims tell this only in words.
 _SIGNALLED = patterns.lazy(r" ended by signal [0-9]")
 
@@ -60,9 +63,19 @@ def name(job: JobSummary) -> str:
     return job.name or "(null)"
 
 
+def as_evicted(job: JobSummary, run: EvictedRun) -> JobSummary:
+    """The record that Slurm would have of an earlier run."""
+    job = replace(job, state="failed", reason=_EVICTED, exit_code=0, used=None, fewest_servers=0)
+    job = replace(job, started_s=run.started_s, finished_s=run.ended_s, servers=run.servers)
+    job = replace(job, accelerators=run.accelerators, nodes=run.nodes or "Unknown")
+    return replace(job, awaits_reservation=None, at_array_limit=False)
+
+
 def state(job: JobSummary) -> str:
     if job.state != "failed":
         return _STATES[job.state]
+    if job.reason == _EVICTED:
+        return "PREEMPTED"
     if job.lost_server:
         return "NODE_FAIL"
     if job.out_of_memory:

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Callable, Sequence
+from itertools import chain
 from math import inf
 
 from msgspec.structs import replace
@@ -134,7 +135,17 @@ def _jobs(client: Client, options: Options, query: JobQuery) -> list[JobSummary]
     wanted = states_named(options["states"])
     filters = {name: value for name, value in options.items() if name != "states"}
     jobs = selected(client, filters, replace(query, since_s=since_s, until_s=until_s))
-    return [job for job in jobs if wanted & _states_during(job, since_s or 0, until_s or inf)]
+    latest = (_latest_record(job, wanted, since_s or 0, until_s or inf) for job in jobs)
+    return list(filter(None, latest))
+
+
+def _latest_record(
+    job: JobSummary, wanted: set[str], since_s: float, until_s: float
+) -> JobSummary | None:
+    """That had one of these states in the period. As in Slurm, an evicted run has its own."""
+    earlier = (words.as_evicted(job, run) for run in reversed(job.evicted_runs))
+    records = chain([job], earlier)
+    return next((it for it in records if wanted & _states_during(it, since_s, until_s)), None)
 
 
 def _states_during(job: JobSummary, since_s: float, until_s: float) -> set[str]:

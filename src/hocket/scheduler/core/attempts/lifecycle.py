@@ -8,8 +8,8 @@ import math
 
 from msgspec.structs import replace
 
-from hocket.model import words
-from hocket.model.api import Done, StopOutcome
+from hocket.model import hostlist, words
+from hocket.model.api import Done, EvictedRun, StopOutcome
 from hocket.model.batch import Batch
 from hocket.model.job import LEAVING_SLACK_S
 from hocket.model.plan import Plan
@@ -48,6 +48,7 @@ from hocket.scheduler.core.state.plans import put_plan
 from hocket.scheduler.core.state.state import State
 
 LITTLE_TIME_S = 1800.0  # an attempt that is shorter may spend most of it loading
+EVICTED_RUNS_KEPT, MOST_NODE_LETTERS = 8, 256
 
 _OUTCOMES: dict[Event, str] = {"succeed": "succeeded", "fail": "failed", "cancel": "was cancelled"}
 
@@ -219,7 +220,17 @@ def _with_eviction_booked(state: State, job: Job, cost: Cost) -> Job:
     lost_s = 0.0 if _last_save(job) == "saved" else unsaved_s
     spent, totals = state.ledger.accounts[job.user].spent, job.totals
     spent[job.spec.tenant] = spent[job.spec.tenant].evicted(lost_s)
-    return job.with_totals(evictions=totals.evictions + 1, evicted_s=totals.evicted_s + lost_s)
+    runs = (*totals.evicted_runs, _evicted_run(state, job))[-EVICTED_RUNS_KEPT:]
+    job = job.with_totals(evictions=totals.evictions + 1, evicted_runs=runs)
+    return job.with_totals(evicted_s=totals.evicted_s + lost_s)
+
+
+def _evicted_run(state: State, job: Job) -> EvictedRun:
+    attempt, servers = job.latest, job.placement.servers
+    nodes = hostlist.compress([state.servers[n].address or state.server_name(n) for n in servers])
+    span_s = attempt.started_s, min(attempt.ended_s, state.ledger.at_s)
+    nodes = nodes if len(nodes) <= MOST_NODE_LETTERS else ""
+    return EvictedRun(*span_s, attempt.accelerators, attempt.width, nodes)
 
 
 def conclude_stop(state: State, job: Job) -> Job:

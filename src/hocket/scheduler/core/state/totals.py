@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from hocket.model.api import EvictedRun
 from hocket.model.use import Consumed
 
 
@@ -49,6 +50,7 @@ class Totals(Struct, frozen=True, omit_defaults=True, gc=False):
     withdrawn: int = 0  # attempts before the latest that never ran
     evictions: int = 0  # of a borrower
     evicted_s: float = 0.0  # the part of `accelerator_s` whose work those lost
+    evicted_runs: tuple[EvictedRun, ...] = ()  # the last few
     unrecorded: tuple[Unrecorded, ...] = ()  # see `attempts.late_evidence`
 
 
