@@ -59,14 +59,14 @@ def forget_usage_with_the_leader(_: Path) -> None:
 
 def charge_outages_twice(_: Path) -> None:
     """To the jobs that end in one."""
-    note_report = measuring.note_report
+    reported = measuring.reported
 
-    def note_too_much(state: State, task: Any, seen: Any, *more: Any) -> None:
+    def note_too_much(state: State, task: Any, seen: Any, *more: Any) -> object:
         if seen.exit and seen.ran_s is not None:
             seen = replace(seen, ran_s=seen.ran_s + 2 * seen.ended_ago_s, ended_ago_s=0.0)
-        note_report(state, task, seen, *more)
+        return reported(state, task, seen, *more)
 
-    patch.object(measuring, "note_report", note_too_much).start()
+    patch.object(measuring, "reported", note_too_much).start()
 
 
 def start_steps_beside_the_shim_too(_: Path) -> None:

@@ -18,12 +18,12 @@ from tests.faults.planted_in_sharing import Plant, drop_from_specs, only_say_yes
 
 def misread_exits(misread: Callable[[Exit], Exit]) -> Plant:
     def plant(_: Path) -> None:
-        task_gone = tasks.gone
+        all_gone = tasks.all_gone
 
-        def misread_task_gone(state: State, task: Any, end: Exit, *more: Any) -> object:
-            return task_gone(state, task, misread(end), *more)
+        def all_misread(state: State, ends: Any, *more: Any) -> object:
+            return all_gone(state, [(task, misread(end)) for task, end in ends], *more)
 
-        patch.object(tasks, "gone", misread_task_gone).start()
+        patch.object(tasks, "all_gone", all_misread).start()
 
     return plant
 

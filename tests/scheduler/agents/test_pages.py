@@ -5,7 +5,8 @@ from unittest.mock import Mock
 
 from hocket.model.cluster import Cluster
 from hocket.model.messages import Status, TaskStatus
-from hocket.scheduler.agents.sessions import PAGES_AT_ONCE, Sessions
+from hocket.scheduler.agents.reporter import PAGES_AT_ONCE
+from hocket.scheduler.agents.sessions import Sessions
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import OK, Driver
 

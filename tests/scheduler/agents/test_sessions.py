@@ -1,3 +1,4 @@
+import asyncio
 from unittest.mock import Mock, patch
 
 import pytest
@@ -7,29 +8,45 @@ from hocket.model.messages import PING_EVERY_S, Ping, Status, TaskStatus
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Start
 from hocket.model.spec import JobSpec
-from hocket.scheduler.agents import sessions
+from hocket.scheduler.agents import reporter, sessions
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import Driver
 
 
+@pytest.fixture
+def now_s():
+    clock = Mock(return_value=0.0)
+    with patch.object(sessions, "now_s", clock), patch.object(reporter, "now_s", clock):
+        yield clock
+
+
+def in_a_loop(action, *given) -> None:
+    """With the turn in which reports are gathered."""
+
+    async def act() -> None:
+        action(*given)
+        await asyncio.sleep(0)
+
+    asyncio.run(act())
+
+
 @pytest.mark.parametrize(("silent_s", "reports"), [(0.1, 1), (PING_EVERY_S, 0)])
 def test_a_doubted_server_is_vouched_for_only_if_its_agent_just_spoke(
-    silent_s: float, reports: int
+    now_s: Mock, silent_s: float, reports: int
 ) -> None:
     site, proposals = Driver(), Mock()
     follower = Mock(state=site.state, failure="")
     connected = sessions.Sessions(0, follower, proposals, Mock(), Mock(), Mock())
-    with patch.object(sessions, "now_s", return_value=0.0) as now_s:
-        session = connected.open(0, Mock())
-        assert session
-        connected.receive(session, Status("boot", "boot", "host0", 9000, ()))
-        site.do(commands.Detached(0, (0,)))
-        now_s.return_value = silent_s
-        connected.changed(site.state.changes)
+    session = connected.open(0, Mock())
+    assert session
+    connected.receive(session, Status("boot", "boot", "host0", 9000, ()))
+    site.do(commands.Detached(0, (0,)))
+    now_s.return_value = silent_s
+    in_a_loop(connected.changed, site.state.changes)
     assert proposals.propose.call_count == reports
 
 
-def test_a_late_report_that_undoes_a_servers_readiness_is_corrected_at_its_next_ping() -> None:
+def test_a_late_report_that_undoes_a_servers_readiness_is_corrected_at_its_next_ping(now_s) -> None:
     site, proposals = Driver(), Mock()
     job = site.submit(JobSpec(("true",), accelerators=16))
     site.decide(Start(job, Placement((0, 1), tuple(range(8))), Plan(), None))
@@ -37,14 +54,14 @@ def test_a_late_report_that_undoes_a_servers_readiness_is_corrected_at_its_next_
     site.do(commands.Reported(0, 0, ready))
     follower = Mock(state=site.state, failure="")
     connected = sessions.Sessions(0, follower, proposals, Mock(), Mock(), Mock())
-    with patch.object(sessions, "now_s", return_value=0.0) as now_s:
-        connected.receive(session := connected.open(0, Mock()), ready)
-        site.do(commands.Reported(0, 0, replace(ready, ready=())))
-        now_s.return_value = PING_EVERY_S
-        connected.changed(site.state.changes)
-        proposals.propose.assert_not_called()
-        connected.receive(session, Ping(0.0))
-    assert proposals.propose.call_args.args[0].status == ready.held_for(PING_EVERY_S)
+    connected.receive(session := connected.open(0, Mock()), ready)
+    site.do(commands.Reported(0, 0, replace(ready, ready=())))
+    now_s.return_value = PING_EVERY_S
+    in_a_loop(connected.changed, site.state.changes)
+    proposals.propose.assert_not_called()
+    in_a_loop(connected.receive, session, Ping(0.0))
+    site.do(proposals.propose.call_args.args[0])
+    assert site.state.jobs[job].latest.rows[0].phase == "ready"
 
 
 def test_the_worst_clocks_are_named_until_they_are_mended_or_leave() -> None:

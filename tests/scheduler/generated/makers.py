@@ -1,11 +1,13 @@
 """For each command, how often it is sent and how to make its arguments for a site as it is."""
 
 from contextlib import suppress
+from operator import attrgetter
 
 from msgspec.structs import replace
 
 from hocket.model.api import STATES_NAMED, NewServer, PodSettings, PoolSettings, StopSettings
 from hocket.model.arrays import element_id
+from hocket.model.bitmaps import Bitmap
 from hocket.model.calendar_api import NewReservation, ReservationChange
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import (
@@ -23,6 +25,7 @@ from hocket.model.sharing import FairShareSettings
 from hocket.model.spec import LONGEST_LIMIT_S, JobSpec
 from hocket.model.tap_api import TapSwitches, TapTrial
 from hocket.scheduler.core.jobs import history
+from hocket.scheduler.core.servers.in_bulk import digest_of
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands as c
 from hocket.scheduler.core.state.history_marks import Link
@@ -50,6 +53,7 @@ ENDS = [
     Exit("time_limit", 0, save="in_time", checkpoint_changed=True),
     Exit("time_limit", 137, save="too_late"),
 ]
+_ID = attrgetter("id")
 BOOST = 5  # for the commands of a chosen feature
 
 
@@ -124,6 +128,9 @@ class Makers:
         one, server, silence, order = self._one, self._server, self._silence, self._order
         return {
             c.Reported: (800, self._report),
+            c.Attached: (15, self._return),
+            c.GangReady: (15, lambda: (self._gang_part()[0],)),
+            c.GangProgressed: (40, self._gang_progress),
             c.Detached: (15, lambda: (0, one((server(),), (server(),), (0, 1, 2)))),
             c.Unintelligible: (1, lambda: ((server(),),)),
             c.Fence: (40, lambda: (*(it := silence())[:2], "off", it[2])),
@@ -312,6 +319,43 @@ class Makers:
             ready=ready,
         )
         return number, 0, replace(status, **more), {}, 1, self._tickets(number, more)
+
+    def _agents(self, numbers):
+        """Now and then one that has since been replaced."""
+        incarnations = [self._state.servers[number].incarnation for number in numbers]
+        return digest_of(self._one(*[incarnations] * 9, ["dead", *incarnations[1:]]))
+
+    def _some_of(self, numbers):
+        return sorted({self._one(*numbers) for _ in range(self._one(1, 3, 9))})
+
+    def _return(self):
+        """No agent has the incarnation of a server that is fenced or yet to register."""
+        servers = self._state.servers
+        names = enumerate(server.incarnation for server in servers)
+        numbers = self._some_of([n for n, name in names if name and not name.startswith("void ")])
+        tasks = [(n, it) for n in numbers for it in servers[n].tasks]
+        runs = tuple(
+            c.Run(number, it.job, it.attempt, self._one(0.0, 30.0, 1e6))
+            for number, it in tasks
+            if self._state.row_of(it).started
+        )
+        return 0, Bitmap.of(numbers), self._agents(numbers), runs
+
+    def _gang_part(self):
+        job = self._one(
+            *sorted((it for it in self._state.placed() if it.latest.width > 1), key=_ID)
+        )
+        ranks = self._some_of(range(job.latest.width))
+        numbers, holder = [job.placement.servers[rank] for rank in ranks], self._one(*[0] * 9, 1)
+        agents = self._agents(numbers)
+        return c.GangPart(holder, job.id, job.attempt, Bitmap.of(ranks), agents), numbers
+
+    def _gang_progress(self):
+        part, numbers = self._gang_part()
+        launches = (it for n in numbers for it in desired(self._state, n).launches)
+        own = {it.node_rank: self._task(it) for it in launches if it.job == part.job}
+        told = (own.get(rank, TaskStatus(part.job, part.attempt, OK)) for rank in part.node_ranks)
+        return part, tuple(c.TaskReport(it, self._one(0.0, 5.0)) for it in told)
 
     def _tickets(self, number, told):
         """Of jobs that the backup lacks. The others' tasks have none."""

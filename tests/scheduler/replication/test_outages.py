@@ -7,12 +7,14 @@ import pytest
 from msgspec import Raw, msgpack
 from msgspec.structs import replace
 
+from hocket.model.bitmaps import Bitmap
 from hocket.model.messages import Status, TaskStatus
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Start
 from hocket.model.spec import JobSpec
 from hocket.scheduler.agents.relays import Relays
 from hocket.scheduler.agents.sessions import Sessions
+from hocket.scheduler.core.servers.in_bulk import digest_of
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Command, Proposal
 from hocket.scheduler.replica import Replica
@@ -44,11 +46,13 @@ def test_an_agent_that_leaves_with_a_report_under_way_is_detached_behind_it() ->
         return Mock()
 
     async def connect_and_die() -> None:
-        others = Mock(state=site.state), Mock(propose=propose), Mock(), Mock(), Mock()
+        others = Mock(state=site.state, failure=""), Mock(propose=propose), Mock(), Mock(), Mock()
         sessions = Sessions(0, *others)
         session = sessions.open(0, Mock())
         assert session
         sessions.receive(session, ALIVE)
+        await asyncio.sleep(0)
+        assert inbox
         sessions.close(session)
         await asyncio.sleep(0)
 
@@ -57,13 +61,16 @@ def test_an_agent_that_leaves_with_a_report_under_way_is_detached_behind_it() ->
     assert site.state.servers[0].state == "silent"
 
 
-def test_after_an_outage_no_earlier_report_lets_a_job_be_placed() -> None:
+@pytest.mark.parametrize(
+    "report",
+    [commands.Reported(0, 0, ALIVE), commands.Attached(0, Bitmap.of([0]), digest_of(["boot"]))],
+)
+def test_after_an_outage_no_earlier_report_lets_a_job_be_placed(report: Command) -> None:
     site = Driver()
     job = site.submit(JobSpec(("train",), 8))
     site.do(commands.Detached(0, (0,)))
     start = Start(job, Placement((0,), WHOLE), Plan(), None)
-    waiting = commands.Reported(0, 0, ALIVE), commands.Decided(site.state.ledger.generation, start)
-    end_outage(site, *waiting)
+    end_outage(site, report, commands.Decided(site.state.ledger.generation, start))
     assert (site.state_of(job), site.state.silent) == ("queued", {0, 1, 2, 3})
 
 
@@ -80,12 +87,13 @@ def test_after_an_outage_no_earlier_report_lets_a_gang_start() -> None:
 def test_only_a_server_s_own_machine_disconnects_its_agent(
     monkeypatch: pytest.MonkeyPatch, is_the_same: bool
 ) -> None:
-    monkeypatch.setattr("hocket.scheduler.agents.sessions.now_s", lambda: 0.0)
+    for module in "sessions", "reporter":
+        monkeypatch.setattr(f"hocket.scheduler.agents.{module}.now_s", lambda: 0.0)
     site = Driver()
     site.run(JobSpec(("train",), 8), 0)
     site.state.put_server(0, server := replace(site.state.servers[0], launch_table="table"))
     proposals, first, second = Mock(), Mock(), Mock()
-    sessions = Sessions(0, Mock(state=site.state), proposals, Mock(), Mock(), Mock())
+    sessions = Sessions(0, Mock(state=site.state, failure=""), proposals, Mock(), Mock(), Mock())
     sessions.open(0, first)
     newcomer = sessions.open(0, second)
     assert newcomer and second.send.called and not first.close.called

@@ -10,7 +10,13 @@ import math
 from collections import Counter
 from dataclasses import dataclass
 
-from hocket.scheduler.core.state.commands import Fence, Reported, Restored
+from hocket.scheduler.core.state.commands import (
+    Attached,
+    Fence,
+    GangProgressed,
+    Reported,
+    Restored,
+)
 from tests.scheduler.simulation.nodes import START_S
 
 PROMISED_S, ROUNDING_S = 1.0, 1e-3
@@ -80,6 +86,7 @@ class Charges:
         if isinstance(command, Reported) and command.server in state.changes.servers:
             self._note_report(command)
             self._check_late_records(state, command)
+        self._note_bulk(state, command)
         adopted = {it for it in state.changes.replaced if self._was_adopted(state.jobs.get(it))}
         only_marks = isinstance(command, Restored)
         assert not only_marks or booked == self._booked, "usage: a restore booked some"
@@ -127,9 +134,32 @@ class Charges:
         held |= {(ticket.job, ticket.attempt) for ticket in command.tickets} - gone
         for seen in (*command.status.tasks, *command.status.ended):
             if (seen.job, seen.attempt) in held:
-                life = self._life(command.server, seen.job, seen.attempt)
-                life.has_record = bool(seen.exit) and seen.ran_s is not None
-                life.heard_s = life.heard_s if seen.exit else self._timeline.now_s
+                self._note_task(command.server, seen)
+
+    def _note_task(self, server, seen) -> None:
+        life = self._life(server, seen.job, seen.attempt)
+        life.has_record = bool(seen.exit) and seen.ran_s is not None
+        life.heard_s = life.heard_s if seen.exit else self._timeline.now_s
+
+    def _note_bulk(self, state, command) -> None:
+        """A server that returns says that all its started tasks still run."""
+        if not isinstance(command, GangProgressed | Attached) or any(
+            state.changes.results.values()
+        ):
+            return
+        self._counts[f"{type(command).__name__} commands"] += 1
+        if isinstance(command, Attached):
+            for number in command.servers:
+                for task in state.servers[number].tasks:
+                    if state.row_of(task).started:
+                        self._life(number, task.job, task.attempt).heard_s = self._timeline.now_s
+            return
+        part, job = command.part, self._jobs.get(command.part.job)
+        reports = command.reports if job and job.attempt == part.attempt else ()
+        for rank, report in zip(part.node_ranks, reports, strict=False):
+            row = job.latest.rows[rank]
+            if not row.exit and self._servers[row.server].replica == part.holder:
+                self._note_task(row.server, report.seen)
 
     def _check_late_records(self, state, command) -> None:
         number = command.server

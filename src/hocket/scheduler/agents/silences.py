@@ -15,7 +15,7 @@ class Silences:
         self._watching_since_s = self._watched_s = 0.0
 
     def changed(self, state: State, changes: Changes | None, now_s: float) -> None:
-        for number in changes.servers if changes else range(len(state.servers)):
+        for number in changes.replaced_servers if changes else range(len(state.servers)):
             server, known = state.servers[number], self._noticed.get(number)
             if server.replica is not None:
                 self._noticed.pop(number, None)

@@ -35,6 +35,7 @@ from hocket.scheduler.core.jobs import (
 from hocket.scheduler.core.recovery import adoption, cancelling, releases, reports, restoring
 from hocket.scheduler.core.servers import (
     cluster_pieces,
+    in_bulk,
     layout,
     operations,
     power_orders,
@@ -96,6 +97,9 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.CallOffStop: stop_proposals.call_off_overdue,
     commands.PartialRelease: lifecycle.release_partly,
     commands.Reported: reports.report,
+    commands.Attached: in_bulk.attach,
+    commands.GangReady: in_bulk.note_ready,
+    commands.GangProgressed: in_bulk.note_progress,
     commands.Detached: presence.detach,
     commands.Unintelligible: presence.note_sign_of_life,
     commands.Fence: presence.fence,

@@ -14,8 +14,11 @@ Fair share counts a task from when it is heard to run, and is put right with eac
 """
 
 import math
+from collections.abc import Iterable
 
-from hocket.model.messages import Exit, TaskStatus
+from msgspec.structs import replace
+
+from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.scheduler.core.state.commands import Entry
 from hocket.scheduler.core.state.costs import share_of, unheard_run_s
 from hocket.scheduler.core.state.job import Job
@@ -46,59 +49,66 @@ def heard_after_s(state: State) -> float:
     return noticed_s if noticed_s >= ledger.steady_since_s else ledger.heard_after_s
 
 
-def has_news(state: State, task: Task, seen: TaskStatus) -> bool:
-    """Whether a task has run for longer than the log knows."""
-    times = state.row_of(task).times
-    if times is None or times.has_ended or seen.ran_s is None:
+def has_news(state: State, task: Task, seen: TaskStatus, status: Status) -> bool:
+    """Whether a task has run for longer than the log knows, as after an outage."""
+    if seen.ran_s is None or (times := state.row_of(task).times) is None or times.has_ended:
         return False
-    return _believed_s(state, task, seen.ran_s) >= times.ran_by_s(state.ledger.uptime_s) + NEWS_S
+    ran_s = _believed_s(state, task, seen.ran_s + status.age_s)
+    return ran_s >= times.ran_by_s(state.ledger.uptime_s) + NEWS_S
 
 
 def note_report(state: State, task: Task, seen: TaskStatus, held_s: float, server: Server) -> None:
     """`held_s` is the age of the report, and `server` is as it was before that."""
-    known = state.row_of(task).times
-    if known and known.has_ended:
-        return
-    if seen.ran_s is None:
-        if seen.exit:
-            note_unmeasured_end(state, task, seen.exit, server)
-        elif seen.starting and not known:
-            _put(state, task, Times(state.ledger.at_s, state.ledger.uptime_s, is_early=True))
-    elif seen.ended_unseen and known and _is_stale(state, seen.ran_s, known, server):
-        note_unmeasured_end(state, task, Exit("lost"), server)
-    elif seen.exit or seen.success:
-        ran_s = _believed_s(state, task, seen.ran_s)
-        ago_s = _since_its_end_s(state, task, ran_s, seen.ended_ago_s + held_s)
-        gone_ago_s = _surely_gone_s(state, server, ago_s) if seen.ended_unseen else ago_s
-        _put_end(state, task, ran_s, ago_s, gone_ago_s)
-    else:
-        since_s = seen.ran_s + seen.ended_ago_s + held_s  # its exit may await a health check
-        ran_s = _believed_s(state, task, since_s)
-        if known is None or ran_s > known.ran_by_s(state.ledger.uptime_s) + NOISE_S:
-            began_s = known.began_s if known else state.ledger.at_s - ran_s
-            _put(state, task, Times(began_s, state.ledger.uptime_s - ran_s))
-
-
-def note_unmeasured_start(state: State, task: Task) -> None:
-    if state.row_of(task).times is None:
-        _put(state, task, Times(state.ledger.at_s, state.ledger.uptime_s))
+    put(state, [(task, reported(state, task, seen, held_s, server))])
 
 
 def note_unmeasured_end(state: State, task: Task, end: Exit, server: Server) -> None:
-    """It does nothing if the end has been measured."""
+    put(state, [(task, unmeasured_end(state, task, end, server))])
+
+
+def reported(
+    state: State, task: Task, seen: TaskStatus, held_s: float, server: Server
+) -> Times | None:
+    """The task's times by this report. None if it changes nothing, as with the next two."""
+    known = state.row_of(task).times
+    if known and known.has_ended:
+        return None
+    if seen.ran_s is None:
+        if seen.exit:
+            return unmeasured_end(state, task, seen.exit, server)
+        is_first = seen.starting and not known
+        return Times(state.ledger.at_s, state.ledger.uptime_s, is_early=True) if is_first else None
+    if seen.ended_unseen and known and _is_stale(state, seen.ran_s, known, server):
+        return unmeasured_end(state, task, Exit("lost"), server)
+    if seen.exit or seen.success:
+        ran_s = _believed_s(state, task, seen.ran_s)
+        ago_s = _since_its_end_s(state, task, ran_s, seen.ended_ago_s + held_s)
+        gone_ago_s = _surely_gone_s(state, server, ago_s) if seen.ended_unseen else ago_s
+        return _ended(state, task, ran_s, ago_s, gone_ago_s)
+    since_s = seen.ran_s + seen.ended_ago_s + held_s  # its exit may await a health check
+    ran_s = _believed_s(state, task, since_s)
+    if known and ran_s <= known.ran_by_s(state.ledger.uptime_s) + NOISE_S:
+        return None
+    began_s = known.began_s if known else state.ledger.at_s - ran_s
+    return Times(began_s, state.ledger.uptime_s - ran_s)
+
+
+def unmeasured_start(state: State, task: Task) -> Times | None:
+    return None if state.row_of(task).times else Times(state.ledger.at_s, state.ledger.uptime_s)
+
+
+def unmeasured_end(state: State, task: Task, end: Exit, server: Server) -> Times | None:
     job, known, now_s = state.jobs[task.job], state.row_of(task).times, state.ledger.uptime_s
     if known and known.has_ended:
-        return
+        return None
     is_unbegun = end.cause == "lost" and job.latest.standby
     if end.cause in ("unstarted", "spawn_failed") or is_unbegun:
-        _put_end(state, task, 0.0)
-        return
+        return _ended(state, task, 0.0)
     times = known or Times(job.latest.placed_s, job.latest.placed_uptime_s)
     if end.cause == "lost" and server.replica is None:
         ran_s = unheard_run_s(job, times, server)
-        _put_end(state, task, ran_s, now_s - server.silent_since_s)
-    else:
-        _put_end(state, task, times.ran_by_s(now_s))
+        return _ended(state, task, ran_s, now_s - server.silent_since_s)
+    return _ended(state, task, times.ran_by_s(now_s))
 
 
 def _is_stale(state: State, ran_s: float, known: Times, server: Server) -> bool:
@@ -136,21 +146,29 @@ def _surely_gone_s(state: State, server: Server, ago_s: float) -> float:
     return max(0.0, min(ago_s - LAST_READING_S, silent_s if server.replica is None else math.inf))
 
 
-def _put_end(
+def _ended(
     state: State, task: Task, ran_s: float, ago_s: float = 0.0, gone_ago_s: float = 0.0
-) -> None:
+) -> Times:
     """Its start never moves later, since the planner has made promises by it."""
     ledger, ended_s = state.ledger, state.ledger.at_s - gone_ago_s
     measured = Times(ledger.at_s - ago_s - ran_s, ledger.uptime_s - ago_s - ran_s)
     known = state.row_of(task).times or measured
     began_s = min(known.began_s, ended_s - ran_s)
     began_uptime_s = min(known.began_uptime_s, measured.began_uptime_s)
-    _put(state, task, Times(began_s, began_uptime_s, ran_s, ended_s))
+    return Times(began_s, began_uptime_s, ran_s, ended_s)
 
 
-def _put(state: State, task: Task, times: Times) -> None:
-    job, now_s, fair_share = state.jobs[task.job], state.ledger.uptime_s, state.ledger.fair_share
-    old, holder, size = state.row_of(task).times, state.holder_of(job), share_of(job)
-    fair_share.correct(holder, size, times.ran_by_s(now_s) - (old.ran_by_s(now_s) if old else 0.0))
-    fair_share.hold(holder, size * ((not times.has_ended) - bool(old)), now_s)
-    state.put_job(job.with_row(task.node_rank, times=times))
+def put(state: State, found: Iterable[tuple[Task, Times | None]]) -> None:
+    """Stores the new times of some tasks, which are all of one job."""
+    if not (news := [(task, times) for task, times in found if times]):
+        return
+    job, rows = state.jobs[news[0][0].job], {}
+    now_s, fair_share = state.ledger.uptime_s, state.ledger.fair_share
+    holder, size = state.holder_of(job), share_of(job)
+    for task, times in news:
+        old = (row := job.latest.rows[task.node_rank]).times
+        more_s = times.ran_by_s(now_s) - (old.ran_by_s(now_s) if old else 0.0)
+        fair_share.correct(holder, size, more_s)
+        fair_share.hold(holder, size * ((not times.has_ended) - bool(old)), now_s)
+        rows[task.node_rank] = replace(row, times=times)
+    state.put_job(job.with_attempt(rows=job.latest.rows.put(rows)))

@@ -11,10 +11,11 @@ last, when every other server can take its steps. Those wait for it as long as i
 other job, each shim starts its processes only once all the shims are there: see `agent.shim.peers`.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from hocket.model.messages import Status
 from hocket.scheduler.core.attempts import holds, orders, tasks
+from hocket.scheduler.core.state.attempt import Phase
 from hocket.scheduler.core.state.commands import AbortGang
 from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.job import Job
@@ -47,14 +48,19 @@ def changed_readiness(state: State, server: Server, status: Status | None) -> li
 
 def note_readiness(state: State, number: int, status: Status | None) -> None:
     for task in changed_readiness(state, state.servers[number], status):
-        phase = "placed" if state.row_of(task).phase == "ready" else "ready"
-        job = state.jobs[task.job].with_row(task.node_rank, phase=phase)
-        if job.state == "starting" and job.latest.rows.ready == job.latest.width:
-            if is_revoked(state, job):
-                tasks.withdraw(state, job, holds.REVOKED)
-                continue
-            job = job.with_attempt(standby=False)
-        orders.put_job(state, job)
+        phase: Phase = "placed" if state.row_of(task).phase == "ready" else "ready"
+        put_phase(state, state.jobs[task.job], [task.node_rank], phase)
+
+
+def put_phase(state: State, job: Job, node_ranks: Iterable[int], phase: Phase) -> None:
+    """Of tasks on standby."""
+    job = job.with_attempt(rows=job.latest.rows.with_fields(node_ranks, phase=phase))
+    if job.state == "starting" and job.latest.rows.ready == job.latest.width:
+        if is_revoked(state, job):
+            tasks.withdraw(state, job, holds.REVOKED)
+            return
+        job = job.with_attempt(standby=False)
+    orders.put_job(state, job)
 
 
 def abort_gang(state: State, command: AbortGang) -> None:

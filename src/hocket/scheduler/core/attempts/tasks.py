@@ -1,10 +1,11 @@
-"""What happens to one task: it starts, is held, or is gone. Each changes its row, and no other.
+"""What happens to a task: it starts, is held, or is gone. Each changes its row, and no other.
 
 A task is gone only on proof: by its agent, by a fence, or by never leaving `standby`. Nothing frees
-a slot for any other reason.
+a slot for any other reason. Many tasks of one attempt may start or go at once, at little cost each.
 """
 
 from bisect import insort
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
@@ -16,6 +17,7 @@ from hocket.scheduler.core.state.attempt import NO_OUTCOME
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.times import Times
 
 SHORT_LOGS_KEPT = 64
 
@@ -23,10 +25,11 @@ FENCED = Exit("lost", detail="its server was fenced")
 NOT_FOUND = Exit("lost", detail="its agent came back without it")
 
 
-def started(state: State, task: Task) -> None:
-    measuring.note_unmeasured_start(state, task)
-    job = unwithdrawn(state, state.jobs[task.job])
-    job = job.with_row(task.node_rank, phase="running", started=True)
+def started(state: State, *some: Task) -> None:
+    measuring.put(state, ((task, measuring.unmeasured_start(state, task)) for task in some))
+    job = unwithdrawn(state, state.jobs[some[0].job])
+    ranks = (task.node_rank for task in some)
+    job = job.with_attempt(rows=job.latest.rows.with_fields(ranks, phase="running", started=True))
     attempt = job.latest
     if attempt.standby:  # it began against its orders, so there is no proof left
         job = job.with_attempt(standby=False)
@@ -61,26 +64,36 @@ def held(state: State, task: Task) -> None:
     orders.put_job(state, judge(state, job) if job.latest.proposal else job)
 
 
-def gone(
+def gone(state: State, task: Task, end: Exit) -> None:
+    all_gone(state, [(task, end)])
+
+
+def all_gone(
     state: State,
-    task: Task,
-    end: Exit,
+    ends: Sequence[tuple[Task, Exit]],
     loss: float = 0.0,
-    consumed: Consumed | None = None,
+    consumed: Sequence[Consumed] = (),
 ) -> None:
-    server = state.servers[number := state.row_of(task).server]
-    measuring.note_unmeasured_end(state, task, end, server)
-    job = state.jobs[task.job]
-    others = tuple(other for other in server.tasks if other.job != task.job)
-    state.put_server(number, replace(server, tasks=others))
-    job = job.with_row(task.node_rank, phase="gone", exit=end, gone_s=state.ledger.uptime_s)
-    if end.unhealthy or server.check == "failed":
-        job = job.with_row(task.node_rank, unhealthy=True)
-    job = job.with_attempt(loss=loss) if loss else job
+    def times(task: Task, end: Exit) -> Times | None:
+        return measuring.unmeasured_end(state, task, end, state.servers[state.row_of(task).server])
+
+    measuring.put(state, ((task, times(task, end)) for task, end in ends))
+    job, rows = state.jobs[ends[0][0].job], {}
+    for task, end in ends:
+        server = state.servers[(row := job.latest.rows[task.node_rank]).server]
+        others = tuple(other for other in server.tasks if other.job != task.job)
+        state.put_server(row.server, replace(server, tasks=others))
+        is_unhealthy = row.unhealthy or end.unhealthy or server.check == "failed"
+        rows[task.node_rank] = replace(
+            row, phase="gone", exit=end, gone_s=state.ledger.uptime_s, unhealthy=is_unhealthy
+        )
+    job = job.with_attempt(rows=job.latest.rows.put(rows), loss=loss or job.latest.loss)
     if consumed:
-        job = job.with_totals(consumed=(job.totals.consumed or Consumed()) + consumed)
-    job = _note_unsafe_end(state, _note_traps(state, job, task, end), task, end)
-    job = judge(state, _note_lost_output(state, job, task, end), task.node_rank)
+        job = job.with_totals(consumed=sum(consumed, job.totals.consumed or Consumed()))
+    for task, end in ends:
+        job = _note_unsafe_end(state, _note_traps(state, job, task, end), task, end)
+        job = _note_lost_output(state, job, task, end)
+    job = judge(state, job, *rows)
     if job.latest.rows.gone < job.latest.width:
         orders.put_job(state, job)
     else:
@@ -122,16 +135,19 @@ def lost(state: State, task: Task, end: Exit) -> None:
 def withdraw(state: State, job: Job, reason: str) -> None:
     """Gives up a start. One on standby ends at once, since no agent has anything to stop."""
     attempt = stop(state, job, "withdrawal", reason).latest
-    for number in attempt.placement.servers if attempt.standby else ():
-        if task := state.servers[number].task_of(job.id):
-            gone(state, task, Exit("unstarted"))
+    numbers = attempt.placement.servers if attempt.standby else ()
+    left = filter(None, (state.servers[number].task_of(job.id) for number in numbers))
+    if ends := [(task, Exit("unstarted")) for task in left]:
+        all_gone(state, ends)
 
 
 def _note_traps(state: State, job: Job, task: Task, end: Exit) -> Job:
     """Those of the first few servers on which they went otherwise than before."""
+    if not end.traps:
+        return job
     opening = f"ran traps to end attempt {task.attempt}, and only --after-save can confirm a copy"
-    told = [event.what for event in job.history if end.traps and event.what.startswith(opening)]
-    if not end.traps or len(told) >= 3 or any(it.endswith(end.traps) for it in told):
+    told = [event.what for event in job.history if event.what.startswith(opening)]
+    if len(told) >= 3 or any(it.endswith(end.traps) for it in told):
         return job
     name = state.server_name(state.row_of(task).server)
     return orders.put_job(state, job, f"{opening}: on {name}, {end.traps}")

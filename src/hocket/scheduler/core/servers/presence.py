@@ -3,6 +3,8 @@
 A server is silent while its `replica` is None. `model.messages` has the theory.
 """
 
+from collections.abc import Sequence
+
 from msgspec.structs import replace
 
 from hocket.model import size_range, words
@@ -10,6 +12,7 @@ from hocket.model.api import Done
 from hocket.model.messages import (
     MAX_LOST_PEERS,
     Desired,
+    Exit,
     Launch,
     Status,
     TaskStatus,
@@ -33,6 +36,7 @@ from hocket.scheduler.core.attempts import (
 from hocket.scheduler.core.attempts.orders import orders_of
 from hocket.scheduler.core.servers import replaced_machines
 from hocket.scheduler.core.state import elements, tickets
+from hocket.scheduler.core.state.attempt import Row
 from hocket.scheduler.core.state.commands import (
     Detached,
     Fence,
@@ -80,10 +84,10 @@ def why_a_rival(server: Server, status: Status | None, issued_ms: int) -> str:
         runs_some = any(task.exit is None for task in status.tasks)
         told = replace(status, tasks=(*status.tasks, *status.ended))
         has_a_page = status.since and (status.ended or status.submissions)
-        knows_some = has_a_page or any(seen for _, seen in _pair(server, told))
+        knows_some = has_a_page or any(seen for _, seen in pair(server, told))
         may_miss_some = not (runs_some or knows_some)  # other ends may be from long ago
     else:
-        misses_tasks = any(seen is None for _, seen in _pair(server, status))
+        misses_tasks = any(seen is None for _, seen in pair(server, status))
         misses_orphans = not _orphans(server, status) >= set(server.spared)
         is_another = server.launch_table not in ("", status.launch_table)
         may_miss_some = is_another and (misses_tasks or misses_orphans)
@@ -163,8 +167,11 @@ def has_news(state: State, server: Server, replica: int, status: Status) -> bool
         if status.since and status.since != (server.gap and server.gap.since):
             return False  # the log has that page
         return is_current and (not status.incomplete or status.problem != server.problem)
-    pairs = _pair(server, status)
-    progress = any(seen and _differs(state, task, seen) for task, seen in pairs)
+    progress = any(
+        has_progressed(state, task, seen) or measuring.has_news(state, task, seen, status)
+        for task, seen in pair(server, status)
+        if seen
+    )
     progress = progress or bool(standby.changed_readiness(state, server, status))
     orphans_gone = bool(server.orphans) and not _orphans(server, status).issuperset(server.orphans)
     orphans_gone |= bool(server.spared) and not _alive(status).issuperset(server.spared)
@@ -172,7 +179,7 @@ def has_news(state: State, server: Server, replica: int, status: Status) -> bool
     return server.replica != replica or progress or orphans_gone or has_new_health
 
 
-def _differs(state: State, task: Task, seen: TaskStatus) -> bool:
+def has_progressed(state: State, task: Task, seen: TaskStatus) -> bool:
     report = state.jobs[task.job], task.node_rank, seen
     if (
         stop_proposals.has_news(*report)
@@ -182,9 +189,7 @@ def _differs(state: State, task: Task, seen: TaskStatus) -> bool:
     ):
         return True
     row = state.row_of(task)
-    if seen.limit_version > row.limit_version or measuring.has_news(state, task, seen):
-        return True
-    if seen.success and not row.success:
+    if seen.limit_version > row.limit_version or (seen.success and not row.success):
         return True
     has_changed = row.stalled != bool(seen.stalled_s) or (seen.held and row.phase != "held")
     is_first_to_loop = seen.looped and not state.jobs[task.job].latest.looped
@@ -217,28 +222,43 @@ def report(state: State, command: Reported) -> None:
         _revoke_older_credentials(state, command)
         replaced_machines.note_address(state, number, status)
         server = replace(_register(state, number, status), issued_ms=command.issued_ms)
-    if booted or server.replica != command.replica:
         server = replace(server, connected_s=state.ledger.uptime_s)
-    if server.replica is None:
-        server = replace(server, found_silent_after=NO_DOWNTIME)
+    server = heard_at(state, server, command.replica)
     orphans = tuple(filter(_orphans(server, status).__contains__, server.orphans))
     spared = tuple(job for job in server.spared if job in orphans and job in _alive(status))
-    account_for(
-        state, number, replace(server, replica=command.replica, orphans=orphans, spared=spared)
-    )
+    account_for(state, number, replace(server, orphans=orphans, spared=spared))
     if booted and before.fenced is not None:
         late_evidence.note_return(state, number, status)
-    for task, seen in _pair(server, status):
+    for task, seen in pair(server, status):
         if seen:
             measuring.note_report(state, task, seen, status.age_s, before)
         if seen and task not in in_doubt:
-            totals = (it[2] for it in status.consumed if it[:2] == (task.job, task.attempt))
-            loss = command.losses.get(task.job, 0.0)
-            _note_progress(state, task, seen, loss, next(totals, None) if seen.exit else None)
+            loss, used = command.losses.get(task.job, 0.0), consumed_by(status, seen)
+            note_progress(state, [(task, seen)], loss, [used] if used else [])
         elif booted and (state.row_of(task).started or not lists_all_begun):
             measuring.note_unmeasured_end(state, task, tasks.NOT_FOUND, before)
             tasks.not_found(state, task, was_unheard)
     standby.note_readiness(state, number, status)
+
+
+def heard_at(state: State, server: Server, holder: int) -> Server:
+    if server.replica == holder:
+        return server
+    now_s = state.ledger.uptime_s
+    return replace(server, replica=holder, connected_s=now_s, found_silent_after=NO_DOWNTIME)
+
+
+def put_presence(state: State, number: int, server: Server) -> None:
+    """Stores a server that has only fallen silent or been heard, which changes no orders."""
+    has_new_orders = number in state.changes.servers
+    state.put_server(number, server)
+    if not has_new_orders:
+        state.changes.servers.remove(number)
+
+
+def consumed_by(status: Status, seen: TaskStatus) -> Consumed | None:
+    totals = (it[2] for it in status.consumed if it[:2] == (seen.job, seen.attempt))
+    return next(totals, None) if seen.exit else None
 
 
 def _revoke_older_credentials(state: State, command: Reported) -> None:
@@ -256,28 +276,43 @@ def _ends_in_doubt(state: State, server: Server, status: Status) -> list[Task]:
     """
     if server.backup_table in ("", status.launch_table):
         return []
-    ended = ((it, state.jobs[it.job]) for it, seen in _pair(server, status) if seen and seen.exit)
+    ended = ((it, state.jobs[it.job]) for it, seen in pair(server, status) if seen and seen.exit)
     return [task for task, job in ended if job.may_run_again or job.has_restarts_left]
 
 
 def note_task(state: State, task: Task, seen: TaskStatus, held_s: float = 0.0) -> None:
     """What a server has told of one task, outside its usual reports."""
     measuring.note_report(state, task, seen, held_s, state.servers[state.row_of(task).server])
-    _note_progress(state, task, seen)
+    note_progress(state, [(task, seen)])
 
 
-def _note_progress(
-    state: State, task: Task, seen: TaskStatus, loss: float = 0.0, used: Consumed | None = None
+def note_progress(
+    state: State,
+    reports: Sequence[tuple[Task, TaskStatus]],
+    loss: float = 0.0,
+    consumed: Sequence[Consumed] = (),
 ) -> None:
-    row, end = state.row_of(task), seen.exit
-    if not row.started and (end is None or end.save or end.cause in ("exited", "time_limit")):
-        tasks.started(state, task)
-    if seen.limit_version > row.limit_version:
-        job = state.jobs[task.job]
-        state.put_job(job.with_row(task.node_rank, limit_version=seen.limit_version))
-    if end:
-        tasks.gone(state, task, end, loss, used)
-        return
+    """Of some tasks of one attempt."""
+    rows = [state.row_of(task) for task, _ in reports]
+    unstarted = (each for each, row in zip(reports, rows, strict=True) if not row.started)
+    if begun := [task for task, seen in unstarted if _has_begun(seen.exit)]:
+        tasks.started(state, *begun)
+    for (task, seen), row in zip(reports, rows, strict=True):
+        if seen.limit_version > row.limit_version:
+            job = state.jobs[task.job]
+            state.put_job(job.with_row(task.node_rank, limit_version=seen.limit_version))
+        if not seen.exit:
+            _note_running(state, task, seen, row)
+    if ends := [(task, seen.exit) for task, seen in reports if seen.exit]:
+        tasks.all_gone(state, ends, loss, consumed)
+
+
+def _has_begun(end: Exit | None) -> bool:
+    return end is None or bool(end.save) or end.cause in ("exited", "time_limit")
+
+
+def _note_running(state: State, task: Task, seen: TaskStatus, row: Row) -> None:
+    """`row` is as it was before the report."""
     if seen.success and not row.success:
         state.put_job(state.jobs[task.job].with_row(task.node_rank, success=seen.success))
     if seen.looped and not state.jobs[task.job].latest.looped:
@@ -327,7 +362,7 @@ def _register(state: State, number: int, status: Status) -> Server:
     )
 
 
-def _pair(server: Server, status: Status) -> list[tuple[Task, TaskStatus | None]]:
+def pair(server: Server, status: Status) -> list[tuple[Task, TaskStatus | None]]:
     seen = {(task.job, task.attempt): task for task in status.tasks}
     return [(task, seen.get((task.job, task.attempt))) for task in server.tasks]
 
@@ -347,13 +382,20 @@ def _orphans(server: Server, status: Status) -> set[str]:
 
 def detach(state: State, command: Detached) -> None:
     silent = [number for number in command.servers if number in state.attached[command.replica]]
+    heard_after_s = measuring.heard_after_s(state)
     for number in silent:
-        server = replace(state.servers[number], replica=None, silent_since_s=state.ledger.uptime_s)
-        server = replace(server, heard_after_s=measuring.heard_after_s(state))
-        state.put_server(
-            number, replace(server, power_failure="", found_silent_after=command.after)
+        server = replace(
+            state.servers[number],
+            replica=None,
+            silent_since_s=state.ledger.uptime_s,
+            heard_after_s=heard_after_s,
+            power_failure="",
+            found_silent_after=command.after,
         )
-        standby.note_readiness(state, number, None)
+        put_presence(state, number, server)
+        if state.by_state["starting"] or state.by_state["stopping"]:
+            standby.note_readiness(state, number, None)
+    state.changes.side_effects += len(silent)
     if silent:
         more = f" and {len(silent) - 1} more" if silent[1:] else ""
         state.changes.notes.append(

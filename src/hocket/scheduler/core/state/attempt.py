@@ -5,8 +5,9 @@ the counts are kept beside the rows so that no report has to read them all.
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import chain
+from operator import add, sub
 from typing import Literal, get_args
 
 from msgspec import Struct
@@ -105,13 +106,23 @@ class Rows(Struct, frozen=True, omit_defaults=True, gc=False):
     def __iter__(self) -> Iterator[Row]:
         return chain.from_iterable(self.pages)
 
-    def put(self, node_rank: int, row: Row) -> "Rows":
-        number, place = divmod(node_rank, ROWS_A_PAGE)
-        pages, page = list(self.pages), list(self.pages[number])
-        old, page[place] = page[place], row
-        pages[number] = tuple(page)
-        columns = zip(astuple(self)[1:], _counts(old), _counts(row), strict=True)
-        return Rows(tuple(pages), *(count - less + more for count, less, more in columns))
+    def put(self, changed: Mapping[int, Row]) -> "Rows":
+        """With these rows, by node rank."""
+        copies: dict[int, list[Row]] = {}
+        counts = astuple(self)[1:]
+        for node_rank, row in changed.items():
+            number, place = divmod(node_rank, ROWS_A_PAGE)
+            page = copies.get(number) or copies.setdefault(number, list(self.pages[number]))
+            old, page[place] = page[place], row
+            if (less := _counts(old)) != (more := _counts(row)):
+                counts = tuple(map(add, counts, map(sub, more, less)))
+        pages = list(self.pages)
+        for number, page in copies.items():
+            pages[number] = tuple(page)
+        return Rows(tuple(pages), *counts)
+
+    def with_fields(self, node_ranks: Iterable[int], **fields: object) -> "Rows":
+        return self.put({rank: replace(self[rank], **fields) for rank in node_ranks})
 
 
 def _counts(row: Row) -> tuple[bool, ...]:

@@ -22,14 +22,16 @@ from hocket.model.api import (
     StateFilter,
     StopSettings,
 )
+from hocket.model.bitmaps import Bitmap
 from hocket.model.calendar_api import NewReservation, ReservationChange
 from hocket.model.cluster import Cluster
 from hocket.model.job_control import JobUpdate
-from hocket.model.messages import Status
+from hocket.model.messages import Status, TaskStatus
 from hocket.model.planning import Decision
 from hocket.model.sharing import FairShareSettings
 from hocket.model.spec import JobSpec
 from hocket.model.tap_api import TapSwitches, TapTrial
+from hocket.model.use import Consumed
 from hocket.scheduler.core.state.announcements import Announcements
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.core.state.server import PowerOrder
@@ -318,6 +320,52 @@ class Reported(_Command, frozen=True):
     submissions: tuple[tuple[Ticket, Submission], ...] = ()  # likewise
 
 
+class Run(Struct, frozen=True, array_like=True, gc=False):
+    """A task that has not ended began so long ago."""
+
+    server: int
+    job: str
+    attempt: int
+    ran_s: float
+
+
+class Attached(_Command, frozen=True):
+    """These servers' agents are heard, and have no other news. See `in_bulk`."""
+
+    holder: int
+    servers: Bitmap
+    incarnations: bytes  # a digest
+    runs: tuple[Run, ...] = ()
+
+
+class GangPart(Struct, frozen=True, array_like=True):
+    """Some tasks of an attempt, whose agents are at one holder."""
+
+    holder: int
+    job: str
+    attempt: int
+    node_ranks: Bitmap
+    incarnations: bytes  # a digest
+
+
+class GangReady(_Command, frozen=True):
+    """These tasks on standby could be started."""
+
+    part: GangPart
+
+
+class TaskReport(Struct, frozen=True, array_like=True, gc=False):
+    seen: TaskStatus
+    held_s: float = 0.0  # as `Status.age_s`
+    consumed: Consumed | None = None
+
+
+class GangProgressed(_Command, frozen=True):
+    part: GangPart
+    reports: tuple[TaskReport, ...]  # one for each of those tasks
+    loss: float = 0.0  # as in `Reported`
+
+
 class Detached(_Command, frozen=True):
     """This replica no longer hears these servers' agents, so the servers become silent."""
 
@@ -541,6 +589,9 @@ Command = (
     | CallOffStop
     | PartialRelease
     | Reported
+    | Attached
+    | GangReady
+    | GangProgressed
     | Detached
     | Unintelligible
     | Fence

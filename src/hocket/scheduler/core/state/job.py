@@ -213,8 +213,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         return replace(self, latest=replace(self.latest, **fields))
 
     def with_row(self, node_rank: int, **fields: object) -> "Job":
-        rows = self.latest.rows
-        return self.with_attempt(rows=rows.put(node_rank, replace(rows[node_rank], **fields)))
+        return self.with_attempt(rows=self.latest.rows.with_fields([node_rank], **fields))
 
     def with_totals(self, **fields: object) -> "Job":
         return replace(self, totals=replace(self.totals, **fields))

@@ -1,0 +1,197 @@
+"""Puts agents' news into the log: in bulk where it can, and no faster than the log takes it.
+
+Each kind of news has a *lane*, of which only so many servers' reports are on their way at once. So
+no entry takes long to apply, and no job waits behind thousands of servers that are coming back.
+"""
+
+import asyncio
+from collections import OrderedDict, defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from msgspec import msgpack
+
+from hocket.model.api import Problem
+from hocket.model.bitmaps import Bitmap
+from hocket.model.messages import Status
+from hocket.scheduler.agents.session import Session
+from hocket.scheduler.core.recovery.reports import with_tickets_opened
+from hocket.scheduler.core.servers.in_bulk import GangStep, Return, digest_of, only_news
+from hocket.scheduler.core.servers.presence import consumed_by
+from hocket.scheduler.core.state.commands import (
+    Attached,
+    Command,
+    GangPart,
+    GangProgressed,
+    GangReady,
+    Reported,
+    Result,
+    Run,
+    TaskReport,
+)
+from hocket.scheduler.core.state.sealing import Keys
+from hocket.scheduler.replication.log_follower import LogFollower
+from hocket.scheduler.replication.proposals import UNKNOWN, Proposals
+from hocket.scheduler.timeouts import REPORT_AGAIN_S, now_s
+
+PAGES_AT_ONCE = 4  # of kept ends after a restore, each of which takes the log about 15 ms
+REGISTRATIONS_AT_ONCE = 128
+REPORTS_AT_ONCE = 256
+RETURNS_AT_ONCE = 512
+GANG_STEPS_AT_ONCE = 2048
+COMMAND_BYTES = 128 * 1024  # one that stands for several servers is split if it is larger
+
+
+class _News(NamedTuple):
+    session: Session
+    status: Status
+    status_s: float
+    only: Return | GangStep | None
+
+    @property
+    def age_s(self) -> float:
+        return self.status.age_s + now_s() - self.status_s
+
+
+@dataclass(eq=False)
+class _Lane:
+    room: int
+    waiting: OrderedDict[Session, _News] = field(default_factory=OrderedDict)
+    is_scheduled: bool = False
+
+
+class Reporter:
+    def __init__(
+        self,
+        log_follower: LogFollower,
+        proposals: Proposals,
+        keys: Keys,
+        loss_of: Callable[[str], float],
+        reported: Callable[[Session, bool], None],
+    ) -> None:
+        """`reported` is told when a session's report is over, and whether another is due now."""
+        self._log_follower = log_follower
+        self._proposals = proposals
+        self._keys = keys
+        self._loss_of = loss_of
+        self._reported = reported
+        self._pages, self._registrations = _Lane(PAGES_AT_ONCE), _Lane(REGISTRATIONS_AT_ONCE)
+        self._returns, self._gang_steps = _Lane(RETURNS_AT_ONCE), _Lane(GANG_STEPS_AT_ONCE)
+        self._others = _Lane(REPORTS_AT_ONCE)
+        self._lane_of: dict[Session, _Lane] = {}  # those that wait
+
+    def awaits_its_turn(self, session: Session) -> bool:
+        return session in self._lane_of
+
+    def add(self, session: Session, status: Status) -> None:
+        """The session's latest status has news. If it is waiting already, it keeps its turn."""
+        state = self._log_follower.state
+        server = state.servers[session.server]
+        if only := only_news(state, server, session.holder, status):
+            lane = self._returns if isinstance(only, Return) else self._gang_steps
+        elif status.incarnation == server.incarnation:
+            lane = self._others
+        else:
+            lane = self._pages if status.ended or status.submissions else self._registrations
+        if self._lane_of.get(session) is not lane:
+            self.drop(session)
+        self._lane_of[session] = lane
+        lane.waiting[session] = _News(session, status, session.status_s, only)
+        if only:
+            self._send_soon(lane)
+        else:
+            self._send(lane)
+
+    def drop(self, session: Session) -> _News | None:
+        lane = self._lane_of.pop(session, None)
+        return lane.waiting.pop(session) if lane else None
+
+    def note_last_words(self, session: Session) -> None:
+        """Its agent has left, and may be dead. So what it has told of its tasks goes at once."""
+        if (news := self.drop(session)) and news.status.tasks and news.only != Return([]):
+            self._propose(self._others, [news], self._own_report(news))
+
+    def _send_soon(self, lane: _Lane) -> None:
+        if not lane.is_scheduled and lane.room > 0:
+            lane.is_scheduled = True
+            asyncio.get_running_loop().call_soon(self._send, lane)
+
+    def _send(self, lane: _Lane) -> None:
+        lane.is_scheduled = False
+        alike = defaultdict[object, list[_News]](list)
+        for _ in range(0 if self._log_follower.failure else min(lane.room, len(lane.waiting))):
+            session, news = lane.waiting.popitem(last=False)
+            del self._lane_of[session]
+            match news.only:
+                case GangStep(task, seen):
+                    alike[session.holder, task.job, task.attempt, seen is None].append(news)
+                case only:
+                    alike[session.holder if only else session].append(news)
+        for group in alike.values():
+            for some, command in self._commands(group):
+                self._propose(lane, some, command)
+
+    def _commands(self, group: list[_News]) -> Iterator[tuple[list[_News], Command]]:
+        if (only := group[0].only) is None:
+            yield group, self._own_report(group[0])
+            return
+        command = _attached(group) if isinstance(only, Return) else self._gang_report(group)
+        if group[1:] and len(msgpack.encode(command)) > COMMAND_BYTES:
+            yield from self._commands(group[: len(group) // 2])
+            yield from self._commands(group[len(group) // 2 :])
+        else:
+            yield group, command
+
+    def _own_report(self, news: _News) -> Reported:
+        session, status = news.session, news.status.held_for(now_s() - news.status_s)
+        exited = (task.job for task in status.tasks if task.exit)
+        losses = {job: loss for job in exited if (loss := self._loss_of(job))}
+        command = Reported(session.server, session.holder, status, losses, session.issued_ms)
+        is_new = status.incarnation != self._log_follower.state.servers[session.server].incarnation
+        return with_tickets_opened(command, self._keys) if is_new else command
+
+    def _gang_report(self, group: list[_News]) -> GangReady | GangProgressed:
+        steps = [(news.only, news) for news in group if isinstance(news.only, GangStep)]
+        steps.sort(key=lambda each: each[0].task.node_rank)
+        task, ranks = steps[0][0].task, Bitmap.of([step.task.node_rank for step, _ in steps])
+        agents = digest_of(news.status.incarnation for _, news in steps)
+        part = GangPart(group[0].session.holder, task.job, task.attempt, ranks, agents)
+        reports = tuple(
+            TaskReport(step.seen, news.age_s, consumed_by(news.status, step.seen))
+            for step, news in steps
+            if step.seen
+        )
+        if not reports:
+            return GangReady(part)
+        has_exits = any(report.seen.exit for report in reports)
+        return GangProgressed(part, reports, self._loss_of(task.job) if has_exits else 0.0)
+
+    def _propose(self, lane: _Lane, group: Sequence[_News], command: Command) -> None:
+        def over(outcome: asyncio.Future[Result]) -> None:
+            lane.room += len(group)
+            result = outcome.result()
+            for news in group:
+                news.session.reporting = False
+                is_due = news.session.status is not news.status or isinstance(result, Problem)
+                self._reported(news.session, is_due and result is not UNKNOWN)
+            self._send(lane)
+
+        lane.room -= len(group)
+        for news in group:
+            news.session.reporting = news.session.has_reported = True
+        self._proposals.propose(command, REPORT_AGAIN_S).add_done_callback(over)
+
+
+def _attached(group: list[_News]) -> Attached:
+    group = sorted(group, key=lambda news: news.session.server)
+    runs = tuple(
+        Run(news.session.server, it.job, it.attempt, it.ran_s + it.ended_ago_s + news.age_s)
+        for news in group
+        if isinstance(news.only, Return)
+        for it in news.only.longer
+        if it.ran_s is not None
+    )
+    servers = Bitmap.of([news.session.server for news in group])
+    agents = digest_of(news.status.incarnation for news in group)
+    return Attached(group[0].session.holder, servers, agents, runs)
