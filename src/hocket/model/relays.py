@@ -26,6 +26,23 @@ class RelayAddress(Struct, frozen=True, forbid_unknown_fields=True, omit_default
         return self.first_server <= server <= self.last_server
 
 
+class Share(Struct, frozen=True, array_like=True, gc=False):
+    """A server's part in an attempt. Measurements of no other are taken from it."""
+
+    attempt: int
+    node_rank: int
+    servers: int
+    slots: int
+
+
+class Parcel(Struct, frozen=True, tag=True, array_like=True, gc=False):
+    """Telemetry, which those on its way do not read."""
+
+    to: int  # a relay, or a replica's first proxy, as a holder
+    data: bytes
+    for_replica: bool = False  # and not for its proxy
+
+
 def holder_name(holder: int) -> str:
     return f"replica-{holder}" if holder < FIRST_RELAY else f"relay-{holder - FIRST_RELAY}"
 

@@ -1,4 +1,4 @@
-"""Those who call a relay: agents, and other relays with measurements for it to merge."""
+"""Those who call a relay: agents, and other relays with telemetry."""
 
 import asyncio
 import logging
@@ -6,10 +6,10 @@ import logging
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import FrameReader
 from hocket.model.messages import FROM_AGENT, MAX_FROM_AGENT_BYTES, FromAgent
+from hocket.model.relays import Parcel
 from hocket.relay.agents import Held
 from hocket.relay.relay import Relay
 from hocket.scheduler.agents.relay_messages import FROM_RELAY, MAX_BATCH_BYTES, Answers, Hail, Up
-from hocket.scheduler.telemetry.merging import Part
 from hocket.scheduler.transport.framed import MOST_UNSENT_TO_AGENT_BYTES, Framed
 from hocket.scheduler.transport.rate_limiter import RateLimiter
 from hocket.site.identity import Credential, credential_of
@@ -55,8 +55,8 @@ class FromARelay(Framed[list[Up]]):
             self.close()
             return
         for item in message:
-            if isinstance(item, Part):
-                self._relay.merge(item)
+            if isinstance(item, Parcel):
+                self._relay.collector.receive(item)
             elif isinstance(item, Hail):
                 self.send(Answers([]))
 

@@ -1,23 +1,19 @@
-"""One relay, wired together: it chooses its home, and routes the telemetry."""
+"""One relay, wired together: it chooses its home, and carries the telemetry."""
 
 import asyncio
 import logging
 import math
 import time
-from collections.abc import Iterable
 from typing import NoReturn
 
-from msgspec.structs import replace
-
-from hocket.model.messages import FromAgent, Measurement, Telemetry
-from hocket.model.relays import FIRST_RELAY, in_order_for
+from hocket.model.messages import FromAgent, Telemetry, Uses
+from hocket.model.relays import FIRST_RELAY, Parcel, in_order_for
 from hocket.relay.agents import Agents, Held
-from hocket.relay.mergers import Mergers
 from hocket.relay.uplink import Uplink
 from hocket.scheduler import timeouts
 from hocket.scheduler.agents.relay_messages import Answers, Hail, Hailed
-from hocket.scheduler.telemetry.merging import Merged, Part, is_plausible, merging_relay
-from hocket.scheduler.timeouts import RELAY_BATCH_S, now_s
+from hocket.scheduler.telemetry.collector import Collector
+from hocket.scheduler.timeouts import now_s
 from hocket.site.identity import Credential
 
 logger = logging.getLogger(__name__)
@@ -25,17 +21,14 @@ logger = logging.getLogger(__name__)
 
 class Relay:
     def __init__(self, me: int, relays: int, replicas: int) -> None:
-        self.agents = Agents()
-        self._me = me
-        self._relays = relays
+        self.collector = Collector(FIRST_RELAY + me, relays, replicas, self._carry)
+        self.agents = Agents(self.collector.inlet)
         self._replicas = in_order_for(me, range(replicas))  # as it prefers them
         self._others = [FIRST_RELAY + relay for relay in range(relays) if relay != me]
         self._links: dict[int, Uplink] = {}  # by holder
-        self._live_relays = {me}
         self._home: Uplink | None = None
         self._in_touch_s = -math.inf
         self._hailed_s = -math.inf
-        self._mergers = Mergers()
 
     @property
     def in_touch(self) -> bool:
@@ -43,7 +36,7 @@ class Relay:
         return now_s() - self._in_touch_s < timeouts.OUT_OF_TOUCH_S
 
     def trusts(self, other: Credential) -> bool:
-        """Whether to merge what another relay sends."""
+        """Whether to take the telemetry that another relay sends."""
         return self.in_touch and any(other in link.admitted for link in self._links.values())
 
     def new_link(self, holder: int) -> Uplink:
@@ -55,49 +48,28 @@ class Relay:
                 self._let_all_go()
             self._choose_home()
             self.agents.join_some()
-            self._live_relays = {self._me, *(holder - FIRST_RELAY for holder in self._links)}
             if now_s() - self._hailed_s >= timeouts.RELAY_HAIL_S:
                 self._hail()
                 self.agents.close_silent()
-                self._mergers.forget_idle()
             await asyncio.sleep(timeouts.RETRY_S)
 
     def from_agent(self, agent: Held, message: FromAgent) -> None:
         if not self.in_touch:
             return
-        if isinstance(message, Telemetry):
-            self._route(agent, message.measurements)
+        if isinstance(message, (Telemetry, Uses)):
+            agent.inlet.hear(message)
         else:
             self.agents.from_agent(agent, message)
 
-    def merge(self, part: Part) -> None:
-        if is_plausible(part.measurement):
-            for merged in self._mergers.add(part):
-                self._tell_replicas(merged)
-
-    def _route(self, agent: Held, measurements: Iterable[Measurement]) -> None:
-        for one in measurements:
-            if not (share := agent.shares.get(one.job)) or share.attempt != one.attempt:
-                continue
-            one = replace(one, node_rank=share.node_rank)
-            if share.servers == 1:
-                self._tell_replicas(Merged(one.without_single_loops()))
-                continue
-            relay = merging_relay(one.job, self._relays, self._live_relays)
-            if link := self._links.get(FIRST_RELAY + relay):
-                link.put(Part(one, share.servers), RELAY_BATCH_S)
-            else:
-                self.merge(Part(one, share.servers))
-
-    def _tell_replicas(self, merged: Merged) -> None:
-        for replica in self._replicas:
-            if link := self._links.get(replica):
-                link.put(merged, RELAY_BATCH_S)
+    def _carry(self, parcel: Parcel) -> None:
+        """One for a collector that is out of reach goes by way of the home."""
+        if link := self._links.get(parcel.to) or (None if parcel.for_replica else self._home):
+            link.put(parcel)
 
     def _hear(self, link: Uplink, answers: Answers) -> None:
         for item in answers.items:
-            if isinstance(item, Part):
-                self.merge(item)
+            if isinstance(item, Parcel):
+                self.collector.receive(item)
             elif isinstance(item, Hailed):
                 link.admitted = item.relays
                 if item.relay_pass:

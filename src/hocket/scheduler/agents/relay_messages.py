@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from hocket.model.formats import AGENT_PROTOCOL, Decoder
 from hocket.model.messages import FromAgent, PeerList, RelayPass
-from hocket.scheduler.telemetry.merging import Merged, Part
+from hocket.model.relays import Parcel, Share
 from hocket.site.identity import Credential
 
 MAX_BATCH_BYTES = 128 * 1024 * 1024
@@ -57,14 +57,6 @@ class Hailed(_Item, frozen=True):
     relay_pass: RelayPass | None = None  # if a new one is due
 
 
-class Share(Struct, frozen=True, array_like=True, gc=False):
-    """A server's part in an attempt. The relay takes measurements of no other from it."""
-
-    attempt: int
-    node_rank: int
-    servers: int
-
-
 class Shares(_Item, frozen=True):
     stream: int
     by_job: dict[str, Share]
@@ -95,8 +87,8 @@ class WantPing(_Item, frozen=True):
     stream: int
 
 
-Up = Hail | Lodge | Joined | AllJoined | Said | Closed | Part | Merged
-Down = Hailed | Shares | Told | ToldPeers | ToldSpec | WantPing | Closed | Part
+Up = Hail | Lodge | Joined | AllJoined | Said | Closed | Parcel
+Down = Hailed | Shares | Told | ToldPeers | ToldSpec | WantPing | Closed | Parcel
 
 
 class Answers(Struct, frozen=True, array_like=True):

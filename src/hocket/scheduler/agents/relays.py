@@ -5,10 +5,8 @@ from functools import cache, partial
 from typing import Protocol
 
 from hocket.model.relays import FIRST_RELAY, RelayAddress, relays_of
-from hocket.scheduler.agents.relay_messages import Down
 from hocket.scheduler.agents.sessions import Sessions
 from hocket.scheduler.replication.peers import Peers
-from hocket.scheduler.telemetry.merging import Part, merging_relay
 from hocket.scheduler.timeouts import (
     RELAY_LOST_S,
     RELAYS_FIRST_S,
@@ -22,8 +20,6 @@ class Link(Protocol):
     credential: Credential
     is_home: bool
     unreached: tuple[int, ...]
-
-    def put(self, item: Down) -> None: ...
 
     def tend(self) -> None: ...
 
@@ -57,14 +53,6 @@ class Relays:
         self._homeless_s.clear()  # they cannot be blamed for this replica's absence
         for link in list(self.links.values()):
             link.close()
-
-    def merge(self, part: Part) -> bool:
-        """Passes on a measurement from one of this replica's own agents, if a relay can take it."""
-        if not self.links:
-            return False
-        relay = merging_relay(part.measurement.job, len(self.addresses), self.links)
-        self.links[relay].put(part)
-        return True
 
     def lost(self, holders: Iterable[int]) -> list[int]:
         """Those whose agents are out of this replica's reach. A relay gets time to find a home."""

@@ -215,12 +215,17 @@ async def switch_timing(call: Call[api.Switch]) -> api.Done:
 
 @handlers.of(routes.STATUS)
 async def status(call: Call[api.Input]) -> api.JobDetail:
-    return detail(call.replica, await call.job())
+    job = await call.job()
+    if job.is_placed:
+        await call.replica.summaries.refresh([job.id])
+        job = await recall.find(call.replica.history, job.id)
+    return detail(call.replica, job)
 
 
 @handlers.of(routes.WHY)
 async def why(call: Call[api.Input]) -> api.Why:
     replica, job = call.replica, await call.job()
+    await replica.summaries.refresh([job.id])
     is_planned = job.is_placed or job.id in replica.state.by_state["queued"]
     explanation = await replica.explain(job.id) if is_planned else None
     may_start = isinstance(explanation, Waiting) or job.array
@@ -286,8 +291,7 @@ async def _overloaded(call: Call[api.Input], job: Job) -> dict[int, tuple[str, .
 
 @handlers.of(routes.LOOPS)
 async def loops(call: Call[api.Input]) -> api.Loops:
-    track = call.replica.telemetry.tracks.get((await call.job()).id)
-    return api.Loops(track.loops() if track else [])
+    return api.Loops(await call.replica.summaries.samples((await call.job()).id))
 
 
 @handlers.of(routes.FLOWS)
@@ -384,7 +388,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         version=job.version,
         plan=job.plan,
         profile=job.profile,
-        measured=track.latest.report if track else None,
+        measured=track.freshest.latest.report if track else None,
         history=[api.JobEvent(job.submitted_s, f"was submitted by {job.user}"), *job.history],
         restarts_used=job.restarts_used,
         earlier_runs=_earlier_runs(job),

@@ -225,7 +225,8 @@ def circle(
     arcs = []
     for job, gbps in survey.loads.get(number, []):
         track = replica.telemetry.tracks.get(job.id)
-        measured = (track.latest.report, track.latest.last_burst_s) if track else (None, None)
+        latest = track.freshest.latest if track else None
+        measured = (latest.report, latest.last_burst_s) if latest else (None, None)
         name = job.spec.name if is_visible(job) else ""
         arcs.append(api.Arc(job.id, name, gbps, job.profile, job.plan.turns, *measured))
     return api.Circle(survey.links[number], arcs)

@@ -13,13 +13,12 @@ from hocket.model.messages import (
     AskStep,
     Flows,
     LogChunk,
-    Measurement,
     OtherTraffic,
     ReadLog,
     StepReply,
 )
 from hocket.model.planning import PlannerAnswer
-from hocket.model.use import UseReport
+from hocket.model.relays import Parcel
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.replication.clocks import Clocks, Dating
 from hocket.scheduler.timeouts import HEARTBEAT_S, PEER_SILENT_S, now_s
@@ -61,8 +60,8 @@ class Committed(Struct, frozen=True, tag=True):
     restored_s: int | None
 
 
-class LoopsSeen(Struct, frozen=True, tag=True):
-    measurements: list[Measurement]
+class Carried(Struct, frozen=True, tag=True):
+    parcel: Parcel
 
 
 class FlowsSeen(Struct, frozen=True, tag=True):
@@ -71,11 +70,6 @@ class FlowsSeen(Struct, frozen=True, tag=True):
 
 class OtherTrafficSeen(Struct, frozen=True, tag=True):
     reports: list[tuple[int, OtherTraffic]]  # with their servers
-
-
-class UsesSeen(Struct, frozen=True, tag=True):
-    reports: list[tuple[int, UseReport]]  # with their servers
-    are_old: bool = False  # so they only fill gaps
 
 
 class Sums(Struct, frozen=True, array_like=True):
@@ -150,10 +144,9 @@ PeerMessage = (
     Greeting
     | Forward
     | Committed
-    | LoopsSeen
+    | Carried
     | FlowsSeen
     | OtherTrafficSeen
-    | UsesSeen
     | TrendsSeen
     | Explain
     | Explained

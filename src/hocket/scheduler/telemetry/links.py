@@ -80,6 +80,9 @@ class LinkWatch:
         for job in changes.ended if changes else [*self._crossings, *self._near]:
             for by_job in self._crossings, self._near, self.hindering:
                 by_job.pop(job, None)
+        if changes is None:
+            self._scanned_s = -math.inf
+        self._slow_bursts.changed(self._state, changes)
 
     def sweep(self, is_leader: bool) -> list[Command]:
         """What to propose. Each replica judges its own agents' checks."""
@@ -164,7 +167,7 @@ class LinkWatch:
         crossings, track = self._crossings_of(job), self._loops.tracks.get(job.id)
         sent, report = crossings.mean_sent, track and track.latest.report
         if track and report and report.sent_bytes:  # this is recent, while `sent` is a long mean
-            loop_bytes = max(report.sent_bytes, sent * track.shortest_loop_ms / 1000)
+            loop_bytes = max(report.sent_bytes, sent * track.summary.shortest_loop_ms / 1000)
             sent = 1000 * loop_bytes / report.loop_ms
         if report:
             sent *= 1 + report.loop_ms / 1000 / CHECK_S  # a check may meet one more burst
@@ -183,11 +186,13 @@ class LinkWatch:
     def _look(self) -> None:
         state, before, bad = self._state, self._bad, detours.bad_cables(self._state)
         self._bad = bad.gbps
-        if self._bad.keys() != before.keys() or abs(self._looked_s - self._scanned_s) >= SCAN_S:
+        has_changed = self._bad.keys() != before.keys() or self._scanned_s == -math.inf
+        if has_changed or abs(self._looked_s - self._scanned_s) >= SCAN_S:
             self._scanned_s = self._looked_s
             jobs = {job.id: job for one, *_ in bad.above.values() for job in self._jobs_below(one)}
             if state.ledger.cluster.routing == "pinned":  # some detours may no longer be needed
-                jobs |= {job.id: job for job in state.placed() if job.latest.detours}
+                near = state.placed() if has_changed else map(state.jobs.__getitem__, self._near)
+                jobs |= {job.id: job for job in near if job.latest.detours}
             self._near = {name: detours.of(state, job.latest.peers) for name, job in jobs.items()}
         self.hindering.clear()
         for name, near in self._near.items():

@@ -1,16 +1,11 @@
 """How the jobs that are seen to loop just now spend their accelerators."""
 
-import heapq
-import math
-
 from msgspec import Struct
 
 _PARTS = 2**30  # of an accelerator. The sums count in whole parts, so that no rounding piles up
 
 
 class _Noted(Struct, gc=False):
-    job: str
-    until_s: float  # an uptime
     accelerators: int = 0
     used: int = 0
     colliding: int = 0  # parts of each that is used
@@ -18,15 +13,13 @@ class _Noted(Struct, gc=False):
 
 
 class Looping:
-    """Accelerators' worth of time. A job that stops reporting loops drops out."""
+    """Accelerators' worth of time."""
 
     def __init__(self) -> None:
         self.accelerators = self._colliding = self._holding = 0
         self.unused = 0  # accelerators, which count in none of those
         self.unused_by_job: dict[str, int] = {}
         self._noted: dict[str, _Noted] = {}
-        self._due: dict[int, list[_Noted]] = {}  # each of those once, by when to look at it
-        self._due_s: list[int] = []  # a heap of those whole seconds
 
     @property
     def colliding(self) -> float:
@@ -36,15 +29,12 @@ class Looping:
     def holding(self) -> float:
         return self._holding / _PARTS
 
-    def note(
-        self, job: str, accelerators: int, colliding: float, holding: float, until_s: float
-    ) -> None:
+    def note(self, job: str, accelerators: int, colliding: float, holding: float) -> None:
         """`colliding` and `holding` are shares of its loop."""
         if (noted := self._noted.get(job)) is None:
-            noted = self._noted[job] = _Noted(job, until_s)
-            self._look_later(noted)
+            noted = self._noted[job] = _Noted()
         self._count(noted, 0)
-        noted.until_s, noted.accelerators = until_s, accelerators
+        noted.accelerators = accelerators
         noted.colliding, noted.holding = round(colliding * _PARTS), round(holding * _PARTS)
         self._count(noted, max(0, accelerators - self.unused_by_job.get(job, 0)))
 
@@ -56,23 +46,8 @@ class Looping:
             self._count(noted, max(0, noted.accelerators - accelerators))
 
     def drop(self, job: str) -> None:
-        if noted := self._noted.get(job):
-            noted.accelerators = 0
+        if noted := self._noted.pop(job, None):
             self._count(noted, 0)
-
-    def expire(self, uptime_s: float) -> None:
-        while self._due_s and self._due_s[0] < uptime_s:
-            for noted in self._due.pop(heapq.heappop(self._due_s)):
-                if noted.until_s < uptime_s:
-                    self._count(self._noted.pop(noted.job), 0)
-                else:
-                    self._look_later(noted)
-
-    def _look_later(self, noted: _Noted) -> None:
-        if (due_s := math.ceil(noted.until_s)) not in self._due:
-            self._due[due_s] = []
-            heapq.heappush(self._due_s, due_s)
-        self._due[due_s].append(noted)
 
     def _count(self, noted: _Noted, used: int) -> None:
         more, noted.used = used - noted.used, used

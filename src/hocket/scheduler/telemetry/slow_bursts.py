@@ -12,7 +12,7 @@ from hocket.model.topology import UP, Link
 from hocket.scheduler.core.attempts import bad_links, moves
 from hocket.scheduler.core.state.commands import HashAgain
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.state import Changes, State
 from hocket.scheduler.telemetry.loops import LoopTelemetry
 
 TIMES_LONGER = 3.0  # for the same bytes, and so many times again for each job that it may meet
@@ -36,17 +36,23 @@ class SlowBursts:
         self._records: dict[str, _Record] = {}  # by job
         self._looked_s = 0.0
 
-    def look(self, state: State) -> Iterator[HashAgain]:
-        now_s = state.ledger.uptime_s
-        if abs(now_s - self._looked_s) < LOOK_S or not bad_links.can_only_hash_again(state):
-            return
-        self._looked_s = now_s
-        for name in list(self._records):
-            if not (job := state.jobs.get(name)) or job.is_finished:
+    def changed(self, state: State, changes: Changes | None) -> None:
+        for name in changes.replaced if changes else list(self._records):
+            if name in self._records and not ((job := state.jobs.get(name)) and not job.is_finished):
                 del self._records[name]
-        for job in state.by_state["running"].values():
-            if job.is_stoppable and job.latest.width > 1 and (command := self._judge(state, job)):
-                yield command
+
+    def look(self, state: State) -> Iterator[HashAgain]:
+        """At the jobs whose loops have changed, and at those that were slow."""
+        now_s = state.ledger.uptime_s
+        if abs(now_s - self._looked_s) < LOOK_S:
+            return
+        self._looked_s, names, self._loops.unjudged = now_s, self._loops.unjudged, set()
+        for name in sorted(names) if bad_links.can_only_hash_again(state) else ():
+            if (job := state.by_state["running"].get(name)) and job.is_stoppable:
+                if command := self._judge(state, job):
+                    yield command
+                if name in self._records and self._records[name].slow_since:
+                    self._loops.unjudged.add(name)
 
     def _judge(self, state: State, job: Job) -> HashAgain | None:
         track, burst_ms = self._loops.tracks.get(job.id), self._loops.settled_burst_ms(job.id)

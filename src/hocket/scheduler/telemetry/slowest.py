@@ -15,7 +15,6 @@ from msgspec.structs import replace
 
 from hocket.model.messages import MAX_LOOPS, PINGS_A_FULL_REPORT, Measurement
 from hocket.scheduler.telemetry.representative import Representative
-from hocket.scheduler.telemetry.stragglers import Stragglers
 
 # Reports of the first server, for which the others have yet to speak. They may report less often.
 MOST_WAITING = PINGS_A_FULL_REPORT + 1
@@ -118,16 +117,17 @@ class Merger:
     """Merges the servers' reports, for one attempt of a job that spans servers."""
 
     servers: int
-    whole_loops: "array[float] | None" = None  # in a relay, they gather here for the replicas
-    stragglers: Stragglers = field(init=False)
+    _whole: "array[float]" = field(default_factory=lambda: array("d"))
     _waiting: list[Measurement] = field(default_factory=list)  # without their single loops
     _loops: _Loops = field(default_factory=_Loops)
     _sent_bytes: dict[int, float] = field(default_factory=dict)  # by node rank, in its latest loops
     _gated: bool = False
     _representative: Representative | None = None
 
-    def __post_init__(self) -> None:
-        self.stragglers = Stragglers(self.servers)
+    def take_loops(self) -> "array[float]":
+        """Those that every server has reported since the last call, for `Stragglers`."""
+        whole, self._whole = self._whole, array("d")
+        return whole
 
     def add(self, measurement: Measurement) -> list[Measurement]:
         """Returns those reports of the first server that are now complete, or can wait no more."""
@@ -141,8 +141,7 @@ class Merger:
         self._gated |= is_first
         if len(measurement.burst_ms) != report.loops:
             return [self._unmerged(measurement)] if is_first else []
-        if whole := self._loops.add(measurement, self.servers):
-            (self.stragglers if self.whole_loops is None else self.whole_loops).extend(whole)
+        self._whole += self._loops.add(measurement, self.servers)
         if is_first:
             self._waiting.append(measurement.without_single_loops())
         ready = []

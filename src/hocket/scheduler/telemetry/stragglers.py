@@ -11,12 +11,15 @@ from collections import Counter
 from statistics import median
 from typing import NamedTuple
 
+from msgspec import Struct, field
+
 LOOPS = 40
 LEAST_SHARE = 0.9  # of those loops
 LEAST_EXCESS = 0.03  # of its compute over the other servers'
 SMOOTHING = 0.1  # the weight of the latest loop in the mean burst
 LOOPS_A_LOOK = 10
 LASTING_MS = 30_000.0  # for which a server must have been named, before anything is done about it
+SLOWED_BY = 1.5  # bursts that have grown so many times as long are worth telling of
 
 _RANK, _DELAY, _OTHERS, _BURST = range(COLUMNS := 4)
 
@@ -34,23 +37,24 @@ def are_plausible(loops: "array[float]", servers: int) -> bool:
     return min(node_ranks) >= 0 and max(node_ranks) < servers
 
 
-class Stragglers:
+class Stragglers(Struct, array_like=True, gc=False):
     """Finds the straggler of one attempt, from the loops that every server has reported."""
 
-    __slots__ = (
-        "_latest", "_looped_ms", "_loops", "_most_at_once", "_named", "_none_before", "_since",
-        "best_burst_ms", "burst_ms", "lasting",
-    )  # fmt: skip
+    servers: int
+    lasting: LastingLag | None = None
+    burst_ms: float = 0.0  # the recent mean
+    best_burst_ms: float = math.inf  # its lowest ever
+    _latest: bytearray = field(default_factory=bytearray)  # loops, as `extend` takes them
+    _loops: int = 0
+    _looped_ms: float = 0.0
+    _named: int | None = None  # at the last look
+    _none_before: int = 0  # so many loops, before which none can have been slowest often enough
+    _since: tuple[int, float] = 0, 0.0  # the loops, and their time, when `_named` changed
 
-    def __init__(self, servers: int) -> None:
-        self._most_at_once = 1 if servers < 4 else 2
-        self._latest = array("d")  # loops, as `extend` takes them
-        self.lasting: LastingLag | None = None
-        self._loops, self._looped_ms = 0, 0.0
-        self._named: int | None = None  # at the last look
-        self._none_before = 0  # so many loops, before which none can have been slowest often enough
-        self._since = 0, 0.0  # the loops, and their time, when `_named` changed
-        self.burst_ms, self.best_burst_ms = 0.0, math.inf  # the recent mean, and its lowest ever
+    @property
+    def bursts_ms(self) -> tuple[float, float] | None:
+        """The recent mean and the best, once an unusual first burst has faded."""
+        return (self.burst_ms, self.best_burst_ms) if self.best_burst_ms < math.inf else None
 
     def extend(self, loops: "array[float]") -> None:
         """Takes `COLUMNS` numbers for each loop.
@@ -69,8 +73,8 @@ class Stragglers:
                     best_ms = mean_ms
             self._loops, self.burst_ms, self.best_burst_ms = count, mean_ms, best_ms
             self._looped_ms += sum(some) - sum(some[_RANK::COLUMNS])
-            self._latest += some
-            del self._latest[: -LOOPS * COLUMNS]
+            self._latest += some.tobytes()
+            del self._latest[: -LOOPS * COLUMNS * some.itemsize]
             if count // LOOPS_A_LOOK > before // LOOPS_A_LOOK:
                 self._look()
 
@@ -89,16 +93,17 @@ class Stragglers:
         """
         if self._loops < self._none_before:
             return None
-        node_ranks = self._latest[_RANK::COLUMNS]
-        counts = Counter(node_ranks).most_common(self._most_at_once)
+        latest = array("d", self._latest)
+        node_ranks = latest[_RANK::COLUMNS]
+        counts = Counter(node_ranks).most_common(1 if self.servers < 4 else 2)
         if counts and counts[0][1] >= LEAST_SHARE * LOOPS:
             del counts[1:]
         if (lacking := LEAST_SHARE * LOOPS - sum(times for _, times in counts)) > 0:
             self._none_before = self._loops + int(lacking)
             return None
         node_rank = min(node_rank for node_rank, _ in counts)
-        loops = zip(node_ranks, self._latest[_DELAY::COLUMNS], strict=True)
+        loops = zip(node_ranks, latest[_DELAY::COLUMNS], strict=True)
         delay_ms = median(delay_ms for slowest, delay_ms in loops if slowest == node_rank)
-        excess = delay_ms / (median(self._latest[_OTHERS::COLUMNS]) or math.inf)
+        excess = delay_ms / (median(latest[_OTHERS::COLUMNS]) or math.inf)
         is_its_own = delay_ms > self.burst_ms - self.best_burst_ms
         return (int(node_rank), excess) if excess >= LEAST_EXCESS and is_its_own else None

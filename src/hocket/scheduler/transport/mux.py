@@ -16,6 +16,7 @@ from typing import Any, Literal, cast
 from msgspec import Struct, msgpack
 
 from hocket.model.frames import FrameReader, frame
+from hocket.model.relays import Parcel, Share
 from hocket.site.identity import Credential
 
 WINDOW_BYTES = 64 * 1024
@@ -44,6 +45,13 @@ class Admit(_Signal, frozen=True):
     ports: frozenset[Port]
 
 
+class Shares(_Signal, frozen=True):
+    """The jobs on which an agent may report."""
+
+    stream: int
+    by_job: dict[str, Share]
+
+
 class _Piece(_Signal, frozen=True):
     stream: int
     data: bytes
@@ -69,14 +77,15 @@ class _Closed(_Signal, frozen=True):
 
 
 _Traffic = _Piece | _Taken | _Closed
-_Any = Opened | Admit | _Again | _Traffic
+Notice = Opened | Admit | Shares | Parcel  # for the process at the other end, and not a stream
+_Any = Notice | _Again | _Traffic
 _BATCH: "msgpack.Decoder[list[_Any]]" = msgpack.Decoder(list[_Any])
 
 
 class Mux(asyncio.Protocol):
     """One end of the socket. All that is sent in a turn of the event loop goes in one write."""
 
-    def __init__(self, hear: Callable[["Mux", Opened | Admit], None]) -> None:
+    def __init__(self, hear: Callable[["Mux", Notice], None]) -> None:
         self.streams: dict[int, Stream] = {}
         self.ended = asyncio.Event()
         self._hear = hear
@@ -130,7 +139,7 @@ class Mux(asyncio.Protocol):
                     signal = _Piece(signal.stream, self._large_received[signal.age], signal.sent_s)
                 elif isinstance(signal, _Piece) and len(signal.data) in LARGE_PIECE_BYTES:
                     self._large_received.appendleft(signal.data)
-                if isinstance(signal, (Opened, Admit)):
+                if isinstance(signal, (Opened, Admit, Shares, Parcel)):
                     self._hear(self, signal)
                 elif stream := self.streams.get(signal.stream):
                     stream.hear(signal)
@@ -192,6 +201,9 @@ class Stream(asyncio.Transport):
             self._in_flight_bytes += len(data) + PIECE_OVERHEAD_BYTES
             if not was_full and self._in_flight_bytes > WINDOW_BYTES:
                 self._protocol.pause_writing()
+
+    def share(self, shares: dict[str, Share]) -> None:
+        self._mux.send(Shares(self._number, shares), self._gap_s)
 
     def pause_reading(self) -> None:
         """Up to a window more may still arrive."""

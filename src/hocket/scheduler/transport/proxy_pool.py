@@ -6,13 +6,16 @@ import math
 import socket
 import sys
 from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
 from typing import NamedTuple, NoReturn
 
 from msgspec import json
 
-from hocket.scheduler.timeouts import PROXY_EXIT_S, PROXY_PING_S, PROXY_RESTART_S, at_most
+from hocket.model.relays import Parcel
+from hocket.scheduler.telemetry.polling import Collectors
+from hocket.scheduler.timeouts import PROXY_EXIT_S, PROXY_PING_S, PROXY_RESTART_S, RELAY_GAP_S, at_most
 from hocket.scheduler.transport import proxy
-from hocket.scheduler.transport.mux import Admit, Mux, Opened, Port
+from hocket.scheduler.transport.mux import Admit, Mux, Notice, Opened, Port
 from hocket.site.config import Site
 from hocket.site.prctl import die_with_parent
 from hocket.site.tls import server_context
@@ -30,11 +33,14 @@ class Entrance(NamedTuple):
 
 
 class ProxyPool:
-    def __init__(self, site: Site, replica: int, entrances: Mapping[Port, Entrance]) -> None:
+    def __init__(
+        self, site: Site, replica: int, entrances: Mapping[Port, Entrance], collectors: Collectors
+    ) -> None:
         server_context(site, replica)  # so that a bad file stops the replica, and says why
         self._site = site
         self._replica = replica
         self._entrances = entrances
+        self._collectors = collectors
         self._admitted: frozenset[Port] = frozenset({"agents"})
         self._muxes: dict[Mux, int] = {}  # each with its number of unanswered pings
 
@@ -44,8 +50,8 @@ class ProxyPool:
         Until `started` returns they shake hands, and buffer what callers send.
         """
         async with asyncio.TaskGroup() as tasks:
-            for _ in range(1 + math.isqrt(servers // SERVERS_FOR_TWO)):
-                tasks.create_task(self._keep_one(started))
+            for number in range(1 + math.isqrt(servers // SERVERS_FOR_TWO)):
+                tasks.create_task(self._keep_one(number, started))
 
     def admit(self, *ports: Port) -> None:
         """Callers at any other port are dropped from now on. At first only agents are let in."""
@@ -53,51 +59,54 @@ class ProxyPool:
         for mux in self._muxes:
             mux.send(Admit(self._admitted))
 
-    async def _keep_one(self, started: Callable[[], Awaitable[object]]) -> NoReturn:
+    async def _keep_one(self, number: int, started: Callable[[], Awaitable[object]]) -> NoReturn:
         while True:
             near, far = socket.socketpair()
             with far:
-                process = await self._spawn(far)
+                process = await self._spawn(number, far)
             try:
                 await started()
-                await self._converse(near)
+                await self._converse(number, near)
                 logger.error("Starting a new TLS proxy, because one died or hung.")
             finally:
                 near.close()
                 await _dismiss(process)
             await asyncio.sleep(PROXY_RESTART_S)
 
-    async def _spawn(self, mux: socket.socket) -> asyncio.subprocess.Process:
+    async def _spawn(self, number: int, mux: socket.socket) -> asyncio.subprocess.Process:
         """Starts a proxy.
 
         It dies with the replica, or a stuck one would keep the ports from the next.
         """
         files = {port: entrance.listener.fileno() for port, entrance in self._entrances.items()}
         folder = str(self._site.folder)
-        orders = proxy.ProxyConfig(folder, self._replica, mux.fileno(), files, self._admitted)
+        orders = proxy.ProxyConfig(folder, self._replica, number, mux.fileno(), files, self._admitted)
         command = sys.executable, "-P", "-m", proxy.__name__, json.encode(orders)
         return await asyncio.create_subprocess_exec(
             *command, pass_fds=[mux.fileno(), *files.values()], preexec_fn=die_with_parent
         )
 
-    async def _converse(self, near: socket.socket) -> None:
+    async def _converse(self, number: int, near: socket.socket) -> None:
         mux = Mux(self._hear)
         await asyncio.get_running_loop().connect_accepted_socket(lambda: mux, near.dup())
         self._muxes[mux] = 0
+        self._collectors.proxies[number] = partial(mux.send, gap_s=RELAY_GAP_S)
         try:
             while not mux.ended.is_set() and self._muxes[mux] < MOST_UNANSWERED:
                 self._muxes[mux] += 1
                 mux.send(Admit(self._admitted))
                 await at_most(PROXY_PING_S, mux.ended.wait())
         finally:
-            del self._muxes[mux]
+            del self._muxes[mux], self._collectors.proxies[number]
             mux.close()
 
-    def _hear(self, mux: Mux, heard: Opened | Admit) -> None:
+    def _hear(self, mux: Mux, heard: Notice) -> None:
         if isinstance(heard, Opened):
             _, protocol, for_relays = self._entrances[heard.port]
             is_relay = heard.credential and heard.credential.identity.role == "relay"
             mux.open(heard, for_relays() if for_relays and is_relay else protocol())
+        elif isinstance(heard, Parcel):
+            self._collectors.carry(heard)
         else:
             self._muxes[mux] = 0
 

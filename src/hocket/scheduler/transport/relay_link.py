@@ -7,17 +7,15 @@ from msgspec import msgpack
 
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import FrameReader, frame
-from hocket.model.messages import AGENT_SILENT_S, BulkySpec, Desired, PeerList, RelayPass, ToAgent
-from hocket.model.relays import FIRST_RELAY
+from hocket.model.messages import AGENT_SILENT_S, BulkySpec, PeerList, RelayPass, ToAgent
+from hocket.model.relays import FIRST_RELAY, Parcel, Share
 from hocket.scheduler.agents import relay_messages as items
-from hocket.scheduler.agents.relay_messages import FROM_RELAY, MAX_BATCH_BYTES, Down, Share, Up
+from hocket.scheduler.agents.relay_messages import FROM_RELAY, MAX_BATCH_BYTES, Down, Up
 from hocket.scheduler.replica import Replica
-from hocket.scheduler.telemetry.merging import Merged
 from hocket.scheduler.timeouts import now_s
 from hocket.scheduler.transport.connections import ServedAgent
 from hocket.scheduler.transport.framed import Batching
 from hocket.site.authenticator import REREAD_S, Authenticator
-from hocket.site.containment import contained
 from hocket.site.identity import Credential
 from hocket.site.relay_passes import RENEWED_S
 
@@ -31,10 +29,8 @@ class _RelayedAgent(ServedAgent):
         super().__init__(link.replica, link.authenticator)
         self._link, self._stream = link, stream
 
-    def send(self, message: ToAgent) -> None:
-        if isinstance(message, Desired):
-            self._link.put(items.Shares(self._stream, _shares(message)))
-        super().send(message)
+    def share(self, shares: dict[str, Share]) -> None:
+        self._link.put(items.Shares(self._stream, shares))
 
     def transmit(self, message: ToAgent) -> None:
         self._link.tell(self._stream, message)
@@ -72,6 +68,7 @@ class RelayLink(Batching[list[Up], Down]):
             logger.warning("Relay %d has called twice. If it runs twice, stop one.", relay)
             old.close()
         self._relay, relays.links[relay] = relay, self
+        self.replica.collectors.relays[FIRST_RELAY + relay] = self.put
         return True
 
     def received(self, message: list[Up]) -> None:
@@ -81,9 +78,8 @@ class RelayLink(Batching[list[Up], Down]):
         self._heard_s = now_s()
         for item in message:
             match item:
-                case Merged():
-                    with contained("take in a relay's telemetry"):
-                        self.replica.telemetry.from_relay(item)
+                case Parcel():
+                    self.replica.collectors.carry(item)
                 case items.Said() if agent := self._agents.get(item.stream):
                     agent.hear(item.message)
                 case items.Joined(stream, credential) if self.is_home:
@@ -135,6 +131,7 @@ class RelayLink(Batching[list[Up], Down]):
         super().close()
         if self.replica.relays.links.get(self._relay) is self:
             del self.replica.relays.links[self._relay]
+            del self.replica.collectors.relays[FIRST_RELAY + self._relay]
             self._agents.clear()
             self.replica.sessions.forget(FIRST_RELAY + self._relay)
         self.is_home = False
@@ -161,7 +158,3 @@ class RelayLink(Batching[list[Up], Down]):
     def _is_admitted(self) -> bool:
         replica = self.replica
         return replica.ready and self.authenticator.admits(self.credential, replica.clock())
-
-
-def _shares(desired: Desired) -> dict[str, Share]:
-    return {it.job: Share(it.attempt, it.node_rank, len(it.peers)) for it in desired.launches}

@@ -23,7 +23,6 @@ from hocket.scheduler.core.state.state import State
 
 MOST_UNREADY = 0.1  # of a pool's servers
 FEW = 2  # servers, which are never too many
-LEAST_LAG = 0.1  # of the others' compute
 MUCH_WORSE = 1.25  # times the compute of a rank that lags by its own code
 MOVE_S = 300.0  # about what a move costs each of a job's servers
 

@@ -1,0 +1,121 @@
+"""The collectors as one replica sees them. It polls them, asks them, and carries their parcels.
+
+A proxy has no connection but to its replica. So its parcels pass through replicas, unread.
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+from msgspec import msgpack
+
+from hocket.model.relays import FIRST_RELAY, Parcel
+from hocket.scheduler.replication.peers import Carried, Peers, Questions
+from hocket.scheduler.telemetry import parcels
+from hocket.scheduler.telemetry.parcels import Answer, Ask, Member, News, Poll, Summary
+from hocket.scheduler.timeouts import COLLECTOR_ANSWER_S
+from hocket.site.containment import contained
+
+SUMMARIES_A_POLL = 2000  # from all collectors together
+# Polls are counted, not timed, since it may be this replica that was paused.
+MOST_UNANSWERED = 8
+POLLS_TO_SUCCEED = 240  # for others to take over the jobs of a collector that is gone
+ASKS_SECOND_AFTER = 2
+
+Send = Callable[[Parcel], None]
+
+
+@dataclass(slots=True)
+class _Polled:
+    life: int
+    after: int = 0
+    unanswered: int = 0
+
+
+class Collectors:
+    def __init__(
+        self, peers: Peers, take: Callable[[Summary], None], retract: Callable[[int], bool]
+    ) -> None:
+        """`retract` drops what a life of a collector has said, and says whether there was any."""
+        self.proxies: dict[int, Send] = {}  # this replica's. Number 0 keeps tracks
+        self.relays: dict[int, Send] = {}  # by holder
+        self._peers = peers
+        self._take, self._retract = take, retract
+        self._polled: dict[int, _Polled] = {}  # by holder
+        self._gone: dict[int, int] = {}  # by life, the polls since it was last heard
+        self._questions = Questions[Answer]()
+
+    def poll(self, planner: tuple[int, int] | None) -> None:
+        me = self._peers.me
+        holders = [*self.relays, *([me, *self._peers.others] if self.proxies else ())]
+        live = tuple(
+            Member(holder, known.life)
+            for holder, known in self._polled.items()
+            if known.unanswered < MOST_UNANSWERED and holder in holders
+        )
+        most = SUMMARIES_A_POLL // max(1, min(len(self.relays), len(live)) or len(live))
+        for holder in holders:
+            known = self._polled.get(holder) or _Polled(0)
+            self.send(holder, Poll(me, live, planner, known.life, known.after, max(1, most)))
+        for number, send in self.proxies.items():
+            if number:
+                send(Parcel(me, msgpack.encode([Poll(me, live, planner, 0, 0, 0)])))
+        self._count_silences()
+
+    def start_afresh(self) -> None:
+        for known in self._polled.values():
+            known.after = 0
+
+    def send(self, holder: int, item: parcels.ToCollector) -> None:
+        self.carry(Parcel(holder, msgpack.encode([item])))
+
+    @contained("carry telemetry")
+    def carry(self, parcel: Parcel) -> None:
+        if parcel.to >= FIRST_RELAY:
+            send = self.relays.get(parcel.to)
+        elif parcel.to in self._peers.others:
+            return self._peers.send(parcel.to, Carried(parcel))
+        else:
+            send = self._hear if parcel.for_replica else self.proxies.get(0)
+        return send(parcel) if send else None
+
+    async def ask(self, job: str, attempt: int, keepers: Iterable[int]) -> Answer | None:
+        """Asks the first of them that has just been heard, and the next if that has no answer."""
+        for holder in keepers:
+            if (known := self._polled.get(holder)) and known.unanswered <= ASKS_SECOND_AFTER:
+                answer = await self._questions.ask(
+                    lambda n, to=holder: self.send(to, Ask(self._peers.me, n, job, attempt)),  # type: ignore[misc]
+                    COLLECTOR_ANSWER_S,
+                )
+                if answer and (answer.summary.loops or answer.summary.use):
+                    return answer
+        return None
+
+    def _hear(self, parcel: Parcel) -> None:
+        item = parcels.TO_REPLICA.decode(parcel.data)
+        if isinstance(item, News):
+            self._hear_news(item)
+        else:
+            self._questions.answer(item.question, item)
+
+    def _hear_news(self, news: News) -> None:
+        holder, life = news.sender
+        if (known := self._polled.get(holder)) is None or known.life != life:
+            if known:
+                self._gone[known.life] = known.unanswered
+            known = self._polled[holder] = _Polled(life)
+        known.unanswered = 0
+        if news.after == known.after:
+            known.after = news.upto
+            for summary in news.summaries:
+                self._take(summary)
+
+    def _count_silences(self) -> None:
+        for holder, known in list(self._polled.items()):
+            known.unanswered += 1
+            if known.unanswered >= POLLS_TO_SUCCEED:
+                self._gone[self._polled.pop(holder).life] = known.unanswered
+        self._gone = {life: polls + 1 for life, polls in self._gone.items()}
+        for life in [life for life, polls in self._gone.items() if polls >= POLLS_TO_SUCCEED]:
+            del self._gone[life]
+            if self._retract(life):  # another may have spoken earlier, and been overridden
+                self.start_afresh()
