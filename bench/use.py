@@ -29,8 +29,10 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.peers import Peers
-from hocket.scheduler.telemetry.looping import Looping
-from hocket.scheduler.telemetry.uses import JobUses
+from hocket.scheduler.telemetry.collector import Collector
+from hocket.scheduler.telemetry.parcels import Member, News, Poll
+from hocket.model.relays import Parcel, Share
+from msgspec import msgpack
 
 COMPILE = "while :; do python -c 'sum(range(10**7))'; sleep 1; done"
 LOAD = "import time\nf = open('/dev/zero', 'rb')\nwhile f.read(2**20): time.sleep(1)"
@@ -83,26 +85,28 @@ def on_a_lab(lasts_s: float) -> dict[str, object]:
 
 
 def report_us(servers: int, width: int) -> float:
-    state, slots = State(), tuple(range(8))
-    for first in range(0, servers, width):
-        job, placement = str(first), Placement(tuple(range(first, first + width)), slots)
-        state.jobs[job] = Job(job, "", "", b"", 0, 0, False, latest=Attempt(1, placement))
-        state.servers += (Server(tasks=(Task(job, 1, n, slots),)) for n in range(width))
-    follower: Any = SimpleNamespace(state=state)
-    sent: list[bytes] = []
-    peers = Peers(0, 3, lambda _, message: sent.append(STATE.encode(message)))
-    uses, use = (
-        JobUses(follower, peers, Looping()),
-        TaskUse(7, 1, 0, 8, 96, 70_000, 9000, 10**5, 200),
-    )
-    reports = (Uses((UseReport(server.tasks[0].job, 1, use),)) for server in state.servers)
-    messages, began_s = list(map(AGENT_PROTOCOL.encode, reports)), time.process_time()
-    for server, data in [*enumerate(messages)] * 3:
+    """What a collector spends on one."""
+    answers: list[Parcel] = []
+    collector, use = Collector(0, 0, 1, answers.append, float), TaskUse(7, 1, 0, 8, 96, 70_000)
+
+    def poll(*live: Member) -> News:
+        collector.receive(Parcel(0, msgpack.encode([Poll(0, live, None, 0, 0, servers)])))
+        return msgpack.decode(answers.pop().data, type=News)
+
+    poll(poll().sender)
+    messages = []
+    for server in range(servers):
+        job, inlet = str(server // width), collector.inlet()
+        inlet.admit({job: Share(1, server % width, width, 8)})
+        messages.append((inlet, AGENT_PROTOCOL.encode(Uses((UseReport(job, 1, use),)))))
+    began_s = time.process_time()
+    for inlet, data in messages * 3:
         message = FROM_AGENT.decode(data)
         assert isinstance(message, Uses)
-        uses.from_agent(server, message.reports)
-    assert sum(uses.idle.values()) == 7 * servers
-    return round(1e6 * (time.process_time() - began_s) / (3 * servers), 1)
+        inlet.hear(message)
+    took_s = time.process_time() - began_s
+    assert sum(it.use.total.unused for it in poll().summaries if it.use) == 7 * servers
+    return round(1e6 * took_s / (3 * servers), 1)
 
 
 def main() -> None:

@@ -23,6 +23,8 @@ from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.log import Log, encode_entry
 from hocket.scheduler.replication.log_follower import LogFollower
+from hocket.scheduler.replication.peers import Peers
+from hocket.scheduler.telemetry.polling import Collectors
 from hocket.scheduler.timeouts import RETRY_S, until
 from hocket.scheduler.transport.listening import bind
 from hocket.scheduler.transport.proxy_pool import Entrance, ProxyPool
@@ -56,7 +58,8 @@ async def push(site: Site, port: int, folder: Path) -> None:
             assert isinstance(transport, asyncio.Transport)
             transport.write(frame(desired(state, identity.number), AGENT_PROTOCOL))
 
-    pool = ProxyPool(site, 0, {"agents": Entrance(bind(HOST, port), Telling)})
+    unpolled = Collectors(Peers(0, 1, lambda *_: None), lambda _: None, lambda _: False)
+    pool = ProxyPool(site, 0, {"agents": Entrance(bind(HOST, port), Telling)}, unpolled)
     telling = pool.run(len(state.servers), started=lambda: asyncio.sleep(0))
     await asyncio.gather(telling, _append(log, state.ledger))
 

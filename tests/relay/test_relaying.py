@@ -3,7 +3,6 @@
 import asyncio
 import random
 from collections import Counter
-from functools import partial
 from unittest import TestCase
 from unittest.mock import Mock
 
@@ -40,6 +39,8 @@ from hocket.scheduler.agents.sessions import Sessions
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.telemetry.loops import LoopTelemetry
+from hocket.scheduler.telemetry.summaries import Summaries
+from hocket.scheduler.telemetry.uses import JobUses
 from hocket.scheduler.transport.relay_link import RelayLink
 from hocket.site.identity import Credential, Identity
 from tests.scheduler.core.driver import Driver
@@ -99,12 +100,14 @@ class Home:
             return result
 
         follower, peers = Mock(state=site.state, failure=""), Peers(number, 3, Mock())
-        self.telemetry = LoopTelemetry(follower, peers, Mock())
+        self.telemetry = LoopTelemetry(follower, Mock())
+        self.uses = JobUses(follower, self.telemetry.looping)
+        self.summaries = Summaries(follower, peers, self.telemetry, self.uses)
+        self.collectors = self.summaries.collectors
         self.sessions = Sessions(
             number, follower, Mock(propose=propose), self.telemetry, Mock(), float
         )
         self.relays = Relays([RelayAddress("here", last_server=2)], peers, self.sessions)
-        self.telemetry.merge_elsewhere = self.relays.merge
         self.state, self.ready, self.clock = site.state, True, float
         self.authenticator = Mock(revocations_learned=0, secret_for=lambda *_: b"secret")
         self.authenticator.admits = lambda credential, _: credential.identity not in self.revoked
@@ -123,6 +126,7 @@ class Home:
         self.link.data_received(self.up.take())
         self.relays.tend(self.ready)
         self.sessions.sweep()
+        self.collectors.poll(None)
         self.uplink.data_received(self.down.take())
 
 
@@ -291,14 +295,26 @@ async def test_a_relay_that_runs_twice_is_named(scene):
 
 
 @in_a_scene
-async def test_a_relay_merges_a_wide_jobs_loops_as_a_replica_would(scene):
+async def test_a_relay_merges_a_wide_jobs_loops_and_every_replica_can_ask_for_them(scene):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("hocket.model.peer_lists.MOST_INLINE_PEERS", 1)
         job = scene.site.run(JobSpec(("train",), 16), 0, 1)
         scene.changed()
         await scene.wait(1)
     assert len(scene.hosts[1].got(Desired)[-1].launches[0].peers) == 2
-    await merges_as_a_replica_would(scene, job, [host.say for host in scene.hosts])
+    for first in range(0, 60, 5):
+        for server, host in enumerate(scene.hosts):  # the third has no part in the job
+            compute_ms = 300.0 + 40 * server
+            report = Report(5, compute_ms, 0.0, 400 - compute_ms, 400 - compute_ms, 1e6)
+            loops = (compute_ms,) * 5, (400 - compute_ms,) * 5
+            one = Measurement(job, 1, 1, report, first * 0.4 + compute_ms / 1000, 0, first, *loops)
+            host.say(Telemetry((one,)))
+        await scene.wait(0.2)
+    await scene.wait(1)
+    for home in scene.homes:
+        samples, _ = await asyncio.gather(home.summaries.samples(job), scene.wait(0.4))
+        assert [(it.compute_ms, it.burst_ms) for it in samples] == [(340, 60)] * 12
+        assert home.telemetry.straggler(job) == (1, pytest.approx(40 / 300))
 
 
 @in_a_scene
@@ -314,33 +330,6 @@ async def test_a_gang_s_environment_crosses_to_the_relay_once(scene):
     for home in scene.homes:
         crossed += [len(call.args[0]) for call in home.link.write.mock_calls]
     assert 30_000 < sum(crossed) < 60_000
-
-
-@in_a_scene
-async def test_it_merges_those_of_a_job_that_has_an_agent_at_a_replica_too(scene):
-    job, sessions = scene.site.run(JobSpec(("train",), 16), 0, 1), scene.homes[1].sessions
-    scene.changed()
-    await scene.wait(1)
-    directly = partial(sessions.receive, sessions.open(1, Mock()))
-    await merges_as_a_replica_would(scene, job, [scene.hosts[0].say, directly])
-
-
-async def merges_as_a_replica_would(scene, job, mouths):
-    alone = LoopTelemetry(Mock(state=scene.site.state), Mock(), Mock())
-    for first in range(0, 60, 5):
-        for server, say in enumerate(mouths):  # a third has no part in the job
-            compute_ms = 300.0 + 40 * server
-            report = Report(5, compute_ms, 0.0, 400 - compute_ms, 400 - compute_ms, 1e6)
-            loops = (compute_ms,) * 5, (400 - compute_ms,) * 5
-            one = Measurement(job, 1, 1, report, first * 0.4 + compute_ms / 1000, 0, first, *loops)
-            say(Telemetry((one,)))
-            alone.from_agent(server, [one])
-        await scene.wait(0.2)
-    await scene.wait(1)
-    assert alone.straggler(job)[0] == 1
-    for home in scene.homes:
-        assert home.telemetry.tracks[job].loops() == alone.tracks[job].loops()
-        assert home.telemetry.straggler(job) == alone.straggler(job)
 
 
 @in_a_scene

@@ -8,6 +8,8 @@ from hocket.scheduler.core.state.commands import Cancel
 from hocket.scheduler.telemetry.flows import MeasuredFlows
 from hocket.scheduler.telemetry.links import LinkWatch
 from hocket.scheduler.telemetry.loops import LoopTelemetry
+from hocket.scheduler.telemetry.polling import Collectors
+from hocket.scheduler.telemetry.summaries import Summaries
 from hocket.scheduler.telemetry.trends import TrendRecorder
 from hocket.scheduler.telemetry.uses import JobUses
 from hocket.site.containment import contained
@@ -19,7 +21,7 @@ def fail(*_):
     raise KeyError("planted")
 
 
-@pytest.mark.parametrize("kind", [MeasuredFlows, LinkWatch, LoopTelemetry, TrendRecorder, JobUses])
+@pytest.mark.parametrize("kind", [MeasuredFlows, LinkWatch, LoopTelemetry, TrendRecorder, JobUses, Summaries, Collectors])
 def test_a_job_runs_and_ends_though_every_call_raises(kind, monkeypatch):
     for name, method in vars(kind).items():
         if callable(method) and not name.startswith("_"):

@@ -21,7 +21,7 @@ logger = logging.getLogger(__name__)
 
 class Relay:
     def __init__(self, me: int, relays: int, replicas: int) -> None:
-        self.collector = Collector(FIRST_RELAY + me, relays, replicas, self._carry)
+        self.collector = Collector(FIRST_RELAY + me, relays, replicas, self._carry, now_s)
         self.agents = Agents(self.collector.inlet)
         self._replicas = in_order_for(me, range(replicas))  # as it prefers them
         self._others = [FIRST_RELAY + relay for relay in range(relays) if relay != me]

@@ -80,7 +80,7 @@ def test_a_replica_that_stops_keeps_its_ports_while_a_proxy_may_still_start(
     settings = ReplicaSettings(site, 0, site.folder / "data", "best-fit", False, lambda _: None)
     stop, descriptors = asyncio.Event(), list[int]()
 
-    async def spawn(pool: ProxyPool, _: object) -> None:
+    async def spawn(pool: ProxyPool, *_: object) -> None:
         stop.set()
         try:
             await asyncio.Event().wait()

@@ -19,10 +19,9 @@ from hocket.scheduler.core.state import commands
 from hocket.scheduler.planning.feed import Feed
 from hocket.scheduler.telemetry.flows import MeasuredFlows
 from hocket.scheduler.telemetry.links import LinkWatch
-from hocket.scheduler.telemetry.loops import LoopTelemetry
 from tests.known_bugs import known_bug, the_bug
-from tests.scheduler.core.driver import Driver
 from tests.scheduler.core.test_sick_servers import resume
+from tests.scheduler.telemetry.collected import Collected
 
 PAIR = JobSpec(("true",), accelerators=16, stoppable=True, checkpoint="/saved")
 SAVED = Exit("exited", 0, save="in_time", checkpoint_changed=True)
@@ -36,15 +35,14 @@ def no_event_loop(monkeypatch):
     monkeypatch.setattr("hocket.scheduler.telemetry.flows.now_s", lambda: 0.0)
 
 
-class Site(Driver):
+class Site(Collected):
     """Two racks of four servers. A pair sends up over `spine`, and back over spine 0."""
 
     def __init__(self, routing="probed", pods=False, **fabric):
         cluster = Cluster.regular(2, 4, spines=4, routing=routing, **{"hash_known": False} | fabric)
         super().__init__(cluster.with_pods((0, 1), 8, GBPS) if pods else cluster)
-        follower, self.measured, self._checks = Mock(state=self.state), Mock(), 0
+        follower, self.measured, self._checks = Mock(state=self.state), self.listeners[0].measured, 0
         self.flows = MeasuredFlows(follower, Mock())
-        self.loops = LoopTelemetry(follower, Mock(), self.measured)
         self.peers = Mock()
         self.links = LinkWatch(follower, self.peers, self.flows, self.loops)
 
@@ -59,7 +57,8 @@ class Site(Driver):
     def loop(self, job, burst_ms):
         report = Report(5, 800, 0, burst_ms, burst_ms, BURST_BYTES)
         first = self.state.jobs[job].placement.servers[0]
-        self.loops.from_agent(first, [Measurement(job, 1, 1, report, self.now_s)])
+        self.tell(first, Measurement(job, 1, 1, report, self.now_s))
+        self.beat()
 
     def check(self, blocked, lost=0.0, upper=2, is_core=False, times=2):
         for _ in range(times):
@@ -275,7 +274,8 @@ def send(site, job, burst_ms, for_s, sent_bytes=BURST_BYTES):
     measurement = Measurement(
         job, site.state.jobs[job].attempt, 1, Report(5, 800, 0, burst_ms, burst_ms, sent_bytes), 0
     )
-    site.loops.from_agent(0, [measurement])
+    site.tell(0, measurement)
+    site.beat()
     for _ in range(for_s // 10):
         site.sweep()
 

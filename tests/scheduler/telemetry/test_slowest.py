@@ -10,6 +10,7 @@ from hocket.gate import Loop
 from hocket.model.job import Report
 from hocket.model.messages import Measurement
 from hocket.scheduler.telemetry.slowest import MOST_LOOPS_KEPT, MOST_WAITING, Merger
+from hocket.scheduler.telemetry.stragglers import Stragglers
 
 SLOWEST_MS, BURST_MS = 300.0, 100.0
 LOOP_MS = SLOWEST_MS + BURST_MS
@@ -22,6 +23,11 @@ def measured(node_rank: int, first: int, computes_ms: list[float]) -> Measuremen
         for number, own_ms in enumerate(computes_ms, first)
     ]
     return replace(summarise(TaskId("1", 1), loops), node_rank=node_rank)
+
+
+def straggler(merger: Merger) -> tuple[int, float] | None:
+    (stragglers := Stragglers(merger.servers)).extend(merger.take_loops())
+    return stragglers.find()
 
 
 def test_servers_that_take_turns_at_being_slow_make_a_job_slower_than_any_of_them() -> None:
@@ -51,19 +57,19 @@ def test_a_server_is_named_only_if_it_is_always_the_slowest(
     merger = Merger(servers=3)
     for node_rank, own_ms in enumerate(computes_ms):
         merger.add(measured(node_rank, 1, own_ms))
-    assert merger.stragglers.find() == named
+    assert straggler(merger) == named
 
 
 def test_a_server_that_leaves_a_slow_burst_first_and_then_waits_is_not_named() -> None:
     merger = Merger(servers=3)
     for node_rank, own_ms in enumerate([200, 290, 200]):
         merger.add(replace(measured(node_rank, 1, [own_ms] * 40), last_burst_s=1.8e9))
-    assert merger.stragglers.find() is None
+    assert straggler(merger) is None
 
 
 @pytest.mark.parametrize(("burst_ms", "named"), [(120, (1, 0.25)), (900, None)])
 def test_nor_is_one_that_is_late_by_less_than_the_bursts_have_slowed(burst_ms, named) -> None:
-    stragglers = Merger(servers=3).stragglers
+    stragglers = Stragglers(3)
     for each_ms in [100] * 40 + [burst_ms] * 40:
         stragglers.extend(array("d", (1, 50, 200, each_ms)))
     assert stragglers.find() == named
@@ -127,7 +133,7 @@ def test_a_job_with_no_gate_is_as_the_server_with_the_longest_bursts_sees_it() -
 
 @pytest.mark.parametrize("sound_loops", [0, 100])
 def test_a_lag_counts_once_it_has_lasted_and_ends_with_it(sound_loops: int) -> None:
-    stragglers = Merger(servers=3).stragglers
+    stragglers = Stragglers(3)
     for loop in range(sound_loops):
         stragglers.extend(array("d", (loop % 3, 1, 200, BURST_MS)))
     for loop in range(130):

@@ -11,11 +11,11 @@ from hocket.model.messages import Measurement
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.telemetry.looping import Looping
-from hocket.scheduler.telemetry.loops import LoopTelemetry
 from hocket.scheduler.telemetry.trends import INTERVAL_S, TrendRecorder, goodput
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.simulation.nodes import Node
 from tests.scheduler.simulation.world import CLUSTER, World
+from tests.scheduler.telemetry.collected import Collected
 
 DAY_S = 86_400
 
@@ -23,8 +23,8 @@ DAY_S = 86_400
 def test_it_keeps_means_for_a_day_and_leaves_out_what_it_did_not_see() -> None:
     site = Driver()
     telemetry = Mock(looping=Looping())
-    telemetry.looping.note("1", 8, colliding=0.1, holding=0.3, until_s=0.0)
-    telemetry.looping.note("1", 16, colliding=0.25, holding=0.0, until_s=0.0)
+    telemetry.looping.note("1", 8, colliding=0.1, holding=0.3)
+    telemetry.looping.note("1", 16, colliding=0.25, holding=0.0)
     recorder = TrendRecorder(Mock(state=site.state), Mock(), telemetry)
     site.run(JobSpec(("train",), 16), 0, 1)
     for _ in range(2):
@@ -44,32 +44,23 @@ def test_it_keeps_means_for_a_day_and_leaves_out_what_it_did_not_see() -> None:
 
 
 def test_a_job_counts_as_training_only_while_it_is_seen_to_loop() -> None:
-    site = Driver()
-    telemetry = LoopTelemetry(Mock(state=site.state), Mock(), Mock())
+    site = Collected()
     job = site.run(JobSpec(("train",), 8), 0)
     loops = [Measurement(job, 1, 1, Report(10, 300, 1, 100, 100, 0), 1.0)]
     training, unseen = Goodput(0.25, 0, 0, 0.75, 0, 0), Goodput(0, 0, 0, 0.75, 0, 0.25)
 
     def after(seconds: float) -> Goodput:
-        site.wait(seconds)
-        telemetry.changed(site.state.changes)
-        return goodput(site.state, telemetry)
+        site.pass_time(seconds)
+        return goodput(site.state, site.loops)
 
     assert after(1) == unseen
     for seconds, expected in [(20, training)] * 4 + [(60, unseen), (1, training)]:
-        telemetry.from_agent(0, loops)
+        site.tell(0, *loops)
         assert after(seconds) == expected
     site.say(0, job, stalled_s=100.0)
     assert site.state.hung and after(1) == unseen
-
-
-def test_jobs_that_are_due_in_one_second_drop_out_each_in_its_own_time() -> None:
-    looping = Looping()
-    for job, accelerators, until_s in ("1", 1, 9.2), ("2", 2, 9.7), ("3", 4, 10.0), ("2", 2, 20.5):
-        looping.note(job, accelerators, 0.0, 0.0, until_s)
-    for uptime_s, left in (9.1, 7), (10.1, 2), (20.4, 2), (21.1, 0):
-        looping.expire(uptime_s)
-        assert looping.accelerators == left
+    site.say(0, job)
+    assert not site.state.hung and after(1) == training
 
 
 def test_it_outlasts_a_restart_of_each_replica_in_turn() -> None:

@@ -1,7 +1,5 @@
 """Idle jobs: how reports add up, and where people see them."""
 
-from unittest.mock import Mock
-
 import pytest
 from msgspec.structs import astuple
 
@@ -13,32 +11,26 @@ from hocket.model.spec import JobSpec
 from hocket.model.use import Consumed, TaskUse, UseReport
 from hocket.scheduler.api.job_summaries import summary
 from hocket.scheduler.core.state.commands import Reported
-from hocket.scheduler.telemetry.loops import LoopTelemetry
 from hocket.scheduler.telemetry.trends import goodput
-from hocket.scheduler.telemetry.uses import JobUses
 from hocket.slurm import sacct
-from tests.scheduler.core.driver import Driver
 from tests.scheduler.served import Served, request
+from tests.scheduler.telemetry.collected import Collected
 from tests.waiting import eventually
 
 ASLEEP, LOADING, WORKING = TaskUse(unused=8, quiet_s=180), TaskUse(), TaskUse(working=8)
 ONE_OF_EIGHT = TaskUse(7, 1, 0, 8, 96, 4096, 2500, 2048, 180)
 
 
-class Site(Driver):
-    def __init__(self):
-        super().__init__()
-        self.telemetry, self.peers, self.uses = self.replica()
+class Site(Collected):
+    def __init__(self, **shape):
+        super().__init__(**shape)
         self.job = self.run(JobSpec(("train",), 16, restarts=1), 0, 1)
-
-    def replica(self):
-        telemetry = LoopTelemetry(follower := Mock(state=self.state), Mock(), Mock())
-        peers = Mock(listening=lambda: {1})
-        return telemetry, peers, JobUses(follower, peers, telemetry.looping)
 
     def hear(self, *uses):
         for server, use in enumerate(uses):
-            self.uses.from_agent(server, [UseReport(self.job, 1, use)] if use else [])
+            if use:
+                self.tell(server, UseReport(self.job, 1, use))
+        self.beat()
         return self.uses.unused(self.job)
 
     def end(self, server, code=0, attempt=1, totals=None):
@@ -46,8 +38,7 @@ class Site(Driver):
         consumed = ((self.job, attempt, totals),) if totals else ()
         status = Status("boot", "", f"host{server}", 9000, tasks, consumed=consumed)
         self.do(Reported(server, 0, status))
-        self.uses.changed(None)
-        self.uses.sweep()
+        self.beat()
 
 
 @pytest.mark.parametrize(
@@ -56,7 +47,7 @@ class Site(Driver):
 def test_a_quiet_server_counts_unless_it_may_be_waiting_for_one_that_loads(first, unused):
     site = Site()
     assert site.hear(first, ASLEEP) == unused
-    assert goodput(site.state, site.telemetry).held_unused == unused / 32
+    assert goodput(site.state, site.loops).held_unused == unused / 32
     assert site.hear(WORKING, WORKING) == 0 and not site.uses.idle
 
 
@@ -70,10 +61,11 @@ def test_an_unread_gpu_hides_no_sleeper_but_an_unread_server_may_be_loading():
 def test_unused_accelerators_of_a_job_that_loops_leave_goodput():
     site = Site()
     job = site.run(JobSpec(("train",), 8), 2)
-    site.telemetry.from_agent(2, [Measurement(job, 1, 1, Report(10, 300, 1, 100, 100, 0), 1.0)])
+    site.tell(2, Measurement(job, 1, 1, Report(10, 300, 1, 100, 100, 0), 1.0))
     for use, training in (ONE_OF_EIGHT, 1), (WORKING, 8):
-        site.uses.from_agent(2, [UseReport(job, 1, use)])
-        shares = goodput(site.state, site.telemetry)
+        site.tell(2, UseReport(job, 1, use))
+        site.beat()
+        shares = goodput(site.state, site.loops)
         assert (32 * shares.training, 32 * shares.held_unused) == (training, 8 - training)
         assert sum(astuple(shares)) == 1
 
@@ -81,7 +73,8 @@ def test_unused_accelerators_of_a_job_that_loops_leave_goodput():
 def test_a_server_speaks_only_for_what_it_holds():
     site = Site()
     for server, attempt, use in (2, 1, ONE_OF_EIGHT), (0, 2, ONE_OF_EIGHT), (0, 1, TaskUse(99)):
-        site.uses.from_agent(server, [UseReport(site.job, attempt, use)])
+        site.tell(server, UseReport(site.job, attempt, use))
+    site.beat()
     assert site.uses.of(site.job) is None
 
 
@@ -89,27 +82,35 @@ def test_reports_lapse_with_time_and_with_their_tasks():
     site = Site()
     site.hear(TaskUse(unread=8), ONE_OF_EIGHT)
     assert (site.uses.unread, site.uses.idle) == (8, {site.job: 7})
-    for _ in range(31):
-        site.wait(10)
-    site.uses.sweep()
+    site.pass_time(310)
     assert (site.uses.unread, site.uses.idle, site.uses.of(site.job)) == (0, {}, None)
     site.hear(LOADING, ASLEEP)
     site.end(0)
     assert site.uses.idle == {site.job: 8}
     site.end(1)
-    assert not (site.uses.idle or site.uses._heard_s or site.telemetry.looping.unused)
+    assert not (site.uses.idle or site.uses.of(site.job) or site.loops.looping.unused)
 
 
 def test_a_replica_that_comes_back_is_told_at_once_but_keeps_what_is_newer():
-    site = Site()
+    site = Site(replicas=2)
     site.hear(ASLEEP, ASLEEP)
-    *_, other = site.replica()
-    other.from_agent(0, [UseReport(site.job, 1, WORKING)])
-    for _ in range(3):
-        site.uses.catch_up_peers()
-    (sent,) = site.peers.send.call_args_list
-    other.from_peer(sent.args[1])
-    assert other.idle == {site.job: 8}
+    for replica in 0, 1:
+        site.restart(replica)
+        site.beat(2)
+        site.tell(0, UseReport(site.job, 1, WORKING), through=replica)
+        site.beat(8)
+        assert site.listeners[replica].uses.idle == {site.job: 8}
+
+
+def test_figures_that_waver_are_told_only_when_asked_for():
+    site = Site()
+    site.hear(TaskUse(working=8, millicores=10_000))
+    site.hear(TaskUse(working=8, millicores=10_500))
+    assert site.uses.of(site.job).cores == 10
+    site.samples(site.job)
+    assert site.uses.of(site.job).cores == 10.5
+    site.hear(TaskUse(working=8, millicores=12_000))
+    assert site.uses.of(site.job).cores == 12
 
 
 def test_the_record_keeps_each_tasks_totals_once_across_attempts():

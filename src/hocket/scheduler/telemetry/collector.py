@@ -4,10 +4,10 @@ Two collectors keep each track, so one's restart loses nothing. When they change
 the track to the new. A replica polls with the number of the last news that it has taken. So a lost
 message, and a restart at either end, need no care, and the replica sets the pace.
 
-Its clock runs only while replicas poll it. So a pause or an outage is blamed on no job.
+It has no timer. Polls drive it, and its clock runs only while they come. So a pause or an outage
+is blamed on no job.
 """
 
-import asyncio
 import math
 import secrets
 from bisect import bisect_right
@@ -26,10 +26,8 @@ from hocket.scheduler.telemetry.roster import Roster
 from hocket.scheduler.telemetry.tracks import Track
 from hocket.scheduler.timeouts import (
     HEARTBEAT_S,
-    RELAY_BATCH_S,
     TRACK_IDLE_S,
     TRACKS_LOOKED_AT_S,
-    now_s,
 )
 from hocket.site.containment import contained
 
@@ -40,18 +38,17 @@ MOST_UNROUTED = 10_000  # reports that wait for the first roster
 
 class Collector:
     def __init__(
-        self, holder: int | None, relays: int, replicas: int, send: Callable[[Parcel], None]
+        self, holder: int | None, relays: int, replicas: int, send: Callable[[Parcel], None], clock: Callable[[], float]
     ) -> None:
         """Without a holder, it keeps no tracks. That is so in all proxies of a replica but one."""
         self._me = None if holder is None else Member(holder, 1 + secrets.randbits(61))
-        self._send = send
+        self._send, self._clock = send, clock
         self._roster, self._mergers = Roster(relays, replicas), Mergers()
         self._tracks: dict[AttemptId, Track] = {}
         self._round = deque[Track]()  # the same, in the order in which to look at them
         self._news: list[tuple[int, Track]] = []  # by serial. A track's latest entry counts
         self._serial = self._told = 0  # the latest, and the latest that some replica was sent
         self._unsent = defaultdict[int, list[ToCollector]](list)
-        self._is_flush_due = False
         self._unrouted = deque[tuple[str, ToCollector]](maxlen=MOST_UNROUTED)
         self._clock_s, self._polled_s = 0.0, -math.inf
         self._planner: tuple[int, int] | None = None
@@ -88,6 +85,7 @@ class Collector:
             case parcels.Poll():
                 self._keep_time(item)
                 self._answer(item)
+                self._flush()
             case parcels.Ask(replica, question, job, attempt) if self._me:
                 known = self._tracks.get((job, attempt)) or Track((job, attempt), ())
                 samples = bytes(known.loops.samples) if known.loops else b""
@@ -117,18 +115,15 @@ class Collector:
         (items := self._unsent[member.holder]).append(item)
         if len(items) >= ITEMS_A_PARCEL:
             self._send(Parcel(member.holder, msgpack.encode(self._unsent.pop(member.holder))))
-        elif not self._is_flush_due:
-            self._is_flush_due = True
-            asyncio.get_running_loop().call_later(RELAY_BATCH_S, self._flush)
 
     def _flush(self) -> None:
-        self._is_flush_due = False
         while self._unsent:
             holder, items = self._unsent.popitem()
             self._send(Parcel(holder, msgpack.encode(items)))
 
     def _keep_time(self, poll: parcels.Poll) -> None:
-        step_s, self._polled_s = min(2 * HEARTBEAT_S, now_s() - self._polled_s), now_s()
+        now_s = self._clock()
+        step_s, self._polled_s = min(2 * HEARTBEAT_S, now_s - self._polled_s), now_s
         self._clock_s += step_s
         self._roster.note(poll.live, self._clock_s)
         self._mergers.forget_idle(self._clock_s)

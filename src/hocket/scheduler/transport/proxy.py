@@ -125,7 +125,7 @@ async def serve(orders: ProxyConfig) -> None:
 
     mux, inlets = Mux(hear), dict[int, Inlet]()
     holder, send = None if orders.number else orders.replica, partial(mux.send, gap_s=RELAY_GAP_S)
-    collector = Collector(holder, len(site.relays), len(site.replicas), send)
+    collector = Collector(holder, len(site.relays), len(site.replicas), send, loop.time)
     await loop.connect_accepted_socket(lambda: mux, socket.socket(fileno=orders.mux_file))
     async with asyncio.TaskGroup() as tasks:
         listening = []
