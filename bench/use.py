@@ -1,9 +1,9 @@
-"""How soon idle jobs are named, and what the reports of use cost a replica.
+"""How soon idle jobs are named, and what the reports of use cost a relay or proxy.
 
 `lab`: real replicas and agents with default settings and emulated accelerators. Jobs sleep, train,
 compile and load. All agents are restarted meanwhile, and the leader is killed at the end.
 
-`cost`: one replica's processor time for a report from every server, through decoding and sharing,
+`cost`: one collector's processor time for a report from every server, through decoding and keeping,
 with jobs of one server and with one job of them all.
 """
 
@@ -13,26 +13,19 @@ import sys
 import tempfile
 import time
 from pathlib import Path
-from types import SimpleNamespace
-from typing import Any
+
+from msgspec import msgpack
 
 from bench.tiny import add_tiny
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.model.api import JobQuery
-from hocket.model.formats import AGENT_PROTOCOL, STATE
+from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.messages import FROM_AGENT, Uses
-from hocket.model.plan import Placement
+from hocket.model.relays import Parcel, Share
 from hocket.model.spec import JobSpec
 from hocket.model.use import USE_REPEATED_S, TaskUse, UseReport
-from hocket.scheduler.core.state.attempt import Attempt
-from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.server import Server, Task
-from hocket.scheduler.core.state.state import State
-from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.telemetry.collector import Collector
 from hocket.scheduler.telemetry.parcels import Member, News, Poll
-from hocket.model.relays import Parcel, Share
-from msgspec import msgpack
 
 COMPILE = "while :; do python -c 'sum(range(10**7))'; sleep 1; done"
 LOAD = "import time\nf = open('/dev/zero', 'rb')\nwhile f.read(2**20): time.sleep(1)"

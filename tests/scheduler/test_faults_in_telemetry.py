@@ -21,7 +21,9 @@ def fail(*_):
     raise KeyError("planted")
 
 
-@pytest.mark.parametrize("kind", [MeasuredFlows, LinkWatch, LoopTelemetry, TrendRecorder, JobUses, Summaries, Collectors])
+@pytest.mark.parametrize(
+    "kind", [MeasuredFlows, LinkWatch, LoopTelemetry, TrendRecorder, JobUses, Summaries, Collectors]
+)
 def test_a_job_runs_and_ends_though_every_call_raises(kind, monkeypatch):
     for name, method in vars(kind).items():
         if callable(method) and not name.startswith("_"):

@@ -128,6 +128,8 @@ class JobMeasured(Struct, frozen=True, tag=True):
     job: str
     report: Report
     looping_s: float | None = None  # the attempt had begun to loop by then
+    # If reports were left out since the last: this one, with the count, hold and burst of them all.
+    means: Report | None = None
 
 
 class FlowsMeasured(Struct, frozen=True, tag=True):

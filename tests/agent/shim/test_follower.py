@@ -19,6 +19,7 @@ from hocket.gate.channel import Loop, Timing
 from hocket.gate.tap_file import Communicator, Transfer
 from hocket.gate.tap_writer import TapWriter
 from hocket.scheduler.telemetry.slowest import Merger
+from hocket.scheduler.telemetry.stragglers import Stragglers
 from tests.gate.made_up_traffic import ALL_THE_TIME, DDP, START_US
 
 WORLD, PAIRS = 1001, 2000
@@ -188,7 +189,8 @@ def test_no_stage_of_a_sound_pipeline_is_named_as_late(job_of, backward_ms, opti
     for node_rank, server in enumerate(job.servers):
         assert len(server.loops) >= 48
         merger.add(replace(server.measured(), node_rank=node_rank))
-    assert merger.stragglers.find() is None
+    (stragglers := Stragglers(merger.servers)).extend(merger.take_loops())
+    assert stragglers.find() is None
 
 
 def test_a_job_that_sends_all_the_time_is_never_held(job_of):

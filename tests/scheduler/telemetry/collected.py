@@ -1,4 +1,4 @@
-"""The real state machine, collectors and replicas' telemetry, joined in memory on a made-up clock."""
+"""The real state machine, collectors and replicas' telemetry, in memory on a made-up clock."""
 
 import asyncio
 from collections import deque

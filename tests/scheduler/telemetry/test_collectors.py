@@ -35,7 +35,9 @@ class Site(Collected):
         for _ in range(times):
             self.times_s.append(self.now_s)
             for job, servers in self.jobs.items():
-                computes = [[self.draws.gauss(400, self._jitter_ms) for _ in range(LOOPS)] for _ in servers]
+                computes = [
+                    [self.draws.gauss(400, self._jitter_ms) for _ in range(LOOPS)] for _ in servers
+                ]
                 computes[1] = [each + lag_ms for each in computes[1]]
                 ends = [max(each) + burst_ms for each in zip(*computes, strict=True)]
                 for server, own in zip(servers, computes, strict=True):

@@ -41,7 +41,11 @@ class Site(Collected):
     def __init__(self, routing="probed", pods=False, **fabric):
         cluster = Cluster.regular(2, 4, spines=4, routing=routing, **{"hash_known": False} | fabric)
         super().__init__(cluster.with_pods((0, 1), 8, GBPS) if pods else cluster)
-        follower, self.measured, self._checks = Mock(state=self.state), self.listeners[0].measured, 0
+        follower, self.measured, self._checks = (
+            Mock(state=self.state),
+            self.listeners[0].measured,
+            0,
+        )
         self.flows = MeasuredFlows(follower, Mock())
         self.peers = Mock()
         self.links = LinkWatch(follower, self.peers, self.flows, self.loops)

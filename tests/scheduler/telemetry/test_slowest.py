@@ -146,7 +146,7 @@ def test_a_lag_counts_once_it_has_lasted_and_ends_with_it(sound_loops: int) -> N
 
 
 def test_of_two_servers_that_are_as_slow_the_first_is_named() -> None:
-    stragglers = Merger(servers=6).stragglers
+    stragglers = Stragglers(6)
     for loop in range(40):
         stragglers.extend(array("d", (4 if loop % 3 else 2, 100, 200, BURST_MS)))
     assert stragglers.find() == (2, 0.5)

@@ -26,6 +26,7 @@ from itertools import accumulate, chain, takewhile
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from hocket.model.job import Report
 from hocket.model.messages import Measurement
 from hocket.model.planning import (
     AND,
@@ -98,7 +99,8 @@ class Planning:
         self._is_loading, self._has_compiled = True, False
         self._answered_s = -math.inf
         self._awaited_s = math.inf  # since when a job may have waited only for that
-        self._measured: dict[str, Measurement] = {}
+        self._measured: dict[str, tuple[Measurement, Report | None]] = {}
+        self._takeovers = 0
         self._explanations = Explanations()
         self._wake = asyncio.Event()
 
@@ -113,9 +115,14 @@ class Planning:
         if self._leadership.leading or not self._briefed:
             self._wake.set()
 
-    def measured(self, job: Job, measurement: Measurement) -> None:
+    @property
+    def takeover(self) -> tuple[int, int] | None:
+        """Names the planner that decides here. A new one has yet to see the running jobs' loops."""
+        return (self._epoch, self._takeovers) if self._is_current() else None
+
+    def measured(self, job: Job, measurement: Measurement, means: Report | None) -> None:
         if self._is_current():
-            self._measured[job.id] = measurement
+            self._measured[job.id] = measurement, means
 
     async def explain(self, name: str) -> PlannerAnswer:
         job = self._log_follower.state.jobs.get(name.partition(AND)[0])
@@ -210,6 +217,7 @@ class Planning:
         state, leading = self._log_follower.state, self._leadership.leading
         if leading:
             self._deciding_in, self._tick_s = state.ledger.epoch, -math.inf
+            self._takeovers += 1
             await self._tell(self._with_flows_due(self._feed.take_over(state)))
             return
         await self._tell(self._with_flows_due(self._feed.take(state)))
@@ -284,8 +292,8 @@ class Planning:
         measured, self._measured = self._measured, {}
         jobs, origin_s = self._log_follower.state.jobs, self._log_follower.state.ledger.origin_s
         return [
-            JobMeasured(name, measurement.report, _first_loop_s(measurement) - origin_s)
-            for name, measurement in measured.items()
+            JobMeasured(name, measurement.report, _first_loop_s(measurement) - origin_s, means)
+            for name, (measurement, means) in measured.items()
             if name in jobs and jobs[name].version == measurement.version
         ]
 

@@ -1,4 +1,4 @@
-"""The telemetry of one relay or proxy: it passes on its agents' reports, and keeps some jobs' tracks.
+"""The telemetry of a relay or proxy: it passes on its agents' reports, and keeps jobs' tracks.
 
 Two collectors keep each track, so one's restart loses nothing. When they change, the old ones hand
 the track to the new. A replica polls with the number of the last news that it has taken. So a lost
@@ -38,7 +38,12 @@ MOST_UNROUTED = 10_000  # reports that wait for the first roster
 
 class Collector:
     def __init__(
-        self, holder: int | None, relays: int, replicas: int, send: Callable[[Parcel], None], clock: Callable[[], float]
+        self,
+        holder: int | None,
+        relays: int,
+        replicas: int,
+        send: Callable[[Parcel], None],
+        clock: Callable[[], float],
     ) -> None:
         """Without a holder, it keeps no tracks. That is so in all proxies of a replica but one."""
         self._me = None if holder is None else Member(holder, 1 + secrets.randbits(61))
@@ -70,13 +75,17 @@ class Collector:
                         self._route(merged.measurement.job, merged)
             case Merged(one):
                 track = self._track((one.job, one.attempt))
-                if track.add(item, self._clock_s, self._planners if self._is_first(track) else None):
+                if track.add(
+                    item, self._clock_s, self._planners if self._is_first(track) else None
+                ):
                     self._tell(track)
             case parcels.Used(job, attempt, node_rank, use):
                 (track := self._track((job, attempt))).uses.note(node_rank, use, self._clock_s)
                 if self._is_first(track) and track.uses.is_news():
                     self._tell(track)
-            case parcels.Gone(job, attempt, node_ranks) if known := self._tracks.get((job, attempt)):
+            case parcels.Gone(job, attempt, node_ranks) if known := self._tracks.get(
+                (job, attempt)
+            ):
                 known.uses.drop(node_ranks)
                 self._tell(known)
             case parcels.Handed(job, attempt):
@@ -140,7 +149,7 @@ class Collector:
                 track.serial = 0
 
     def _is_kept(self, track: Track) -> bool:
-        """Looks at a track. Nobody says when a job ends, but a running one goes on telling its use."""
+        """Nobody says when a job ends, but one that runs goes on telling its use."""
         is_news, keepers = track.expire(self._clock_s), self._roster.keepers(track.attempt[0])
         is_mine = self._me in keepers
         if keepers != track.keepers or not is_mine:

@@ -191,8 +191,8 @@ class LinkWatch:
             self._scanned_s = self._looked_s
             jobs = {job.id: job for one, *_ in bad.above.values() for job in self._jobs_below(one)}
             if state.ledger.cluster.routing == "pinned":  # some detours may no longer be needed
-                near = state.placed() if has_changed else map(state.jobs.__getitem__, self._near)
-                jobs |= {job.id: job for job in near if job.latest.detours}
+                some = state.placed() if has_changed else map(state.jobs.__getitem__, self._near)
+                jobs |= {job.id: job for job in some if job.latest.detours}
             self._near = {name: detours.of(state, job.latest.peers) for name, job in jobs.items()}
         self.hindering.clear()
         for name, near in self._near.items():

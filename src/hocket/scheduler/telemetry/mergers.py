@@ -20,7 +20,8 @@ class Mergers:
     def add(self, part: Part) -> Iterator[Merged]:
         one = part.measurement
         if (merger := self._recent.get(key := (one.job, one.attempt, part.servers))) is None:
-            merger = self._recent[key] = self._idle.pop(key, None) or Merger(part.servers)
+            merger = self._idle.pop(key, None) or Merger(part.servers)
+            self._recent[key] = merger
         for merged in merger.add(one):
             yield Merged(merged.without_single_loops(), part.servers, bytes(merger.take_loops()))
 

@@ -54,7 +54,7 @@ class LoopSummary(Struct, frozen=True, array_like=True, gc=False):
     first_burst_s: float
     latest: Measurement
     totals: Totals
-    lately: Totals  # since its loops last changed
+    lately: Totals  # of the loops that stand for the present
     is_looping: bool
     # The rest is known only if it spans servers.
     shortest_loop_ms: float = 0.0

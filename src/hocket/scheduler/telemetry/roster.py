@@ -38,5 +38,7 @@ class Roster:
         bucket = zlib.crc32(job.encode()) % _BUCKETS
         if (known := self._keepers.get(bucket)) is None:
             order = (holder for tier in self._tiers for holder in in_order_for(bucket, tier))
-            known = self._keepers[bucket] = tuple(filter(None, map(self._live.get, order)))[:KEEPERS]
+            known = self._keepers[bucket] = tuple(filter(None, map(self._live.get, order)))[
+                :KEEPERS
+            ]
         return known

@@ -38,7 +38,9 @@ class SlowBursts:
 
     def changed(self, state: State, changes: Changes | None) -> None:
         for name in changes.replaced if changes else list(self._records):
-            if name in self._records and not ((job := state.jobs.get(name)) and not job.is_finished):
+            if name in self._records and not (
+                (job := state.jobs.get(name)) and not job.is_finished
+            ):
                 del self._records[name]
 
     def look(self, state: State) -> Iterator[HashAgain]:

@@ -1,8 +1,8 @@
 """Which reports of a job that spans servers are worth telling the replicas.
 
-A *run* begins with a job's first loop, with each new plan or planner, and when its loops change. The
-planner learns from a run's first reports, so those are all told. Then they thin out, so that a steady
-job costs ever less: one is told whenever the run has grown by a quarter.
+A *run* begins with a job's first loop, with each new plan or planner, and when its loops change.
+The planner learns from a run's first reports, so those are all told. Then they thin out, so that a
+steady job costs ever less: one is told whenever the run has grown by a quarter.
 
 Loops jitter, each job's in its own way. So a change is judged against how much that job's reports
 usually differ. A single odd report, as from a checkpoint, is no change. Were those picked out, the
@@ -24,7 +24,7 @@ SETTLING = 8  # reports of a run, before its mean is of use
 
 
 class _Gauge:
-    """One figure of the reports, and how it usually varies from one to the next and over several."""
+    """One figure of the reports, and how it usually varies, singly and over several."""
 
     __slots__ = ("_mean", "_offset", "_offsets", "_squares")
 
@@ -49,14 +49,16 @@ class _Gauge:
 
 class Steadiness:
     __slots__ = (
-        "_gauges", "_in_run", "_odd", "_reports", "_setting", "_told_loops", "_told_odd", "before",
+        "_before", "_gauges", "_in_run", "_odd", "_reports", "_setting", "_told", "_told_odd",
+        "lately",
     )  # fmt: skip
 
     def __init__(self) -> None:
-        self.before = Totals()  # this run
+        self.lately = Totals()  # the loops that the latest news stands for
+        self._before = self._told = Totals()  # at the run's start, and at the latest news
         self._gauges = [_Gauge() for _ in range(6)]
         self._setting: object = None
-        self._reports = self._in_run = self._told_loops = 0
+        self._reports = self._in_run = 0
         self._odd = 0  # a bit for each of the last three reports, the latest lowest
         self._told_odd = False
 
@@ -65,17 +67,18 @@ class Steadiness:
         report = kept.latest.report
         setting = kept.latest.version, report.gated, report.overlaps, planners
         if setting != self._setting or self._has_changed(report):
-            self._setting, self.before, self._in_run, self._odd = setting, before, 1, 0
+            self._setting, self._in_run, self._odd = setting, 1, 0
+            self._before = self._told = before
             for gauge, (value, _) in zip(self._gauges, _figures(report), strict=True):
                 gauge.restart(value)
-        late_loops = self._told_loops - self.before.loops - EARLY_LOOPS
-        return self._told_odd or kept.totals.loops - self._told_loops >= GROWTH * late_loops
+        late_loops = self._told.loops - self._before.loops - EARLY_LOOPS
+        if is_due := kept.totals.loops - self._told.loops >= GROWTH * late_loops:
+            self.lately, self._told = kept.totals - self._told, kept.totals
+        return is_due or self._told_odd
 
-    def told(self, kept: LoopsKept, is_again: bool) -> None:
+    def told(self, is_again: bool) -> None:
         """An odd report must not be any replica's last word."""
         self._told_odd = bool(self._odd & 1) or (is_again and self._told_odd)
-        if not is_again:
-            self._told_loops = kept.totals.loops
 
     def _has_changed(self, report: Report) -> bool:
         self._reports, self._in_run = self._reports + 1, self._in_run + 1

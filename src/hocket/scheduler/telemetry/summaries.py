@@ -13,7 +13,7 @@ from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.telemetry import samples
 from hocket.scheduler.telemetry.loops import LoopTelemetry
-from hocket.scheduler.telemetry.parcels import Answer, AttemptId, Gone, Summary
+from hocket.scheduler.telemetry.parcels import Answer, AttemptId, Gone, LoopSummary, Summary
 from hocket.scheduler.telemetry.polling import Collectors
 from hocket.scheduler.telemetry.uses import JobUses
 
@@ -56,9 +56,8 @@ class Summaries:
                     self._loops.recount(job)
                 else:
                     self._forget(name)
-            if self._unplaced and name in jobs and jobs[name].is_placed:
-                if early := self._unplaced.get((name, jobs[name].attempt)):
-                    self._take(early)
+            if name in jobs and (early := self._unplaced.get((name, jobs[name].attempt))):
+                self._take(early)
 
     def sweep(self) -> None:
         """Tells the keepers of tasks that are gone, whose reports would count until they lapse."""
@@ -66,9 +65,13 @@ class Summaries:
         for name in filter(self._by_job.__contains__, state.partly_gone):
             known, job = self._by_job[name], state.jobs[name]
             gone, servers = job.latest.rows.gone, job.placement.servers
-            if known.use and (self._gone.get(name) != gone or known.use.servers > len(servers) - gone):
+            if known.use and (
+                self._gone.get(name) != gone or known.use.servers > len(servers) - gone
+            ):
                 self._gone[name] = gone
-                ranks = [rank for rank, n in enumerate(servers) if not state.servers[n].task_of(name)]
+                ranks = [
+                    rank for rank, n in enumerate(servers) if not state.servers[n].task_of(name)
+                ]
                 for holder in known.keepers:
                     self.collectors.send(holder, Gone(name, known.attempt, ranks))
 
@@ -91,7 +94,7 @@ class Summaries:
         if job := self._placed(summary):
             self._by_job[job.id] = summary
             self._uses.take(job, summary.use)
-            if summary.loops:
+            if summary.loops and _fits(summary.loops, job):
                 self._loops.take(job, summary.loops)
             else:
                 self._loops.fall_silent(job)
@@ -111,3 +114,8 @@ class Summaries:
         for summary in orphans:
             self._take(replace(summary, loops=None, use=None))
         return bool(orphans)
+
+
+def _fits(loops: LoopSummary, job: Job) -> bool:
+    named = filter(None, (loops.straggler, loops.lasting))
+    return all(0 <= node_rank < job.latest.width for node_rank, *_ in named)

@@ -1,4 +1,4 @@
-"""What one attempt's tasks use, in a collector. It has running sums, so width costs a report nothing."""
+"""What one attempt's tasks use, in a collector. With running sums, width costs nothing."""
 
 import math
 from operator import add, sub

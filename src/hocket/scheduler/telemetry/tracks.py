@@ -28,8 +28,16 @@ class Track:
     """Its times are by its collector's clock."""
 
     __slots__ = (
-        "is_looping", "_looped_s", "_steadiness", "_told", "attempt", "heard_s", "keepers", "loops",
-        "serial", "uses",
+        "_looped_s",
+        "_steadiness",
+        "_told",
+        "attempt",
+        "heard_s",
+        "is_looping",
+        "keepers",
+        "loops",
+        "serial",
+        "uses",
     )  # fmt: skip
 
     def __init__(self, attempt: AttemptId, keepers: tuple[Member, ...]) -> None:
@@ -89,7 +97,9 @@ class Track:
 
     def adopt(self, handed: Handed, now_s: float) -> None:
         """Of two records of the loops, it keeps the one that has seen more."""
-        if handed.loops and handed.loops.totals.loops > (self.loops.totals.loops if self.loops else 0):
+        if handed.loops and handed.loops.totals.loops > (
+            self.loops.totals.loops if self.loops else 0
+        ):
             self.loops, self._looped_s = handed.loops, now_s - handed.loops_age_s
             self.is_looping, self._steadiness = True, None
         for node_rank, use, age_s in handed.uses:
@@ -98,19 +108,19 @@ class Track:
 
     def summary(self, life: int, now_s: float) -> Summary:
         keepers = tuple(member.holder for member in self.keepers)
-        loops = self.loops and self._loop_summary(self.loops)
+        loops = self._loop_summary(self.loops) if self.loops else None
         return Summary(*self.attempt, life, keepers, loops, self.uses.summary(now_s))
 
     def told(self, summary: Summary, is_again: bool) -> None:
-        """News is what differs from the first telling. A replica that comes late hears a later one."""
+        """News is what differs from the first telling. A replica that is late hears more."""
         if not is_again:
             self._told = summary.loops
             self.uses.told(summary.use)
-        if self._steadiness and self.loops:
-            self._steadiness.told(self.loops, is_again)
+        if self._steadiness:
+            self._steadiness.told(is_again)
 
     def _loop_summary(self, kept: LoopsKept) -> LoopSummary:
-        lately = kept.totals - self._steadiness.before if self._steadiness else kept.totals
+        lately = self._steadiness.lately if self._steadiness else kept.totals
         basics = kept.first_burst_s, kept.latest, kept.totals, lately, self.is_looping
         if (stragglers := kept.stragglers) is None:
             return LoopSummary(*basics)

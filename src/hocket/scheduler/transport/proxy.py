@@ -84,7 +84,7 @@ class _Caller(_Splice):
         self._mux.send(opened)
         self._other = self._mux.open(opened, _Splice(self._own), PROXY_BATCH_S[self._port])
         self._limiter = self._limiter_of(credential)
-        onward = self._other
+        onward: asyncio.Transport = self._other
         if credential and credential.identity.role == "server" and self._port == "agents":
             inlet = self._inlets[self._number] = self._collector.inlet()
             onward = Sieve(credential.identity, onward, inlet)

@@ -13,7 +13,13 @@ from msgspec import json
 
 from hocket.model.relays import Parcel
 from hocket.scheduler.telemetry.polling import Collectors
-from hocket.scheduler.timeouts import PROXY_EXIT_S, PROXY_PING_S, PROXY_RESTART_S, RELAY_GAP_S, at_most
+from hocket.scheduler.timeouts import (
+    PROXY_EXIT_S,
+    PROXY_PING_S,
+    PROXY_RESTART_S,
+    RELAY_GAP_S,
+    at_most,
+)
 from hocket.scheduler.transport import proxy
 from hocket.scheduler.transport.mux import Admit, Mux, Notice, Opened, Port
 from hocket.site.config import Site
@@ -80,7 +86,9 @@ class ProxyPool:
         """
         files = {port: entrance.listener.fileno() for port, entrance in self._entrances.items()}
         folder = str(self._site.folder)
-        orders = proxy.ProxyConfig(folder, self._replica, number, mux.fileno(), files, self._admitted)
+        orders = proxy.ProxyConfig(
+            folder, self._replica, number, mux.fileno(), files, self._admitted
+        )
         command = sys.executable, "-P", "-m", proxy.__name__, json.encode(orders)
         return await asyncio.create_subprocess_exec(
             *command, pass_fds=[mux.fileno(), *files.values()], preexec_fn=die_with_parent

@@ -14,6 +14,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from hocket.model import words
+from hocket.model.job import LEAST_LAG
 from hocket.scheduler.core.attempts import bad_servers, moves
 from hocket.scheduler.core.state import leaving, pools, recipes
 from hocket.scheduler.core.state.commands import LeaveSickServer, LeaveSlowServer
