@@ -170,7 +170,8 @@ def test_the_late_server_is_named_even_if_the_job_is_only_watched(job_of):
         measured = server.measured()
         assert not (measured.report.gated or server.is_held)
         merger.add(replace(measured, node_rank=node_rank))
-    assert merger.stragglers.find() == (2, pytest.approx(0.15))
+    (stragglers := Stragglers(merger.servers)).extend(merger.take_loops())
+    assert stragglers.find() == (2, pytest.approx(0.15))
 
 
 @pytest.mark.parametrize("optimizer_ms", [0, 130, 400])

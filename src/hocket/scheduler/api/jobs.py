@@ -225,7 +225,8 @@ async def status(call: Call[api.Input]) -> api.JobDetail:
 @handlers.of(routes.WHY)
 async def why(call: Call[api.Input]) -> api.Why:
     replica, job = call.replica, await call.job()
-    await replica.summaries.refresh([job.id])
+    if job.is_placed:
+        await replica.summaries.refresh([job.id])
     is_planned = job.is_placed or job.id in replica.state.by_state["queued"]
     explanation = await replica.explain(job.id) if is_planned else None
     may_start = isinstance(explanation, Waiting) or job.array
