@@ -97,6 +97,7 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "eviction-and-power-cut": partial(loans.while_evicting, strike=stops.lose_power),
     "silent-borrower": loans.silent_borrower,
     "eviction-and-restore": loans.restored,
+    "forgotten-borrower": loans.forgotten,
     "wrong-fence": operators.wrong_fence,
     "restore": operators.restore,
     "recover": partial(operators.recover, behind=False),
@@ -208,6 +209,7 @@ WAIVES = {
             "recover",
             "recover-behind",
             "eviction-and-restore",
+            "forgotten-borrower",
         )
     },
 }

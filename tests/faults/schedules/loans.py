@@ -5,7 +5,7 @@ such job. A second owner waits for that quota, and a third borrower for the limi
 """
 
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -67,13 +67,38 @@ def restored(scene: Scene) -> None:
     operators.cancel_held(scene)
 
 
+def forgotten(scene: Scene) -> None:
+    """The backup lacks the borrowers. One is evicted after the restore, and is released."""
+    with ExitStack() as window:
+
+        def back_up() -> None:
+            window.enter_context(scene.faults.window("forgettable"))
+            operators.back_up(scene)
+
+        with _lending(scene, first=back_up) as (borrowers, order):
+            operators.restore_backup(scene)
+            window.close()
+            for job in borrowers:
+                scene.until(job, "running")
+            eviction = _evict(scene, borrowers, order, owners=1)
+            scene.until(eviction.borrower, "held")
+            scene.release(eviction.borrower)
+            _await_all(scene, eviction)
+    for job in borrowers:
+        scene.cancel(job)
+    operators.cancel_held(scene)
+
+
 @contextmanager
-def _lending(scene: Scene, borrower: Order = BORROWER) -> Iterator[tuple[list[Job], Order]]:
+def _lending(
+    scene: Scene, borrower: Order = BORROWER, first: Callable[[], None] = lambda: None
+) -> Iterator[tuple[list[Job], Order]]:
     """Two borrowers that run, and the order for an owner that needs the servers of one."""
     _set_quota(scene, tenant := _new_tenant(), GANG_SLOTS)
     confirmed(scene.rig.settings.set_borrow_limit(tenant, 2 * GANG_SLOTS))
     with scene.load.without_gangs():
         expect("the load's gangs to end", lambda: not scene.load.steady_gangs())
+        first()
         borrowers = [scene.run(replace(borrower, tenant=tenant))[0] for _ in range(2)]
         scene.submit(replace(borrower, tenant=tenant, life_s=0.5, priority=0))
         lent = {server for job in borrowers for server in scene.until(job, "running").servers}
