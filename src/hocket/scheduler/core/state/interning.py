@@ -18,6 +18,7 @@ from hocket.scheduler.core.state.job import Job
 WORDS_KEPT = 8192
 LONGEST_WORD = 256
 
+_encode, _decode_profile = msgpack.Encoder().encode, msgpack.Decoder(Profile).decode
 _SELDOM_ALIKE = {"name", "number", "submit_s"}
 _WORTH_SHARING = [
     it.name not in _SELDOM_ALIKE and it.type not in (bool, int) for it in fields(Request)
@@ -29,22 +30,22 @@ def interned(job: Job) -> Job:
     spec = job.stored_spec
     return replace(
         job,
-        user=_shared(job.user),
+        user=_first_word(job.user),
         stored_spec=spec if isinstance(spec, bytes) else _interned_spec(spec),
-        recipe=_shared(job.recipe),
-        profile=job.profile and _same_profile(msgpack.encode(job.profile)),
+        recipe=_first_word(job.recipe),
+        profile=job.profile and _same_profile(_encode(job.profile)),
     )
 
 
 def _interned_spec(spec: JobSpec) -> JobSpec:
     return replace(
         spec,
-        command=tuple(map(_shared, spec.command)),
+        command=tuple([_first_word(it) if len(it) <= LONGEST_WORD else it for it in spec.command]),
         env={name: _shared(value) for name, value in spec.env.items()},
         login_env=spec.login_env and {n: _shared(value) for n, value in spec.login_env.items()},
         workdir=spec.workdir and _shared(spec.workdir),
-        tenant=_shared(spec.tenant),
-        declared=spec.declared and _same_profile(msgpack.encode(spec.declared)),
+        tenant=_first_word(spec.tenant),
+        declared=spec.declared and _same_profile(_encode(spec.declared)),
         pool=spec.pool and _shared(spec.pool),
     )
 
@@ -78,7 +79,7 @@ def _first_word(word: str) -> str:
 @lru_cache(WORDS_KEPT)
 def _same_profile(encoded: bytes) -> Profile:
     """By its bytes, as a digest goes: 0.0 equals -0.0, but must not take its place."""
-    return msgpack.decode(encoded, type=Profile)
+    return _decode_profile(encoded)
 
 
 @lru_cache(WORDS_KEPT, typed=True)

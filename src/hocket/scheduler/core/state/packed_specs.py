@@ -5,13 +5,16 @@ times in a row, so the latest few are also kept as objects.
 """
 
 from msgspec import msgpack
+from msgspec.structs import astuple
 
 from hocket.model.spec import JobSpec
+from hocket.scheduler.core.state.unchecked import twin_of
 
 KEPT_UNPACKED = 16
 LARGEST_JOB_BYTES = 4_000  # larger ones would take long to unpack, and gain more by interning
 
-_ENCODER, _DECODER = msgpack.Encoder(), msgpack.Decoder(JobSpec)
+STORED_SPEC = twin_of(JobSpec)
+_ENCODER, _DECODER = msgpack.Encoder(), msgpack.Decoder(STORED_SPEC)
 _unpacked: dict[bytes, JobSpec] = {}
 
 
@@ -22,7 +25,7 @@ def pack(spec: JobSpec) -> bytes:
 
 
 def unpack(packed: bytes) -> JobSpec:
-    return _unpacked.get(packed) or _keep(packed, _DECODER.decode(packed))
+    return _unpacked.get(packed) or _keep(packed, JobSpec(*astuple(_DECODER.decode(packed))))
 
 
 def _keep(packed: bytes, spec: JobSpec) -> JobSpec:
