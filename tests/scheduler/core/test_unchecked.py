@@ -9,7 +9,8 @@ from tests.scheduler.generated.site import GeneratedSite
 
 def test_it_is_equal_and_leaves_out_the_same_defaults():
     jobs = GeneratedSite(3).play(400).state.jobs.values()
-    assert len(encoded := {msgpack.encode(job.spec) for job in jobs}) > 10
+    encoded = {msgpack.encode(job.spec) for job in jobs}
+    assert len(encoded) > 10
     for packed in encoded:
         packed_specs._unpacked.clear()
         found, due = packed_specs.unpack(packed), msgpack.decode(packed, type=JobSpec)

@@ -15,17 +15,18 @@ import asyncio
 import logging
 from collections import Counter
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import MsgspecError
 
 from hocket.scheduler import timeouts
 from hocket.scheduler.core.state.digest import Digester
 from hocket.scheduler.core.state.index_check import IndexCheck
-from hocket.scheduler.core.state.snapshot import Image
+from hocket.scheduler.core.state.snapshot import Checksum, Image
 from hocket.scheduler.core.state.state import Changes
-from hocket.scheduler.replication.log_follower import LogFollower
+from hocket.scheduler.replication.log_follower import LogFollower, Tail
 from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.timeouts import now_s
 
@@ -36,6 +37,13 @@ UNREADABLE = 0  # stands for the digest of a state that cannot be read back
 HURRY = 4  # times the usual pace, for a digest that is late
 MOST_STEPS_A_TURN = 50  # of the event loop
 
+FAR_TOO_LONG_S = 3 * timeouts.REPLAY_S  # a tail, for which a snapshot must wait no longer
+
+Pace = Literal[
+    "even",  # however long the loop's turns are, by taking more steps in each
+    "timely",  # likewise, and faster once the next digest is due
+    "spare",  # in the thread's spare time: a first digest has all records, while agents return
+]
 Verdict = Literal[
     "confirmed",
     "diverged",
@@ -49,7 +57,16 @@ class Sample:
     """The state after one entry."""
 
     image: Image
-    applied_bytes: int  # of the log, up to that entry
+    applied: Tail  # all of the log that this process had applied by then
+
+
+class Sound(NamedTuple):
+    """A sample against which no comparison has spoken."""
+
+    sample: Sample
+    digest: int
+    checksum: int
+    verdict: Verdict
 
 
 class Comparison:
@@ -64,9 +81,8 @@ class Comparison:
         self._due: Sample | None = None
         self._wake = asyncio.Event()
         self._digester = Digester()
-        self._sound: tuple[Sample, int, Verdict] | None = None  # the latest, with its digest
+        self._sound: Sound | None = None  # the latest
         self._last_misindexed = 0  # a position; a replay up to it may go wrong in the same way
-        self._confirmed_digest = 0
         self._must_reload = False
         self._reloads = 0  # since it last served
 
@@ -95,21 +111,23 @@ class Comparison:
         began_s = now_s()
         while True:
             await asyncio.sleep(timeouts.ELECTION_S)
-            rest_s = timeouts.REHASH_A_RECORD_S * len(self._sound[0].image) if self._sound else 0
+            rest_s = (
+                timeouts.REHASH_A_RECORD_S * len(self._sound.sample.image) if self._sound else 0
+            )
             if self._sound and now_s() - began_s > max(rest_s, timeouts.COMPARE_S):
                 began_s = now_s()
-                await self._rehash(self._sound[0].image, self._sound[1])
+                with self.checking(self._sound) as checksum:
+                    await self._pace(self._sound.sample.image.parts(checksum), "even")
                 await self._check_indexes()
 
-    async def _rehash(self, image: Image, digest: int, is_urgent: bool = False) -> None:
-        divergences, digester = self.divergences, Digester()
-        try:
-            await self._pace(digester.take(image), may_hurry=False, is_urgent=is_urgent)
-            has_changed = digester.digest() != digest
-        except MsgspecError:
-            has_changed = True
-        if has_changed and divergences == self.divergences:
-            self._diverge(image, "what it had been")
+    @contextmanager
+    def checking(self, sound: Sound) -> Iterator[Checksum]:
+        """Add all of the image to this. Digests miss a record that was changed in place."""
+        divergences, checksum = self.divergences, Checksum()
+        with suppress(MsgspecError):
+            yield checksum
+        if checksum.total != sound.checksum and divergences == self.divergences:
+            self._diverge(sound.sample.image, "what it had been")
 
     async def _check_indexes(self) -> None:
         follower, divergences = self._log_follower, self.divergences
@@ -117,7 +135,7 @@ class Comparison:
             return
         check = IndexCheck(follower.state)
         try:
-            await self._pace(check.steps(), may_hurry=False)
+            await self._pace(check.steps(), "even")
         except Exception:  # a record is wrong, which is for the digests to judge
             logger.exception("The state's indexes could not be checked.")
         if check.wrong and divergences == self.divergences:
@@ -129,7 +147,8 @@ class Comparison:
         while True:
             sample, was_readable = await self._next_sample(), digest != UNREADABLE
             try:
-                digest = await self._digest(self._digester, sample.image)
+                await self._pace(self._digester.take(sample.image), "timely" if digest else "spare")
+                digest, checksum = self._digester.digest(), self._digester.checksum()
             except MsgspecError:
                 logger.exception("Writing no snapshot, because this state could not be read back.")
                 digest = UNREADABLE
@@ -145,69 +164,66 @@ class Comparison:
             elif verdict != "missed":
                 self._reloads = 0
                 if digest != UNREADABLE:
-                    self._sound = sample, digest, verdict
+                    self._sound = Sound(sample, digest, checksum, verdict)
                 if self._log_follower.divergence:
                     logger.warning("Answering again, with the state that was reloaded.")
                     self._log_follower.divergence = ""
 
-    async def confirmed(self) -> Sample | None:
+    async def confirmed(self) -> Sound | None:
         """The latest state that is fit for a snapshot."""
-        if not self._sound or self._sound[0].image.entry[1] <= self._log_follower.upgraded_at:
+        if self._sound_entry[1] <= self._log_follower.upgraded_at or not self._sound:
             return None
-        sample, digest, verdict = sound = self._sound
+        sample, digest, _, verdict = sound = self._sound
         if verdict == "unwitnessed":
             replayed = await self._log_follower.replay(until=sample.image.entry[1])
             if not replayed or (image := Image(replayed)).entry != sample.image.entry:
                 return None
-            if await self._digest(Digester(), image) != digest:
+            await self._pace((digester := Digester()).take(image), "timely")
+            if digester.digest() != digest:
                 self._diverge(sample.image, "what the log makes of it")
                 return None
             if self._sound is sound:
-                self._sound = sample, digest, "confirmed"
-        self._confirmed_digest = digest
-        return sample
+                self._sound = sound._replace(verdict="confirmed")
+        return sound
 
-    async def is_unchanged(self, sample: Sample, is_urgent: bool) -> bool:
-        """Of the last that was `confirmed`. Digests miss a record that was changed in place."""
-        digest, divergences = self._confirmed_digest, self.divergences
-        await self._rehash(sample.image, digest, is_urgent)
-        return divergences == self.divergences
+    @property
+    def _sound_entry(self) -> tuple[int, int]:
+        return self._sound.sample.image.entry if self._sound else (0, 0)
 
     def wants_a_snapshot(self) -> bool:
         """Whether another replica differs or an index was wrong, which a snapshot would mend."""
-        entry = self._sound[0].image.entry if self._sound else (0, 0)
+        entry = self._sound_entry
         is_disputed = len(set(self._peers.digests_of(entry).values())) > 1
         saved = self._log_follower.snapshot.position
         return (is_disputed or self._last_misindexed > saved) and entry[1] > saved
 
     def _sample(self) -> Sample:
-        return Sample(Image(self._log_follower.state), self._log_follower.applied_bytes)
+        return Sample(Image(self._log_follower.state), self._log_follower.applied)
 
     async def _next_sample(self) -> Sample:
         follower = self._log_follower
         while not self._due:
             await timeouts.wait(self._wake, timeouts.ELECTION_S)
-            is_judged = self._sound and self._sound[0].image.entry[1] == follower.position
+            is_judged = self._sound and self._sound_entry[1] == follower.position
             if now_s() - follower.applied_s > timeouts.ELECTION_S and not is_judged:
                 self._due = self._sample()
         sample, self._due = self._due, None
         return sample
 
-    async def _digest(self, digester: Digester, image: Image) -> int:
-        await self._pace(digester.take(image), may_hurry=True)
-        return digester.digest()
-
-    async def _pace(self, work: Iterator[None], may_hurry: bool, is_urgent: bool = False) -> None:
-        """It keeps its pace however long the loop's turns are, by taking more steps in each."""
-        steps = 1.0
+    async def _pace(self, work: Iterator[object], pace: Pace) -> None:
+        steps, follower = 1.0, self._log_follower
         for _ in work:
-            if is_urgent or self._log_follower.divergence:  # it then serves nobody
+            if follower.divergence:  # it then serves nobody
                 await asyncio.sleep(0)
             elif (steps := steps - 1) < 1:
                 rested_s = now_s()
                 await asyncio.sleep(timeouts.DIGEST_STEP_EVERY_S)
                 earned = (now_s() - rested_s) / timeouts.DIGEST_STEP_EVERY_S
-                steps = min(MOST_STEPS_A_TURN, earned * (HURRY if may_hurry and self._due else 1))
+                if pace == "spare" and follower.tail.replay_s < FAR_TOO_LONG_S:
+                    steps = HURRY if earned < 2 else 1
+                else:
+                    is_late = pace != "even" and self._due
+                    steps = min(MOST_STEPS_A_TURN, earned * (HURRY if is_late else 1))
 
     async def _compare(self, entry: tuple[int, int], digest: int) -> Verdict:
         peers = self._peers

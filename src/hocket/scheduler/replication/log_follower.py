@@ -14,6 +14,7 @@ import math
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from typing import NamedTuple
 
 from hocket.model.errors import HocketError
 from hocket.scheduler.core.machine import apply
@@ -39,7 +40,18 @@ EARLY_ENTRIES = 32
 MEAN_ENTRY_BYTES = 16 * 1024
 BURST_BYTES = 32_000_000
 SIDE_EFFECT_BYTES = 100  # so that a short log that takes long to apply is cut by a snapshot too
+READ_BYTES_A_S = 50_000_000  # from the store, which a replay must do and a live replica need not
 BYTES_A_TURN = 500_000  # of the event loop; with less, a storm of callers keeps it from catching up
+
+
+class Tail(NamedTuple):
+    """What a stretch of the log costs."""
+
+    size_bytes: int = 0
+    replay_s: float = 0.0  # of this replica's thread, as measured
+
+    def since(self, earlier: "Tail") -> "Tail":
+        return Tail(self.size_bytes - earlier.size_bytes, self.replay_s - earlier.replay_s)
 
 
 class _Halted(Exception):
@@ -61,8 +73,16 @@ def _reading(position: int) -> Iterator[None]:
 
 
 class LogFollower:
-    def __init__(self, log: Log, changed: Callable[[Changes | None], None]) -> None:
-        """`changed` is called with each entry's changes, or with None after a snapshot."""
+    def __init__(
+        self,
+        log: Log,
+        changed: Callable[[Changes | None], None],
+        thread_s: Callable[[], float] = float,
+    ) -> None:
+        """`changed` is called with each entry's changes, or with None after a snapshot.
+
+        `thread_s` tells the processor time that has been used. A simulation has none.
+        """
         self.state = State()
         self.applied_s = now_s()  # when it applied the last entry or snapshot
         self.advanced_s = now_s()  # the same, unless that was no sign of a live leader
@@ -70,14 +90,15 @@ class LogFollower:
         self.unanswered_s = math.inf  # since when callers of `barrier` have waited in vain
         self.absorbed_s = -math.inf  # when it last had an entry straight from a live leader
         self.snapshot = Manifest()  # the latest that it knows of
-        self.log_bytes = 0  # applied since then
-        self.applied_bytes = 0  # the same, but never reset
+        self.applied = Tail()  # by this process
+        self._cut_at = Tail()  # how much of that is in the snapshot
         self.spare_bytes = BURST_BYTES  # what is left of the burst
         self.failure = ""  # why it has halted
         self.divergence = ""  # why its state is not to be used for now; see `comparison`
         self.halted = asyncio.Event()
         self._log = log
         self._changed = changed
+        self._thread_s = thread_s
         self._entries_a_read = 16
         self._early: deque[bytes] = deque(maxlen=EARLY_ENTRIES)
         self._readers: dict[asyncio.Future[None], None] = {}
@@ -86,6 +107,18 @@ class LogFollower:
     @property
     def position(self) -> int:
         return self.state.ledger.position
+
+    @property
+    def tail(self) -> Tail:
+        """The log since the snapshot."""
+        return self.applied.since(self._cut_at)
+
+    @property
+    def log_bytes(self) -> int:
+        return self.applied.size_bytes - self._cut_at.size_bytes
+
+    def note_snapshot(self, snapshot: Manifest, applied: Tail) -> None:
+        self.snapshot, self._cut_at = snapshot, applied
 
     @property
     def upgraded_at(self) -> int:
@@ -141,13 +174,14 @@ class LogFollower:
 
     async def reload(self) -> None:
         """Replaces the state with one that is read from the store alone."""
-        twin = LogFollower(self._log, lambda _: None)
+        twin = LogFollower(self._log, lambda _: None, self._thread_s)
         while twin.position < self.position:
             if not await twin._read_up_to(self.position):
                 self.failure = twin.failure
                 self.halted.set()
                 return
-        self.state, self.snapshot, self.log_bytes = twin.state, twin.snapshot, twin.log_bytes
+        self.state = twin.state
+        self.note_snapshot(twin.snapshot, self.applied.since(twin.tail))
         self._changed(None)
 
     async def _read_up_to(self, position: int) -> bool:
@@ -166,6 +200,7 @@ class LogFollower:
             raise _Halted
         if (decoded.position if decoded else position_of(data)) != self.position + 1:
             return False
+        began_s = self._thread_s()
         entry = decoded or decode_entry(data)
         self.applied_s = self.advanced_s = now_s()
         try:
@@ -174,8 +209,8 @@ class LogFollower:
             self._halt(entry, error)
             raise _Halted from error
         size_bytes = len(data) + ENTRY_OVERHEAD_BYTES + SIDE_EFFECT_BYTES * changes.side_effects
-        self.log_bytes += size_bytes
-        self.applied_bytes += size_bytes
+        replay_s = self._thread_s() - began_s + size_bytes / READ_BYTES_A_S
+        self.applied = Tail(self.applied.size_bytes + size_bytes, self.applied.replay_s + replay_s)
         self.spare_bytes = min(BURST_BYTES, self.spare_bytes + MEAN_ENTRY_BYTES - len(data))
         self._changed(changes)
         return True
@@ -236,7 +271,8 @@ class LogFollower:
         state = await self._log.load_snapshot(manifest)
         if not state or state.ledger.position <= self.position:
             return False
-        self.state, self.snapshot, self.log_bytes = state, manifest, 0
+        self.state = state
+        self.note_snapshot(manifest, self.applied)
         self.applied_s = self.advanced_s = now_s()
         logger.info("Loaded the snapshot at position %d, to catch up with the log.", self.position)
         self._changed(None)

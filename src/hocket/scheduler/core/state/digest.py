@@ -12,6 +12,7 @@ import functools
 import hashlib
 import operator
 from collections.abc import Collection, Iterable, Iterator, Mapping
+from copy import copy
 from itertools import filterfalse, islice, zip_longest
 from types import UnionType
 from typing import Annotated, Any, Union, get_args, get_origin
@@ -23,7 +24,7 @@ from msgspec.structs import fields, replace
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.ledger import Ledger
-from hocket.scheduler.core.state.snapshot import Image
+from hocket.scheduler.core.state.snapshot import Checksum, Image
 from hocket.scheduler.core.state.state import State
 
 # A step takes about 0.2 ms. A request needs several turns of the event loop, and waits in each.
@@ -40,17 +41,26 @@ class Digester:
     def __init__(self) -> None:
         self._image = Image(State())
         self._sum = 0
+        self._checksum = Checksum()
+        self._checksum.note("cluster", None, self._image.cluster)
 
     def take(self, image: Image) -> Iterator[None]:
         """Goes on to this image, and yields after each step of the work."""
-        total = self._sum
+        total, checksum = self._sum, copy(self._checksum)
         for changes in _changes(self._image, image):
             for count, (name, old, new) in enumerate(changes, 1):
                 total += hash_record(name, new) - hash_record(name, old)
+                checksum.note(name, old, new)
                 if count % HASHED_A_STEP == 0:
                     yield
             yield
-        self._image, self._sum = image, total
+        self._image, self._sum, self._checksum = image, total, checksum
+
+    def checksum(self) -> int:
+        """That of the image's records, each as it was when it was digested."""
+        whole = copy(self._checksum)
+        whole.add([self._image.ledger, self._image.finished])
+        return whole.total
 
     def digest(self) -> int:
         ledger = _canonical_decoder(Ledger).decode(self._image.ledger)

@@ -1,24 +1,29 @@
 """The whole state as a stream of bytes, made and read a little at a time."""
 
-from collections.abc import Iterator
-from itertools import chain
-from typing import TypeVar
+import zlib
+from collections.abc import Collection, Iterable, Iterator
+from itertools import islice
+from typing import Any, TypeVar
 
-from msgspec import Struct, msgpack
-from msgspec.structs import replace
+from msgspec import Raw, Struct, msgpack
+from msgspec.structs import astuple, replace
 
 from hocket.model.formats import STATE, Decoder
 from hocket.model.frames import FrameReader, frame
 from hocket.model.planning import RecipeLearned
+from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.ledger import NO_CLUSTER, Ledger
+from hocket.scheduler.core.state.packed_specs import STORED_SPEC
 from hocket.scheduler.core.state.server import Server
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.unchecked import twin_of
 
-CHUNK_BYTES = 128 * 1024  # everything else waits while one is made, for about 2 ms
-_RECORDS_A_FRAME = 100
+CHUNK_BYTES = 256 * 1024  # everything else waits while one is made, for about 2 ms
+_RECORDS_A_FRAME = 50
 
 _Record = TypeVar("_Record")
+_ENCODER = msgpack.Encoder()
 
 
 class _Head(Struct, tag=True):
@@ -47,8 +52,42 @@ class Jobs(Struct, tag=True):
     jobs: list[Job]
 
 
-Part = _Head | _Servers | _Recipes | _Logins | _Scripts | Jobs
-_DECODER = Decoder[Part](STATE, "the store's snapshot", Part)
+_STORED_JOB = twin_of(Job, stored_spec=STORED_SPEC | bytes)
+
+
+class _StoredJobs(Struct, tag=Jobs.__name__):
+    jobs: list[_STORED_JOB]  # type: ignore[valid-type]
+
+
+_OtherPart = _Head | _Servers | _Recipes | _Logins | _Scripts
+Part = _OtherPart | Jobs
+_DECODER = Decoder[_OtherPart | _StoredJobs](
+    STATE, "the store's snapshot", _OtherPart | _StoredJobs
+)
+
+
+class Checksum:
+    """A sum over records as this process encodes them, which shows one that has changed in place.
+
+    It costs a fifth of a digest, and next to nothing beside a snapshot. But equal records may be
+    encoded differently, so replicas cannot compare it.
+    """
+
+    def __init__(self) -> None:
+        self.total = 0
+
+    def add(self, records: Iterable[object]) -> Any:
+        """Returns what may stand for them in a part, so that they are encoded only once."""
+        encoded = list(map(_ENCODER.encode, records))
+        self.total += sum(map(zlib.crc32, encoded))
+        return list(map(Raw, encoded))
+
+    def note(self, name: object, old: object, new: object) -> None:
+        """Of a record that was added, replaced or removed."""
+        for record, sign in (old, -1), (new, +1):
+            if record is not None:
+                named = record if isinstance(record, Job | Server) else (name, record)
+                self.total += sign * zlib.crc32(_ENCODER.encode(named))
 
 
 class Image:
@@ -73,18 +112,21 @@ class Image:
     def __len__(self) -> int:
         return len(self.recipes) + len(self.servers) + len(self.jobs)
 
-    def chunks(self) -> Iterator[bytes]:
+    def chunks(self, checksum: Checksum | None = None) -> Iterator[bytes]:
+        return _chunks(self.parts(checksum or Checksum()))
+
+    def parts(self, checksum: Checksum) -> Iterator[Part]:
+        """Each record is added to the checksum as its part is made."""
+        checksum.add([self.ledger, self.finished, ("cluster", self.cluster)])
         ledger = replace(msgpack.decode(self.ledger, type=Ledger), cluster=self.cluster)
-        recipes = [RecipeLearned(*names, stats) for names, stats in self.recipes.items()]
-        parts: Iterator[Part] = chain(
-            [_Head(ledger, self.servers[:_RECORDS_A_FRAME], self.finished)],
-            map(_Servers, _slices(self.servers[_RECORDS_A_FRAME:])),
-            map(_Recipes, _slices(recipes)),
-            map(_Logins, _slices(list(self.logins.items()))),
-            map(_Scripts, _slices(list(self.scripts.items()))),
-            map(Jobs, _slices(list(self.jobs.values()))),
-        )
-        return _chunks(parts)
+        yield _Head(ledger, checksum.add(self.servers[:_RECORDS_A_FRAME]), self.finished)
+        yield from map(_Servers, map(checksum.add, _slices(self.servers[_RECORDS_A_FRAME:])))
+        for recipes in _slices(self.recipes.items()):
+            checksum.add(recipes)
+            yield _Recipes([RecipeLearned(*names, stats) for names, stats in recipes])
+        yield from map(_Logins, map(checksum.add, _slices(self.logins.items())))
+        yield from map(_Scripts, map(checksum.add, _slices(self.scripts.items())))
+        yield from map(Jobs, map(checksum.add, _slices(self.jobs.values())))
 
 
 def encode(state: State) -> Iterator[bytes]:
@@ -92,9 +134,10 @@ def encode(state: State) -> Iterator[bytes]:
     return Image(state).chunks()
 
 
-def _slices(records: list[_Record]) -> Iterator[list[_Record]]:
-    for first in range(0, len(records) + 1, _RECORDS_A_FRAME):
-        yield records[first : first + _RECORDS_A_FRAME]
+def _slices(records: Collection[_Record]) -> Iterator[list[_Record]]:
+    rest = iter(records)
+    for _ in range(0, len(records) + 1, _RECORDS_A_FRAME):
+        yield list(islice(rest, _RECORDS_A_FRAME))
 
 
 def _chunks(parts: Iterator[Part]) -> Iterator[bytes]:
@@ -107,9 +150,15 @@ def _chunks(parts: Iterator[Part]) -> Iterator[bytes]:
     yield bytes(buffer)
 
 
+def _job(stored: Any) -> Job:
+    if not isinstance(stored.stored_spec, bytes):
+        stored.stored_spec = JobSpec(*astuple(stored.stored_spec))
+    return Job(*astuple(stored))
+
+
 class Loader:
-    def __init__(self, decoder: Decoder[Part] = _DECODER) -> None:
-        self._reader = FrameReader(decoder, limit_bytes=2**31)
+    def __init__(self) -> None:
+        self._reader = FrameReader(_DECODER, limit_bytes=2**31)
         self._state = State()
         self._finished: list[str] = []
 
@@ -129,7 +178,7 @@ class Loader:
                 self._state.scripts.texts.update(part.texts)
             else:
                 for job in part.jobs:
-                    self._state.put_job(job)
+                    self._state.put_job(_job(job))
 
     def finish(self) -> State:
         for job_id in self._finished:

@@ -1,0 +1,95 @@
+"""A snapshot falls due by the time that the log's tail took to apply, however short that is."""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import closing
+
+import pytest
+from msgspec.structs import force_setattr
+
+from hocket.scheduler.core.state import snapshot
+from hocket.scheduler.replication import log_follower
+from hocket.scheduler.replication.log import Log
+from hocket.scheduler.timeouts import LOADER_AWAITED_S, REPLAY_S
+from hocket.store.layout import MANIFEST_KEY, open_manifest
+from tests.scheduler.simulation.nodes import Node
+from tests.scheduler.simulation.world import CLUSTER, World
+
+
+class Slowed:
+    """A site on which every entry takes `entry_s` of the thread."""
+
+    def __init__(self, world: World) -> None:
+        self.world, self.entry_s, self.used_s = world, 0.0, 0.0
+
+    def run(self, for_s: float) -> None:
+        for node in self.world.network.nodes:
+            if node.replica:
+                node.replica.log_follower._thread_s = lambda: self.used_s
+        self.world.timeline.run_until(self.world.timeline.now_s + for_s)
+
+    @property
+    def saved(self) -> int:
+        found = self.world.store.pasts[-1].get(MANIFEST_KEY)
+        return open_manifest(found).position if found else 0
+
+    @property
+    def leader(self) -> int:
+        return self.world.checks.truth.ledger.leader
+
+
+@pytest.fixture
+def site(monkeypatch) -> Iterator[Slowed]:
+    def slowly(state, entry):
+        slowed.used_s += slowed.entry_s
+        return apply(state, entry)
+
+    apply = log_follower.apply
+    monkeypatch.setattr(log_follower, "apply", slowly)
+    with closing(World(0)) as world:
+        (slowed := Slowed(world)).run(5.0)
+        yield slowed
+
+
+def test_a_quick_log_is_left_alone(site):
+    site.run(40.0)
+    assert not site.saved
+
+
+def test_a_slow_one_is_cut_in_time(site):
+    site.entry_s = 0.02
+    for _ in range(80):
+        site.run(1.0)
+        assert (site.world.checks.truth.ledger.position - site.saved) * site.entry_s < REPLAY_S
+
+
+@pytest.mark.parametrize("load_s", [LOADER_AWAITED_S, 4 * LOADER_AWAITED_S])
+def test_a_replica_that_is_loading_holds_up_the_next_but_not_for_ever(site, monkeypatch, load_s):
+    async def load_slowly(log, manifest):
+        loads.append(manifest)
+        state = await load(log, manifest)
+        await asyncio.sleep(load_s)
+        return state
+
+    site.entry_s, load, loads = 0.05, Log.load_snapshot, []
+    site.run(30.0)
+    monkeypatch.setattr(Log, "load_snapshot", load_slowly)
+    nodes, number = site.world.network.nodes, (site.leader + 1) % 3
+    nodes[number].crash()
+    nodes[number] = Node(number, CLUSTER, site.world.network, site.world.store)
+    site.run(2 * LOADER_AWAITED_S)
+    assert len(loads) == 1 and site.saved > loads[0].position
+    assert nodes[number].replica.has_caught_up == (load_s == LOADER_AWAITED_S)
+
+
+def test_a_record_that_changes_while_it_is_written_spoils_the_snapshot(site, monkeypatch):
+    def chunks(image, checksum):
+        force_setattr(image.servers[0], "avoided_for", "planted")
+        return honest(image, checksum)
+
+    honest, leader = snapshot.Image.chunks, site.world.network.nodes[site.leader].replica
+    monkeypatch.setattr(snapshot.Image, "chunks", chunks)
+    site.entry_s = 0.05
+    while not leader.comparison.divergences and site.world.timeline.now_s < 30:
+        site.run(0.1)
+    assert leader.comparison.divergences and not site.saved
