@@ -127,4 +127,4 @@ This reader had written none of these changes. Each looseness was first shown by
 | `apart` for CPU jobs and priorities, e93023aa | **Looser.** It is true that no priority stops a CPU job. But their queue goes by priority, and the pair then counted mere neighbours. | The entry is gone. A CPU job's attempt meets priorities if it passed an earlier one of a lower priority. Three seeds have 84 such, against 20 neighbours. |
 | P13 and forgotten jobs, 9ebc2594, and the stream's two like excuses | **Looser,** with the promise. | The product is [mended](adopting-forgotten-jobs.md#running-a-forgotten-job-again), and the checker is again that of 9ebc2594's parent. The stream's excuses are gone too. |
 
-Two tests changed with that mend. `test_it_never_runs_again_by_itself` demands a hold that can be released, where it demanded a failure. The stream's operator also cancels a forgotten job whose key has made another.
+Three tests changed with that mend. `test_it_never_runs_again_by_itself`, and that of a removed server in `test_overruled_ends.py`, demand a hold that can be released, where they demanded a failure. The stream's operator also cancels a forgotten job whose key has made another.

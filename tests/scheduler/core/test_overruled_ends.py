@@ -144,8 +144,9 @@ def test_a_server_that_was_added_and_removed_since_the_backup_is_not_awaited(sit
     marks = commands.Revoke(site.state.ledger.revoked_ms)
     site.restore(backup)
     assert site.state_of(job) == "held" and "server 4" in site.state.unheard_server()
+    assert site.refusal(commands.Release(job, "admin")) == "conflict"
     site.do(marks)
-    assert site.state_of(job) == "failed"
+    assert site.refusal(commands.Release(job, "admin")) is None and site.state_of(job) == "queued"
 
 
 @pytest.mark.parametrize("has_ended", [False, True])
