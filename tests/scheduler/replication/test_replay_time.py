@@ -10,7 +10,7 @@ from msgspec.structs import force_setattr
 from hocket.scheduler.core.state import snapshot
 from hocket.scheduler.replication import log_follower
 from hocket.scheduler.replication.log import Log
-from hocket.scheduler.timeouts import LOADER_AWAITED_S, REPLAY_S
+from hocket.scheduler.timeouts import ELECTION_S, LOADER_AWAITED_S, REPLAY_S
 from hocket.store.layout import MANIFEST_KEY, open_manifest
 from tests.scheduler.simulation.nodes import Node
 from tests.scheduler.simulation.world import CLUSTER, World
@@ -61,6 +61,22 @@ def test_a_slow_one_is_cut_in_time(site):
     for _ in range(80):
         site.run(1.0)
         assert (site.world.checks.truth.ledger.position - site.saved) * site.entry_s < REPLAY_S
+
+
+def test_an_entry_that_holds_up_every_replica_deposes_nobody(site):
+    truth, site.entry_s = site.world.checks.truth, 2 * ELECTION_S
+    epoch, position, nodes = truth.ledger.epoch, truth.ledger.position, site.world.network.nodes
+    while any(node.replica.state.ledger.position == position for node in nodes):
+        site.run(0.001)
+    site.entry_s = 0.0
+    for node in nodes:
+        node.loop.pause()
+    site.run(1.2 * ELECTION_S)
+    for node in sorted(nodes, key=lambda it: it is nodes[site.leader]):
+        node.loop.resume()
+        site.run(0.3)
+    site.run(5.0)
+    assert truth.ledger.epoch == epoch
 
 
 @pytest.mark.parametrize("load_s", [LOADER_AWAITED_S, 4 * LOADER_AWAITED_S])

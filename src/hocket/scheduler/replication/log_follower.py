@@ -209,7 +209,9 @@ class LogFollower:
             self._halt(entry, error)
             raise _Halted from error
         size_bytes = len(data) + ENTRY_OVERHEAD_BYTES + SIDE_EFFECT_BYTES * changes.side_effects
-        replay_s = self._thread_s() - began_s + size_bytes / READ_BYTES_A_S
+        used_s = self._thread_s() - began_s
+        self.advanced_s += used_s  # the leader takes as long over it, and says nothing meanwhile
+        replay_s = used_s + size_bytes / READ_BYTES_A_S
         self.applied = Tail(self.applied.size_bytes + size_bytes, self.applied.replay_s + replay_s)
         self.spare_bytes = min(BURST_BYTES, self.spare_bytes + MEAN_ENTRY_BYTES - len(data))
         self._changed(changes)
