@@ -199,7 +199,7 @@ class Planning:
         return self._is_loading and self._awaited_s <= timeouts.now_s() - borne_s
 
     async def _brief(self, plainly: bool) -> None:
-        state = self._log_follower.state
+        state, began_s = self._log_follower.state, timeouts.now_s()
         self._briefed, self._deciding_in, self._feed = self._settings(), None, Feed(state)
         facts = chain(in_columns(self._feed.take(state)), _measured(self._flows.take_all))
         self.plainly = plainly
@@ -211,6 +211,8 @@ class Planning:
         while (round_.cluster or round_.facts) and self._is_briefed():
             _, some = await asyncio.gather(self._play(round_), _next_round_of(facts))
             round_ = Round(facts=some, follows=not self._leadership.leading)
+        if (took_s := timeouts.now_s() - began_s) > PLANNER_TICK_S:
+            logger.info("Briefed the planner in %.1f s.", took_s)
 
     async def _follow(self) -> None:
         """Tells the planner what the log has changed. On a leader, it then takes over."""
