@@ -3,7 +3,7 @@ from msgspec import msgpack
 from hocket.model.job import Profile, Request
 from hocket.model.mesh import mesh_of
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.state.interning import interned, interned_request
+from hocket.scheduler.core.state.interning import interned, interned_requests
 from hocket.scheduler.core.state.job import Job
 
 
@@ -22,6 +22,13 @@ def test_requests_that_are_alike_share_their_values_and_stay_equal() -> None:
     profile = Profile(400.0, 1.0, 1.0, gated=True)
     sent = Request("1", 32, declared=profile, user="alice", mesh=mesh_of("ring", 4), ran_s=1.0)
     data = msgpack.encode(sent)
-    one, other = (interned_request(msgpack.decode(data, type=Request)) for _ in range(2))
+    one, other = (next(interned_requests([msgpack.decode(data, type=Request)])) for _ in "12")
     assert msgpack.encode(one) == data  # 1.0 has not become True
     assert one.user is other.user and one.mesh is other.mesh
+
+
+def test_requests_that_come_together_keep_their_own_values() -> None:
+    sent = [Request(str(n), 8, user=user, ran_s=n % 2) for n, user in enumerate(["al", "bo", "al"])]
+    found = list(interned_requests(msgpack.decode(msgpack.encode(sent), type=list[Request])))
+    assert found == sent and found[0].user is found[2].user
+    assert not list(interned_requests([]))
