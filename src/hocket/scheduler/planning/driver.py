@@ -70,7 +70,9 @@ logger = logging.getLogger(__name__)
 
 CALLS_A_ROUND = 4  # while it starts jobs, so that it works while its decisions go into the log
 FACTS_A_ROUND = 2_000
-FACTS_A_SLICE = 250  # of a briefing; between slices the leader appends to the log, and so stays one
+MOST_FACTS_AHEAD = 20_000
+LEADERS_SLICE = 5_000  # records, in about 0.1 s; it then appends to the log, and so stays leader
+FOLLOWERS_SLICE = 250
 MOST_PIN_BYTES = 240_000  # so that a decision fits in an entry; further pairs are hashed
 FAILURES_BORNE = 3  # within `BEST_FIT_S`; after these, jobs are placed by best-fit for that long
 
@@ -209,7 +211,12 @@ class Planning:
             logger.warning("Placing jobs by best-fit until the planner has loaded or compiled.")
         round_ = Round(cluster=state.ledger.cluster, plainly=self.plainly)
         while (round_.cluster or round_.facts) and self._is_briefed():
-            _, some = await asyncio.gather(self._play(round_), _next_round_of(facts))
+            playing = asyncio.create_task(self._play(round_))
+            try:
+                some = await self._next_round_of(facts, playing)
+                await playing
+            finally:
+                playing.cancel()
             round_ = Round(facts=some, follows=not self._leadership.leading)
         if (took_s := timeouts.now_s() - began_s) > PLANNER_TICK_S:
             logger.info("Briefed the planner in %.1f s.", took_s)
@@ -238,15 +245,38 @@ class Planning:
             yield fact
 
     async def _tell(self, facts: Iterator[Fact | None]) -> None:
-        while self._is_briefed() and (some := await _next_round_of(facts)):
+        while self._is_briefed() and (some := await self._next_round_of(facts)):
             await self._play(Round(facts=some, follows=not self._leadership.leading))
+
+    async def _next_round_of(
+        self, facts: Iterator[Fact | None], playing: asyncio.Future[PlannerReply] | None = None
+    ) -> list[Fact]:
+        """Nothing starts until a leader's planner is told, so a leader takes long turns for that.
+
+        Each round takes several turns of the event loop, and those are slow while agents return.
+        So it goes on adding to the next round while the last is `playing`.
+        """
+        some, size, steps = list[Fact](), 0, 0
+        leading = self._leadership.leading
+        for fact in facts:
+            if fact:
+                some.append(fact)
+                size += len(fact.placed) if isinstance(fact, RunningJobs) else 1
+            if (steps := steps + 1) >= (LEADERS_SLICE if leading else FOLLOWERS_SLICE):
+                await asyncio.sleep(0)
+                steps, leading = 0, self._leadership.leading
+            if size >= FACTS_A_ROUND and (
+                size >= MOST_FACTS_AHEAD or not (leading and playing) or playing.done()
+            ):
+                break
+        return some
 
     async def _plan(self) -> None:
         """Holds a round if there is news or a tick is due, and then answers a `why` question."""
         state = self._log_follower.state
         generation, seen = state.ledger.generation, state.ledger.position
         news = self._feed.take(state)
-        while len(facts := await _next_round_of(news)) == FACTS_A_ROUND and self._is_current():
+        while len(facts := await self._next_round_of(news)) == FACTS_A_ROUND and self._is_current():
             await self._play(Round(facts=facts))
             self._tick_s = -math.inf
         if (facts or timeouts.now_s() >= self._tick_s) and self._is_current():
@@ -314,19 +344,6 @@ def _measured(take: Callable[[], Sequence[Fact]]) -> Sequence[Fact]:
     with contained("tell the planner of flows"):
         return take()
     return ()
-
-
-async def _next_round_of(facts: Iterator[Fact | None]) -> list[Fact]:
-    some, size = list[Fact](), 0
-    for steps, fact in enumerate(facts, 1):
-        if fact:
-            some.append(fact)
-            size += len(fact.placed) if isinstance(fact, RunningJobs) else 1
-        if steps % FACTS_A_SLICE == 0:
-            await asyncio.sleep(0)
-        if size >= FACTS_A_ROUND:
-            break
-    return some
 
 
 def _with_dates(explanation: PlannerAnswer, ledger: Ledger) -> PlannerAnswer:
