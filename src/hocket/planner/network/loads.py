@@ -90,8 +90,11 @@ def leave(loads: Loads, row: int, racks: Ints) -> None:
 
 
 @compiled
-def clashes(loads: Loads, racks: Ints, sent: Floats) -> dict[int, float]:
-    """By row, the most by which it and a job that sends this would overload a lane."""
+def clashes(loads: Loads, racks: Ints, sent: Floats) -> list[tuple[int, float]]:
+    """By row, the most by which it and a job that sends this would overload a lane.
+
+    Numba would compile the methods of a dictionary in every process, which takes over a second.
+    """
     clash: dict[int, float] = {}
     for piece, rack in enumerate(racks):
         for sender in range(loads.senders[rack]):
@@ -100,7 +103,7 @@ def clashes(loads: Loads, racks: Ints, sent: Floats) -> dict[int, float]:
             for lane in range(sent.shape[1]):
                 excess = max(excess, sent[piece, lane] + loads.sent[rack, sender, lane] - 1)
             clash[row] = excess
-    return clash
+    return list(clash.items())
 
 
 @compiled
