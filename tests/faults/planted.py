@@ -130,7 +130,7 @@ def refuse_reads_when_full(_: Path) -> None:
 
 
 def keep_agents_without_a_home(_: Path) -> None:
-    patch.object(Relay, "in_touch", property(lambda relay: relay._in_touch_s > 0)).start()
+    patch.object(Relay, "_let_go_if_hiding").start()
 
 
 RELAY_BUGS = {

@@ -11,7 +11,7 @@ from hocket.agent import relay_search
 from hocket.agent.agent import Agent
 from hocket.agent.connection import Connection, Door
 from hocket.agent.timeouts import LONGEST_ANSWER_S
-from hocket.model.messages import PING_EVERY_S
+from hocket.model.messages import PING_EVERY_S, DoorFound, Homeless
 from hocket.scheduler.timeouts import PEER_SILENT_S, RELAY_LOST_S
 from hocket.site.identity import Identity
 from tests.faults.schedules.fencing import SHORT_SILENCE_S
@@ -82,3 +82,37 @@ def test_it_stays_where_it_is_until_a_relay_that_it_prefers_greets_it(monkeypatc
         asyncio.run(agent._stay_connected())
     assert stays == ["the relay at relay0:1 answers"]
     assert tried.count("replica") == 1 and tried[-2:] == ["relay0", "relay0"]
+
+
+@pytest.mark.parametrize(
+    ("is_scout", "has_a_pass", "open_door", "finds"),
+    [
+        (True, True, "replica", True),
+        (True, True, "relay1", True),
+        (True, True, "relay0", False),
+        (False, True, "replica", False),
+        (False, False, "replica", True),
+        (False, False, "", False),
+    ],
+)
+def test_at_a_relay_with_no_home_it_looks_for_another_door(
+    monkeypatch, is_scout, has_a_pass, open_door, finds
+):
+    """It is at relay 0. It leaves by itself only if that may have been revoked."""
+
+    async def open_(connection, host, port, tls, patience_s):
+        connection._receive(connection, Mock() if host == open_door else Homeless())
+
+    async def hear():
+        async with agent._group:
+            agent._receive(own, Homeless(is_scout))
+
+    monkeypatch.setattr(Connection, "open", open_)
+    monkeypatch.setattr(relay_search, "LONGEST_CONNECT_S", 0.01)
+    monkeypatch.setattr(module, "TRY_REPLICA_S", PING_EVERY_S)
+    relays = [Door(f"relay{n}", 1, Mock(), Identity.relay(n)) for n in range(2)]
+    agent = Agent([("replica", 1)], Mock(), "here", 9000, Mock(), Mock(), relays=relays)
+    agent._door, own = relays[0], Mock(may_be_revoked=not has_a_pass)
+    asyncio.run(hear())
+    assert [call.args for call in own.send.mock_calls] == [(DoorFound(),)] * finds
+    assert own.close.called == (finds and not has_a_pass)

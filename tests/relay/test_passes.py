@@ -10,7 +10,7 @@ from hocket.agent.connection import Connection
 from hocket.model.cluster import Cluster
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import frame
-from hocket.model.messages import Desired
+from hocket.model.messages import Desired, Homeless
 from hocket.model.relays import RelayAddress
 from hocket.site.authority import issue, issued_ms
 from hocket.site.create import create_site, local_replicas
@@ -37,6 +37,10 @@ def test_orders_need_a_pass(tmp_path, signer, age_s, later_ms, obeyed):
     assert orders_heard(tmp_path, signer, age_s, later_ms) == obeyed
 
 
+def test_a_relay_needs_no_pass_to_say_that_it_has_no_home(tmp_path):
+    assert orders_heard(tmp_path, REPLICA, VALID_S + 1, 0, Homeless()) == [Homeless()]
+
+
 @known_bug("an agent learns of a revocation only as the relay's last pass runs out")
 def test_a_relay_whose_passes_are_no_longer_renewed_is_not_obeyed(tmp_path, monkeypatch):
     now_s = time.time()
@@ -46,7 +50,7 @@ def test_a_relay_whose_passes_are_no_longer_renewed_is_not_obeyed(tmp_path, monk
         assert not heard
 
 
-def orders_heard(tmp_path, signer, age_s, later_ms):
+def orders_heard(tmp_path, signer, age_s, later_ms, *first):
     relays = [RelayAddress("127.0.0.1")]
     site = create_site(tmp_path / "site", Cluster.regular(1, 1), local_replicas(1), relays=relays)
     issue(site, [RELAY, SERVER])
@@ -57,7 +61,7 @@ def orders_heard(tmp_path, signer, age_s, later_ms):
         if signer:
             shown = Signer(site.credentials_file(signer)).sign(credential, time.time() - age_s)
             writer.write(frame(shown, AGENT_PROTOCOL))
-        writer.write(frame(ORDERS, AGENT_PROTOCOL))
+        writer.writelines(frame(message, AGENT_PROTOCOL) for message in (*first, ORDERS))
         writer.close()
 
     async def call():

@@ -17,7 +17,9 @@ from hocket.model.messages import (
     TO_AGENT,
     BulkySpec,
     Desired,
+    DoorFound,
     Exit,
+    Homeless,
     Measurement,
     NewEpoch,
     PeerList,
@@ -30,11 +32,12 @@ from hocket.model.messages import (
 from hocket.model.peer_lists import PeerListReceiver
 from hocket.model.relays import FIRST_RELAY, RelayAddress, relays_of
 from hocket.model.spec import JobSpec
-from hocket.relay.callers import FromAnAgent
+from hocket.relay.callers import MOST_HANDSHAKES, Doorway, FromAnAgent
 from hocket.relay.relay import Relay
 from hocket.scheduler import timeouts
 from hocket.scheduler.agents.relay_messages import LISTS_KEPT, RecentLists
 from hocket.scheduler.agents.relays import Relays
+from hocket.scheduler.agents.roll_call import RollCall
 from hocket.scheduler.agents.sessions import Sessions
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.replication.peers import Peers
@@ -75,7 +78,7 @@ class Wire(asyncio.Transport):
 class Host:
     def __init__(self, relay, server, status=None):
         self.status = status or Status("boot", "boot", f"host{server}", 9000)
-        self.pings, self.heard = True, []
+        self.pings, self.heard, self.has_another_door = True, [], False
         self.wire, self.end = Wire(Identity.server(server)), FromAnAgent(relay)
         self.reader, self.lists = FrameReader(TO_AGENT, 2**20), PeerListReceiver()
         self.end.connection_made(self.wire)
@@ -140,7 +143,8 @@ class Scene:
 
     def do(self, command):
         self.site.do(command)
-        self.changed()
+        for home in self.homes:
+            home.sessions.changed(self.site.state.changes)
 
     def changed(self):
         for home in self.homes:
@@ -155,6 +159,8 @@ class Scene:
             for host in self.hosts:
                 if host.pings and self.steps % 40 == 0:
                     host.say(Ping(self.loop.time(), 0.0))
+                if host.has_another_door and Homeless(is_scout=True) in host.got(Homeless):
+                    host.say(DoorFound())
             for home in self.homes:
                 home.step()
             for _ in range(3):
@@ -231,11 +237,134 @@ async def test_of_servers_that_the_log_doubts_only_those_that_speak_come_back(sc
 
 
 @in_a_scene
-async def test_a_relay_with_no_home_lets_its_agents_go_and_takes_none(scene):
+async def test_a_relay_that_is_cut_off_lets_its_agents_go_and_takes_none(scene):
+    scene.hosts[2].has_another_door = True
     for home in scene.homes:
         home.paused = True
     await scene.wait(timeouts.OUT_OF_TOUCH_S + 0.2)
     assert all(host.wire.closed for host in [*scene.hosts, Host(scene.relay, 0)])
+
+
+async def outage(scene, seconds):
+    for home in scene.homes:
+        home.link.close()
+    await scene.wait(0.1)
+    scene.homes.clear()
+    await scene.wait(seconds)
+
+
+@in_a_scene
+async def test_a_relay_keeps_its_agents_through_an_outage_and_brings_their_news(scene):
+    job, host = scene.site.run(JobSpec(("true",), 8), 0), scene.hosts[0]
+    await outage(scene, 60)
+    pongs = len(host.got(Pong))
+    host.say(replace(host.status, tasks=(TaskStatus(job, 1, Exit("exited", 0)),)))
+    await scene.wait(60)
+    assert len(host.got(Pong)) == pongs and Homeless() in host.got(Homeless)
+    scene.homes.append(home := Home(scene, 0, scene.site))
+    await scene.wait(3)
+    assert scene.site.state.jobs[job].state == "succeeded" and len(home.commands) == 1
+    assert len(host.got(Pong)) > pongs and not any(it.wire.closed for it in scene.hosts)
+
+
+@in_a_scene
+async def test_a_relay_that_cannot_reach_the_replicas_when_they_return_lets_go(scene):
+    await outage(scene, 60)
+    for host in scene.hosts:
+        host.got(Homeless)
+        host.heard, host.has_another_door = [], True
+    await scene.wait(timeouts.RELAY_HAIL_S + timeouts.CUT_OFF_S + 0.2)
+    assert all(host.wire.closed for host in scene.hosts)
+
+
+@in_a_scene
+async def test_agents_that_come_in_an_outage_wait_at_the_relay_and_join_at_the_homes_pace(scene):
+    for host in scene.hosts:
+        host.end.connection_lost(None)
+    await outage(scene, 10)
+    scene.hosts = [Host(scene.relay, server) for server in range(3)]
+    await scene.wait(30)
+    assert all(host.got(Homeless) and not host.got(Desired) for host in scene.hosts)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("hocket.scheduler.agents.relays.JOINS_A_SLICE", 1)
+        patch.setattr("hocket.scheduler.agents.relays.JOIN_EVERY_S", 3.0)
+        scene.homes.append(home := Home(scene, 0, scene.site))
+        for joined in 1, 2, 3:
+            await scene.wait(2.9)
+            assert len(home.sessions) == joined
+    assert scene.holders() == [FIRST_RELAY] * 3 and all(it.got(Desired) for it in scene.hosts)
+
+
+@in_a_scene
+async def test_a_relay_turns_callers_away_while_too_many_shake_hands(scene):
+    doorway = Doorway(scene.relay)
+    assert all(doorway.welcome() for _ in range(MOST_HANDSHAKES)) and not doorway.welcome()
+    await scene.wait(timeouts.RELAY_SILENT_S + STEP_S)
+    assert doorway.welcome()
+
+
+@in_a_scene
+async def test_a_scout_that_is_quicker_than_its_relay_sends_nobody_away(scene):
+    await outage(scene, 60)
+    scene.hosts[0].say(DoorFound())
+    await scene.wait(1)
+    scene.homes.append(Home(scene, 0, scene.site))
+    await scene.wait(5)
+    await outage(scene, 20)
+    assert not any(host.wire.closed for host in scene.hosts)
+
+
+@in_a_scene
+async def test_a_relay_vouches_only_for_agents_that_it_hears_and_that_have_no_news(scene):
+    await scene.wait(timeouts.SETTLED_S)
+    await outage(scene, 30)
+    scene.hosts[1].say(replace(scene.hosts[1].status, problem="too hot"))
+    await scene.wait(20)
+    scene.hosts[2].pings = False
+    await scene.wait(3)
+    scene.homes.append(home := Home(scene, 0, scene.site))
+    await scene.wait(0.1)
+    roll_call = RollCall(home.relays.links, [FIRST_RELAY], 53.0)
+    assert not roll_call.is_over()
+    await scene.wait(0.3)
+    assert roll_call.is_over() and list(roll_call.vouched[FIRST_RELAY]) == [0]
+
+
+@in_a_scene
+async def test_a_new_home_tells_at_once_only_the_agents_that_may_be_waiting(scene):
+    site, hosts = scene.site, scene.hosts
+    jobs = [site.run(JobSpec(("train",), 8), server) for server in (0, 1)]
+    for host, job in zip(hosts, jobs, strict=False):
+        host.say(replace(host.status, tasks=(TaskStatus(job, 1),)))
+    await outage(scene, 10)
+    site.do(commands.Cancel(jobs[1], "alice"))
+    site.place(site.submit(JobSpec(("train",), 8)), 2)
+    before = [len(host.got(Desired)) for host in hosts]
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("hocket.scheduler.agents.sessions.RETELL_EVERY_S", 5.0)
+        scene.homes.append(Home(scene, 0, site))
+    for wait_s, told in (1, [0, 1, 1]), (5, [1, 1, 1]):
+        await scene.wait(wait_s)
+        assert [len(it.got(Desired)) - n for it, n in zip(hosts, before, strict=True)] == told
+
+
+@in_a_scene
+async def test_agents_hear_of_the_peers_that_were_lost_while_their_relay_had_no_home(scene):
+    site, host = scene.site, scene.hosts[0]
+    job = site.run(JobSpec(("train",), 24), 0, 1, 2)
+    host.say(replace(host.status, tasks=(TaskStatus(job, 1),)))
+    await outage(scene, 1)
+    del scene.hosts[1:]
+    await scene.wait(10)
+    scene.do(commands.Detached(FIRST_RELAY, (1, 2)))
+    site.fence(2)
+    scene.homes.append(home := Home(scene, 0, site))
+    await scene.wait(0.5)
+    assert host.got(Desired)[-1].launches[0].lost_peers == (2,)
+    site.fence(1)
+    home.sessions.changed(site.state.changes)
+    await scene.wait(0.5)
+    assert host.got(Desired)[-1].launches[0].lost_peers == (1, 2)
 
 
 @in_a_scene
@@ -279,6 +408,7 @@ async def test_a_servers_twin_ends_no_job_though_it_is_first_at_a_new_home(scene
 async def test_a_revoked_relay_is_not_heard_and_lets_its_agents_go(scene):
     for home in scene.homes:
         home.revoked.add(Identity.relay(0))
+    scene.hosts[1].has_another_door = True
     scene.hosts[0].say(replace(scene.hosts[0].status, problem="made up"))
     await scene.wait(timeouts.OUT_OF_TOUCH_S + 0.2)
     assert all(host.wire.closed for host in scene.hosts)

@@ -10,6 +10,7 @@ from hocket.planner.queueing.calendar import Calendar
 from hocket.scheduler.core.calendar import changes
 from hocket.scheduler.core.recovery import restoring
 from hocket.scheduler.planning.feed import Feed
+from hocket.scheduler.replication import after_an_outage
 from tests.scheduler.simulation.features import features
 from tests.scheduler.simulation.meetings import pair
 from tests.scheduler.simulation.stream import simulate_stream
@@ -68,6 +69,10 @@ def hold_nothing_after_a_restore(patch):
     patch.setattr(restoring, "hold", lambda state, job, why: job)
 
 
+def take_the_logs_word_for_the_relays(patch):
+    patch.setattr(after_an_outage, "_marks", lambda servers, after: ())
+
+
 def answer_no_decision(patch):
     patch.setattr(Feed, "decided", lambda feed, decisions: None)
 
@@ -79,6 +84,7 @@ def answer_no_decision(patch):
         (let_cpu_jobs_wait, "cpu_jobs", "idle room"),
         (take_old_jobs_into_a_new_entry, "calendar", "P18|idle room"),
         (hold_nothing_after_a_restore, "restores", "restores: a job that may have run"),
+        (take_the_logs_word_for_the_relays, "relays", "relays: a dead server"),
         (answer_no_decision, "kept_servers", "drift"),
     ],
 )

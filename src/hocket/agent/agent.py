@@ -36,7 +36,7 @@ from hocket.agent.core.events import (
 from hocket.agent.core.state import AgentState
 from hocket.agent.core.status_size import fitted
 from hocket.agent.own_cuts import OwnCuts
-from hocket.agent.relay_search import first_to_greet
+from hocket.agent.relay_search import any_greets, first_to_greet
 from hocket.agent.shim.stopwatch import boot_s
 from hocket.agent.telemetry.reporting import Reporting, is_sendable
 from hocket.agent.telemetry.stalls import Stalls
@@ -48,6 +48,7 @@ from hocket.agent.timeouts import (
     LONGEST_ANSWER_S,
     LONGEST_CONNECT_S,
     LONGEST_RETRY_S,
+    TRY_REPLICA_S,
 )
 from hocket.model.api import Problem
 from hocket.model.messages import (
@@ -57,7 +58,9 @@ from hocket.model.messages import (
     AskStep,
     CheckRack,
     Desired,
+    DoorFound,
     Flows,
+    Homeless,
     LinksChecked,
     LogChunk,
     Measurement,
@@ -82,6 +85,7 @@ from hocket.site.identity import Identity
 
 MOST_LOG_READS = 64
 MOST_STEP_REQUESTS = 256
+MOST_SEARCHES = 12  # at once; each may wait long at a door that does not answer
 PATIENCE_KEPT = 0.8  # of the time allowed for a ping's answer, at each one that is quick
 
 log = logging.getLogger(__name__)
@@ -157,6 +161,7 @@ class Agent:
         self._audit = audit
         self._network = network
         self._reporting = Reporting()
+        self._searches: set[asyncio.Task[None]] = set()
         self._rack_check: asyncio.Task[None] | None = None
         self.state = AgentState(
             secrets.token_hex(8),
@@ -176,6 +181,8 @@ class Agent:
         self._ramp_up_s = ramp_up_s
         self._clock_error = ClockError()
         self._connection: Connection | None = None
+        self._door: Door | None = None  # of that connection
+        self._is_homeless = False  # a relay has said so, since the last pong
         self._log_reads: set[asyncio.Task[None]] = set()
         self._steps = steps
         self._step_requests: set[asyncio.Task[None]] = set()
@@ -228,6 +235,7 @@ class Agent:
 
     async def _visit(self, door: Door) -> bool:
         """Returns whether it was let in."""
+        self._door = door
         self._connection = connection = Connection(self._receive, door.relay, door.authorities)
         patience_s = self._patience_s.get(door.relay, REPLICA_SILENT_S)
         self._stale_s = time.monotonic() + max(patience_s, AGENT_SILENT_S)
@@ -334,7 +342,7 @@ class Agent:
                 self._own_cuts.note_return(message.epoch == self.state.epoch)
                 self._handle(message)
             case Pong():
-                self._retry_s = FIRST_RETRY_S
+                self._retry_s, self._is_homeless = FIRST_RETRY_S, False
                 self._own_cuts.note_answer()
                 round_trip_s = time.monotonic() - message.sent_s
                 patience_s = max(
@@ -344,6 +352,9 @@ class Agent:
                 self._clock_error.observe(round_trip_s, time.time(), message.now_s)
                 self._note_contact(message.sent_s)
                 self._handle(message)
+            case Homeless(is_scout):
+                self._own_cuts.note_answer()
+                self._bear_with_a_relay(connection, is_scout)
             case ReadLog() if len(self._log_reads) < MOST_LOG_READS:
                 task = asyncio.create_task(self._send_log(connection, message))
                 self._log_reads.add(task)
@@ -354,6 +365,28 @@ class Agent:
                 task.add_done_callback(self._step_requests.discard)
             case CheckRack() if self._rack_check is None or self._rack_check.done():
                 self._rack_check = asyncio.create_task(self._check_rack(connection, message))
+
+    def _bear_with_a_relay(self, connection: Connection, is_scout: bool) -> None:
+        """One that has no home. With no fresh pass it may be revoked, and so ask for no scout."""
+        if not self._is_homeless:
+            self._is_homeless = True
+            log.warning("Waiting for %s to reach a replica.", self._door)
+        if is_scout:
+            doors = [door for door in (*self._relays, *self._replicas) if door is not self._door]
+        elif connection.may_be_revoked and random.random() < PING_EVERY_S / TRY_REPLICA_S:
+            doors = [random.choice(self._replicas)]
+        else:
+            return
+        if len(self._searches) < MOST_SEARCHES:
+            search = self._group.create_task(self._scout(connection, doors))
+            self._searches.add(search)
+            search.add_done_callback(self._searches.discard)
+
+    async def _scout(self, connection: Connection, doors: Sequence[Door]) -> None:
+        if await any_greets(doors):
+            connection.send(DoorFound())
+            if connection.may_be_revoked:
+                connection.close("it has no fresh pass, and another door is open")
 
     def _note_contact(self, pinged_s: float) -> None:
         """A replica that is out of touch closes the connection before it answers twice."""

@@ -10,7 +10,14 @@ from typing import NamedTuple, cast
 from hocket.model.bulky_specs import BulkySpecReceiver
 from hocket.model.formats import AGENT_PROTOCOL, FormatMismatch
 from hocket.model.frames import FrameError, FrameReader, frame
-from hocket.model.messages import MAX_TO_AGENT_BYTES, TO_AGENT, FromAgent, RelayPass, ToAgent
+from hocket.model.messages import (
+    MAX_TO_AGENT_BYTES,
+    TO_AGENT,
+    FromAgent,
+    Homeless,
+    RelayPass,
+    ToAgent,
+)
 from hocket.model.peer_lists import PeerListReceiver
 from hocket.model.relays import relays_of
 from hocket.site import relay_passes
@@ -58,11 +65,21 @@ class Connection(asyncio.Protocol):
         self._greeted = asyncio.Event()
         self._receive = receive
         self._relay, self._authorities = relay, authorities
+        self._opened_s = time.monotonic()
         self._passed_s = -math.inf  # the date of the relay's latest pass
         self._reader = FrameReader(TO_AGENT, MAX_TO_AGENT_BYTES)
         self._peer_lists = PeerListReceiver()
         self._specs = BulkySpecReceiver()
         self._transport: asyncio.Transport | None = None
+
+    @property
+    def has_a_pass(self) -> bool:
+        """Or needs none."""
+        return not self._relay or abs(time.time() - self._passed_s) <= relay_passes.VALID_S
+
+    @property
+    def may_be_revoked(self) -> bool:
+        return not self.has_a_pass and time.monotonic() - self._opened_s > relay_passes.VALID_S
 
     async def open(self, host: str, port: int, tls: ssl.SSLContext, patience_s: float) -> None:
         """Connects, and returns once the replica has sent something.
@@ -113,7 +130,7 @@ class Connection(asyncio.Protocol):
                     return
                 if isinstance(message, RelayPass):
                     self._check(message)
-                elif self._relay and abs(time.time() - self._passed_s) > relay_passes.VALID_S:
+                elif not (self.has_a_pass or isinstance(message, Homeless)):
                     self.close("it has no fresh pass, so it is revoked or a clock is wrong")
                 else:
                     self._receive(self, message)

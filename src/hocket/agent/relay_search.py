@@ -1,4 +1,4 @@
-"""How an agent finds that a relay is back: it calls it, beside the connection that works."""
+"""How an agent finds that another door is open: it calls there, beside the connection it has."""
 
 import asyncio
 import random
@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 from hocket.agent.connection import Connection, Door
 from hocket.agent.timeouts import LONGEST_CONNECT_S, TRY_RELAY_S
+from hocket.model.messages import Homeless, ToAgent
 
 
 async def first_to_greet(relays: Sequence[Door]) -> Door:
@@ -17,10 +18,27 @@ async def first_to_greet(relays: Sequence[Door]) -> Door:
                 return door
 
 
+async def any_greets(doors: Sequence[Door]) -> bool:
+    tries = [asyncio.create_task(_greets(door)) for door in doors]
+    try:
+        for ended in asyncio.as_completed(tries):
+            if await ended:
+                return True
+        return False
+    finally:
+        for each in tries:
+            each.cancel()
+
+
 async def _greets(door: Door) -> bool:
     """Whether it shows a fresh pass and passes on a replica's orders, which are not obeyed."""
     greeted = asyncio.Event()
-    connection = Connection(lambda *_: greeted.set(), door.relay, door.authorities)
+
+    def hear(_: Connection, message: ToAgent) -> None:
+        if not isinstance(message, Homeless):
+            greeted.set()
+
+    connection = Connection(hear, door.relay, door.authorities)
     try:
         async with asyncio.timeout(LONGEST_CONNECT_S):
             await connection.open(door.host, door.port, door.tls, LONGEST_CONNECT_S / 2)

@@ -269,6 +269,19 @@ class Pong(Struct, frozen=True, tag=True):
     epoch: int
 
 
+class Homeless(Struct, frozen=True, tag=True):
+    """From a relay that has no replica for this agent yet, in place of a pong. It needs no pass.
+
+    A *scout* is to try its other doors, and to send `DoorFound` if one opens.
+    """
+
+    is_scout: bool = False
+
+
+class DoorFound(Struct, frozen=True, tag=True):
+    pass
+
+
 class RelayPass(Struct, frozen=True, tag=True):
     """A replica's word that it admitted this relay at that time. See `site.relay_passes`."""
 
@@ -532,11 +545,21 @@ class StepReply(Struct, frozen=True, tag=True):
 
 
 ToAgent = (
-    Desired | PeerList | BulkySpec | Pong | NewEpoch | RelayPass | ReadLog | AskStep | CheckRack
+    Desired
+    | PeerList
+    | BulkySpec
+    | Pong
+    | Homeless
+    | NewEpoch
+    | RelayPass
+    | ReadLog
+    | AskStep
+    | CheckRack
 )
 FromAgent = (
     Status
     | Ping
+    | DoorFound
     | Telemetry
     | Flows
     | Uses

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections import OrderedDict
 
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import FrameReader
@@ -10,11 +11,14 @@ from hocket.model.relays import Parcel
 from hocket.relay.agents import Held
 from hocket.relay.relay import Relay
 from hocket.scheduler.agents.relay_messages import FROM_RELAY, MAX_BATCH_BYTES, Answers, Hail, Up
+from hocket.scheduler.timeouts import RELAY_SILENT_S, now_s
 from hocket.scheduler.transport.framed import MOST_UNSENT_TO_AGENT_BYTES, Framed
 from hocket.scheduler.transport.rate_limiter import RateLimiter
 from hocket.site.identity import Credential, credential_of
 
 logger = logging.getLogger(__name__)
+
+MOST_HANDSHAKES = 256  # under way; they take a relay under half a second
 
 
 class FromAnAgent(Framed[FromAgent]):
@@ -25,7 +29,7 @@ class FromAnAgent(Framed[FromAgent]):
         self._held: Held | None = None
 
     def opened(self, credential: Credential) -> bool:
-        if credential.identity.role == "server" and self._relay.in_touch:
+        if credential.identity.role == "server" and self._relay.takes_agents:
             self._held = self._relay.agents.open(self, credential)
         return self._held is not None
 
@@ -64,11 +68,12 @@ class FromARelay(Framed[list[Up]]):
 class Caller(asyncio.Protocol, asyncio.Transport):
     """Becomes one of those, by its certificate. An agent has the same rate limit as at a proxy."""
 
-    def __init__(self, relay: Relay, limiters: dict[Credential, RateLimiter]) -> None:
-        self._relay, self._limiters = relay, limiters
+    def __init__(self, doorway: "Doorway") -> None:
+        self._doorway, self._relay, self._limiters = doorway, doorway.relay, doorway.limiters
         self._limiter: RateLimiter | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._doorway.shaking.pop(self, None)
         credential = credential_of(transport.get_extra_info("peercert"))
         assert credential and isinstance(transport, asyncio.Transport)
         self._transport, is_relay = transport, credential.identity.role == "relay"
@@ -92,3 +97,24 @@ class Caller(asyncio.Protocol, asyncio.Transport):
         if self._limiter:
             self._limiter.leave(self._transport)
         self._above.connection_lost(exc)
+
+
+class Doorway:
+    """Turns callers away at once while too many handshakes are under way.
+
+    They then call again in a moment. If they queued, they would give up before their turn, and
+    avoid this relay, which would meanwhile shake hands with callers that have left.
+    """
+
+    def __init__(self, relay: Relay) -> None:
+        self.relay = relay
+        self.limiters: dict[Credential, RateLimiter] = {}
+        self.shaking = OrderedDict[Caller, float]()  # since when
+
+    def welcome(self) -> Caller | None:
+        while self.shaking and next(iter(self.shaking.values())) < now_s() - RELAY_SILENT_S:
+            self.shaking.popitem(last=False)
+        if not self.relay.takes_agents or len(self.shaking) >= MOST_HANDSHAKES:
+            return None
+        self.shaking[caller := Caller(self)] = now_s()
+        return caller

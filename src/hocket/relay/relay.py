@@ -6,12 +6,12 @@ import math
 import time
 from typing import NoReturn
 
-from hocket.model.messages import FromAgent, Telemetry, Uses
+from hocket.model.messages import DoorFound, FromAgent, Telemetry, Uses
 from hocket.model.relays import FIRST_RELAY, Parcel, in_order_for
 from hocket.relay.agents import Agents, Held
 from hocket.relay.uplink import Uplink
 from hocket.scheduler import timeouts
-from hocket.scheduler.agents.relay_messages import Answers, Hail, Hailed
+from hocket.scheduler.agents.relay_messages import Answers, CallRoll, Hail, Hailed, Roll
 from hocket.scheduler.telemetry.collector import Collector
 from hocket.scheduler.timeouts import now_s
 from hocket.site.identity import Credential
@@ -29,11 +29,36 @@ class Relay:
         self._home: Uplink | None = None
         self._in_touch_s = -math.inf
         self._hailed_s = -math.inf
+        self._is_cut_off = False  # it has found so, and has had no home since
+        self._takes_any_home = (
+            True  # after an outage, the first that is back, until a better one is
+        )
+        self._ran_s = math.inf  # when it last looked at its links
+        self._door_found_s = -math.inf  # by the first scout, since it was last in touch
 
     @property
     def in_touch(self) -> bool:
-        """False after a long pause too, before anything that has waited meanwhile is read."""
         return now_s() - self._in_touch_s < timeouts.OUT_OF_TOUCH_S
+
+    @property
+    def takes_agents(self) -> bool:
+        """It does so in an outage too, so that their handshakes are over when a replica is back."""
+        return not (self._is_cut_off or self._has_stood_still)
+
+    @property
+    def _has_stood_still(self) -> bool:
+        """True after a long pause, before anything that has waited meanwhile is read."""
+        return now_s() - self._ran_s >= timeouts.OUT_OF_TOUCH_S
+
+    def _let_go_if_hiding(self) -> None:
+        is_found = self._in_touch_s < self._door_found_s < now_s() - timeouts.CUT_OFF_S
+        if self._has_stood_still:
+            self._let_all_go("this relay has stood still")
+        elif is_found and not self.in_touch:
+            self._is_cut_off = True
+            self._let_all_go("they can reach the scheduler, and this relay cannot")
+        elif not (self.in_touch or len(self.agents)):
+            self.agents.floor = 0, 0  # the replicas may be those of a new site
 
     def trusts(self, other: Credential) -> bool:
         """Whether to take the telemetry that another relay sends."""
@@ -44,22 +69,25 @@ class Relay:
 
     async def run(self) -> NoReturn:
         while True:
-            if not self.in_touch and self._in_touch_s > -math.inf:
-                self._let_all_go()
+            self._let_go_if_hiding()
+            self._ran_s = now_s()
             self._choose_home()
-            self.agents.join_some()
             if now_s() - self._hailed_s >= timeouts.RELAY_HAIL_S:
                 self._hail()
                 self.agents.close_silent()
+                if now_s() - self._in_touch_s > timeouts.SCOUTS_AFTER_S:
+                    self.agents.send_scouts()
             await asyncio.sleep(timeouts.RETRY_S)
 
     def from_agent(self, agent: Held, message: FromAgent) -> None:
-        if not self.in_touch:
+        if self._has_stood_still:
             return
         if isinstance(message, (Telemetry, Uses)):
             agent.inlet.hear(message)
-        else:
-            self.agents.from_agent(agent, message)
+        elif not isinstance(message, DoorFound):
+            self.agents.from_agent(agent, message, self.in_touch)
+        elif self._door_found_s <= self._in_touch_s:
+            self._door_found_s = now_s()
 
     def _carry(self, parcel: Parcel) -> None:
         """One for a collector that is out of reach goes by way of the home."""
@@ -75,7 +103,9 @@ class Relay:
                 if item.relay_pass:
                     link.relay_pass = item.relay_pass
                     self._choose_pass()
-        if link is self._home and self.in_touch:
+            elif isinstance(item, CallRoll):
+                link.put(Roll(item.asked_s, self.agents.vouch(item.unchanged_s)))
+        if link is self._home and not self._has_stood_still:
             self.agents.from_home(answers)
 
     def _choose_pass(self) -> None:
@@ -87,10 +117,12 @@ class Relay:
         """Agents would leave a home that is behind the last, so it waits for one to catch up."""
         since_s = now_s() - timeouts.RELAY_HAIL_S
         links = filter(None, map(self._links.get, self._replicas))
-        heard = [link for link in links if link.heard_s > since_s]
+        heard = [link for link in links if link.heard_s > since_s and link.admitted]
         if self._home and self._home in heard[1:]:  # one that it prefers is back
             calm_s = now_s() - max(heard[0].opened_s, self._moved_s)
-            if calm_s > timeouts.RELAY_CALM_S:
+            is_early = self._takes_any_home and not self.agents.are_all_joined
+            if calm_s > timeouts.RELAY_CALM_S or is_early:
+                self._takes_any_home = False
                 self._home.close()
         if self._home and self._home.closed:
             self._move_to(None)
@@ -100,15 +132,16 @@ class Relay:
                 logger.info("Taking %d agents to replica %d.", len(self.agents), home.holder)
                 self._move_to(home)
         if self._home:
-            self._in_touch_s = self._home.heard_s
+            self._in_touch_s, self._is_cut_off = self._home.heard_s, False
+        self._takes_any_home |= not self.in_touch
 
     def _move_to(self, home: Uplink | None) -> None:
         self._home, self._moved_s = home, now_s()
         self.agents.move_to(home)
 
-    def _let_all_go(self) -> None:
-        logger.warning("Disconnecting all agents, because no replica has been in reach.")
-        self._in_touch_s = -math.inf
+    def _let_all_go(self, why: str) -> None:
+        logger.warning("Disconnecting all agents, because %s.", why)
+        self._in_touch_s = self._door_found_s = -math.inf
         self._move_to(None)
         self.agents.close_all()
         for link in list(self._links.values()):

@@ -6,14 +6,13 @@ import signal
 from functools import partial
 
 from hocket.model.relays import FIRST_RELAY
-from hocket.relay.callers import Caller
+from hocket.relay.callers import Doorway
 from hocket.relay.relay import Relay
 from hocket.relay.uplink import keep_calling
 from hocket.scheduler.memory import pace_collector
 from hocket.scheduler.transport.listening import bind, listen
-from hocket.scheduler.transport.rate_limiter import RateLimiter
 from hocket.site.config import Site
-from hocket.site.identity import Credential, Identity
+from hocket.site.identity import Identity
 from hocket.site.tls import client_context, relay_context, to_relay_context
 
 logger = logging.getLogger(__name__)
@@ -29,12 +28,7 @@ async def serve_until_signalled(site: Site, me: int) -> None:
     calls = {n: (it.host, it.agent_port, to_replicas) for n, it in enumerate(site.replicas)}
     calls |= {n: (it.host, it.port, to_relays) for n, it in enumerate(site.relays, FIRST_RELAY)}
     del calls[FIRST_RELAY + me]
-    limiters: dict[Credential, RateLimiter] = {}
-
-    def welcome() -> Caller | None:
-        return Caller(relay, limiters) if relay.in_touch else None
-
-    tls = relay_context(site, me)
+    tls, welcome = relay_context(site, me), Doorway(relay).welcome
     with bind(address.host, address.port) as listener:
         logger.info("Relay %d listens at %s:%d.", me, address.host, address.port)
         async with asyncio.TaskGroup() as tasks:

@@ -4,11 +4,12 @@ import time
 from collections.abc import Callable, Collection
 from functools import partial
 
+from hocket.relay.agents import JUST_HEARD_S
 from hocket.site.identity import Identity
 from tests.faults.network import both_ways
 from tests.faults.rig import Broken, Missed, expect
 from tests.faults.schedules.fencing import NOTICING_S, await_restart, overdue_s, victim
-from tests.faults.schedules.scene import RESIDENT_GANG, Scene
+from tests.faults.schedules.scene import BRIEF, RESIDENT_GANG, TIMEOUTS_S, Scene
 
 
 def _strikes(scene: Scene, relay: int) -> dict[str, Callable[[], None]]:
@@ -98,6 +99,38 @@ def lost_home(scene: Scene) -> None:
         scene.carry_on()
     if left := _departures(scene) - before:
         raise Broken(f"{left} agents left their relays when a replica was killed")
+
+
+def outage(scene: Scene) -> None:
+    """All replicas are killed. Then a server dies, which the log and its relay have as heard."""
+    (job, server), rig = victim(scene), scene.rig
+    _relay_of(scene, server)
+    before = _departures(scene)
+    scene.faults.drop_every_agent()
+    scene.wait(TIMEOUTS_S)
+    scene.faults.cut_power([server])
+    scene.wait(JUST_HEARD_S)
+    scene.faults.restart(*rig.lab.replicas)
+    scene.submit(BRIEF)
+    if rig.clients.operator.servers()[server].state == "up":
+        raise Broken("jobs were taken while a server that died in an outage counted as up")
+    if left := _departures(scene) - before:
+        raise Broken(f"{left} agents left their relays in an outage of the replicas")
+    await_restart(scene, job)
+
+
+def outage_and_relay(scene: Scene) -> None:
+    """In an outage one relay is cut off from where the replicas will be, and another is paused."""
+    relay = _relay_of(scene, scene.run(RESIDENT_GANG)[1][0].server)
+    lost = relay, (relay + 1) % len(scene.rig.lab.relays)
+    with scene.faults.window("no power-offs"):
+        scene.faults.drop_every_agent()
+        scene.wait(TIMEOUTS_S)
+        _strikes(scene, lost[0])["cut off"]()
+        scene.faults.pause_relay(lost[1])
+        scene.faults.restart(*scene.rig.lab.replicas)
+        scene.submit(BRIEF)
+        _outlast(scene, lost, time.monotonic())
 
 
 def dead_server_and_relay(scene: Scene) -> None:

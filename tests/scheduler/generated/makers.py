@@ -31,6 +31,7 @@ from hocket.scheduler.core.state import commands as c
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.core.state.sealing import PUBLIC_KEYS
 from hocket.scheduler.core.state.tickets import Ticket
+from hocket.scheduler.core.state.times import Downtime
 from hocket.scheduler.history import records
 from tests.scheduler.core.driver import OK, check_in, dated_key
 from tests.scheduler.core.test_outcome import EXITS
@@ -132,6 +133,8 @@ class Makers:
             c.GangReady: (15, lambda: (self._gang_part()[0],)),
             c.GangProgressed: (40, self._gang_progress),
             c.Detached: (15, lambda: (0, one((server(),), (server(),), (0, 1, 2)))),
+            c.RollDue: (1, lambda: (Downtime(60.0, one(0.0, 50.0)),)),
+            c.RollCalled: (2, tuple),
             c.Unintelligible: (1, lambda: ((server(),),)),
             c.Fence: (40, lambda: (*(it := silence())[:2], "off", it[2])),
             c.FenceAll: (10, lambda: ((c.SilentServer(*silence()),), "off")),

@@ -1,6 +1,7 @@
 """A report that waited through an outage does not make a dead server look alive."""
 
 import asyncio
+from functools import partial
 from unittest.mock import MagicMock, Mock, patch
 
 import pytest
@@ -11,30 +12,81 @@ from hocket.model.bitmaps import Bitmap
 from hocket.model.messages import Status, TaskStatus
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Start
+from hocket.model.relays import FIRST_RELAY
 from hocket.model.spec import JobSpec
+from hocket.scheduler.agents.relay_messages import Roll
 from hocket.scheduler.agents.relays import Relays
+from hocket.scheduler.agents.roll_call import RollCall
 from hocket.scheduler.agents.sessions import Sessions
 from hocket.scheduler.core.servers.in_bulk import digest_of
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Command, Proposal
+from hocket.scheduler.core.state.times import Downtime
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication.leadership import Leadership
 from hocket.scheduler.replication.peers import Forward, Peers
+from hocket.scheduler.timeouts import ROLL_CALL_S
 from tests.scheduler.core.driver import FOUR_SERVERS, WHOLE, Driver
 
 ALIVE = Status("boot", "boot", "host0", 9000)
+OUTAGE = Downtime(60.0, 50.0)
+
+
+def leader_of(site: Driver, links=None) -> Leadership:
+    leadership = Leadership(FOUR_SERVERS, Mock(), Mock(state=site.state), Mock(me=0), Mock())
+    leadership._claimed_epoch = site.epoch
+    leadership.outage.call_the_roll = partial(RollCall, links)
+    return leadership
+
+
+def begin(leadership: Leadership, site: Driver, *waiting: Command) -> None:
+    proposals = [Raw(msgpack.encode(Proposal(1, command))) for command in waiting]
+    leadership._inbox = leadership.outage.begin(site.state, proposals, OUTAGE)
+
+
+def append_all(leadership: Leadership, site: Driver) -> None:
+    while batch := leadership._take_batch():
+        site.do(*(msgpack.decode(raw, type=Proposal).command for raw in batch))
 
 
 def end_outage(site: Driver, *waiting: Command) -> None:
-    async def first_entry() -> list[Raw]:
-        leadership = Leadership(FOUR_SERVERS, Mock(), Mock(state=site.state), Mock(me=0), Mock())
-        leadership._claimed_epoch = site.epoch
-        proposals = [Raw(msgpack.encode(Proposal(1, command))) for command in waiting]
-        leadership.receive(Forward(site.epoch, proposals))
-        leadership._mark_all_servers_silent(commands.NO_DOWNTIME)
-        return leadership._take_batch()
+    async def lead() -> None:
+        begin(leadership := leader_of(site), site, *waiting)
+        append_all(leadership, site)
+        assert not leadership._inbox
 
-    site.do(*(msgpack.decode(raw, type=Proposal).command for raw in asyncio.run(first_entry())))
+    asyncio.run(lead())
+
+
+@pytest.mark.parametrize("is_deposed", [False, True])
+def test_after_an_outage_jobs_wait_for_the_relays_and_go_only_where_they_vouch(is_deposed) -> None:
+    """Relay 0 has lost server 1. Relay 1 only repeats an old answer. Server 3 has no relay."""
+    site = Driver()
+    for server, relay in (0, 0), (1, 0), (2, 1):
+        status = replace(ALIVE, address=f"host{server}")
+        site.do(commands.Reported(server, FIRST_RELAY + relay, status))
+    jobs = [site.submit(JobSpec(("train",), 8)) for _ in range(4)]
+    starts = [Start(job, Placement((n,), WHOLE), Plan(), None) for n, job in enumerate(jobs)]
+    decided = [commands.Decided(site.state.ledger.generation, start) for start in starts]
+    links = {0: Mock(roll=None), 1: Mock(roll=Roll(-1.0, Bitmap.of([2])))}
+
+    async def lead() -> None:
+        (loop := asyncio.get_running_loop()).time = lambda: 0.0
+        begin(leadership := leader_of(site, links), site, *decided)
+        append_all(leadership, site)
+        if is_deposed:
+            leadership, waiting = leader_of(site, links), leadership._inbox
+            leadership.receive(Forward(site.epoch, list(waiting)))
+            append_all(leadership, site)
+        links[0].roll = Roll(links[0].put.call_args.args[0].asked_s, Bitmap.of([0, 2, 3]))
+        append_all(leadership, site)
+        assert not any(site.busy_slots) and site.state.silent == {3}
+        loop.time = lambda: ROLL_CALL_S
+        append_all(leadership, site)
+
+    asyncio.run(lead())
+    assert site.busy_slots == [8, 0, 0, 0] and site.state.silent == {1, 2, 3}
+    assert {site.state.servers[n].found_silent_after for n in (1, 2, 3)} == {OUTAGE}
 
 
 def test_an_agent_that_leaves_with_a_report_under_way_is_detached_behind_it() -> None:

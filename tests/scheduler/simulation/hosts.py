@@ -1,5 +1,6 @@
 """A server: the real agent state machine, over fake processes, a disk and a connection."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -119,7 +120,7 @@ class Host:
         self._table: dict[TaskId, Survivor] = {}  # the tasks that have begun since the power came
         self._power_cuts = 0
         self._kept_ends: list[events.KeptEnd] = []
-        self.is_on = False
+        self.is_on, self.off_s = False, math.inf
         self._checks = checks
         self._random = network.timeline.random
         self._link: Link | None = None
@@ -130,7 +131,7 @@ class Host:
     def boot(self) -> None:
         if self.agent is not None:
             return
-        self.is_on = True
+        self.is_on, self.off_s = True, math.inf
         boot = f"{self._random.getrandbits(64):x}"
         self.agent = AgentState(boot, self.name, 29_500, f"table {self._power_cuts}")
         self._checks.agents[self.number] = self.agent.incarnation
@@ -154,7 +155,7 @@ class Host:
         self._checks.agents.pop(self.number, None)
         self._table.clear()
         self._power_cuts += 1
-        self.is_on = False
+        self.is_on, self.off_s = False, min(self.off_s, self.loop.time())
         for name in list(self.processes):
             process = self.processes.pop(name)
             self._checks.lost_power(self.number, process.launch)
@@ -200,6 +201,7 @@ class Host:
         if link and (link.broken or self.loop.time() - link.heard_s > messages.REPLICA_SILENT_S):
             self.leave(link)
         if self.agent:
+            self._link = self._link or self.network.line_to_a_relay(self)
             self._link = self._link or Link(self, self._random.choice(self.network.nodes))
             self._link.tell_replica(messages.Ping(self.loop.time()))
 

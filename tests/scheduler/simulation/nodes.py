@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable
 from functools import partial
 from itertools import pairwise
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -11,6 +12,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.formats import STATE
 from hocket.model.plan import Pin, Plan, Turns
 from hocket.model.planning import Policy, Replan, RoomKept, Start, Stop
+from hocket.model.relays import RelayAddress
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.planning.driver import FACTS_A_ROUND
 from hocket.scheduler.planning.planner_host import PlannerHost
@@ -42,6 +44,9 @@ class Network:
         self.platters = [Platter() for _ in range(REPLICAS)]
         self.disk_delay_s: Callable[[], float] = lambda: 0.0
         self.nodes: list[Node] = []
+        self.relays: list[Any] = []  # these three are for the feature of that name
+        self.relay_addresses: list[RelayAddress] = []
+        self.line_to_a_relay: Callable[[Any], Any] = lambda host: None
         self.replicas: list[Replica] = []  # of every life so far
 
     def carries(self, source: str, destination: str) -> bool:
@@ -83,9 +88,9 @@ class Node:
         peers = Peers(number, REPLICAS, partial(self._send, number))
         nonce = self._network.timeline.random.getrandbits(61)
         disk = SimulatedDisk(self._network.platters[number], self._network.disk_delay_s)
-        power = self._network.power_of(number)
+        power, relays = self._network.power_of(number), self._network.relay_addresses
         self.replica = Replica(
-            cluster, Log(client), peers, self._play, self._clock, nonce, disk, power
+            cluster, Log(client), peers, self._play, self._clock, nonce, disk, power, relays
         )
         self._network.replicas.append(self.replica)
         await self.replica.run()

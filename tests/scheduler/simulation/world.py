@@ -156,7 +156,7 @@ class World:
     def close(self) -> None:
         self._recent.stop()
         self.timeline.failure = None
-        for node in self.network.nodes:
+        for node in *self.network.nodes, *self.network.relays:
             node.crash()
         for task in self._tasks:
             task.cancel()

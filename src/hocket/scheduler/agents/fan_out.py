@@ -9,24 +9,29 @@ LIGHT_VISITS = 8  # count as one. Or the first servers' answers would hold up th
 
 
 class FanOut:
-    def __init__(self, visit: Callable[[int], bool | None]) -> None:
-        """`visit` may say that it was light, since it sent little."""
+    def __init__(self, visit: Callable[[int], bool | None], pause_s: float = 0.0) -> None:
+        """`visit` may say that it was light, since it sent little. A pause precedes each slice."""
+        self._pause_s = pause_s
         self._visit = visit
         self._waiting = OrderedDict[int, None]()
         self._is_scheduled = False
 
     def add(self, servers: Iterable[int]) -> None:
         """Visits the first slice at once, so a narrow job never waits behind a wide one."""
-        ordered = sorted(servers)
-        self._waiting.update(dict.fromkeys(ordered[SERVERS_A_TURN:]))
+        ordered, at_once = sorted(servers), 0 if self._pause_s else SERVERS_A_TURN
+        self._waiting.update(dict.fromkeys(ordered[at_once:]))
         self._schedule()
-        for server in ordered[:SERVERS_A_TURN]:
+        for server in ordered[:at_once]:
             self._visit(server)
 
     def _schedule(self) -> None:
         if self._waiting and not self._is_scheduled:
             self._is_scheduled = True
-            asyncio.get_running_loop().call_soon(self._take_turn)
+            loop = asyncio.get_running_loop()
+            if self._pause_s:
+                loop.call_later(self._pause_s, self._take_turn)
+            else:
+                loop.call_soon(self._take_turn)
 
     def _take_turn(self) -> None:
         left = SERVERS_A_TURN * LIGHT_VISITS

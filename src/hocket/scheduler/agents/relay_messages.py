@@ -10,6 +10,7 @@ from typing import TypeVar
 from msgspec import Struct
 from msgspec.structs import replace
 
+from hocket.model.bitmaps import Bitmap
 from hocket.model.formats import AGENT_PROTOCOL, Decoder
 from hocket.model.messages import FromAgent, PeerList, RelayPass
 from hocket.model.relays import Parcel, Share
@@ -35,10 +36,29 @@ class Lodge(_Item, frozen=True):
 class Joined(_Item, frozen=True):
     stream: int
     credential: Credential  # that the agent has shown to the relay
+    has_orders: bool = False  # from an earlier home
+
+
+class RoomToJoin(_Item, frozen=True):
+    """A home sends this again and again, at its own pace, until all have joined."""
+
+    agents: int
 
 
 class AllJoined(_Item, frozen=True):
     """Any other server that the log has at this relay has left it."""
+
+
+class CallRoll(_Item, frozen=True):
+    """From the leader, which need not be its home. See `roll_call`."""
+
+    asked_s: float
+    unchanged_s: float  # for so long an agent must have sent no status
+
+
+class Roll(_Item, frozen=True):
+    asked_s: float  # the question's, unchanged
+    servers: Bitmap
 
 
 class Said(_Item, frozen=True):
@@ -87,8 +107,19 @@ class WantPing(_Item, frozen=True):
     stream: int
 
 
-Up = Hail | Lodge | Joined | AllJoined | Said | Closed | Parcel
-Down = Hailed | Shares | Told | ToldPeers | ToldSpec | WantPing | Closed | Parcel
+Up = Hail | Roll | Lodge | Joined | AllJoined | Said | Closed | Parcel
+Down = (
+    Hailed
+    | CallRoll
+    | RoomToJoin
+    | Shares
+    | Told
+    | ToldPeers
+    | ToldSpec
+    | WantPing
+    | Closed
+    | Parcel
+)
 
 
 class Answers(Struct, frozen=True, array_like=True):

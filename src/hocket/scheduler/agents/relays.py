@@ -1,13 +1,18 @@
 """The relays as one replica sees them: which are connected, and which have a home."""
 
+import asyncio
+from collections import deque
 from collections.abc import Iterable, Sequence
 from functools import cache, partial
 from typing import Protocol
 
 from hocket.model.relays import FIRST_RELAY, RelayAddress, relays_of
+from hocket.scheduler.agents.relay_messages import Down, RoomToJoin
+from hocket.scheduler.agents.roll_call import Respondent
 from hocket.scheduler.agents.sessions import Sessions
 from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.timeouts import (
+    JOIN_EVERY_S,
     RELAY_LOST_S,
     RELAYS_FIRST_S,
     now_s,
@@ -15,11 +20,15 @@ from hocket.scheduler.timeouts import (
 from hocket.site.identity import Credential
 from hocket.site.relay_passes import Signer
 
+JOINS_A_SLICE = 384
 
-class Link(Protocol):
+
+class Link(Respondent, Protocol):
     credential: Credential
     is_home: bool
     unreached: tuple[int, ...]
+
+    def put(self, item: Down) -> None: ...
 
     def tend(self) -> None: ...
 
@@ -36,6 +45,23 @@ class Relays:
         self._choices_of = cache(partial(relays_of, relays=addresses))
         self._homeless_s: dict[int, float] = {}  # since when, by holder
         self._unready_s = now_s()
+        self._joining = deque[int]()  # relays, in the order of their turns
+
+    def lodge(self, relay: int) -> None:
+        if not self._joining:
+            asyncio.get_running_loop().call_soon(self._make_room)
+        if relay not in self._joining:
+            self._joining.append(relay)
+
+    def _make_room(self) -> None:
+        """For one slice of one relay's agents. The busier this thread, the later is the next."""
+        while self._joining:
+            link = self.links.get(relay := self._joining.popleft())
+            if link and link.is_home and FIRST_RELAY + relay not in self._sessions.whole_holders:
+                link.put(RoomToJoin(JOINS_A_SLICE))
+                self._joining.append(relay)
+                asyncio.get_running_loop().call_later(JOIN_EVERY_S, self._make_room)
+                return
 
     def go_first_for(self, server: int) -> bool:
         """After an outage, agents are already waiting at the replicas when their relays open."""

@@ -101,6 +101,8 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.GangReady: in_bulk.note_ready,
     commands.GangProgressed: in_bulk.note_progress,
     commands.Detached: presence.detach,
+    commands.RollDue: presence.note_roll_due,
+    commands.RollCalled: presence.note_roll_called,
     commands.Unintelligible: presence.note_sign_of_life,
     commands.Fence: presence.fence,
     commands.FenceAll: presence.fence_all,

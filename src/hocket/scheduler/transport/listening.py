@@ -9,6 +9,7 @@ import asyncio
 import logging
 import socket
 import ssl
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn
@@ -18,6 +19,7 @@ from hocket.scheduler.transport.guarded_tls import GuardedTls
 
 BACKLOG = 4096
 ACCEPTS_A_TURN = 16  # with many more, those who are already in wait too long for their answers
+LOOKS_A_TURN = 256  # more, so that a caller who is not wanted learns that without queueing
 
 logger = logging.getLogger(__name__)
 
@@ -35,6 +37,7 @@ async def listen(
     """Until cancelled. A caller for whom there is no protocol is dropped, with no handshake."""
     loop = asyncio.get_running_loop()
     arriving: set[asyncio.Task[None]] = set()
+    waiting = deque[tuple[socket.socket, asyncio.Protocol]]()  # for their handshakes
 
     async def connect(caller: socket.socket, above: asyncio.Protocol) -> None:
         with suppress(OSError):
@@ -42,17 +45,20 @@ async def listen(
 
     def take(caller: socket.socket) -> None:
         if above := protocol():
-            task = loop.create_task(connect(caller, above))
-            arriving.add(task)
-            task.add_done_callback(arriving.discard)
+            waiting.append((caller, above))
         else:
             caller.close()
 
     listener.setblocking(False)
     while True:
+        for _ in range(min(len(waiting), ACCEPTS_A_TURN)):
+            arriving.add(task := loop.create_task(connect(*waiting.popleft())))
+            task.add_done_callback(arriving.discard)
         try:
-            take((await loop.sock_accept(listener))[0])
-            for _ in range(ACCEPTS_A_TURN):
+            await asyncio.sleep(0)
+            if not waiting:
+                take((await loop.sock_accept(listener))[0])
+            for _ in range(min(LOOKS_A_TURN, BACKLOG - len(waiting))):
                 take(listener.accept()[0])
         except BlockingIOError:
             pass

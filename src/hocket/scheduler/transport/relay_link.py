@@ -48,6 +48,7 @@ class RelayLink(Batching[list[Up], Down]):
         self.replica, self.authenticator = replica, authenticator
         self.is_home = False
         self.unreached: tuple[int, ...] = ()
+        self.roll: items.Roll | None = None
         self._relay = -1
         self.credential: Credential
         self._agents: dict[int, _RelayedAgent] = {}
@@ -82,17 +83,20 @@ class RelayLink(Batching[list[Up], Down]):
                     self.replica.collectors.carry(item)
                 case items.Said() if agent := self._agents.get(item.stream):
                     agent.hear(item.message)
-                case items.Joined(stream, credential) if self.is_home:
-                    self._join(stream, credential)
+                case items.Joined() if self.is_home:
+                    self._join(item)
                 case items.Closed(stream) if agent := self._agents.pop(stream, None):
                     agent.end_session()
                 case items.Hail(sent_s, unreached):
                     self.unreached = unreached
                     admitted = frozenset(it.credential for it in self.replica.relays.links.values())
                     self.put(items.Hailed(sent_s, self.replica.clock(), admitted, self._new_pass()))
+                case items.Roll():
+                    self.roll = item
                 case items.Lodge():
                     logger.info("Relay %d brings its agents here.", self._relay)
                     self.is_home = True
+                    self.replica.relays.lodge(self._relay)
                 case items.AllJoined() if self.is_home:
                     self.replica.sessions.whole_holders.add(FIRST_RELAY + self._relay)
 
@@ -140,13 +144,14 @@ class RelayLink(Batching[list[Up], Down]):
         super().connection_lost(exc)
         self.close()
 
-    def _join(self, stream: int, credential: Credential) -> None:
+    def _join(self, joined: items.Joined) -> None:
+        stream, credential = joined.stream, joined.credential
         agent = self._agents[stream] = _RelayedAgent(self, stream)
         who, address = credential.identity, self.replica.relays.addresses[self._relay]
         if who.role != "server" or not address.serves(who.number):
             logger.warning("Turned away %s, for which relay %d may not speak.", who, self._relay)
             agent.close()
-        elif not agent.begin_session(credential, FIRST_RELAY + self._relay):
+        elif not agent.begin_session(credential, FIRST_RELAY + self._relay, joined.has_orders):
             agent.close()
 
     def _new_pass(self) -> RelayPass | None:

@@ -43,6 +43,8 @@ from hocket.scheduler.core.state.commands import (
     FenceAll,
     Refused,
     Reported,
+    RollCalled,
+    RollDue,
     SilentServer,
     Unintelligible,
 )
@@ -50,7 +52,9 @@ from hocket.scheduler.core.state.plans import own_part
 from hocket.scheduler.core.state.sealing import PUBLIC_KEYS, Keys
 from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
-from hocket.scheduler.core.state.times import NO_DOWNTIME
+from hocket.scheduler.core.state.times import NO_DOWNTIME, Downtime
+
+NEW_GANG_S = 60.0  # its tasks may not have heard that all have begun
 
 
 def desired(state: State, number: int, keys: Keys = PUBLIC_KEYS) -> Desired:
@@ -158,6 +162,22 @@ def lacks_a_gone_peer(state: State, launch: Launch) -> bool:
     if (job := state.jobs.get(launch.job)) is None:
         return False
     return len(launch.lost_peers) < min(len(job.latest.lost_peers), MAX_LOST_PEERS)
+
+
+def may_lack_orders(state: State, server: Server, status: Status) -> bool:
+    """Whether an agent with this status may be kept waiting, if it has missed its last orders."""
+    is_registered = status.incarnation == status.replaces == server.incarnation
+    if not is_registered or status.ready or len(status.tasks) != len(server.tasks):
+        return True
+    for task, seen in pair(server, status):
+        attempt = (job := state.jobs[task.job]).latest
+        if not seen or seen.exit or seen.answered_stop or job.state != "running":
+            return True
+        is_new = attempt.width > 1 and state.ledger.uptime_s < attempt.placed_uptime_s + NEW_GANG_S
+        is_ending = attempt.proposal or attempt.rows.gone or attempt.rows.held
+        if is_new or is_ending or attempt.limit_version > max(1, seen.limit_version):
+            return True
+    return False
 
 
 def has_news(state: State, server: Server, replica: int, status: Status) -> bool:
@@ -402,6 +422,16 @@ def detach(state: State, command: Detached) -> None:
             f"Nothing will be placed on {state.server_name(silent[0])}{more} for now, "
             f"because {holder_name(command.replica)} no longer hears from there."
         )
+
+
+def note_roll_due(state: State, command: RollDue) -> None:
+    earlier, after = state.ledger.roll_due_after or NO_DOWNTIME, command.after
+    lasted_s, missed_s = earlier.lasted_s + after.lasted_s, earlier.missed_s + after.missed_s
+    state.ledger.roll_due_after = Downtime(lasted_s, missed_s)
+
+
+def note_roll_called(state: State, _: RollCalled) -> None:
+    state.ledger.roll_due_after = None
 
 
 def note_sign_of_life(state: State, command: Unintelligible) -> None:

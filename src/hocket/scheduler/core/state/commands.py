@@ -374,6 +374,16 @@ class Detached(_Command, frozen=True):
     after: Downtime = NO_DOWNTIME  # the outage of the scheduler that has just ended, if that is why
 
 
+class RollDue(_Command, frozen=True):
+    """After this outage, leaders append nothing else until they have asked the relays."""
+
+    after: Downtime
+
+
+class RollCalled(_Command, frozen=True):
+    """Every server for which its relay has not vouched has been marked silent."""
+
+
 class Unintelligible(_Command, frozen=True):
     """These servers' agents connect, but say nothing that can be read or registered."""
 
@@ -593,6 +603,8 @@ Command = (
     | GangReady
     | GangProgressed
     | Detached
+    | RollDue
+    | RollCalled
     | Unintelligible
     | Fence
     | FenceAll

@@ -19,6 +19,7 @@ from hocket.scheduler.core.state.links import Finding
 from hocket.scheduler.core.state.recovery import Recovery
 from hocket.scheduler.core.state.server import Lag, PowerOff
 from hocket.scheduler.core.state.spent import Spent
+from hocket.scheduler.core.state.times import Downtime
 
 NO_CLUSTER = Cluster(rack_of=(), link_gbps=(), spines=1)
 
@@ -62,6 +63,7 @@ class Ledger(Struct):
     origin_s: float = 0.0  # the date less the uptime
     steady_since_s: float = 0.0  # the uptime of the last election, or pause between entries
     heard_after_s: float = 0.0  # `measuring.heard_after_s`, just before that
+    roll_due_after: Downtime | None = None  # an outage, until the relays have been asked
     generation: int = 0  # rises whenever the planner must be built anew
     next_job: int = 1
     first_version: int = 1

@@ -1,0 +1,85 @@
+"""What a leader appends first after an outage, so that nothing is placed on a server that died.
+
+Every server is marked silent, unless its relay vouches for it: see `agents.roll_call`. Those that
+are alive report again. The reports that waited through the outage go before the marks, since they
+are no sign of life now. All else goes after them, so that no job is placed or started on their
+word. The log says that a roll call is due, so a leader that follows this one makes it too.
+"""
+
+from collections import defaultdict, deque
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+
+from msgspec import Raw, msgpack
+from msgspec.structs import replace
+
+from hocket.model.relays import FIRST_RELAY
+from hocket.scheduler.agents.roll_call import RollCall
+from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state.commands import Command, Proposal, in_groups
+from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.times import Downtime
+
+CallTheRoll = Callable[[Collection[int], float], RollCall]
+
+
+def own(command: Command) -> Raw:
+    """Encodes a command of the leader's own, whose result nobody waits for."""
+    return Raw(msgpack.encode(Proposal(0, command)))
+
+
+class AfterAnOutage:
+    def __init__(self) -> None:
+        self.first: deque[Raw] = deque()  # what goes into the log before any other proposal
+        self.call_the_roll: CallTheRoll = lambda holders, for_s: RollCall({}, holders, for_s)
+        self._roll_call: RollCall | None = None
+
+    def forget(self) -> None:
+        self.first, self._roll_call = deque(), None
+
+    def begin(self, state: State, waiting: Iterable[Raw], after: Downtime) -> deque[Raw]:
+        """Takes the reports out of the proposals that are waiting, and returns the others."""
+        doubted = defaultdict[int, set[int]](set)
+        doubted.update((n, set(some)) for n, some in state.attached.items() if n < FIRST_RELAY)
+        first, others = deque[Raw](), deque[Raw]()
+        for raw in (*self.first, *waiting):
+            proposal = msgpack.decode(raw, type=Proposal)
+            match proposal.command:
+                case commands.Reported() as report:
+                    doubted[report.replica].add(report.server)
+                    report = replace(report, status=replace(report.status, ready=()))
+                    first.append(Raw(msgpack.encode(replace(proposal, command=report))))
+                case commands.Attached(holder, servers):
+                    doubted[holder].update(servers)
+                    first.append(raw)
+                case commands.GangProgressed() | commands.RollDue():
+                    first.append(raw)
+                case commands.RollCalled():
+                    pass
+                case _:
+                    others.append(raw)
+        first += _marks(doubted, after)
+        if _relays_in(state):
+            first.append(own(commands.RollDue(after)))
+        self.first, self._roll_call = first, None
+        return others
+
+    def awaits_relays(self, state: State) -> bool:
+        """Whether all proposals must wait. Once they need not, `first` has the marks."""
+        if self.first or (after := state.ledger.roll_due_after) is None:
+            return False
+        self._roll_call = self._roll_call or self.call_the_roll(_relays_in(state), after.lasted_s)
+        if not self._roll_call.is_over():
+            return True
+        vouched, self._roll_call = self._roll_call.vouched, None
+        absent = {n: state.attached[n].difference(vouched.get(n, ())) for n in _relays_in(state)}
+        self.first += (*_marks(absent, after), own(commands.RollCalled()))
+        return False
+
+
+def _relays_in(state: State) -> list[int]:
+    return [holder for holder, some in state.attached.items() if holder >= FIRST_RELAY and some]
+
+
+def _marks(servers: Mapping[int, set[int]], after: Downtime) -> Iterator[Raw]:
+    for holder in servers:
+        yield from (own(commands.Detached(holder, it, after)) for it in in_groups(servers[holder]))

@@ -1,0 +1,83 @@
+"""Most agents are at relays, which are cut off, paused and killed, and outlive all the replicas.
+
+After an outage nothing may be placed on a server that had long been off, whatever its relay and the
+log still hold of it.
+"""
+
+from functools import partial
+
+from hocket.model.relays import FIRST_RELAY, RelayAddress
+from hocket.scheduler.core.state.commands import Attached, Detached, RollCalled, RollDue
+from tests.scheduler.simulation.features import Feature, start_in
+from tests.scheduler.simulation.nodes import REPLICAS
+from tests.scheduler.simulation.relays import Line, RelayNode
+
+RELAYS = 2
+STALE_S = 12.0  # a late ping, a pause that a relay survives, and the time between two pings
+
+
+class Relays(Feature):
+    commands, actions = (Attached, Detached, RollDue, RollCalled), 2
+
+    def __init__(self, stream):
+        super().__init__(stream)
+        self._network = network = stream.network
+        network.relay_addresses = [RelayAddress(f"relay{n}") for n in range(RELAYS)]
+        network.relays = [RelayNode(number, network) for number in range(RELAYS)]
+        network.line_to_a_relay = self._line
+        self._stale_s = 0.0  # a server that has been off since then is to be marked
+
+    def _line(self, host):
+        node = self.random.choice(self._network.relays)
+        is_open = node.alive and node.relay and node.relay.takes_agents
+        return Line(host, node) if is_open and self.chance(0.9) else None
+
+    def act(self):
+        strike = self.random.choice([self._cut_off, self._pause, self._kill, self._storm])
+        self.stream.loop.call_later(self.random.uniform(1, 20), strike())
+
+    def _cut_off(self):
+        name, cuts = self.random.choice(self._network.relays).name, self._network.cuts
+        own = [(name, f"replica{n}")[:: self.random.choice([1, -1])] for n in range(REPLICAS)]
+        cuts += own
+        return lambda: list(map(cuts.remove, own))
+
+    def _pause(self):
+        loop = self.random.choice(self._network.relays).loop
+        loop.pause()
+        return loop.resume
+
+    def _kill(self):
+        number, relays = self.random.randrange(RELAYS), self._network.relays
+        relays[number].crash()
+
+        def restart():
+            if not relays[number].alive:
+                relays[number] = RelayNode(number, self._network)
+
+        return restart
+
+    def _storm(self):
+        """A server loses its power with the replicas, and stays off for longer."""
+        restarts = [self.stream._crash_replica(number) for number in range(REPLICAS)]
+        self.stream.loop.call_later(self.random.uniform(15, 25), self.stream._power_off())
+        return partial(list, (restart() for restart in restarts))
+
+    def after(self, command, result):
+        now_s, servers = self.stream.timeline.now_s, self.state.servers
+        hosts = self.stream.hosts
+        if isinstance(command, RollDue):
+            self._stale_s = now_s - STALE_S
+        if isinstance(command, RollCalled):
+            stale = [servers[it.number] for it in hosts if it.off_s < self._stale_s]
+            assert all(it.replica is None for it in stale), "relays: a dead server counts as heard"
+            self.checks.counts["dead servers at a roll call"] += len(stale)
+            self.checks.counts["servers vouched for"] += sum(map(self._is_relayed, servers))
+        is_held = self.state.ledger.roll_due_after is not None
+        assert not (is_held and start_in(command)), "relays: a job is placed before the roll call"
+
+    def _is_relayed(self, server):
+        return server.replica is not None and server.replica >= FIRST_RELAY
+
+    def acts_on(self, job):
+        return any(self._is_relayed(self.state.servers[n]) for n in job.placement.servers)
