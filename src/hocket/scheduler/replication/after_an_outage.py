@@ -8,18 +8,23 @@ word. The log says that a roll call is due, so a leader that follows this one ma
 
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from typing import Protocol
 
 from msgspec import Raw, msgpack
 from msgspec.structs import replace
 
+from hocket.model.bitmaps import Bitmap
 from hocket.model.relays import FIRST_RELAY
-from hocket.scheduler.agents.roll_call import RollCall
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Command, Proposal, in_groups
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.core.state.times import Downtime
 
-CallTheRoll = Callable[[Collection[int], float], RollCall]
+
+class RollCall(Protocol):
+    vouched: dict[int, Bitmap]  # by holder
+
+    def is_over(self) -> bool: ...
 
 
 def own(command: Command) -> Raw:
@@ -30,7 +35,7 @@ def own(command: Command) -> Raw:
 class AfterAnOutage:
     def __init__(self) -> None:
         self.first: deque[Raw] = deque()  # what goes into the log before any other proposal
-        self.call_the_roll: CallTheRoll = lambda holders, for_s: RollCall({}, holders, for_s)
+        self.call_the_roll: Callable[[Collection[int], float], RollCall]  # given by the replica
         self._roll_call: RollCall | None = None
 
     def forget(self) -> None:

@@ -7,6 +7,7 @@ log still hold of it.
 from functools import partial
 
 from hocket.model.relays import FIRST_RELAY, RelayAddress
+from hocket.scheduler.agents import roll_call
 from hocket.scheduler.core.state.commands import Attached, Detached, RollCalled, RollDue
 from tests.scheduler.simulation.features import Feature, start_in
 from tests.scheduler.simulation.nodes import REPLICAS
@@ -25,6 +26,8 @@ class Relays(Feature):
         network.relay_addresses = [RelayAddress(f"relay{n}") for n in range(RELAYS)]
         network.relays = [RelayNode(number, network) for number in range(RELAYS)]
         network.line_to_a_relay = self._line
+        if self.chance(0.5):  # or few servers of so busy a site would be vouched for
+            stream.patch.setattr(roll_call, "SETTLED_S", 0.0)
         self._stale_s = 0.0  # a server that has been off since then is to be marked
 
     def _line(self, host):
@@ -33,7 +36,7 @@ class Relays(Feature):
         return Line(host, node) if is_open and self.chance(0.9) else None
 
     def act(self):
-        strike = self.random.choice([self._cut_off, self._pause, self._kill, self._storm])
+        strike = self.random.choice([self._cut_off, self._pause, self._kill, *[self._storm] * 2])
         self.stream.loop.call_later(self.random.uniform(1, 20), strike())
 
     def _cut_off(self):
