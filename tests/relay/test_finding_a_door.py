@@ -9,8 +9,8 @@ import pytest
 from hocket.agent import agent as module
 from hocket.agent import relay_search
 from hocket.agent.agent import Agent
-from hocket.agent.connection import Connection, Door
-from hocket.agent.timeouts import LONGEST_ANSWER_S
+from hocket.agent.connection import Busy, Connection, Door
+from hocket.agent.timeouts import BUSY_BORNE_S, BUSY_RETRY_S, LONGEST_ANSWER_S
 from hocket.model.messages import PING_EVERY_S, DoorFound, Homeless
 from hocket.scheduler.timeouts import PEER_SILENT_S, RELAY_LOST_S
 from hocket.site.identity import Identity
@@ -116,3 +116,23 @@ def test_at_a_relay_with_no_home_it_looks_for_another_door(
     asyncio.run(hear())
     assert [call.args for call in own.send.mock_calls] == [(DoorFound(),)] * finds
     assert own.close.called == (finds and not has_a_pass)
+
+
+def test_it_keeps_calling_relays_that_are_busy_but_not_for_ever(monkeypatch):
+    waits_s = []
+
+    async def pause(seconds):
+        waits_s.append(seconds)
+
+    async def open_(connection, host, port, tls, patience_s):
+        raise Arrived if host == "replica" else Busy
+
+    monkeypatch.setattr(Connection, "open", open_)
+    monkeypatch.setattr(module, "time", Mock(monotonic=lambda: sum(waits_s)))
+    monkeypatch.setattr(asyncio, "sleep", pause)
+    monkeypatch.setattr(random, "uniform", max)
+    relays = [Door(f"relay{n}", 1, Mock(), Identity.relay(n)) for n in range(2)]
+    agent = Agent([("replica", 1)], Mock(), "here", 9000, Mock(), Mock(), relays=relays)
+    with pytest.raises(Arrived):
+        asyncio.run(agent._stay_connected())
+    assert BUSY_BORNE_S <= sum(waits_s) <= BUSY_BORNE_S + BUSY_RETRY_S

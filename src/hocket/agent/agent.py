@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from hocket.agent.checks.health_check import HealthCheck
 from hocket.agent.clock import ClockError
-from hocket.agent.connection import Connection, Door
+from hocket.agent.connection import Busy, Connection, Door
 from hocket.agent.core.events import (
     Audit,
     CheckHealth,
@@ -43,11 +43,14 @@ from hocket.agent.telemetry.stalls import Stalls
 from hocket.agent.timeouts import (
     AVOID_RELAY_S,
     AVOID_REPLICA_S,
+    BUSY_BORNE_S,
+    BUSY_RETRY_S,
     FIRST_RETRY_S,
     LAST_LOOK_S,
     LONGEST_ANSWER_S,
     LONGEST_CONNECT_S,
     LONGEST_RETRY_S,
+    SETTLE_S,
     TRY_REPLICA_S,
 )
 from hocket.model.api import Problem
@@ -190,6 +193,7 @@ class Agent:
         # When each replica or relay was last unresponsive or stale.
         self._wasted_s: dict[Door, float] = {}
         self._retry_s = FIRST_RETRY_S
+        self._busy_since_s: float | None = None  # when a relay first was, since it was last let in
         # To connect: by relay, and for the replicas together. With one for all, lost relays would
         # lengthen the wait at a lost replica, until this server could be switched off.
         self._patience_s: dict[Identity | None, float] = {}
@@ -213,14 +217,25 @@ class Agent:
         replicas, untried = itertools.cycle(self._replicas), iter(self._relays)
         while True:
             door = self._better_door or self._first_fresh(untried, AVOID_RELAY_S)
+            if not door and self._waits_for_a_busy_relay():
+                door = self._first_fresh(untried := iter(self._relays), AVOID_RELAY_S)
             door, self._better_door = door or self._choose(replicas), None
             if await self._visit(door) or not door.relay:
                 untried = iter([relay for relay in self._relays if relay is not door])
             if not self._better_door:
-                await asyncio.sleep(random.uniform(0, self._retry_s))
+                most_s = BUSY_RETRY_S if self._waits_for_a_busy_relay() else self._retry_s
+                await asyncio.sleep(random.uniform(0, most_s))
                 self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S)
 
-    async def _leave_for_a_relay(self, connection: Connection, better: Sequence[Door]) -> None:
+    def _waits_for_a_busy_relay(self) -> bool:
+        since_s = self._busy_since_s
+        return since_s is not None and time.monotonic() - since_s < BUSY_BORNE_S
+
+    async def _leave_for_a_relay(
+        self, connection: Connection, better: Sequence[Door], settles: bool
+    ) -> None:
+        if settles:
+            await asyncio.sleep(random.uniform(0, SETTLE_S))
         self._better_door = await first_to_greet(better)
         connection.close(f"{self._better_door} answers")
 
@@ -243,15 +258,18 @@ class Agent:
         try:
             await connection.open(door.host, door.port, door.tls, patience_s)
             self._patience_s.clear()
+            settles, self._busy_since_s = bool(door.relay and self._busy_since_s), None
             log.info("Connected to %s.", door)
             with ExitStack() as stack:
                 if better := list(itertools.takewhile(lambda it: it is not door, self._relays)):
-                    search = asyncio.create_task(self._leave_for_a_relay(connection, better))
-                    stack.callback(search.cancel)
+                    search = self._leave_for_a_relay(connection, better, settles)
+                    stack.callback(asyncio.create_task(search).cancel)
                 why = await self._converse(connection)
             log.warning("Left %s: %s.", door, why)
             return True
         except OSError as error:
+            if isinstance(error, Busy) and door.relay and self._busy_since_s is None:
+                self._busy_since_s = time.monotonic()
             if isinstance(error, TimeoutError):
                 self._patience_s[door.relay] = min(2 * patience_s, LONGEST_CONNECT_S)
             if isinstance(error, TimeoutError) or connection.heard:

@@ -28,6 +28,10 @@ from hocket.site.tls import to_relay_context
 MOST_UNSENT_BYTES = 16 << 20
 
 
+class Busy(ConnectionError):
+    pass
+
+
 class Door(NamedTuple):
     """Where an agent can connect."""
 
@@ -92,7 +96,10 @@ class Connection(asyncio.Protocol):
         loop = asyncio.get_running_loop()
         async with asyncio.timeout(patience_s):
             async with asyncio.timeout(patience_s / 2):
-                await loop.create_connection(lambda: self, host, port, ssl=tls)
+                try:
+                    await loop.create_connection(lambda: self, host, port, ssl=tls)
+                except ConnectionResetError as error:
+                    raise Busy("it hung up before the handshake") from error
             await self._greeted.wait()
         if self.closed.done():
             raise ConnectionError(self.closed.result())

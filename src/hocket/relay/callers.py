@@ -103,7 +103,8 @@ class Doorway:
     """Turns callers away at once while too many handshakes are under way.
 
     They then call again in a moment. If they queued, they would give up before their turn, and
-    avoid this relay, which would meanwhile shake hands with callers that have left.
+    avoid this relay, which would meanwhile shake hands with callers that have left. Agents take
+    that for a sign of a live relay, so any other refusal comes only after the handshake.
     """
 
     def __init__(self, relay: Relay) -> None:
@@ -114,7 +115,7 @@ class Doorway:
     def welcome(self) -> Caller | None:
         while self.shaking and next(iter(self.shaking.values())) < now_s() - RELAY_SILENT_S:
             self.shaking.popitem(last=False)
-        if not self.relay.takes_agents or len(self.shaking) >= MOST_HANDSHAKES:
+        if len(self.shaking) >= MOST_HANDSHAKES:
             return None
         self.shaking[caller := Caller(self)] = now_s()
         return caller
