@@ -12,7 +12,8 @@ from pathlib import Path
 from statistics import mean, median
 from typing import NamedTuple
 
-from bench.runs import add_run_options, adjusted_workload, losses_text, seeds_of, within
+from bench.runs import add_run_options, adjusted_workload, seeds_of, within
+from bench.spent import time_spent, waits
 from bench.tiny import add_tiny
 from hocket.cli.output import print_table
 from hocket.sim import SimulatedPolicy
@@ -28,9 +29,15 @@ from hocket.sim.workload import Workload
 RANDOM_SITES = 8
 
 
+class Run(NamedTuple):
+    summary: Summary
+    spent: dict[str, float]
+
+
 class Site(NamedTuple):
     name: str
     ours: list[Summary]
+    spent: list[dict[str, float]]  # likewise, by seed
     base: Summary  # of the guard
     setting: str  # of tuned Slurm
     slurm: float
@@ -53,24 +60,27 @@ def workload_of(options: argparse.Namespace, name: str, seed: int) -> Workload:
 
 def run_once(
     options: argparse.Namespace, name: str, policy: SimulatedPolicy, seed: int, borrowers: bool
-) -> Summary:
+) -> Run:
     workload = workload_of(options, name, seed)
     if not borrowers:
         workload = workload.without_borrowers()
     elif options.endless:
         workload = with_endless_borrowers(workload, options.grace_s)
-    return simulate(workload, policy, seed=seed, stride=options.stride).summary
+    result = simulate(workload, policy, seed=seed, stride=options.stride)
+    if policy != "hocket" or options.endless:
+        return Run(result.summary, {})
+    return Run(result.summary, time_spent(result.playback, result.summary) | waits(result.playback))
 
 
 def submit(
     pool: Executor, options: argparse.Namespace, name: str, policy: SimulatedPolicy, borrowers: bool
-) -> list[Future[Summary]]:
+) -> list[Future[Run]]:
     seeds = seeds_of(options)
     return [pool.submit(run_once, options, name, policy, seed, borrowers) for seed in seeds]
 
 
-def results(runs: list[Future[Summary]]) -> list[Summary]:
-    return [run.result() for run in runs]
+def results(runs: list[Future[Run]]) -> list[Summary]:
+    return [run.result().summary for run in runs]
 
 
 def known_slurm(name: str) -> tuple[str, float] | None:
@@ -99,12 +109,22 @@ def run_sites(options: argparse.Namespace, names: list[str], pool: Executor) -> 
         if not (slurm := known_slurm(name)):
             scores = {each: median_of(results(runs)) for each, runs in rivals[name].items()}
             slurm = (best := tuned_for_teams(scores, base)), scores[best].goodput
-        limit = goodput_limit(workload)
-        sites.append(Site(Path(name).name, results(ours[name]), base, *slurm, limit))
+        limit, spent = goodput_limit(workload), [run.result().spent for run in ours[name]]
+        sites.append(Site(Path(name).name, results(ours[name]), spent, base, *slurm, limit))
     return sites
 
 
+def print_spent(sites: list[Site]) -> None:
+    """Means of the seeds, so that the points add up."""
+    means = {
+        it: [mean(run[it] for run in site.spent) for site in sites] for it in sites[0].spent[0]
+    }
+    rows = [[name, *(f"{it:.2f}" for it in (*own, mean(own)))] for name, own in means.items()]
+    print_table(["", *(site.name for site in sites), "mean"], rows)
+
+
 def report_teams(sites: list[Site]) -> dict[str, object]:
+    print_spent(sites)
     rows = [
         [
             site.name,
@@ -114,11 +134,10 @@ def report_teams(sites: list[Site]) -> dict[str, object]:
             f"{100 * site.limit:.1f}",
             f"{100 * (site.goodput - site.slurm):+.1f}",
             f"{site.guard_use:.2f}",
-            losses_text([median_of(site.ours)]),
         ]
         for site in sites
     ]
-    header = ["site", "tuned Slurm", "Hocket", "seeds", "limit", "lead", "guard use", "lost to"]
+    header = ["site", "tuned Slurm", "Hocket", "seeds", "limit", "lead", "guard use"]
     print_table(header, rows)
     breaches = {site.name: guard_breaches(median_of(site.ours), site.base) for site in sites}
     return {

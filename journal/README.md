@@ -23,6 +23,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [why-the-guard-broke](why-the-guard-broke.md) | An overdue job counts on whole jobs, loans go by claims, and a stop pays for the waits that it causes. |
 | [leftovers-that-all-refuse](leftovers-that-all-refuse.md) | The longer servers have stood idle beside a queue, the poorer a place any job accepts on them. |
 | [goodput-of-release-0.3](goodput-of-release-0.3.md) | Every aim for goodput beside its result. |
+| [where-the-gpus-time-goes](where-the-gpus-time-goes.md) | Every loss on sites with teams, beside the limits. |
 | [when-a-stop-pays](when-a-stop-pays.md) | When it pays to stop a job and move it. |
 | [how-often-to-save](how-often-to-save.md) | Each attempt is advised an interval, which the library corrects by the stalls that it measures. |
 | [a-range-of-sizes](a-range-of-sizes.md) | A job keeps the size at which it first ran, unless its user says that it can resume at any. |
