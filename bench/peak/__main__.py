@@ -38,8 +38,8 @@ async def _verdict(rig: PeakRig, table: Timetable) -> Figures:
 # In the order in which they run. The saved site is always started cold.
 PARTS: dict[str, Callable[[PeakRig, Timetable], Awaitable[Figures]]] = {
     "cold": faults.cold,
-    "rest": people.rest,
     "listings": people.listings,
+    "rest": people.rest,
     "wide": faults.wide,
     "power": faults.power,
     "readers": people.readers,
@@ -77,11 +77,14 @@ async def measure(saved: Path, options: argparse.Namespace) -> tuple[Figures, li
     shape = Shape(load_cluster(site.cluster_file).servers)
     with _workplace(options.keep and options.keep / "run") as (folder, reaper):
         rig = PeakRig(site, shape, folder, reaper, options.seed + 1, options.load)
+        rig.cap_s = options.cap
         await rig.restore(saved)
         jobs = len(rig.observer.running)
         table = Timetable(rig, Meter(folder, reaper), limits_s(shape, jobs, folder))
         figures: Figures = {"servers": shape.servers, "running_jobs": jobs}
         for part in (part for part in PARTS if part == "cold" or part in options.parts):
+            if part not in ("cold", "verdict", "arrays"):
+                await faults.nurse(rig)
             began_s, is_profiled = time.time(), options.profile and part in options.parts
             async with profiled(table.meter, folder, part) if is_profiled else nullcontext():
                 found = await PARTS[part](rig, table)
@@ -105,6 +108,7 @@ def main() -> None:
     parser.add_argument("--keep", type=Path, help="a new folder, to keep the logs and profiles in")
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6))
     parser.add_argument("--load", type=float, default=1.0, help="times the usual readers and waits")
+    parser.add_argument("--cap", type=float, default=60, help="seconds, for a cold start or storm")
     add_tiny(parser, servers=200, load=0.02, seed=0)
     options = parser.parse_args()
     if Shape(options.servers).cluster().servers != options.servers:

@@ -8,10 +8,12 @@ from itertools import pairwise
 from bench.peak.site import PeakRig, Stream, boot, leader_in
 from bench.peak.timetable import Figure, Figures, Timetable, figure
 from bench.scale.records import Audited, Began, Ended
+from bench.scale.rig import PATIENCE_S, say
 from bench.scale.wide import fence_the_victim, kill_the_victim
 from hocket.lab.processes import kill, send_signal
 
-COLD_CAP_S, STORM_CAP_S, FAILOVER_CAP_S, POWER_CAP_S, WIDE_CAP_S = 150.0, 60.0, 25.0, 30.0, 30.0
+FAILOVER_CAP_S, POWER_CAP_S, WIDE_CAP_S = 25.0, 30.0, 30.0
+WELL_S, FLEET_S = 10.0, 4.0
 PROBES_PER_S, JOBS_PER_S = 4, 20
 NOTICE_S = 2.0  # the load begins this long before a fault
 AFTERMATH_S = 10.0  # and goes on for at least this long
@@ -22,7 +24,7 @@ async def cold(rig: PeakRig, table: Timetable) -> Figures:
     """Replicas, store and relays start at once, while all agents are calling."""
     boot(rig.fleets)
     await asyncio.sleep(NOTICE_S)
-    return await _start_all(rig, table, "cold", rig.epoch, COLD_CAP_S)
+    return await _start_all(rig, table, "cold", rig.epoch)
 
 
 async def storm(rig: PeakRig, table: Timetable) -> Figures:
@@ -30,13 +32,11 @@ async def storm(rig: PeakRig, table: Timetable) -> Figures:
     epoch = (await rig.view()).epoch
     rig.replicas.note_memory()
     kill(rig.replicas.processes(rig.replicas.nodes, store=False))
-    return await _start_all(rig, table, "storm", epoch, STORM_CAP_S)
+    return await _start_all(rig, table, "storm", epoch)
 
 
-async def _start_all(
-    rig: PeakRig, table: Timetable, name: str, epoch: int, cap_s: float
-) -> Figures:
-    observer, began_s = rig.observer, time.time()
+async def _start_all(rig: PeakRig, table: Timetable, name: str, epoch: int) -> Figures:
+    observer, began_s, cap_s = rig.observer, time.time(), rig.cap_s
     rig.replicas.start()
     async with rig.stream(PROBES_PER_S) as stream:
         await observer.until(
@@ -46,7 +46,10 @@ async def _start_all(
     acks_s = [call.answered_s for call in stream.calls if call.succeeded]
     starts_s, now_s = [at_s for _, at_s in stream.starts()], time.time()
     first_s = min(starts_s, default=now_s)
-    await table.phase(name, began_s, observer.under_epoch_above(epoch), rig.present, first_s)
+    if not (is_up and starts_s):
+        rig.pause_agents()
+    back_s = dict(observer.under_epoch_above(epoch))
+    await table.phase(name, began_s, back_s, rig.present, first_s)
     return {
         f"{name}_ack_s": figure(min(acks_s, default=now_s) - began_s, bool(acks_s)),
         f"{name}_start_s": figure(first_s - began_s, bool(starts_s)),
@@ -85,6 +88,7 @@ async def power(rig: PeakRig, table: Timetable) -> Figures:
         )
         await _until_caught_up(rig, stream, time.time() + NOTICE_S, POWER_CAP_S / 2)
         send_signal(rig.hall, signal.SIGKILL)
+        rig.fleets += rebooted
         boot(rebooted)
         on_s, seen = time.time(), len(observer.records)
         await asyncio.sleep(NOTICE_S)
@@ -122,6 +126,29 @@ async def wide(rig: PeakRig, table: Timetable) -> Figures:
         stopped = f"{min(ends_s):.1f} to {max(ends_s):.1f} s"
         table.note(f" old tasks ended from {stopped}, and new ones began from {first_s:.1f}")
     return {"wide_restart_s": figure(took_s, runs)}
+
+
+async def nurse(rig: PeakRig) -> None:
+    """A site that does not recover by itself gets its agents back a fleet at a time."""
+    if not rig.is_paused and await _is_well(rig, WELL_S):
+        return
+    began_s = time.time()
+    rig.pause_agents()
+    await rig.until_view(lambda view: not view.servers.get("up"), PATIENCE_S)
+    for number, fleet in enumerate(rig.fleets):
+        send_signal([fleet], signal.SIGCONT)
+        due = (number - 1) * rig.present // len(rig.fleets)
+        await rig.until_view(lambda view, due=due: view.servers.get("up", 0) >= due, FLEET_S)  # type: ignore[misc]
+    rig.is_paused = False
+    if not await _is_well(rig, PATIENCE_S):
+        raise TimeoutError("the site does not recover, even with help")
+    say(f"the site took {time.time() - began_s:.0f} s to recover, with help")
+
+
+async def _is_well(rig: PeakRig, within_s: float) -> bool:
+    async with rig.stream(PROBES_PER_S) as stream:
+        starts = await rig.observer.until(stream.starts, within_s)
+    return starts and await rig.all_up_within(within_s)
 
 
 async def _until_caught_up(rig: PeakRig, stream: Stream, since_s: float, cap_s: float) -> None:

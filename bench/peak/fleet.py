@@ -10,14 +10,14 @@ import copyreg
 import gc
 import itertools
 import logging
+import math
 import pickle
 import signal
 import socket
 import sys
-import time
 from collections.abc import Callable
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -36,6 +36,8 @@ READY, SAVED = ".ready", ".agents"
 REDIAL_S = 0.1
 # A fleet makes its agents' handshakes one by one. With more, they would all stand still.
 REAL_HANDSHAKES_PER_S = 50
+REFUSAL_S = 1.0  # or in an outage the agents' tries would take every core from the replicas
+TICK_S = 0.04
 
 
 class Badge:
@@ -56,6 +58,27 @@ class Network(uvloop.Loop):
         self._relays: dict[int, tuple[ToRelay, Certificate]] = {}  # by port
         self.replica_ports: set[int] = set()
         self._next_handshake_s = 0.0
+        self._sleepers: dict[int, list[asyncio.Future[None]]] = {}  # by tick
+
+    def alarm(self, after_s: float) -> asyncio.Future[None]:
+        """Agents that wake together, and share a timer, cost half as much."""
+        tick, alarm = math.ceil((self.time() + after_s) / TICK_S), self.create_future()
+        if tick not in self._sleepers:
+            self._sleepers[tick] = []
+            self.call_at(tick * TICK_S, self._wake, tick)
+        self._sleepers[tick].append(alarm)
+        return alarm
+
+    def _wake(self, tick: int) -> None:
+        for alarm in self._sleepers.pop(tick):
+            _ring(alarm)
+
+    async def wait(self, futures: list[asyncio.Future[str]], timeout: float) -> None:  # noqa: ASYNC109
+        """For `asyncio.wait`, as an agent uses it."""
+        (closed,), alarm = futures, self.alarm(timeout)
+        closed.add_done_callback(ring := partial(_ring, alarm))
+        await alarm
+        closed.remove_done_callback(ring)
 
     async def keep_a_trunk(self, port: int, relay: Certificate) -> NoReturn:
         while True:
@@ -71,13 +94,23 @@ class Network(uvloop.Loop):
         self, make: Callable[[], asyncio.Protocol], host: str, port: int, ssl: Badge | None = None
     ) -> Any:
         """A call with no badge only asks whether the kernel answers, as a refusal does."""
-        if ssl and port in self._relays:
-            (trunk, relay), protocol = self._relays[port], make()
-            return await trunk.call(protocol, ssl.certificate | {"relay": relay}), protocol
-        if ssl and port in self.replica_ports and time.monotonic() > self._next_handshake_s:
-            self._next_handshake_s = time.monotonic() + 1 / REAL_HANDSHAKES_PER_S
-            return await super().create_connection(make, host, port, ssl=ssl.context)
+        if not ssl:
+            raise ConnectionRefusedError
+        refusal_s = self.time() + REFUSAL_S
+        with suppress(ConnectionError):
+            if port in self._relays:
+                (trunk, relay), protocol = self._relays[port], make()
+                return await trunk.call(protocol, ssl.certificate | {"relay": relay}), protocol
+            if port in self.replica_ports and self.time() > self._next_handshake_s:
+                self._next_handshake_s = self.time() + 1 / REAL_HANDSHAKES_PER_S
+                return await super().create_connection(make, host, port, ssl=ssl.context)
+        await self.alarm(refusal_s - self.time())
         raise ConnectionRefusedError
+
+
+def _ring(alarm: asyncio.Future[None], _: object = None) -> None:
+    if not alarm.done():
+        alarm.set_result(None)
 
 
 def _make(site: Site, orders: Orders, recorder: Recorder, saved: Path) -> list[RecordedAgent]:
@@ -105,6 +138,7 @@ async def serve(orders: Orders) -> None:
     site, records = load_site(Path(orders.site)), Path(orders.records)
     network, recorder = asyncio.get_running_loop(), Recorder(records)
     assert isinstance(network, Network)
+    asyncio.wait = network.wait  # type: ignore[assignment]
     network.replica_ports = {port for _, port in orders.replicas}
     boot, end = asyncio.Event(), asyncio.Event()
     network.add_signal_handler(signal.SIGUSR1, boot.set)

@@ -42,10 +42,11 @@ class Spent(NamedTuple):
     sending_s: float = 0.0  # in the kernel, which is mostly for sockets and pipes
     no_core_s: float = 0.0
     disk_s: float = 0.0  # by samples
+    shaking_s: float = 0.0  # likewise: a relay's sleep in place of handshakes
 
     @property
     def busy_s(self) -> float:
-        return self.computing_s + self.sending_s
+        return self.computing_s + self.sending_s + self.shaking_s
 
 
 Sample = tuple[float, dict[str, Spent]]  # the names are such as `planner 2 PID`
@@ -80,7 +81,7 @@ class Meter:
                 Spent, {name.rpartition(" ")[0]: it for name, it in spent.items()}
             )
             own = by_name[f"replica {replica}"]
-            shares.update(dict(zip(("computing", "sending", "no core", "disk"), own, strict=True)))
+            shares.update(dict(zip(("computing", "sending", "no core", "disk"), own, strict=False)))
             shares[_awaited(by_name, replica, step_s)] += max(0.0, step_s - sum(own))
             whole_s += step_s
         parts = ((name, round(100 * took_s / whole_s)) for name, took_s in shares.items())
@@ -129,7 +130,9 @@ def _read(name: str, before: Spent, step_s: float) -> Spent:
     states = [_fields(it / "stat")[0] for it in threads.iterdir()] if is_store else fields[:1]
     no_core_s = int((first / "schedstat").read_bytes().split()[1]) / 1e9
     disk_s = before.disk_s + step_s * (b"D" in states)
-    return Spent(int(fields[11]) * TICK_S, int(fields[12]) * TICK_S, no_core_s, disk_s)
+    is_shaking = name.startswith("relay") and b"nanosleep" in (first / "wchan").read_bytes()
+    shaking_s = before.shaking_s + step_s * is_shaking
+    return Spent(*(int(ticks) * TICK_S for ticks in fields[11:13]), no_core_s, disk_s, shaking_s)
 
 
 def _fields(stat: Path) -> list[bytes]:

@@ -22,7 +22,7 @@ from bench.scale.users import OPERATOR
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.model.arrays import MOST_ELEMENTS
 
-SETTLE_S, REST_S, BUSY_S, READ_S = 5.0, 15.0, 10.0, 20.0
+SETTLE_S, REST_S, BUSY_S, READ_S = 20.0, 15.0, 10.0, 20.0
 JOBS_PER_S = 10
 DASHBOARDS = 100
 READING_PROCESSES = 4
@@ -41,7 +41,7 @@ async def rest(rig: PeakRig, table: Timetable) -> Figures:
     table.note(f"rest, cores: {meter.others(*span)}; all fleets {fleets:.1f}")
     async with rig.stream(JOBS_PER_S) as stream:
         await asyncio.sleep(max(1, rig.load * BUSY_S))
-    await rig.observer.until(lambda: len(stream.starts()) == len(stream.calls), SETTLE_S)
+    await rig.observer.until(lambda: len(stream.starts()) == len(stream.calls), BUSY_S)
     table.requests(f"10 jobs a second (limit {1000 * table.limits_s['ack']:.1f} ms)", stream)
     return {"rest_cores": meter.cores("replica", *span)[0]}
 

@@ -122,6 +122,8 @@ class PeakRig(Rig):
         self.replicas = Replicas(site, range(REPLICAS), folder, reaper, range(shape.relays))
         for relay in self.replicas.relays.values():
             relay.command[2] = trunks.__name__
+        self.cap_s = PATIENCE_S  # for a cold start or a storm
+        self.is_paused = False
         self.hall: list[psutil.Process] = []
         self.pending: list[asyncio.Task[Call[api.Acknowledgement]]] = []
 
@@ -186,6 +188,11 @@ class PeakRig(Rig):
 
     async def all_up_within(self, limit_s: float) -> bool:
         return await self.until_view(lambda it: it.servers.get("up", 0) >= self.present, limit_s)
+
+    def pause_agents(self) -> None:
+        """So that replicas which they overwhelm can answer."""
+        self.is_paused = True
+        send_signal(self.fleets, signal.SIGSTOP)
 
     def save(self, saved: Path) -> None:
         """It ends the site as a power cut of the replicas' machines would."""

@@ -48,7 +48,7 @@ class Timetable:
         marks_s = [times_s[count - 1] if count <= len(times_s) else cut_s for count in counts]
         marks = "/".join(str(figure(round(at_s - began_s, 1), at_s < cut_s)) for at_s in marks_s)
         view = await self.rig.view()
-        direct, leader = sum(replica.agents for replica in view.replicas), leader_in(view)
+        leader, direct = leader_in(view), sum(replica.agents for replica in view.replicas)
         limit = f"limit {self.limits_s[name]:.1f} s"
         self.note(f"{name}: servers 50%/90%/last {marks} s; {limit}; {direct} at replicas")
         spans = {"to 90%": (began_s, marks_s[1]), "then": (marks_s[1], max(marks_s[2], end_s))}

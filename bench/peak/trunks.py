@@ -23,7 +23,7 @@ Certificate = dict[str, Any]  # as `ssl` gives it
 Item = tuple[int, Certificate | bytes | None]  # a line's number, and its opening, data or end
 
 BATCH_S = 0.002
-HANDSHAKE_S = 1 / 700  # of a relay's processor, as one with real sockets takes
+HANDSHAKE_S = 1 / 700  # the relay's thread sleeps for as long as a real one would compute
 
 _DECODER = msgpack.Decoder(list[Item])
 
@@ -164,9 +164,7 @@ class FromAgents(Trunk):
 
         def shake() -> None:
             if not line.is_closing():
-                until_s = time.thread_time() + HANDSHAKE_S
-                while time.thread_time() < until_s:
-                    sum(range(1000))
+                time.sleep(HANDSHAKE_S)
                 self.put((number, certificate.pop("relay")))
                 line.open(certificate)
 
