@@ -97,15 +97,17 @@ class Network(uvloop.Loop):
         if not ssl:
             raise ConnectionRefusedError
         refusal_s = self.time() + REFUSAL_S
-        with suppress(ConnectionError):
+        try:
             if port in self._relays:
                 (trunk, relay), protocol = self._relays[port], make()
                 return await trunk.call(protocol, ssl.certificate | {"relay": relay}), protocol
             if port in self.replica_ports and self.time() > self._next_handshake_s:
                 self._next_handshake_s = self.time() + 1 / REAL_HANDSHAKES_PER_S
                 return await super().create_connection(make, host, port, ssl=ssl.context)
-        await self.alarm(refusal_s - self.time())
-        raise ConnectionRefusedError
+            raise ConnectionRefusedError
+        except ConnectionError:
+            await self.alarm(refusal_s - self.time())
+            raise
 
 
 def _ring(alarm: asyncio.Future[None], _: object = None) -> None:
