@@ -135,4 +135,5 @@ def test_it_keeps_calling_relays_that_are_busy_but_not_for_ever(monkeypatch):
     agent = Agent([("replica", 1)], Mock(), "here", 9000, Mock(), Mock(), relays=relays)
     with pytest.raises(Arrived):
         asyncio.run(agent._stay_connected())
-    assert BUSY_BORNE_S <= sum(waits_s) <= BUSY_BORNE_S + BUSY_RETRY_S
+    assert BUSY_BORNE_S <= sum(waits_s) <= BUSY_BORNE_S + 2 * BUSY_RETRY_S
+    assert agent._better_than(relays[1]) == [] and agent._better_than(agent._replicas[0]) == relays

@@ -50,7 +50,6 @@ from hocket.agent.timeouts import (
     LONGEST_ANSWER_S,
     LONGEST_CONNECT_S,
     LONGEST_RETRY_S,
-    SETTLE_S,
     TRY_REPLICA_S,
 )
 from hocket.model.api import Problem
@@ -159,6 +158,7 @@ class Agent:
         self._replicas = [Door(*each, tls) for each in random.sample(replicas, len(replicas))]
         self._relays = relays
         self._better_door: Door | None = None  # a relay that has just greeted it
+        self._sought: Door | None = None  # the same, until some door has let it in
         self._own_cuts = OwnCuts([*self._replicas, *relays])
         self._runner = runner
         self._audit = audit
@@ -193,7 +193,7 @@ class Agent:
         # When each replica or relay was last unresponsive or stale.
         self._wasted_s: dict[Door, float] = {}
         self._retry_s = FIRST_RETRY_S
-        self._busy_since_s: float | None = None  # when a relay first was, since it was last let in
+        self._busy_s: dict[Door, float] = {}  # when each relay first was, since it was last let in
         # To connect: by relay, and for the replicas together. With one for all, lost relays would
         # lengthen the wait at a lost replica, until this server could be switched off.
         self._patience_s: dict[Identity | None, float] = {}
@@ -228,15 +228,17 @@ class Agent:
                 self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S)
 
     def _waits_for_a_busy_relay(self) -> bool:
-        since_s = self._busy_since_s
-        return since_s is not None and time.monotonic() - since_s < BUSY_BORNE_S
+        return any(time.monotonic() - since_s < BUSY_BORNE_S for since_s in self._busy_s.values())
 
-    async def _leave_for_a_relay(
-        self, connection: Connection, better: Sequence[Door], settles: bool
-    ) -> None:
-        if settles:
-            await asyncio.sleep(random.uniform(0, SETTLE_S))
-        self._better_door = await first_to_greet(better)
+    def _better_than(self, door: Door) -> list[Door]:
+        """One that was only busy is no better than another relay, and a move costs a silence."""
+        earlier = itertools.takewhile(lambda it: it is not door, self._relays)
+        return [
+            it for it in earlier if it is self._sought or not (door.relay and it in self._busy_s)
+        ]
+
+    async def _leave_for_a_relay(self, connection: Connection, better: Sequence[Door]) -> None:
+        self._better_door = self._sought = await first_to_greet(better)
         connection.close(f"{self._better_door} answers")
 
     def _choose(self, replicas: Iterator[Door]) -> Door:
@@ -258,18 +260,18 @@ class Agent:
         try:
             await connection.open(door.host, door.port, door.tls, patience_s)
             self._patience_s.clear()
-            settles, self._busy_since_s = bool(door.relay and self._busy_since_s), None
+            better, self._busy_s, self._sought = self._better_than(door), {}, None
             log.info("Connected to %s.", door)
             with ExitStack() as stack:
-                if better := list(itertools.takewhile(lambda it: it is not door, self._relays)):
-                    search = self._leave_for_a_relay(connection, better, settles)
-                    stack.callback(asyncio.create_task(search).cancel)
+                if better:
+                    search = asyncio.create_task(self._leave_for_a_relay(connection, better))
+                    stack.callback(search.cancel)
                 why = await self._converse(connection)
             log.warning("Left %s: %s.", door, why)
             return True
         except OSError as error:
-            if isinstance(error, Busy) and door.relay and self._busy_since_s is None:
-                self._busy_since_s = time.monotonic()
+            if isinstance(error, Busy) and door.relay:
+                self._busy_s.setdefault(door, time.monotonic())
             if isinstance(error, TimeoutError):
                 self._patience_s[door.relay] = min(2 * patience_s, LONGEST_CONNECT_S)
             if isinstance(error, TimeoutError) or connection.heard:
