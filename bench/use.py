@@ -89,7 +89,7 @@ def report_us(servers: int, width: int) -> float:
     poll(poll().sender)
     messages = []
     for server in range(servers):
-        job, inlet = str(server // width), collector.inlet()
+        job, inlet = str(server // width), collector.inlet(server)
         inlet.admit({job: Share(1, server % width, width, 8)})
         messages.append((inlet, AGENT_PROTOCOL.encode(Uses((UseReport(job, 1, use),)))))
     began_s = time.process_time()

@@ -6,13 +6,14 @@ import math
 import time
 from typing import NoReturn
 
-from hocket.model.messages import DoorFound, FromAgent, Telemetry, Uses
+from hocket.model.messages import DoorFound, FromAgent
 from hocket.model.relays import FIRST_RELAY, Parcel, in_order_for
 from hocket.relay.agents import Agents, Held
 from hocket.relay.uplink import Uplink
 from hocket.scheduler import timeouts
 from hocket.scheduler.agents.relay_messages import Answers, CallRoll, Hail, Hailed, Roll
 from hocket.scheduler.telemetry.collector import Collector
+from hocket.scheduler.telemetry.inlet import Measures
 from hocket.scheduler.timeouts import now_s
 from hocket.site.identity import Credential
 
@@ -75,6 +76,7 @@ class Relay:
             if now_s() - self._hailed_s >= timeouts.RELAY_HAIL_S:
                 self._hail()
                 self.agents.close_silent()
+                self.agents.choose_pings()
                 if now_s() - self._in_touch_s > timeouts.SCOUTS_AFTER_S:
                     self.agents.send_scouts()
             await asyncio.sleep(timeouts.RETRY_S)
@@ -82,7 +84,7 @@ class Relay:
     def from_agent(self, agent: Held, message: FromAgent) -> None:
         if self._has_stood_still:
             return
-        if isinstance(message, (Telemetry, Uses)):
+        if isinstance(message, Measures):
             agent.inlet.hear(message)
         elif not isinstance(message, DoorFound):
             self.agents.from_agent(agent, message, self.in_touch)

@@ -59,3 +59,5 @@ def test_flows_are_sent_when_they_change_and_to_each_new_connection() -> None:
     reporting.connected()
     assert reporting.flows(moved, 104) == moved
     assert reporting.flows(moved, 104 + FLOWS_REPEATED_S) == moved
+    assert not reporting.flows(moved, 104 + 2 * FLOWS_REPEATED_S)
+    assert reporting.flows(moved, 104 + 3 * FLOWS_REPEATED_S) == moved

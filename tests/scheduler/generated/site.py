@@ -13,9 +13,10 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.planning import Policy
 from hocket.scheduler.core.calendar import upkeep
+from hocket.scheduler.core.calendar.approaches import Approaches
 from hocket.scheduler.core.jobs import admission, agenda
 from hocket.scheduler.core.servers.watchdog import Watchdog
-from hocket.scheduler.core.state.commands import Decided
+from hocket.scheduler.core.state.commands import Decided, MakeWay
 from hocket.scheduler.planning.planner_process import Round
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.generated.makers import Makers
@@ -45,13 +46,24 @@ def shrink_bounds(patch):
     patch.setattr(agenda, "STEPS_AN_ENTRY", 3)
 
 
+def _in_the_way(state):
+    """By a look at every placed job, which the leader spares itself."""
+
+    def must_leave(job):
+        may = job.spec.stoppable or job.spec.borrow or job.latest.leaves_by_s
+        return may and upkeep.to_leave_for(state, job, state.ledger.date_s)
+
+    jobs = state.placed() if state.ledger.calendar else ()
+    return {job.id for job in jobs if upkeep._is_too_late(state, job) or must_leave(job)}
+
+
 class GeneratedSite(Driver):
     def __init__(self, seed, after_entry=lambda site: None, only=()):
         """With `only`, it sends no other kinds of command but those that a leader's watch does."""
         self._random, self._after_entry = Random(seed), after_entry
         self.leads, self._policy = seed % 3 != 2, POLICIES[seed % len(POLICIES)]
         self._feed, self._briefed_for, self._decided = None, None, []
-        self._watchdog = Watchdog()
+        self._watchdog, self._approaches = Watchdog(), Approaches()
         self.sweeps = 0  # of the watchdog, in a row and a second apart
         self.makers = Makers(self, self._random, [features()[it] for it in chosen_by(seed)], only)
         super().__init__(CLUSTERS[seed % len(CLUSTERS)])
@@ -64,6 +76,7 @@ class GeneratedSite(Driver):
         result = super().do(*some)
         if self._feed:
             self._feed.note(self.state.changes)
+        self._approaches.changed(self.state.changes)
         self._after_entry(self)
         return result
 
@@ -83,7 +96,9 @@ class GeneratedSite(Driver):
             self.sweeps = self.sweeps + 1 if passed_s == 1 else 0
             decided, self._decided = self._decided, []
             self.do(*some, *decided, *overdue)
-            if due := list(upkeep.due(state)):
+            due = list(upkeep.due(state, approaches=self._approaches))
+            assert {it.job for it in due if isinstance(it, MakeWay)} == _in_the_way(state)
+            if due:
                 self.do(*due)
             if random.random() < 0.4:
                 self._plan()

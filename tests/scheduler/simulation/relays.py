@@ -27,7 +27,7 @@ class Wire(asyncio.Transport):
     """One way of a connection. What is written arrives in order, or nothing more does."""
 
     def __init__(self, network, source, destination, far: Identity) -> None:
-        super().__init__({"credential": Credential(far, 0, 0)})
+        super().__init__({"credential": Credential(far, 0, 2**40)})
         self.far_end: asyncio.Protocol
         self.broken = False
         self._network, self._source, self._destination = network, source, destination

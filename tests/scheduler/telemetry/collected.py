@@ -5,7 +5,7 @@ from collections import deque
 from functools import partial
 from unittest.mock import Mock
 
-from hocket.model.messages import Telemetry, Uses
+from hocket.model.messages import OtherTraffic, Telemetry, Uses
 from hocket.model.relays import FIRST_RELAY, Share
 from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.telemetry.collector import Collector
@@ -94,15 +94,18 @@ class Collected(Driver):
         self.wait(seconds)
 
     def tell(self, server, *reports, through=None):
-        """Measurements or uses, which are on their way until the next beats."""
+        """Measurements, uses or other traffic, which are on their way until the next beats."""
         live = [holder for holder in self.collectors if holder not in self.cut_off]
-        inlet = self.collectors[live[server % len(live)] if through is None else through].inlet()
+        inlet = self.collectors[live[server % len(live)] if through is None else through].inlet(
+            server
+        )
         shares, jobs = {}, self.state.jobs
         for task in self.state.servers[server].tasks:
             width = jobs[task.job].latest.width
             shares[task.job] = Share(task.attempt, task.node_rank, width, len(task.slots))
         inlet.admit(shares)
-        inlet.hear(Uses(reports) if hasattr(reports[0], "use") else Telemetry(reports))
+        kind = Uses if hasattr(first := reports[0], "use") else Telemetry
+        inlet.hear(first if isinstance(first, OtherTraffic) else kind(reports))
 
     def samples(self, job, replica=0):
         """Asks for them, which brings the job's other figures up to date too."""

@@ -135,7 +135,7 @@ def test_the_loss_outlasts_both_keepers():
 
 def test_a_replica_that_is_behind_the_log_keeps_what_it_is_told_once():
     site = Collected()
-    job, inlet = site.submit(JobSpec(("train",), 8)), site.collectors[0].inlet()
+    job, inlet = site.submit(JobSpec(("train",), 8)), site.collectors[0].inlet(0)
     inlet.hear(Telemetry((Measurement(job, 1, 1, Report(10, 300, 1, 100, 100, 0), 1.0),)))
     inlet.admit({job: Share(1, 0, 1, 8)})
     site.beat()

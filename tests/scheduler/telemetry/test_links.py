@@ -38,17 +38,16 @@ def no_event_loop(monkeypatch):
 class Site(Collected):
     """Two racks of four servers. A pair sends up over `spine`, and back over spine 0."""
 
-    def __init__(self, routing="probed", pods=False, **fabric):
+    def __init__(self, routing="probed", pods=False, relays=0, **fabric):
         cluster = Cluster.regular(2, 4, spines=4, routing=routing, **{"hash_known": False} | fabric)
-        super().__init__(cluster.with_pods((0, 1), 8, GBPS) if pods else cluster)
+        super().__init__(cluster.with_pods((0, 1), 8, GBPS) if pods else cluster, relays)
         follower, self.measured, self._checks = (
             Mock(state=self.state),
             self.listeners[0].measured,
             0,
         )
         self.flows = MeasuredFlows(follower, Mock())
-        self.peers = Mock()
-        self.links = LinkWatch(follower, self.peers, self.flows, self.loops)
+        self.links = LinkWatch(follower, self.listeners[0].collectors, self.flows, self.loops)
 
     def pair(self, first, spine=2, spec=PAIR):
         job = self.run(spec, first, first + 4)
@@ -69,6 +68,8 @@ class Site(Collected):
             self._checks += 1
             seen = Sighting(upper, is_core, blocked, lost)
             self.links.from_agent(0, LinksChecked(self._checks, (seen,)))
+            self.do(*self.links.sweep(is_leader=True))  # which asks for the other traffic
+            self.deliver()
             self.sweep()
 
     def sweep(self):
@@ -154,15 +155,16 @@ def test_a_slow_link_is_found_though_one_server_leaves_each_burst_early():
 @pytest.mark.parametrize("is_core", [False, True])
 @pytest.mark.parametrize("other", [OtherTraffic(GBPS / 2, 0), OtherTraffic(0, GBPS / 2)])
 def test_other_traffic_that_slows_a_job_is_no_fault_of_the_link(other, is_core, lost):
-    site, elsewhere = Site(pods=is_core), Site(pods=is_core)
-    site.loop(site.pair(0), 4000)
-    site.links.from_agent(1, other)
-    elsewhere.links.from_agent(3, other)
-    elsewhere.sweep()
-    site.links.other.from_peer(elsewhere.peers.broadcast.call_args.args[0].reports)
+    site = Site(pods=is_core, relays=3)
+    site.loop(job := site.pair(0), 4000)
+    site.tell(1, other)
+    site.tell(3, other)
+    site.beat()
+    site.cut_off.add(site.collectors[0]._roster.keepers("1")[0].holder)
     site.check(0.9, lost, is_core=is_core)
     assert not site.found and not site.state.asked_to_stop
-    site.wait(60)  # and the traffic has ended
+    site.pass_time(60)  # and the traffic has ended
+    site.loop(job, 4000)
     site.check(0.9, lost, is_core=is_core)
     assert site.found
 
@@ -180,7 +182,8 @@ def test_nor_is_that_of_a_machine_with_no_agent():
 def test_a_bad_link_is_found_beside_traffic_that_cannot_explain_it(server, gbps, lost):
     site = Site()
     site.loop(site.pair(0), 4000)
-    site.links.from_agent(server, OtherTraffic(gbps, gbps))
+    site.tell(server, OtherTraffic(gbps, gbps))
+    site.beat()
     site.check(max(0.9, lost), lost)
     assert list(site.found) == [CABLE]
 
@@ -333,3 +336,14 @@ def test_half_of_a_racks_links_are_always_left_and_unknown_ones_are_ignored():
     for upper in 9, 0, 1, 2, 3:
         site.check(1.0, lost=1.0, upper=upper)
     assert [cable.upper for cable in site.found] == [0, 1]
+
+
+def test_no_link_is_blamed_while_the_other_traffic_below_it_cannot_be_known():
+    site = Site(relays=3)
+    site.loop(site.pair(0), 2000)
+    site.cut_off.update(list(site.collectors)[-2:])
+    site.check(0.7)
+    assert not site.found
+    site.cut_off.clear()
+    site.check(0.7)
+    assert site.found

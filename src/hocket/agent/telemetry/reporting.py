@@ -1,9 +1,10 @@
-"""When an agent reports its jobs' loops and flows. Every replica has to read every report.
+"""When an agent reports its jobs' loops and flows.
 
 Loops are reported with every fifth ping. They go with every ping only while the planner may act on
 them at once: in a job's first loops under a plan, and for as long as it takes turns. Most jobs are
 within one server, and no plan rests on those, so after their first reports they go with every
-fifteenth ping. Flows are reported when they change, and to each new connection.
+fifteenth ping. Flows are reported when they change, and to each new connection. In case they were
+lost they are repeated, ever more rarely, since every replica has to read them.
 """
 
 import itertools
@@ -42,6 +43,9 @@ class _Reported(NamedTuple):
 
 
 class Reporting:
+    _launches: Sequence[Launch] = ()
+    _repeat_s = FLOWS_REPEATED_S
+
     def __init__(self) -> None:
         self._pings = itertools.count(random.randrange(PINGS_A_RARE_REPORT))
         self._reported: dict[TaskId, _Reported] = {}
@@ -56,6 +60,9 @@ class Reporting:
     ) -> tuple[Measurement, ...]:
         """The measurements to send with this ping."""
         ping = next(self._pings)
+        if launches != self._launches:  # as when pods change, and replicas forget the flows
+            self._repeat_s = FLOWS_REPEATED_S
+        self._launches = launches
         known, self._reported, due = self._reported, {}, []
         for launch in launches:
             name = TaskId(launch.job, launch.attempt)
@@ -68,8 +75,9 @@ class Reporting:
 
     def flows(self, flows: Sequence[Flows], now_s: float) -> Sequence[Flows]:
         """The flows to send with this ping."""
-        if flows == self._flows and now_s < self._flows_s + FLOWS_REPEATED_S:
+        if flows == self._flows and now_s < self._flows_s + self._repeat_s:
             return ()
+        self._repeat_s = 2 * self._repeat_s if flows == self._flows else FLOWS_REPEATED_S
         self._flows, self._flows_s = flows, now_s
         return flows
 

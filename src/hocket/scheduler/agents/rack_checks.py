@@ -6,11 +6,15 @@ that is really two, and two neighbours in the list that are really one, with one
 """
 
 import heapq
+import math
+from collections import OrderedDict
+from itertools import chain, islice, takewhile
 
 from hocket.model.cluster import Cluster
 from hocket.model.messages import CheckRack, RackChecked
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.peers import RackFindings
+from hocket.scheduler.timeouts import NO_NEIGHBOUR_S, RACK_CHECK_EVERY_S
 
 CHECKS_A_SWEEP = 50
 MISMATCHES_NAMED = 5
@@ -29,6 +33,33 @@ class Chain:
         other = self._next[server]
         has_agent = other != server and state.servers[other].replica is not None
         return CheckRack(other, state.servers[other].address) if has_agent else None
+
+
+class Turns:
+    """When each connected server is to be asked. Each queue is in the order of those times."""
+
+    def __init__(self) -> None:
+        self._queues = self._new, self._lonely, self._asked = [
+            OrderedDict[int, float]() for _ in range(3)
+        ]
+
+    def add(self, server: int) -> None:
+        self._new[server] = -math.inf
+
+    def forget(self, server: int) -> None:
+        for queue in self._queues:
+            queue.pop(server, None)
+
+    def due(self, now_s: float) -> list[int]:
+        heads = (takewhile(lambda it: it[1] < now_s, queue.items()) for queue in self._queues)
+        return [server for server, _ in islice(chain(*heads), CHECKS_A_SWEEP)]
+
+    def put_off(self, server: int, now_s: float, was_asked: bool) -> None:
+        self.forget(server)
+        if was_asked:
+            self._asked[server] = now_s + RACK_CHECK_EVERY_S
+        else:
+            self._lonely[server] = now_s + NO_NEIGHBOUR_S
 
 
 class Answers:

@@ -1,6 +1,5 @@
 """What a replica knows of one connected agent."""
 
-import math
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -33,6 +32,5 @@ class Session:
     # A record of the server to which this status is known to add nothing.
     settled: Server | None = None
     clock_error_ms: float = 0.0
-    rack_check_due_s: float = -math.inf
     reads: Questions[LogChunk] = field(default_factory=Questions)
     steps: Questions[StepReply] = field(default_factory=Questions)

@@ -13,7 +13,6 @@ from hocket.model.messages import (
     AskStep,
     Flows,
     LogChunk,
-    OtherTraffic,
     ReadLog,
     StepReply,
 )
@@ -66,10 +65,6 @@ class Carried(Struct, frozen=True, tag=True):
 
 class FlowsSeen(Struct, frozen=True, tag=True):
     flows: list[Flows]
-
-
-class OtherTrafficSeen(Struct, frozen=True, tag=True):
-    reports: list[tuple[int, OtherTraffic]]  # with their servers
 
 
 class Sums(Struct, frozen=True, array_like=True):
@@ -146,7 +141,6 @@ PeerMessage = (
     | Committed
     | Carried
     | FlowsSeen
-    | OtherTrafficSeen
     | TrendsSeen
     | Explain
     | Explained

@@ -21,6 +21,7 @@ from hocket.model.relays import Parcel
 from hocket.scheduler.telemetry import parcels
 from hocket.scheduler.telemetry.inlet import Inlet
 from hocket.scheduler.telemetry.mergers import Mergers
+from hocket.scheduler.telemetry.other_traffic import OtherLoads
 from hocket.scheduler.telemetry.parcels import AttemptId, Member, Merged, Part, Summary, ToCollector
 from hocket.scheduler.telemetry.roster import Roster
 from hocket.scheduler.telemetry.tracks import Track
@@ -49,6 +50,7 @@ class Collector:
         self._me = None if holder is None else Member(holder, 1 + secrets.randbits(61))
         self._send, self._clock = send, clock
         self._roster, self._mergers = Roster(relays, replicas), Mergers()
+        self._other = OtherLoads()
         self._tracks: dict[AttemptId, Track] = {}
         self._round = deque[Track]()  # the same, in the order in which to look at them
         self._news: list[tuple[int, Track]] = []  # by serial. A track's latest entry counts
@@ -59,8 +61,8 @@ class Collector:
         self._planner: tuple[int, int] | None = None
         self._planners = 0
 
-    def inlet(self) -> Inlet:
-        return Inlet(self._route)
+    def inlet(self, server: int) -> Inlet:
+        return Inlet(server, self._route)
 
     @contained("take in telemetry")
     def receive(self, parcel: Parcel) -> None:
@@ -83,6 +85,8 @@ class Collector:
                 (track := self._track((job, attempt))).uses.note(node_rank, use, self._clock_s)
                 if self._is_first(track) and track.uses.is_news():
                     self._tell(track)
+            case parcels.Beside():
+                self._other.note(item, self._clock_s)
             case parcels.Gone(job, attempt, node_ranks) if known := self._tracks.get(
                 (job, attempt)
             ):
@@ -91,10 +95,17 @@ class Collector:
             case parcels.Handed(job, attempt):
                 (track := self._track((job, attempt))).adopt(item, self._clock_s)
                 self._tell(track)  # the sender may have said something else meanwhile
+            case _:
+                self._serve(item)
+
+    def _serve(self, item: ToCollector) -> None:
+        match item:
             case parcels.Poll():
                 self._keep_time(item)
                 self._answer(item)
                 self._flush()
+            case parcels.AskTraffic(replica) if self._me:
+                self._reply(replica, self._other.answer(item, self._me.holder, self._clock_s))
             case parcels.Ask(replica, question, job, attempt) if self._me:
                 known = self._tracks.get((job, attempt)) or Track((job, attempt), ())
                 samples = bytes(known.loops.samples) if known.loops else b""
@@ -111,9 +122,10 @@ class Collector:
     def _is_first(self, track: Track) -> bool:
         return bool(track.keepers) and track.keepers[0] == self._me
 
-    def _route(self, job: str, item: ToCollector) -> None:
-        if not (keepers := self._roster.keepers(job)):
-            self._unrouted.append((job, item))
+    def _route(self, key: str, item: ToCollector) -> None:
+        """The key is that of a job, or of a server."""
+        if not (keepers := self._roster.keepers(key)):
+            self._unrouted.append((key, item))
         for member in keepers[:1] if isinstance(item, Part) else keepers:
             self._put(member, item)
 

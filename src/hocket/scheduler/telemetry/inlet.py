@@ -4,22 +4,22 @@ from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
-from hocket.model.messages import Measurement, Telemetry, Uses
+from hocket.model.messages import Measurement, OtherTraffic, Telemetry, Uses
 from hocket.model.relays import Share
 from hocket.model.use import UseReport
-from hocket.scheduler.telemetry.parcels import Merged, Part, ToCollector, Used, is_plausible
+from hocket.scheduler.telemetry.parcels import Beside, Merged, Part, ToCollector, Used, is_plausible
 from hocket.site.containment import contained
 
 MOST_EARLY = 8  # messages
 
-Measures = Telemetry | Uses
+Measures = Telemetry | Uses | OtherTraffic
 
 
 class Inlet:
-    __slots__ = ("_early", "_route", "_shares")
+    __slots__ = ("_early", "_route", "_server", "_shares")
 
-    def __init__(self, route: Callable[[str, ToCollector], None]) -> None:
-        self._route = route
+    def __init__(self, server: int, route: Callable[[str, ToCollector], None]) -> None:
+        self._server, self._route = server, route
         self._shares: Mapping[str, Share] | None = None
         self._early: tuple[Measures, ...] = ()  # an agent reports before a replica has admitted it
 
@@ -33,6 +33,9 @@ class Inlet:
             self._early = (*self._early, message)[-MOST_EARLY:]
             return
         with contained("take in what an agent has measured"):
+            if isinstance(message, OtherTraffic):
+                self._route(str(self._server), Beside(self._server, message))
+                return
             for one in message.reports if isinstance(message, Uses) else message.measurements:
                 share = self._shares.get(one.job)
                 if share and share.attempt == one.attempt and (item := _stamped(one, share)):

@@ -15,18 +15,18 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from hocket.model.detours import CHECK_S, LEAST_LOST, Sighting, links_of
-from hocket.model.messages import LinksChecked, OtherTraffic
+from hocket.model.messages import LinksChecked
 from hocket.model.topology import UP, Link
 from hocket.scheduler.core.attempts import bad_links, detours
 from hocket.scheduler.core.state.commands import Command, LeaveLinks, LinkFound
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import Changes, State
 from hocket.scheduler.replication.log_follower import LogFollower
-from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.telemetry.crossings import Crossings
 from hocket.scheduler.telemetry.flows import MeasuredFlows
 from hocket.scheduler.telemetry.loops import LoopTelemetry
-from hocket.scheduler.telemetry.other_traffic import OtherLoads
+from hocket.scheduler.telemetry.other_traffic import Inquiry
+from hocket.scheduler.telemetry.polling import Collectors
 from hocket.scheduler.telemetry.slow_bursts import SlowBursts
 
 SLOW = 0.6  # a link's use, over the time in which it is blocked
@@ -53,11 +53,17 @@ class LinkWatch:
     """Its times are uptimes."""
 
     def __init__(
-        self, log_follower: LogFollower, peers: Peers, flows: MeasuredFlows, loops: LoopTelemetry
+        self,
+        log_follower: LogFollower,
+        collectors: Collectors,
+        flows: MeasuredFlows,
+        loops: LoopTelemetry,
     ) -> None:
-        self.hindering, self.other = loops.hindering, OtherLoads(log_follower, peers)
+        self.hindering, self._collectors = loops.hindering, collectors
         self._log_follower, self._flows, self._loops = log_follower, flows, loops
         self._checks = deque[tuple[int, LinksChecked]](maxlen=MOST_WAITING)
+        self._inquired: list[tuple[int, LinksChecked]] = []  # at the last sweep
+        self._other = Inquiry(0, ())  # into the other traffic below their cables
         self._suspected: dict[_Suspicion, tuple[int, float]] = {}  # in which check, and when
         self._crossings: dict[str, tuple[float, Crossings]] = {}  # by job
         self._slow_bursts = SlowBursts(loops, self._jobs_below)
@@ -70,11 +76,8 @@ class LinkWatch:
     def _state(self) -> State:
         return self._log_follower.state
 
-    def from_agent(self, server: int, news: LinksChecked | OtherTraffic) -> None:
-        if isinstance(news, OtherTraffic):
-            self.other.from_agent(server, news)
-        else:
-            self._checks.append((server, news))
+    def from_agent(self, server: int, check: LinksChecked) -> None:
+        self._checks.append((server, check))
 
     def changed(self, changes: Changes | None) -> None:
         for job in changes.ended if changes else [*self._crossings, *self._near]:
@@ -87,9 +90,9 @@ class LinkWatch:
     def sweep(self, is_leader: bool) -> list[Command]:
         """What to propose. Each replica judges its own agents' checks."""
         now_s, commands = self._state.ledger.uptime_s, list[Command]()
-        self.other.share()
-        for _ in range(min(CHECKS_A_SWEEP, len(self._checks))):
-            commands += self._judge(*self._checks.popleft())
+        for server, check in self._inquired if self._other.is_answered else ():
+            commands += self._judge(server, check)
+        self._inquire()
         if abs(now_s - self._looked_s) >= LOOK_S:
             self._looked_s, since_s = now_s, now_s - CONFIRMED_WITHIN_S
             self._suspected = {key: at for key, at in self._suspected.items() if at[1] > since_s}
@@ -98,13 +101,23 @@ class LinkWatch:
         redraws = list(self._slow_bursts.look(self._state))  # followers keep the records too
         return list(dict.fromkeys(commands + redraws if is_leader else commands))
 
+    def _inquire(self) -> None:
+        count = min(CHECKS_A_SWEEP, len(self._checks))
+        self._inquired = checks = [self._checks.popleft() for _ in range(count)]
+        cables = (self._cable(server, seen) for server, it in checks for seen in it.sightings)
+        places = {cable._replace(upper=0) for cable in cables}
+        if servers := {number for place in places for number in self._servers_below(place)}:
+            self._other = self._collectors.inquire(list(servers))
+
+    def _cable(self, server: int, seen: Sighting) -> Link:
+        rack, pod = self._state.ledger.cluster.place_of(server)
+        return Link(pod if seen.is_core else rack, seen.upper, UP, seen.is_core)
+
     def _judge(self, server: int, check: LinksChecked) -> Iterator[LinkFound]:
         """It takes two checks in a row."""
-        state, cluster = self._state, self._state.ledger.cluster
-        rack = cluster.rack_of[server]
+        state = self._state
         for seen in check.sightings:
-            lower = cluster.topology.pod(rack) if seen.is_core else rack
-            key = _Suspicion(server, Link(lower, seen.upper, UP, seen.is_core))
+            key = _Suspicion(server, self._cable(server, seen))
             if found := self._fault(key.cable, seen):
                 before, _ = self._suspected.get(key, (None, 0.0))
                 self._suspected[key] = check.number, state.ledger.uptime_s
@@ -117,7 +130,7 @@ class LinkWatch:
         rates = [ledger.link_gbps.get(link, ledger.cluster.link_gbps[link]) for link in links]
         if not (rates and all(rates) and seen.blocked):
             return None
-        others = self.other.gbps(self._servers_below(cable))
+        others = self._other.gbps(self._servers_below(cable))
         other_use = sum(load / rate for load, rate in zip(others, rates, strict=False))
         # A full queue drops no greater share of the packets than other traffic has of the load.
         if seen.lost >= max(LEAST_LOST, other_use / (SLOW + other_use)):

@@ -1,38 +1,59 @@
-"""What servers send and receive beside their jobs' flows. Every replica keeps a copy.
+"""What servers send and receive beside their jobs' flows.
 
-Nothing says where it goes, so all of it may cross any link above the server.
+Nothing says where it goes, so all of it may cross any link above the server. Two collectors keep
+each server's latest report. A replica asks for those below a link only when that is suspected.
 """
 
 from collections.abc import Iterable
 
 from hocket.model.detours import OTHER_TRAFFIC_HOLDS_S
 from hocket.model.messages import OtherTraffic
-from hocket.scheduler.replication.log_follower import LogFollower
-from hocket.scheduler.replication.peers import OtherTrafficSeen, Peers
+from hocket.scheduler.telemetry.parcels import AskTraffic, Beside, Traffic
 
 
 class OtherLoads:
-    def __init__(self, log_follower: LogFollower, peers: Peers) -> None:
-        self._log_follower, self._peers = log_follower, peers
-        self._latest: dict[int, tuple[float, OtherTraffic]] = {}  # by server, with its uptime
-        self._unshared: dict[int, OtherTraffic] = {}
+    """In a collector. It has at most one report for each server."""
 
-    def from_agent(self, server: int, traffic: OtherTraffic) -> None:
-        self._unshared[server] = traffic
-        self.from_peer([(server, traffic)])
+    def __init__(self) -> None:
+        self._latest: dict[int, tuple[float, OtherTraffic]] = {}
 
-    def from_peer(self, seen: Iterable[tuple[int, OtherTraffic]]) -> None:
-        now_s = self._log_follower.state.ledger.uptime_s
-        self._latest |= {server: (now_s, traffic) for server, traffic in seen}
+    def note(self, beside: Beside, now_s: float) -> None:
+        self._latest[beside.server] = now_s, beside.traffic
 
-    def share(self) -> None:
-        if self._unshared:
-            self._peers.broadcast(OtherTrafficSeen(list(self._unshared.items())))
-            self._unshared = {}
+    def answer(self, ask: AskTraffic, holder: int, now_s: float) -> Traffic:
+        known = (
+            (server, *self._latest[server]) for server in ask.servers if server in self._latest
+        )
+        since_s = now_s - OTHER_TRAFFIC_HOLDS_S
+        return Traffic(ask.question, holder, {n: it for n, at_s, it in known if at_s > since_s})
+
+
+class Inquiry:
+    """In a replica: one question to all collectors, and their answers so far."""
+
+    def __init__(self, question: int, asked: Iterable[int]) -> None:
+        self.question = question
+        self._awaited = set(asked)
+        self._has_answers = False
+        self._by_server: dict[int, OtherTraffic] = {}
+
+    @property
+    def is_answered(self) -> bool:
+        """One collector may be missing, since another has the same."""
+        return self._has_answers and len(self._awaited) <= 1
+
+    def note(self, answer: Traffic) -> None:
+        if answer.question == self.question:
+            self._has_answers = True
+            self._awaited.discard(answer.holder)
+            for server, new in answer.by_server.items():
+                self._by_server[server] = max(new, self._by_server.get(server, new), key=_both_ways)
 
     def gbps(self, servers: Iterable[int]) -> tuple[float, float]:
         """Up from these servers, and down to them."""
-        since_s = self._log_follower.state.ledger.uptime_s - OTHER_TRAFFIC_HOLDS_S
-        known = filter(None, map(self._latest.get, servers))
-        fresh = [traffic for told_s, traffic in known if told_s > since_s]
-        return sum(it.sent_gbps for it in fresh), sum(it.received_gbps for it in fresh)
+        known = list(filter(None, map(self._by_server.get, servers)))
+        return sum(it.sent_gbps for it in known), sum(it.received_gbps for it in known)
+
+
+def _both_ways(traffic: OtherTraffic) -> float:
+    return traffic.sent_gbps + traffic.received_gbps

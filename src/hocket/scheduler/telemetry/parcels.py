@@ -5,7 +5,7 @@ from typing import Annotated, NamedTuple
 from msgspec import Meta, Struct, msgpack
 from msgspec.structs import astuple
 
-from hocket.model.messages import Measurement
+from hocket.model.messages import Measurement, OtherTraffic
 from hocket.model.use import TaskUse
 from hocket.scheduler.telemetry.stragglers import LastingLag, Stragglers
 
@@ -108,6 +108,11 @@ class Used(_Item, frozen=True):
     use: TaskUse
 
 
+class Beside(_Item, frozen=True):
+    server: int
+    traffic: OtherTraffic
+
+
 class Gone(_Item, frozen=True):
     """Tasks that use nothing any more."""
 
@@ -155,8 +160,20 @@ class Answer(_Item, frozen=True):
     samples: bytes
 
 
-ToCollector = Part | Merged | Used | Gone | Handed | Poll | Ask
-ToReplica = News | Answer
+class AskTraffic(_Item, frozen=True):
+    replica: int
+    question: int
+    servers: list[int]
+
+
+class Traffic(_Item, frozen=True):
+    question: int
+    holder: int
+    by_server: dict[int, OtherTraffic]
+
+
+ToCollector = Part | Merged | Used | Beside | Gone | Handed | Poll | Ask | AskTraffic
+ToReplica = News | Answer | Traffic
 TO_COLLECTOR: "msgpack.Decoder[list[ToCollector]]" = msgpack.Decoder(list[ToCollector])
 TO_REPLICA: "msgpack.Decoder[ToReplica]" = msgpack.Decoder(ToReplica)
 

@@ -11,6 +11,7 @@ from msgspec import msgpack
 from hocket.model.relays import FIRST_RELAY, Parcel
 from hocket.scheduler.replication.peers import Carried, Peers, Questions
 from hocket.scheduler.telemetry import parcels
+from hocket.scheduler.telemetry.other_traffic import Inquiry
 from hocket.scheduler.telemetry.parcels import Answer, Ask, Member, News, Poll, Summary
 from hocket.scheduler.timeouts import COLLECTOR_ANSWER_S
 from hocket.site.containment import contained
@@ -33,7 +34,11 @@ class _Polled:
 
 class Collectors:
     def __init__(
-        self, peers: Peers, take: Callable[[Summary], None], retract: Callable[[int], bool]
+        self,
+        peers: Peers,
+        take: Callable[[Summary], None],
+        retract: Callable[[int], bool],
+        nonce: int = 0,
     ) -> None:
         """`retract` drops what a life of a collector has said, and says whether there was any."""
         self.proxies: dict[int, Send] = {}  # this replica's. Number 0 keeps tracks
@@ -42,7 +47,8 @@ class Collectors:
         self._take, self._retract = take, retract
         self._polled: dict[int, _Polled] = {}  # by holder
         self._gone: dict[int, int] = {}  # by life, the polls since it was last heard
-        self._questions = Questions[Answer]()
+        self._questions = Questions[Answer](nonce)
+        self._inquiry = Inquiry(nonce, ())
 
     def poll(self, planner: tuple[int, int] | None) -> None:
         me = self._peers.me
@@ -90,12 +96,22 @@ class Collectors:
                     return answer
         return None
 
+    def inquire(self, servers: list[int]) -> Inquiry:
+        """Asks for their other traffic. The inquiry before gets no more answers."""
+        asked = [n for n, known in self._polled.items() if known.unanswered < MOST_UNANSWERED]
+        inquiry = self._inquiry = Inquiry(self._inquiry.question + 1, asked)
+        for holder in asked:
+            self.send(holder, parcels.AskTraffic(self._peers.me, inquiry.question, servers))
+        return inquiry
+
     def _hear(self, parcel: Parcel) -> None:
         item = parcels.TO_REPLICA.decode(parcel.data)
         if isinstance(item, News):
             self._hear_news(item)
-        else:
+        elif isinstance(item, Answer):
             self._questions.answer(item.question, item)
+        else:
+            self._inquiry.note(item)
 
     def _hear_news(self, news: News) -> None:
         holder, life = news.sender

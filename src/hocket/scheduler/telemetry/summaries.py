@@ -20,9 +20,14 @@ from hocket.scheduler.telemetry.uses import JobUses
 
 class Summaries:
     def __init__(
-        self, log_follower: LogFollower, peers: Peers, loops: LoopTelemetry, uses: JobUses
+        self,
+        log_follower: LogFollower,
+        peers: Peers,
+        loops: LoopTelemetry,
+        uses: JobUses,
+        nonce: int = 0,
     ) -> None:
-        self.collectors = Collectors(peers, self._take, self._retract)
+        self.collectors = Collectors(peers, self._take, self._retract, nonce)
         self._log_follower = log_follower
         self._loops, self._uses = loops, uses
         self._by_job: dict[str, Summary] = {}

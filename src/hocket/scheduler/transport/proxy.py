@@ -86,7 +86,7 @@ class _Caller(_Splice):
         self._limiter = self._limiter_of(credential)
         onward: asyncio.Transport = self._other
         if credential and credential.identity.role == "server" and self._port == "agents":
-            inlet = self._inlets[self._number] = self._collector.inlet()
+            inlet = self._inlets[self._number] = self._collector.inlet(credential.identity.number)
             onward = Sieve(credential.identity, onward, inlet)
         self._limiter.join(self._own, onward)
 

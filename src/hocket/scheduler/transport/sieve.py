@@ -2,21 +2,27 @@
 
 import asyncio
 import logging
+from typing import get_args
+
+from msgspec import msgpack
 
 from hocket.model.formats import AGENT_PROTOCOL, Decoder
 from hocket.model.frames import HEADER_BYTES, FrameError, FrameReader
-from hocket.model.messages import MAX_FROM_AGENT_BYTES, Telemetry, Uses
+from hocket.model.messages import MAX_FROM_AGENT_BYTES
 from hocket.scheduler.telemetry.inlet import Inlet, Measures
 from hocket.site.identity import Identity
 
 logger = logging.getLogger(__name__)
 
-_OPENINGS = tuple(AGENT_PROTOCOL.encode(empty)[:-1] for empty in (Telemetry(()), Uses(())))
+# Each is a map whose first entry is its tag. The byte before that says how many entries it has.
+_TAGS = tuple(msgpack.encode({"type": kind.__name__})[1:] for kind in get_args(Measures))
+_OPENING = bytes([AGENT_PROTOCOL.version])
 
 
 class _OnlyMeasures(Decoder[Measures | bytes]):
     def decode(self, data: bytes, /) -> Measures | bytes:
-        return super().decode(data) if data.startswith(_OPENINGS) else data
+        is_measured = data.startswith(_OPENING) and data.startswith(_TAGS, 2)
+        return super().decode(data) if is_measured else data
 
 
 _DECODER = _OnlyMeasures(AGENT_PROTOCOL, "the agent's message", Measures)

@@ -9,6 +9,7 @@ from hocket.model.calendar import MOST_RESERVATIONS, Reservation, numbers_in
 from hocket.model.job import LAUNCH_SLACK_S, LEAVING_SLACK_S
 from hocket.scheduler.core.attempts import orders, stop_proposals, vacating
 from hocket.scheduler.core.calendar import changes, choosing
+from hocket.scheduler.core.calendar.approaches import Approaches
 from hocket.scheduler.core.state import calendar, leaving, places
 from hocket.scheduler.core.state.commands import Command, Entry, MakeWay, MendReservation
 from hocket.scheduler.core.state.job import Job
@@ -43,7 +44,9 @@ def call_off_late_launches(state: State) -> None:
             make_way(state, MakeWay(job.id, job.attempt))
 
 
-def due(state: State, agreed_s: float = math.inf) -> Iterator[Command]:
+def due(
+    state: State, agreed_s: float = math.inf, approaches: Approaches | None = None
+) -> Iterator[Command]:
     """What the leader proposes, every `LOOK_S`.
 
     Its clock may be ahead, so no job leaves before most clocks say so: `agreed_s` is their date.
@@ -52,10 +55,11 @@ def due(state: State, agreed_s: float = math.inf) -> Iterator[Command]:
     for entry in ledger.calendar:
         if _swaps(state, entry):
             yield MendReservation(entry.name)
-    for job in state.placed() if ledger.calendar else ():
-        may_leave = job.spec.stoppable or job.spec.borrow or job.latest.leaves_by_s
-        if _is_too_late(state, job) or (may_leave and to_leave_for(state, job, date_s)):
-            yield MakeWay(job.id, job.attempt)
+    starting = state.by_state["starting"].values() if ledger.calendar else ()
+    jobs = {job.id: job for job in starting if _is_too_late(state, job)}
+    near = (approaches or Approaches()).near(state, date_s)
+    jobs |= {job.id: job for job in near if to_leave_for(state, job, date_s)}
+    yield from (MakeWay(job.id, job.attempt) for job in jobs.values())
 
 
 def make_way(state: State, command: MakeWay) -> None:

@@ -13,6 +13,7 @@ from hocket.scheduler.core.attempts.sick_servers import sick_to_leave
 from hocket.scheduler.core.attempts.standby import launch_obstacles
 from hocket.scheduler.core.attempts.stop_proposals import why_overdue
 from hocket.scheduler.core.calendar import upkeep
+from hocket.scheduler.core.calendar.approaches import Approaches
 from hocket.scheduler.core.state.commands import (
     AbortGang,
     CallOffStop,
@@ -38,7 +39,9 @@ PATIENCE_S: dict[type[Command], float] = {
 
 
 class Watchdog:
-    def __init__(self) -> None:
+    def __init__(self, approaches: Approaches | None = None) -> None:
+        """Without `approaches` that are told of each entry, it looks at every placed job."""
+        self._approaches = approaches
         self._since_s: dict[Command, float] = {}
         self._looked_s = self._kept_up_s = 0.0
 
@@ -60,7 +63,7 @@ class Watchdog:
         due = list({it.job if isinstance(it, AbortGang) else it: it for it in due}.values())
         if now_s - self._kept_up_s >= upkeep.LOOK_S:
             self._kept_up_s = now_s
-            due += upkeep.due(state, agreed_s)
+            due += upkeep.due(state, agreed_s, self._approaches)
         return due
 
 
