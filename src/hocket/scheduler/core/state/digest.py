@@ -86,7 +86,7 @@ def _changes(old: Image, new: Image) -> Iterator[list[_Change]]:
         for _ in range(0, len(before), COMPARED_A_STEP):
             removed = filterfalse(now.__contains__, islice(keys, COMPARED_A_STEP))
             yield [(key, before[key], None) for key in removed]
-    yield from _changed_jobs(old.jobs.values(), new.jobs.values())
+    yield from _changed_jobs(old.jobs, new.jobs)
 
 
 def _changed_jobs(before: Collection[Job], now: Collection[Job]) -> Iterator[list[_Change]]:

@@ -54,7 +54,7 @@ class IndexCheck:
 class _Rebuilt(State):
     def fill(self, image: Image) -> Iterator[object]:
         yield from map(self.put_server, range(len(image.servers)), image.servers)
-        yield from map(self.put_job, image.jobs.values())
+        yield from map(self.put_job, image.jobs)
 
     def _admit(self, job: Job) -> Job:
         """Shares the record, since a copy of each would double the replica's memory."""

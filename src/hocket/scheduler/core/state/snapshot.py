@@ -106,7 +106,7 @@ class Image:
         self.servers = state.servers.copy()
         self.logins = state.logins.pieces.copy()  # the jobs have their digests
         self.scripts = state.scripts.texts.copy()
-        self.jobs = state.jobs.copy()
+        self.jobs = list(state.jobs.values())
         self.finished = list(state.finished)
 
     def __len__(self) -> int:
@@ -126,7 +126,7 @@ class Image:
             yield _Recipes([RecipeLearned(*names, stats) for names, stats in recipes])
         yield from map(_Logins, map(checksum.add, _slices(self.logins.items())))
         yield from map(_Scripts, map(checksum.add, _slices(self.scripts.items())))
-        yield from map(Jobs, map(checksum.add, _slices(self.jobs.values())))
+        yield from map(Jobs, map(checksum.add, _slices(self.jobs)))
 
 
 def encode(state: State) -> Iterator[bytes]:
