@@ -99,7 +99,7 @@ def _load(loaded: Event) -> None:
     loaded.set()
 
 
-def serve(policy: Policy, requests: BinaryIO, replies: BinaryIO) -> None:
+def serve(policy: Policy, rounds: int, requests: BinaryIO, replies: BinaryIO) -> None:
     host, loaded = PlannerHost(policy), Event()
     if policy.startswith("hocket"):
         warm_up_the_stand_in()  # first, since Numba compiles only one thing at a time
@@ -108,7 +108,7 @@ def serve(policy: Policy, requests: BinaryIO, replies: BinaryIO) -> None:
         tune_memory()
         loaded.set()
     while header := requests.read(4):
-        round_ = msgpack.decode(requests.read(int.from_bytes(header)), type=Round)
+        round_ = msgpack.decode(os.pread(rounds, int.from_bytes(header), 0), type=Round)
         reply = replace(host.play(round_), has_compiled=CodeCache.has_missed)
         replies.write(frame(replace(reply, is_loading=not loaded.is_set())))
         replies.flush()
@@ -119,5 +119,5 @@ if __name__ == "__main__":
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
     pipe = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
-    serve(convert(sys.argv[1], Policy), sys.stdin.buffer, pipe)
+    serve(convert(sys.argv[1], Policy), int(sys.argv[2]), sys.stdin.buffer, pipe)
     os._exit(0)  # an orderly exit would take the compiler apart while the thread uses it

@@ -1,12 +1,16 @@
-"""The planner in a process of its own, so that no search holds up an acknowledgement."""
+"""The planner in a process of its own, so that no search holds up an acknowledgement.
+
+A round is left in a file in memory, and only its length goes down the pipe. A pipe takes little in
+each turn of the event loop, and a briefing has tens of megabytes.
+"""
 
 import asyncio
+import os
 import sys
 
 from msgspec import Struct, msgpack
 
 from hocket.model.cluster import Cluster
-from hocket.model.frames import frame
 from hocket.model.planning import Decision, Fact, PlannerAnswer, Policy
 from hocket.scheduler.timeouts import FIRST_ROUND_S, PLANNER_HUNG_S
 
@@ -40,15 +44,22 @@ class PlannerProcess:
         self._policy = policy
         self._process: asyncio.subprocess.Process | None = None
         self._has_answered = False
+        self._rounds = -1  # the file's descriptor, while there is a process
 
     async def start(self) -> asyncio.subprocess.Process:
         """Starts the process. Loading takes seconds, so a replica does this before it needs it."""
         if self._process is None:
             pipe = asyncio.subprocess.PIPE
-            self._has_answered = False
-            self._process = await asyncio.create_subprocess_exec(
-                sys.executable, "-P", "-m", HOST, self._policy, stdin=pipe, stdout=pipe
-            )
+            self._has_answered, rounds = False, os.memfd_create("rounds")
+            command = sys.executable, "-P", "-m", HOST, self._policy, str(rounds)
+            try:
+                self._process = await asyncio.create_subprocess_exec(
+                    *command, stdin=pipe, stdout=pipe, pass_fds=[rounds]
+                )
+            except BaseException:
+                os.close(rounds)
+                raise
+            self._rounds = rounds
         return self._process
 
     async def play(self, round_: Round) -> PlannerReply:
@@ -59,7 +70,7 @@ class PlannerProcess:
         try:
             process = await self.start()
             async with asyncio.timeout(PLANNER_HUNG_S if self._has_answered else FIRST_ROUND_S):
-                outcome = await _exchange(process, round_)
+                outcome = await _exchange(process, self._rounds, round_)
         except (OSError, EOFError) as error:
             await self.close()
             raise PlannerFailed(
@@ -71,16 +82,17 @@ class PlannerProcess:
     async def close(self) -> None:
         if process := self._process:
             self._process = None
+            os.close(self._rounds)
             if process.returncode is None:
                 process.kill()
             await process.wait()
 
 
-async def _exchange(process: asyncio.subprocess.Process, round_: Round) -> PlannerReply:
+async def _exchange(process: asyncio.subprocess.Process, rounds: int, round_: Round) -> PlannerReply:
     requests, replies = process.stdin, process.stdout
     assert requests and replies
     if requests.is_closing():
         raise EOFError
-    requests.write(frame(round_))
+    requests.write(os.pwrite(rounds, msgpack.encode(round_), 0).to_bytes(4))
     length = int.from_bytes(await replies.readexactly(4))
     return msgpack.decode(await replies.readexactly(length), type=PlannerReply)
