@@ -88,7 +88,9 @@ class PlannerProcess:
             await process.wait()
 
 
-async def _exchange(process: asyncio.subprocess.Process, rounds: int, round_: Round) -> PlannerReply:
+async def _exchange(
+    process: asyncio.subprocess.Process, rounds: int, round_: Round
+) -> PlannerReply:
     requests, replies = process.stdin, process.stdout
     assert requests and replies
     if requests.is_closing():

@@ -43,27 +43,45 @@ class ServerCounters:
     def count(self, server: Server, rack: int, pool: Pool, sign: int) -> None:
         if server.removed:
             return
-        state, busy_slots = server.state, server.busy_slots
+        state = server.state
         own, width = self.of_pool[pool.name], pool.accelerators_per_server
         self.by_state[state] += sign
         self.undersized += sign * server.undersized
-        self.tasks += sign * sum(not task.seat for task in server.tasks)
         self.servers_of_rack[rack] += sign
         self.up_of_rack[rack] += sign * (state == "up")
         self.heard_of_rack[rack] += sign * (server.replica is not None)
         self.slots_of_rack[rack] += sign * width
-        self.busy_slots_of_rack[rack] += sign * busy_slots
         own.by_state[state] += sign
         own.servers_of_rack[rack] += sign
-        own.busy_slots += sign * busy_slots
         if server.usable:
-            own.free_slots += sign * (width - busy_slots)
+            own.free_slots += sign * width
             own.usable_of_rack[rack] += sign
-            own.idle += sign * (not busy_slots)
-            own.idle_of_rack[rack] += sign * (not busy_slots)
+            own.idle += sign
+            own.idle_of_rack[rack] += sign
+        if server.tasks:
+            self._count_tasks(server, rack, own, sign)
         own.with_runtime += sign * bool(server.machine.container_runtime)
         for size, counts in (server.size, own.by_size), (server.found_size, own.by_found_size):
             if size:
                 counts[size] += sign
                 if not counts[size]:
                     del counts[size]
+
+    def recount_tasks(self, old: Server, server: Server, rack: int, pool: Pool) -> None:
+        """For a server that has changed in nothing else."""
+        for each, sign in (old, -1), (server, +1):
+            if each.tasks and not each.removed:
+                self._count_tasks(each, rack, self.of_pool[pool.name], sign)
+
+    def _count_tasks(self, server: Server, rack: int, own: PoolCounters, sign: int) -> None:
+        """What they change in the counts of a server that has none."""
+        slots = 0
+        for task in server.tasks:
+            self.tasks += sign * (not task.seat)
+            slots += sign * len(task.slots)
+        self.busy_slots_of_rack[rack] += slots
+        own.busy_slots += slots
+        if slots and server.usable:
+            own.free_slots -= slots
+            own.idle -= sign
+            own.idle_of_rack[rack] -= sign

@@ -31,6 +31,7 @@ HISTORY_EVENTS = 40
 FREE_EVENTS = 5  # of a job's history; any more count towards its size
 ARRAY_EVENTS = 10  # none of which counts, since an array's size is that of each of its elements
 EVENT_BYTES = 120  # beside its text
+_NO_SERVER = Server(removed=True)
 WHOLE_SHARE_BYTES = 150_000_000  # the jobs of a user who holds more keep only their free events
 
 
@@ -201,18 +202,21 @@ class State:
             self.finished[job.id] = self.finished_of[job.user][job.id] = None
             self._count_finished(job, +1)
             self._count_script(job, -1, +1)
-        if job.latest.rows.gone and job.held_accelerators and not job.latest.partly_released:
-            self.partly_gone.add(job.id)
-        else:
-            self.partly_gone.discard(job.id)
-        bereaved = self.with_lost_peers
-        (bereaved.add if job.latest.lost_peers else bereaved.discard)(job.id)
+        attempt, rows = job.latest, job.latest.rows
         is_first = job.state == "queued" and job.standing and job.standing.first_s is not None
-        (self.firsts.add if is_first and not job.claim else self.firsts.discard)(job.id)
-        (self.hung.add if job.is_hung else self.hung.discard)(job.id)
-        (self.asked_to_stop.add if job.latest.proposal else self.asked_to_stop.discard)(job.id)
-        if job.alarm_s and (old is None or old.alarm_s != job.alarm_s):
-            heapq.heappush(self.alarms, (job.alarm_s, job.id))
+        for index, belongs in (
+            (self.partly_gone, rows.gone and job.held_accelerators and not attempt.partly_released),
+            (self.with_lost_peers, attempt.lost_peers),
+            (self.firsts, is_first and not job.claim),
+            (self.hung, rows.stalled and job.is_hung),
+            (self.asked_to_stop, attempt.proposal),
+        ):
+            if belongs:
+                index.add(job.id)
+            elif index:
+                index.discard(job.id)
+        if (alarm_s := job.alarm_s) and (old is None or old.alarm_s != alarm_s):
+            heapq.heappush(self.alarms, (alarm_s, job.id))
         self._index_holdings(old, job)
         return job
 
@@ -223,6 +227,11 @@ class State:
         self.put_job(job)
 
     def _index_holdings(self, old: Job | None, job: Job) -> None:
+        if old and old.state in PLACED and job.state in PLACED:  # as in most changes
+            was, now = old.latest, job.latest
+            is_whole = not (was.partly_released or now.partly_released)
+            if is_whole and was.placement is now.placement and old.backoff is job.backoff:
+                return
         if more := job.counted_accelerators - (old.counted_accelerators if old else 0):
             (self.borrowed_by if job.spec.borrow else self.held_by)[job.spec.tenant] += more
         if (before := old.claim if old else None) is job.claim:
@@ -252,13 +261,19 @@ class State:
 
     def put_server(self, number: int, server: Server) -> None:
         if number == len(self.servers):
-            self.servers.append(Server(removed=True))
+            self.servers.append(_NO_SERVER)
             self.server_numbers[self.server_name(number)] = number
         self.changes.servers.add(number)
         if (old := self.servers[number]) != server:  # most reports change only a task's row
             self.changes.replaced_servers.setdefault(number, old)
             self.servers[number] = server
-            self._index_server(number, old, server)
+            if replace(old, tasks=server.tasks) == server and not server.sick:  # the usual change
+                cluster = self.ledger.cluster
+                self.counters.recount_tasks(
+                    old, server, cluster.rack_of[number], cluster.pool_of(number)
+                )
+            else:
+                self._index_server(number, old, server)
             if number in self.claims_on:
                 self.changes.claimed.append(number)
 
@@ -267,15 +282,19 @@ class State:
             self.attached[old.replica].discard(number)
         if server.replica is not None:
             self.attached[server.replica].add(number)
+        state = server.state
         for index, belongs in (
             (self.unheard, server.unheard),
-            (self.silent, server.state == "silent"),
-            (self.fenced, server.state == "fenced"),
+            (self.silent, state == "silent"),
+            (self.fenced, state == "fenced"),
             (self.with_power_orders, server.power_orders),
             (self.set_aside, server.set_aside),
             (self.found_slow, server.slow_for),
         ):
-            (index.add if belongs else index.discard)(number)
+            if belongs:
+                index.add(number)
+            elif index:
+                index.discard(number)
         self.orphans.pop(number, None)
         if server.orphans:
             self.orphans[number] = server.orphans
@@ -325,7 +344,8 @@ class State:
 
     def _admit(self, job: Job) -> Job:
         self._count_active(job, +1)
-        self._count_login(job, +1)
+        if job.login:
+            self._count_login(job, +1)
         self._count_script(job, +1, 0)
         if not job.is_element:
             self.by_key[job.user][job.listed_key] = job.id
@@ -402,6 +422,8 @@ class State:
 
 def _stored(job: Job) -> Job:
     """The job with its spec packed unless it is placed. An array's elements share theirs."""
+    if job.state in PLACED and not isinstance(job.stored_spec, bytes):
+        return job
     spec = job.spec
     if not (job.is_placed or spec.array) and job.size_bytes - job.event_bytes <= LARGEST_JOB_BYTES:
         return replace(job, stored_spec=pack(spec)) if job.stored_spec is spec else job
