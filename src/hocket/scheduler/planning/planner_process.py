@@ -13,6 +13,7 @@ from msgspec import Struct, msgpack
 from hocket.model.cluster import Cluster
 from hocket.model.planning import Decision, Fact, PlannerAnswer, Policy
 from hocket.scheduler.timeouts import FIRST_ROUND_S, PLANNER_HUNG_S
+from hocket.site import linux
 
 HOST = "hocket.scheduler.planning.planner_host"  # not imported, so that a replica loads no NumPy
 
@@ -50,7 +51,7 @@ class PlannerProcess:
         """Starts the process. Loading takes seconds, so a replica does this before it needs it."""
         if self._process is None:
             pipe = asyncio.subprocess.PIPE
-            self._has_answered, rounds = False, os.memfd_create("rounds")
+            self._has_answered, rounds = False, linux.memfd_create("rounds")
             command = sys.executable, "-P", "-m", HOST, self._policy, str(rounds)
             try:
                 self._process = await asyncio.create_subprocess_exec(

@@ -202,6 +202,13 @@ class State:
             self.finished[job.id] = self.finished_of[job.user][job.id] = None
             self._count_finished(job, +1)
             self._count_script(job, -1, +1)
+        self._index_marks(job)
+        if (alarm_s := job.alarm_s) and (old is None or old.alarm_s != alarm_s):
+            heapq.heappush(self.alarms, (alarm_s, job.id))
+        self._index_holdings(old, job)
+        return job
+
+    def _index_marks(self, job: Job) -> None:
         attempt, rows = job.latest, job.latest.rows
         is_first = job.state == "queued" and job.standing and job.standing.first_s is not None
         for index, belongs in (
@@ -215,10 +222,6 @@ class State:
                 index.add(job.id)
             elif index:
                 index.discard(job.id)
-        if (alarm_s := job.alarm_s) and (old is None or old.alarm_s != alarm_s):
-            heapq.heappush(self.alarms, (alarm_s, job.id))
-        self._index_holdings(old, job)
-        return job
 
     def put_whole(self, job: Job) -> None:
         """Stores a job that has so far had neither its login nor its script."""
