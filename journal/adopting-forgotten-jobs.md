@@ -84,6 +84,15 @@ A ticket has no environment or script, so at first a job that the backup lacked 
 The job is then held and released like one of the backup. Two refusals are new: its key may have made a second job meanwhile, and a later singleton may not be waiting for it.
 A crash with no restart left still fails it, where a job of the backup is held, since a person may have requeued that.
 
+It costs only the launches that carry it. These are three alternating runs on a busy machine, each the best of seven.
+
+| variables | µs to make a server's orders, without | with | their bytes, without | with |
+| --- | --- | --- | --- | --- |
+| none | 19 to 20 | 23 to 25 | 900 | 1,025 |
+| 100 | 74 to 80 | 87 to 93 | 5,503 | 10,539, most of them once on a connection |
+
+An agent keeps the submissions of its last 2,000 ends in memory and on disk, except for jobs that succeeded on it alone. That is 10 MB at 100 variables, and about 250 MB if every one has the largest size.
+
 ## What is left
 
 - If all the servers that kept a forgotten job's submission are lost, and a ninth is not, the job fails in place of its hold.
