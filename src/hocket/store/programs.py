@@ -22,6 +22,7 @@ HOW_TO_INSTALL = (
 )
 # Settings in the caller's environment, such as ETCD_* or a proxy, must not reach etcd.
 ENVIRONMENT = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {}
+ENVIRONMENT["GOGC"] = "50"  # etcd keeps its latest writes in memory, and Go would double that
 
 
 class Programs(Struct, frozen=True):
