@@ -3,8 +3,9 @@ from msgspec import msgpack
 from hocket.model.job import Profile, Request
 from hocket.model.mesh import mesh_of
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.state.interning import interned, interned_requests
+from hocket.scheduler.core.state.interning import interned
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.planning.columns import interned_requests
 
 
 def test_jobs_stay_equal_and_share_their_words() -> None:

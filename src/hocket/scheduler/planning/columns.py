@@ -1,14 +1,26 @@
-"""Gathers a briefing's plain running trainings into columns, which a planner adopts in one pass."""
+"""Facts by the column, since a briefing has one for each of 100,000 jobs or more."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Hashable, Iterable, Iterator
+from functools import lru_cache
+from itertools import starmap
+from typing import Any
 
+from msgspec.structs import astuple, fields
+
+from hocket.model.job import Request
 from hocket.model.planning import Fact, JobView, RunningJobs
 
 JOBS_A_FACT = 250
+VALUES_KEPT = 8192
+
+_SELDOM_ALIKE = {"name", "number", "submit_s"}
+_WORTH_SHARING = [
+    it.name not in _SELDOM_ALIKE and it.type not in (bool, int) for it in fields(Request)
+]
 
 
 def in_columns(briefing: Iterable[Fact | None]) -> Iterator[Fact | None]:
-    """The same for a new planner. No job comes earlier, so a claim still follows its borrowers."""
+    """Gathers the trainings that only run. None comes earlier, so a claim follows its borrowers."""
     jobs = RunningJobs([], [])
     for fact in briefing:
         if not (isinstance(fact, JobView) and (request := fact.request) and (at := fact.placed)):
@@ -27,3 +39,25 @@ def in_columns(briefing: Iterable[Fact | None]) -> Iterator[Fact | None]:
             yield None
     if jobs.placed:
         yield jobs
+
+
+def interned_requests(requests: Iterable[Request]) -> Iterator[Request]:
+    """Equal requests that share their values with others. A planner keeps one for every job.
+
+    It works on whole columns, so that no line of Python runs for each value.
+    """
+    columns = zip(_WORTH_SHARING, zip(*map(astuple, requests), strict=True), strict=False)
+    shared = (_firsts_equal(column) if is_worth else column for is_worth, column in columns)
+    return starmap(Request, zip(*shared, strict=True))
+
+
+def _firsts_equal(values: tuple[Hashable, ...]) -> Iterable[Hashable]:
+    if values[0] == values[-1] and values.count(values[0]) == len(values):
+        return (_first_equal(values[0]),) * len(values)
+    return map(_first_equal, values)
+
+
+@lru_cache(VALUES_KEPT, typed=True)
+def _first_equal(value: Hashable) -> Any:
+    """The first value seen that equals this one."""
+    return value

@@ -31,8 +31,8 @@ from hocket.model.planning import (
 from hocket.planner.code_cache import CodeCache
 from hocket.planner.cpu.planner import WithCpuJobs
 from hocket.planner.warm import warm_up, warm_up_the_stand_in
-from hocket.scheduler.core.state.interning import interned_requests
 from hocket.scheduler.memory import tune_memory
+from hocket.scheduler.planning.columns import interned_requests
 from hocket.scheduler.planning.planner_process import PlannerReply, Round
 from hocket.scheduler.planning.pools import planner_for
 from hocket.scheduler.timeouts import LOAD_AGAIN_S, REASONS_S

@@ -16,6 +16,7 @@ from hocket.scheduler.timeouts import FIRST_ROUND_S, PLANNER_HUNG_S
 from hocket.site import linux
 
 HOST = "hocket.scheduler.planning.planner_host"  # not imported, so that a replica loads no NumPy
+ONE_THREAD = {"OPENBLAS_NUM_THREADS": "1"}  # or else NumPy starts one for each core, and they spin
 
 
 class Round(Struct, frozen=True):
@@ -55,7 +56,11 @@ class PlannerProcess:
             command = sys.executable, "-P", "-m", HOST, self._policy, str(rounds)
             try:
                 self._process = await asyncio.create_subprocess_exec(
-                    *command, stdin=pipe, stdout=pipe, pass_fds=[rounds]
+                    *command,
+                    stdin=pipe,
+                    stdout=pipe,
+                    pass_fds=[rounds],
+                    env=os.environ | ONE_THREAD,
                 )
             except BaseException:
                 os.close(rounds)

@@ -3,15 +3,12 @@
 The thousands of jobs of a parameter sweep repeat nearly all their arguments and variables.
 """
 
-from collections.abc import Hashable, Iterable, Iterator
 from functools import lru_cache
-from itertools import starmap
-from typing import Any
 
 from msgspec import msgpack
-from msgspec.structs import astuple, fields, replace
+from msgspec.structs import replace
 
-from hocket.model.job import Profile, Request
+from hocket.model.job import Profile
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.job import Job
 
@@ -19,10 +16,6 @@ WORDS_KEPT = 8192
 LONGEST_WORD = 256
 
 _encode, _decode_profile = msgpack.Encoder().encode, msgpack.Decoder(Profile).decode
-_SELDOM_ALIKE = {"name", "number", "submit_s"}
-_WORTH_SHARING = [
-    it.name not in _SELDOM_ALIKE and it.type not in (bool, int) for it in fields(Request)
-]
 
 
 def interned(job: Job) -> Job:
@@ -50,29 +43,13 @@ def _interned_spec(spec: JobSpec) -> JobSpec:
     )
 
 
-def interned_requests(requests: Iterable[Request]) -> Iterator[Request]:
-    """Equal requests that share their values with others. A planner keeps one for every job.
-
-    It works on whole columns, so that no line of Python runs for each value.
-    """
-    columns = zip(_WORTH_SHARING, zip(*map(astuple, requests), strict=True), strict=False)
-    shared = (_firsts_equal(column) if is_worth else column for is_worth, column in columns)
-    return starmap(Request, zip(*shared, strict=True))
-
-
-def _firsts_equal(values: tuple[Hashable, ...]) -> Iterable[Hashable]:
-    if values[0] == values[-1] and values.count(values[0]) == len(values):
-        return (_first_equal(values[0]),) * len(values)
-    return map(_first_equal, values)
-
-
 def _shared(word: str) -> str:
     return _first_word(word) if len(word) <= LONGEST_WORD else word
 
 
 @lru_cache(WORDS_KEPT)
 def _first_word(word: str) -> str:
-    """As `_first_equal`, whose keys are tuples that the garbage collector has to walk."""
+    """Unlike `sys.intern` in Python 3.12, this lets go of what it no longer sees."""
     return word
 
 
@@ -80,12 +57,3 @@ def _first_word(word: str) -> str:
 def _same_profile(encoded: bytes) -> Profile:
     """By its bytes, as a digest goes: 0.0 equals -0.0, but must not take its place."""
     return _decode_profile(encoded)
-
-
-@lru_cache(WORDS_KEPT, typed=True)
-def _first_equal(value: Hashable) -> Any:
-    """The first value seen that equals this one.
-
-    Unlike `sys.intern` in Python 3.12, this lets go of what it no longer sees.
-    """
-    return value
