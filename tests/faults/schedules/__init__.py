@@ -191,6 +191,7 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "relays-and-home": relays.lost_relays_and_home,
     "lost-home": relays.lost_home,
     "dead-server-and-relay": relays.dead_server_and_relay,
+    "samples-and-restarts": relays.samples_and_restarts,
     "relays-and-random": relays.relay_mayhem,
     **{
         f"held-{how}-{victim}": partial(taps.during_a_hold, victim=victim, how=how)

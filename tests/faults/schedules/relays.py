@@ -5,11 +5,14 @@ from collections.abc import Callable, Collection
 from functools import partial
 
 from hocket.relay.agents import JUST_HEARD_S
+from hocket.scheduler.telemetry.tracks import SAMPLES_KEPT
 from hocket.site.identity import Identity
 from tests.faults.network import both_ways
 from tests.faults.rig import Broken, Missed, expect
 from tests.faults.schedules.fencing import NOTICING_S, await_restart, overdue_s, victim
 from tests.faults.schedules.scene import BRIEF, RESIDENT_GANG, TIMEOUTS_S, Scene
+
+HANDED_OVER_S, SAMPLED_WITHIN_S = 3.0, 40.0
 
 
 def _strikes(scene: Scene, relay: int) -> dict[str, Callable[[], None]]:
@@ -159,3 +162,36 @@ def relay_mayhem(scene: Scene) -> None:
             scene.wait(0, 4)
         scene.depose()
         _outlast(scene, range(len(relays)), time.monotonic())
+
+
+def samples_and_restarts(scene: Scene) -> None:
+    """Each relay restarts in turn, and then the leader. A gang's samples must outlast them all."""
+    job, rig, seen_s = scene.run(RESIDENT_GANG)[0].job, scene.rig, set[float]()
+
+    def are_whole(since_s: float) -> bool:
+        answers = [[it.at_s for it in client.loops(job)] for client in rig.clients.of_replica]
+        for times_s in answers:
+            if times_s != sorted(set(times_s)):
+                raise Broken("a job's samples are repeated, or out of order")
+        kept = (seen_s - set(it) if len(it) < SAMPLES_KEPT else () for it in answers)
+        if any(kept) or not all(it and it[-1] > since_s for it in answers):
+            return False
+        seen_s.update(*answers)
+        return True
+
+    expect("the gang's first samples", partial(are_whole, 0.0))
+    with scene.faults.window("no power-offs"):
+        for relay in *range(len(rig.lab.relays)), None:
+            if relay is None:
+                scene.faults.kill_replica(leader := rig.leader(), "scheduler")
+                scene.faults.restart(rig.lab.replicas[leader])
+            else:
+                scene.faults.kill_relay(relay)
+                scene.wait(0, 4)
+                scene.faults.restart(rig.lab.relays[relay])
+            expect("it to be back", lambda: not rig.ailing())
+            scene.wait(HANDED_OVER_S)
+            try:
+                expect("", partial(are_whole, time.time()), SAMPLED_WITHIN_S)
+            except Missed:
+                raise Broken("a restart cost a job its samples, or ended them") from None
