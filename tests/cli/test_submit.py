@@ -11,7 +11,7 @@ from hocket.model.spec import JobSpec
 def test_every_field_of_a_job_has_its_option() -> None:
     set_by_other_options = {"declared", "timing", "tap", "interactive", "batch", "container"}
     set_by_other_options |= {"login_env", "pass_env", "login_digest", "sorted_ranks"}
-    set_by_other_options |= {"min_accelerators", "size_step", "flow_factor"}
+    set_by_other_options |= {"min_accelerators", "size_step", "flow_factor", "part"}
     parameters = inspect.signature(submit).parameters
     assert set(JobSpec.__struct_fields__) - set(parameters) == set_by_other_options
 

@@ -7,7 +7,7 @@ from itertools import product
 
 from hocket.model.api import FINISHED
 from hocket.model.arrays import parse_array
-from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state import elements, parts
 from hocket.scheduler.core.state.attempt import Rows
 from hocket.scheduler.core.state.logins import Logins
 from hocket.scheduler.core.state.scripts import SCRIPT_BYTES, name_in
@@ -67,6 +67,7 @@ def validate(state: State) -> None:
     assert sum(map(len, state.by_state.values())) == len(runnable)
     assert sum(map(len, state.by_key.values())) == len(submitted)
     _validate_waits(state)
+    _validate_sets(state)
     assert state.asked_to_stop == {job.id for job in jobs if job.latest.proposal}
     assert all(state.jobs[job].state in ("starting", "running") for job in state.asked_to_stop)
     assert state.hung == {job.id for job in jobs if job.is_hung}
@@ -113,6 +114,17 @@ def _validate_loans(state: State, held: Counter[tuple[str, bool]]) -> None:
     assert indexed == {(number, job) for (number, _), job in claimed.items()}
     for is_loan, counts in (False, state.held_by), (True, state.borrowed_by):
         assert counts == Counter({name: n for (name, kind), n in held.items() if kind == is_loan})
+
+
+def _validate_sets(state: State) -> None:
+    """No part waits to begin, or runs, beside one that is back in the queue."""
+    for job in state.placed():
+        own = (
+            [it for it in parts.unfinished(state, job) if it.starts_with] if job.starts_with else ()
+        )
+        if job.state != "stopping" and not any(it.restored for it in own):
+            waiting = [it for it in own if not (it.is_placed or it.claim)]
+            assert not waiting, "a set has started in part"
 
 
 def _validate_waits(state: State) -> None:

@@ -6,6 +6,7 @@ from itertools import combinations, permutations
 
 from hocket.model.plan import Placement
 from hocket.model.spec import JobSpec
+from hocket.scheduler.core.state import parts
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
@@ -103,6 +104,8 @@ def sure_room_s(state: State, job: Job, claims: Claims) -> float:
     width, needed = pool.accelerators_per_server, pool.servers_for(job.spec.accelerators)
     if job.spec.min_accelerators:
         needed = pool.servers_for(job.sizes(cluster)[-1])
+    if job.starts_with > 1:  # of a set whose parts all take whole servers of one pool
+        needed = sum(pool.servers_for(it.spec.accelerators) for it in parts.unfinished(state, job))
     segment = job.spec.segment
     rest = [number for number in usable if number not in job.backoff.avoid]
     if job.backoff.avoid and most_together(state, rest, segment) >= needed:

@@ -18,6 +18,7 @@ echo "Name=gpu File=/run/slurm/gpu[0-7] Flags=nvidia_gpu_env" >/run/slurm/gres.c
 # Newer daemons would look for systemd. 22.05 lacks this setting.
 [[ $(slurmd -V) = *" 22.05"* ]] || echo CgroupPlugin=disabled >/run/slurm/cgroup.conf
 export SLURM_CONF=/run/slurm/slurm.conf
+grep -qs hetjob -- *.sbatch && backfill_s=1 || backfill_s=-1 # only that starts a heterogeneous job
 cat >$SLURM_CONF <<END
 ClusterName=real
 SlurmctldHost=login(127.0.0.1)
@@ -35,7 +36,7 @@ DefMemPerCPU=1
 GresTypes=gpu
 SlurmdParameters=config_overrides
 EnforcePartLimits=ALL
-SchedulerParameters=batch_sched_delay=0,sched_interval=1,sched_min_interval=0,bf_interval=-1
+SchedulerParameters=batch_sched_delay=0,sched_interval=1,sched_min_interval=0,bf_interval=$backfill_s
 NodeName=n[1-4] NodeHostname=login NodeAddr=127.0.0.1 Port=[7001-7004] Sockets=1 CoresPerSocket=96 RealMemory=983040 Gres=gpu:8
 PartitionName=gpu Nodes=ALL Default=YES
 END

@@ -81,7 +81,7 @@ def test_a_script_as_people_write_one() -> None:
         ("--ntasks-per-socket=2", "without --ntasks-per-node"),
         ("--begin=tomorrow", "--begin=tomorrow"),
         ("-w gpu01", "cannot honour --nodelist"),
-        ("hetjob", "'hetjob'"),
+        ("hetjob", "hetjob` here; submit the script with sbatch"),
         ("--gres=gpu:1,mps:50", "--gres=gpu:1,mps:50"),
         ("--gres=gpus:1", "--gres=gpus:1"),
         ("--gres=gpu:9", "9 GPUs on a node, and there are 8"),

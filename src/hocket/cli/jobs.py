@@ -12,6 +12,7 @@ import click
 from hocket.cli.log_pages import print_failure, print_log, read_tail
 from hocket.cli.options import ByName, ByState, ByTenant, ByUser, JobId, SiteFolder
 from hocket.cli.output import AsJson, coloured, note, print_fields, print_json, print_table, say
+from hocket.cli.sets import print_parts
 from hocket.cli.signatures import Argument, Option
 from hocket.client import Client
 from hocket.model import size_range, words
@@ -108,6 +109,10 @@ def status(job: JobId, site: SiteFolder = None, as_json: AsJson = False) -> None
         | _stop_fields(detail)
         | _outage_fields(detail)
     )
+    if detail.part:
+        fate = "fail apart" if detail.part.fail_apart else "end together if one fails"
+        click.secho(f"\nParts, which start together and {fate}", bold=True)
+        print_parts(detail)
     click.secho("\nHistory", bold=True)
     for event in detail.history:
         click.echo(f"{_moment(event.at_s)}  {words.printable(event.what)}")
@@ -174,7 +179,7 @@ def _row(job: JobSummary, start_s: float | None) -> list[object]:
     loan += "waits for borrowers to leave" * (job.waits_for == "evictions")
     remark = "; ".join(filter(None, [_elements(job), loan, _unused(job), remark, estimate]))
     asks_for = job.pool, _size(job), job.priority
-    return [job.job, job.name, job.user, _state(job), *asks_for, time_taken(job), remark]
+    return [job.label, job.name, job.user, _state(job), *asks_for, time_taken(job), remark]
 
 
 def _size(job: JobSummary) -> int | str:
@@ -210,7 +215,7 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
     scale = job.accelerators / spec.accelerators if has_range else 1
     silent = [task.server_name for task in job.tasks if task.silent]
     return {
-        "Job": f"{job.job} ({job.name})" if job.name else job.job,
+        "Job": f"{job.label} ({job.name})" if job.name else job.label,
         "State": f"{coloured(job.state)} {when} {time_taken(job)}",
         "Hung": job.hung_since_s
         and f"no loop for {words.duration(time.time() - job.hung_since_s)}",

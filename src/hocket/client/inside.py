@@ -24,6 +24,7 @@ from hocket.client.steps import Step, WaitsOn, merged
 from hocket.client.timeouts import STEP_FORWARD_S, STEP_RETRY_S
 from hocket.model import routes, steps
 from hocket.model.api import Problem
+from hocket.model.batch import OF_A_COMPONENT
 from hocket.model.errors import HocketError
 from hocket.model.messages import MAX_STEP_REPLY_BYTES, StepVerb
 from hocket.model.routes import Gives, Route, Takes
@@ -50,16 +51,21 @@ _VERBS: dict[Route[Any, Any], StepVerb] = {
 _MAKING_TELLER = threading.Lock()
 
 
-def start_step(node_rank: int, spec: steps.StepSpec, waits_on: WaitsOn = lambda _: True) -> Step:
-    """Starts a step on one of this job's servers. It waits for one that is starting or away."""
+def start_step(
+    node_rank: int, spec: steps.StepSpec, waits_on: WaitsOn = lambda _: True, part: int = 0
+) -> Step:
+    """Starts a step on one of this job's servers. It waits for one that is starting or away.
+
+    The script of a heterogeneous job can name another `part`.
+    """
     if steps.KEY_VARIABLE not in os.environ:
         raise HocketError("steps can be started only inside a job with `--process-per job`")
-    shim, attempt = _shim_on(node_rank), int(os.environ["HOCKET_ATTEMPT"])
+    shim, attempt = _shim_on(node_rank, part), int(_of_part("ATTEMPT", part))
     if steps.VISITOR_VARIABLE in os.environ:  # what becomes of its steps is nothing to the job
         return Step(shim.ask, attempt, node_rank, spec.abandoned_after_s).start(spec)
     with _MAKING_TELLER:
         teller = _teller(os.getpid())
-    step = OwnStep(teller, shim.ask, attempt, node_rank, spec.abandoned_after_s)
+    step = OwnStep(teller, shim.ask, attempt, node_rank, spec.abandoned_after_s, part)
     return step.start(spec, waits_on)
 
 
@@ -68,12 +74,16 @@ def _teller(pid: int) -> Teller:
     return Teller(_shim_on(0).tell)
 
 
-def _shim_on(node_rank: int) -> "_Shim":
-    hosts, ports = (os.environ[f"HOCKET_{name}"].split(",") for name in ("ADDRESSES", "PORTS"))
+def _of_part(name: str, part: int) -> str:
+    return os.environ[f"HOCKET_{name}{OF_A_COMPONENT}{part}" if part else f"HOCKET_{name}"]
+
+
+def _shim_on(node_rank: int, part: int = 0) -> "_Shim":
+    hosts, ports = (_of_part(name, part).split(",") for name in ("ADDRESSES", "PORTS"))
     if not 0 <= node_rank < len(hosts):
         raise HocketError(f"this job has no server of node rank {node_rank}")
-    port = int(ports[node_rank]) + steps.PORT_OFFSET if len(hosts) > 1 else None
-    return _Shim(hosts[node_rank], port)
+    port = int(ports[node_rank]) + steps.PORT_OFFSET if len(hosts) > 1 or part else None
+    return _Shim(hosts[node_rank], port, part)
 
 
 class _Steps(list[Step]):
@@ -137,7 +147,7 @@ def _forward(started: _Steps, is_over: threading.Event) -> None:
 def _warn_if_finished(started: list[Step], warning: StepSignal) -> None:
     """The other servers hear that the job has finished only once this process is gone."""
     with suppress(Refused, OutcomeUnknown):
-        elsewhere = [step for step in started if step.node_rank]
+        elsewhere = [step for step in started if step.node_rank and not getattr(step, "part", 0)]
         if elsewhere and _shim_on(0).tell("warned", steps.News("warned")).has_finished:
             for step in elsewhere:
                 _in_thread(partial(_warn_leftover, step, warning))
@@ -164,9 +174,9 @@ def _in_thread(action: Callable[[], None]) -> threading.Thread:
 class _Shim:
     """The connections to one shim, kept open between requests. It is thread-safe."""
 
-    def __init__(self, host: str, port: int | None) -> None:
+    def __init__(self, host: str, port: int | None, part: int = 0) -> None:
         """Without a port, it is reached at the job's Unix socket."""
-        self._host, self._port = host, port
+        self._host, self._port, self._part = host, port, part
         self._idle = Idle[ssl.SSLSocket]()
         self._has_answered = False
 
@@ -191,7 +201,7 @@ class _Shim:
         gives: type[Answer],
         within_s: float,
     ) -> Answer:
-        job, key = os.environ["HOCKET_JOB"], os.environ["HOCKET_KEY"]
+        job, key = _of_part("JOB", self._part), _of_part("KEY", self._part)
         body, for_visitor = Raw(json.encode(given)), steps.VISITOR_VARIABLE in os.environ
         own_rank = int(os.environ.get("HOCKET_SHIM_NODE", 0))
         request = steps.ShimRequest(verb, step, body, job, key, "", for_visitor, own_rank)

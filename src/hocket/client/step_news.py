@@ -85,10 +85,17 @@ class OwnStep(Step):
     """A step whose start and end are told."""
 
     def __init__(
-        self, teller: Teller, ask: Ask, attempt: int, node_rank: int, abandoned_after_s: float
+        self,
+        teller: Teller,
+        ask: Ask,
+        attempt: int,
+        node_rank: int,
+        abandoned_after_s: float,
+        part: int = 0,
     ) -> None:
         super().__init__(self._ask_and_tell, attempt, node_rank, abandoned_after_s)
-        self._teller, self._ask_shim = teller, ask
+        self._teller, self._ask_shim, self.part = teller, ask, part
+        self._told_rank = steps.IN_ANOTHER_PART if part else node_rank
 
     def _ask_and_tell(
         self, route: Route[Takes, Gives], given: Takes, within_s: float, *, step: str
@@ -115,8 +122,8 @@ class OwnStep(Step):
         is_away = isinstance(error, Unavailable | OutcomeUnknown) or steps.SHUT_DOWN in str(error)
         is_gone = isinstance(error, Refused) and error.code in ("conflict", "not_found")
         if is_start and steps.ENDING in str(error):
-            self._teller.cut_short(steps.News("refused", self.node_rank))
+            self._teller.cut_short(steps.News("refused", self._told_rank))
         elif is_away or (is_gone and not is_start):
-            self._teller.cut_short(steps.News("lost", self.node_rank))
+            self._teller.cut_short(steps.News("lost", self._told_rank))
         elif is_start:
             self._teller.over(self.name)

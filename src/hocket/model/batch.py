@@ -20,6 +20,7 @@ GPUS_VARIABLE = "HOCKET_GPUS_PER_NODE"  # how many the job sees on each node, as
 EXPORTED_VARIABLE = "HOCKET_EXPORTED"  # the names of the variables that were submitted
 DEFAULTS_VARIABLE = "HOCKET_DEFAULTS"  # NAME=value words, for what Hocket set for want of a choice
 TORCHRUN_VARIABLE = "HOCKET_TORCHRUN_NAMES"  # those of torchrun's that Hocket gave this process
+OF_A_COMPONENT = "_HET_GROUP_"  # between a variable's name and the index of the part it describes
 
 # Scripts do sums with SLURM_JOB_ID, and Lightning takes its port from the last four digits. So an
 # array's element gets a number, whose end depends on both its array and its index.

@@ -129,6 +129,18 @@ class Spread(Struct, frozen=True, array_like=True, gc=False):
     interfaces: str = ""  # if all servers have the same: Gloo hangs unless the counts agree
 
 
+class PlacedPart(Struct, frozen=True, array_like=True, gc=False):
+    """Where a part of a launch's set is."""
+
+    index: int
+    name: str
+    job: str
+    key: str
+    attempt: int
+    slots: tuple[int, ...]  # whose accelerators it may use
+    peers: tuple[Peer, ...]  # only the first, unless this task's script starts steps there
+
+
 class Launch(Struct, frozen=True, gc=False):
     """One task of one attempt. The agent itself enforces the spec's time limit."""
 
@@ -174,11 +186,19 @@ class Launch(Struct, frozen=True, gc=False):
     ticket: bytes = b""  # sealed; the agent keeps the latest, to show it after a restore
     submission: bytes = b""  # sealed, and kept with that; what the job needs to run again
     tap: Tap | None = None
+    parts: tuple[PlacedPart, ...] = ()  # those of its set that have a place, with its own
 
     @property
     def places(self) -> tuple[int, ...]:
         """What no other task on its server has at the same time."""
         return self.slots or (self.seat,)
+
+    @property
+    def is_reached_from_afar(self) -> bool:
+        """Whether other servers start steps in it, or its shims reach each other."""
+        return len(self.peers) > 1 or bool(
+            self.spec.batch and self.spec.part and self.spec.part.index
+        )
 
     @property
     def is_beside_trainings(self) -> bool:

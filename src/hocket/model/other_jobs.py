@@ -20,6 +20,8 @@ _OWN_COUNT = patterns.lazy(
 
 def may_meet_other_jobs(spec: JobSpec, scripts: Iterable[str] = ()) -> bool:
     """`scripts` has the text of those that it runs, which only its submitter can read."""
+    if spec.part:
+        return True
     env = spec.whole_env
     text = "\n".join([spec.code, *scripts])
     counts = {*_NODES.findall(text), env.get("PET_NNODES", "1")}

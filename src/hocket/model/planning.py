@@ -59,6 +59,13 @@ class Keeping(Struct, frozen=True, gc=False):
     until_s: float
 
 
+class Together(Struct, frozen=True, array_like=True, gc=False):
+    """A waiting job starts only with the other parts of its set. See `planner.sets`."""
+
+    set: str
+    parts: int  # that are to start, with this one
+
+
 class JobView(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     """With only a name, the job is none of the planner's business: it is held or finished."""
 
@@ -70,6 +77,7 @@ class JobView(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     keeping: Keeping | None = None
     in_backoff: bool = False  # it keeps its room and its part of a quota, but may not start yet
     ended: Ended | None = None  # an attempt that has, since the job's last view
+    together: Together | None = None
 
     @property
     def waiting(self) -> Request | None:
@@ -158,6 +166,7 @@ class Start(Struct, frozen=True, tag=True):
     plan: Plan
     profile: Profile | None
     standing: Standing | None = None  # which it keeps if it is handed back
+    others: "tuple[Start, ...]" = ()  # of its set's other parts: all are placed, or none
 
 
 class Replan(Struct, frozen=True, tag=True):
@@ -222,6 +231,8 @@ class Waiting(Struct, frozen=True, tag=True):
     choosy: bool = False  # it excludes most of its pool, so it goes last and is promised nothing
     too_small: int = 0  # servers that have come to lack the cores or memory that it asks for
     closed: int = 0  # servers that the calendar keeps from it for now
+    parts: tuple[str, ...] = ()  # of its set, that are in the queue as one; all this is of those
+    accelerators: int = 0  # that those wait for
 
 
 Source = Literal["measured", "remembered", "declared", "guess"]

@@ -18,6 +18,7 @@ from hocket.model.flow_settings import MOST_FLOWS
 from hocket.model.job import Pattern, Profile
 from hocket.model.launchers import find_launchers
 from hocket.model.mesh import Mesh, mesh_of
+from hocket.model.parts import Part
 
 _NAME = r"^[A-Za-z0-9_][A-Za-z0-9_.@:+=-]*$(?!\n)"
 _TEXT = r"^[^\x00]*$"
@@ -166,6 +167,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     # can wait and begin again, such as a sweep. See journal/loans.md.
     borrow: bool = False  # it counts against no quota, goes last, and is evicted for any other job
     tap: bool = True  # its transfers may be watched, where the site has proved that; see `tap`
+    part: Part | None = None  # of a set of jobs that start together
 
     def __post_init__(self) -> None:
         """Only what is quick, since it runs whenever a spec is decoded or changed."""

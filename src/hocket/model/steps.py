@@ -29,6 +29,7 @@ KEY_VARIABLE = "HOCKET_STEP_KEY"  # a file with which a job's own processes star
 SOCKET_VARIABLE = "HOCKET_STEP_SOCKET"  # at which a job of one server reaches its shim
 VISITOR_VARIABLE = "HOCKET_VISITOR"  # set for what has come into a job from outside
 PORT_OFFSET = 437  # a job of several servers reaches each shim this far above its task's port
+IN_ANOTHER_PART = 1 << 32  # in place of the node rank of a step that was lost
 SHELL = "shell"  # the name of the step that an interactive job's command runs as
 ENDING, SHUT_DOWN = "the job is ending", "its server is being shut down"  # in a shim's refusals
 NO_CONTAINER = "it can have no container"  # likewise

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from hocket.client.logins import login_variables
-from hocket.model.batch import KILL_WAIT_S
+from hocket.model.batch import KILL_WAIT_S, OF_A_COMPONENT
 from hocket.model.errors import HocketError
 from hocket.model.pool import Pool, PoolView
 from hocket.model.spec import MOST_PRIORITY, JobSpec, to_spec
@@ -28,6 +28,9 @@ from hocket.slurm.script import check_text, options_of, read_script
 from hocket.slurm.shape import GPU_OPTIONS, gpu_counts, gpu_type, wants_no_gpus
 
 RESTARTS = 3  # what --requeue allows, after servers are lost
+
+_SERVING = "#!/bin/sh\nexec sleep 2147483647\n"  # the script of a component that only serves steps
+_DESCRIBES_IT = re.compile(r"SLURM_(?!SUBMIT_|OPEN_MODE).*|HOCKET_GPUS_PER_NODE")
 
 _AS_THEY_ARE = {
     "account": "tenant",
@@ -106,11 +109,13 @@ def job_fields(
     options: Options,
     pools: Sequence[Pool],
     tell: Tell = lambda _: None,
+    has_components: bool = False,
 ) -> dict[str, Any]:
     """The fields of the `JobSpec`. `command` is the script's name and its arguments."""
     check_text(script)
     fields, allocation = allocation_fields(command, options, pools, tell)
-    check_steps(script, allocation, bool(options.get("container-image")), tell)
+    has_image = bool(options.get("container-image"))
+    check_steps(script, None if has_components else allocation, has_image, tell)
     batch = {
         "script": script,
         "gpus": allocation.gpus[0],
@@ -125,6 +130,37 @@ def job_fields(
     if options.get("error"):
         files["error"] = _file_pattern(options["error"])
     return fields | files | {"batch": batch}
+
+
+def set_fields(
+    script: str, command: Sequence[str], every: Sequence[Options], pools: Sequence[Pool], tell: Tell
+) -> list[dict[str, Any]]:
+    """As `job_fields`, for each component of a job. See `components`."""
+    first = job_fields(script, command, every[0], pools, tell, has_components=len(every) > 1)
+    if len(every) == 1:
+        return [first]
+    if any("array" in options for options in every):
+        raise HocketError("a heterogeneous job cannot be an array")
+    parts = [first, *(job_fields(_SERVING, command[:1], it, pools, tell) for it in every[1:])]
+    for index, part in enumerate(parts):
+        own = {name: it for name, it in part["env"].items() if _DESCRIBES_IT.fullmatch(name)}
+        first["login_env"] |= {f"{name}{OF_A_COMPONENT}{index}": it for name, it in own.items()}
+    dependency = ",".join(filter(None, (part.pop("dependency", "") for part in parts)))
+    first |= {"dependency": dependency or None, "hold": any(part["hold"] for part in parts)}
+    first["restarts"] = max(part["restarts"] for part in parts)
+    batches = [part["batch"] for part in parts]
+    again = {
+        "requeue": all(it["requeue"] for it in batches),
+        "only_if_lost": bool(first["restarts"]),
+    }
+    for part in parts:
+        part["batch"] |= again
+    for part in parts[1:]:
+        part |= {"hold": False, "output": None, "error": None, "restarts": first["restarts"]}
+        part |= {"flow_factor": 1, "login_env": {}, "pass_env": []}  # its steps bring their own
+        if (notice := part["batch"]["notice"]) and notice["to_script"]:
+            part["batch"]["notice"] = None
+    return parts
 
 
 def _file_pattern(text: str) -> str:

@@ -91,4 +91,6 @@ def overridden(earlier: Options, later: Options) -> Options:
 
 def check_one_component(words: Sequence[str]) -> None:
     if ":" in words:
-        raise cannot_honour("`:` between commands", "it has no heterogeneous jobs or steps")
+        raise cannot_honour(
+            "`:` between commands", "that works only in the script of a heterogeneous job"
+        )

@@ -19,9 +19,12 @@ _KNOWN_OPTION = patterns.lazy(r"--[\w-]+=|-\w")
 
 
 def check_steps(
-    script: str, allocation: Allocation, has_image: bool, tell: Callable[[str], object]
+    script: str, allocation: Allocation | None, has_image: bool, tell: Callable[[str], object]
 ) -> None:
-    """Refuses a script that is sure to run a step that srun refuses, and warns if it only may."""
+    """Refuses a script that is sure to run a step that srun refuses, and warns if it only may.
+
+    A heterogeneous job has no one allocation, so only its first options are checked.
+    """
     if not _can_be_read(script):
         return
     for line, words, is_sure in commands_of(script):
@@ -72,8 +75,12 @@ def _known_options(words: list[str]) -> tuple[Options, list[str]]:
     return SRUN.parse([*words[: doubts[0]], UNKNOWN] if doubts else words)
 
 
-def _check(words: list[str], allocation: Allocation) -> None:
+def _check(words: list[str], allocation: Allocation | None) -> None:
     options, command = _known_options(words)
+    if not allocation:
+        return
+    if options.get("het-group", "0") not in ("0", UNKNOWN):
+        raise HocketError("--het-group works only in the script of a heterogeneous job")
     check_one_component(command)
     if command[:1] == [UNKNOWN] or not command:  # later options may override these
         return

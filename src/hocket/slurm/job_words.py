@@ -131,6 +131,12 @@ def array_id(job: JobSummary) -> str:
     return job.job.partition("_")[0]
 
 
+def of_its_set(job: JobSummary) -> dict[str, object]:
+    if not job.part:
+        return {}
+    return {"HetJobId": job.part.first(job.job), "HetJobOffset": job.part.index}
+
+
 def resources(job: JobSummary) -> str:
     if not job.accelerators:
         return f"cpu={job.cpu_cores},node={job.servers}"

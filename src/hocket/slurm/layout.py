@@ -51,6 +51,7 @@ class Task(NamedTuple):
     host: str
     variables: dict[str, str]
     claims: tuple[str, ...] = ()  # the GPUs there whose locks its srun holds
+    part: int = 0  # of a heterogeneous job, in which `node_rank` counts
 
     def pattern_values(self) -> dict[str, object]:
         known = ChainMap(self.variables, os.environ)
@@ -80,6 +81,7 @@ def lay_out(
     has_input: bool,
     only_first: bool = False,
     command: Sequence[str] = (),
+    part: int = 0,
 ) -> list[Task]:
     """The step's tasks, node by node. `shared` is the file that the job's sruns all open.
 
@@ -102,7 +104,7 @@ def lay_out(
     asked = _inherited(options, len(candidates), len(hosts)) | options
     shape = shape_of(asked, width, len(candidates), counts)
     says_where = bool(listed) or "relative" in options
-    shares = Shares(shared, _wholes(len(hosts), width), spreads=not says_where)
+    shares = Shares(shared, _wholes(len(hosts), width), not says_where, part)
     _check(options, asked, shape, len(candidates))
     shape, taken = _place(options, asked, shape, candidates, shares, width, has_input)
     step_hosts = [hosts[node] for node in taken]
@@ -140,7 +142,7 @@ def lay_out(
                 TASK_GPUS_VARIABLE: ",".join(map(str, own)),
             }
             of_node.pop("PET_RDZV_CONF", None)  # only one process can be the host
-            tasks.append(Task(rank, node, hosts[node], variables, claims))
+            tasks.append(Task(rank, node, hosts[node], variables, claims, part))
     if {"RANK", "LOCAL_RANK"} & {*given_by_hocket()}:
         inherited, _, assigned = exported(options.get("export", "ALL"), own_variables())
         chosen = inherited.keys() | assigned.keys()
@@ -150,6 +152,30 @@ def lay_out(
             defaults = _as_a_job(task, first, shape, port) | (_ALONE if only_first else {})
             task.variables.update({name: defaults[name] for name in defaults.keys() - chosen})
     return tasks
+
+
+def as_one_step(parts: list[list[Task]]) -> list[list[Task]]:
+    """The tasks of a heterogeneous step, numbered on through its components."""
+    if len(parts) == 1:
+        return parts
+    by_node = Counter((task.part, task.node_rank, task.host) for own in parts for task in own)
+    hosts, counts = [host for _, _, host in by_node], list(by_node.values())
+    common = _sizes(counts, hosts, int(parts[0][0].variables["SLURM_STEP_ID"]))
+    common["SLURM_JOB_NUM_NODES"] = str(len(hosts))
+    common |= dict.fromkeys(["SLURM_JOB_NODELIST", "SLURM_NODELIST"], hostlist.compress(hosts))
+    node_ids, joined = {node: str(n) for n, node in enumerate(by_node)}, list[list[Task]]()
+
+    def renumbered(task: Task, before: int) -> Task:
+        own = {name: it for name, it in task.variables.items() if not name.startswith("PET_")}
+        own["SLURM_GTIDS"] = ",".join(str(int(it) + before) for it in own["SLURM_GTIDS"].split(","))
+        own["SLURM_NODEID"] = node_ids[task.part, task.node_rank, task.host]
+        own["SLURM_PROCID"] = str(rank := task.rank + before)
+        return task._replace(rank=rank, variables=own | common)
+
+    for own in parts:
+        before = sum(map(len, joined))
+        joined.append([renumbered(task, before) for task in own])
+    return joined
 
 
 def _slots() -> list[str]:
@@ -313,20 +339,25 @@ def _as_a_job(task: Task, first: Task, shape: Shape, port: str) -> dict[str, str
     return {name: str(value) for name, value in variables.items()}
 
 
+def _sizes(tasks: list[int], hosts: list[str], step: int) -> dict[str, str]:
+    variables = {
+        **dict.fromkeys(["SLURM_STEP_ID", "SLURM_STEPID"], step),
+        **dict.fromkeys(["SLURM_NTASKS", "SLURM_NPROCS", "SLURM_STEP_NUM_TASKS"], sum(tasks)),
+        **dict.fromkeys(["SLURM_NNODES", "SLURM_STEP_NUM_NODES"], len(hosts)),
+        **dict.fromkeys(["SLURM_TASKS_PER_NODE", "SLURM_STEP_TASKS_PER_NODE"], in_short(tasks)),
+        "SLURM_STEP_NODELIST": hostlist.compress(hosts),
+    }
+    return {name: str(value) for name, value in variables.items()}
+
+
 def _variables(options: Options, shape: Shape, hosts: list[str], step: int) -> dict[str, str]:
     first = job_servers.listed("HOCKET_ADDRESSES")[0]
     variables = {
-        **dict.fromkeys(["SLURM_STEP_ID", "SLURM_STEPID"], step),
-        **dict.fromkeys(["SLURM_NTASKS", "SLURM_NPROCS", "SLURM_STEP_NUM_TASKS"], sum(shape.tasks)),
-        **dict.fromkeys(["SLURM_NNODES", "SLURM_STEP_NUM_NODES"], len(hosts)),
-        **dict.fromkeys(
-            ["SLURM_TASKS_PER_NODE", "SLURM_STEP_TASKS_PER_NODE"], in_short(shape.tasks)
-        ),
+        **_sizes(shape.tasks, hosts, step),
         "SLURM_NTASKS_PER_NODE": max(shape.tasks),
         "SLURM_CPUS_PER_TASK": number(options, "cpus-per-task"),
         "SLURM_JOB_NAME": options.get("job-name"),
         **dict.fromkeys(["SLURM_LAUNCH_NODE_IPADDR", "SLURM_SRUN_COMM_HOST"], first),
-        "SLURM_STEP_NODELIST": hostlist.compress(hosts),
     }
     if "preserve-env" in options:
         for name in "SLURM_NTASKS", "SLURM_NPROCS", "SLURM_NNODES", "SLURM_TASKS_PER_NODE":

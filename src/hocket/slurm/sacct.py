@@ -31,7 +31,7 @@ _WIDTHS = {  # a negative one is of a column that is set to the left
     "Reason": 22,
 }
 _FIELDS: dict[str, Callable[[JobSummary], object]] = {
-    "JobID": lambda job: job.job,
+    "JobID": lambda job: job.label,
     "JobIDRaw": lambda job: job.job,
     "JobName": words.name,
     "User": lambda job: job.user,

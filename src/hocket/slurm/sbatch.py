@@ -12,15 +12,20 @@ from hocket.model.api import JobQuery, JobSummary
 from hocket.model.errors import HocketError
 from hocket.model.spec import to_spec
 from hocket.model.trap_notice import trap_notice
-from hocket.slurm.batch import job_fields, tell_if_no_gpu
-from hocket.slurm.commands import SBATCH, check_one_component
-from hocket.slurm.script import options_of, read_script
+from hocket.slurm.batch import set_fields, tell_if_no_gpu
+from hocket.slurm.commands import SBATCH
+from hocket.slurm.options import Options
+from hocket.slurm.script import components_of, read_script
 from hocket.slurm.selection import JOBS_A_PAGE
+
+_OF_THE_COMMAND = {"wrap", "quiet", "parsable", "wait"}  # in whichever component they are given
 
 
 def sbatch(arguments: Sequence[str]) -> int:
-    given, command = SBATCH.parse(arguments)
-    check_one_component(command[:1])
+    every_given, command = _parse(arguments)
+    given = {
+        name: it for each in every_given for name, it in each.items() if name in _OF_THE_COMMAND
+    }
     if "wrap" in given:
         if command:
             raise HocketError(
@@ -31,7 +36,8 @@ def sbatch(arguments: Sequence[str]) -> int:
         script = read_script(Path(command[0]))
     else:
         script, command = read_script(0), ["sbatch"]
-    options = options_of(script, given)
+    every = components_of(script, every_given)
+    options = every[0] | {name: "" for it in every for name in _OF_THE_COMMAND & it.keys()}
 
     def tell(text: str) -> None:
         if "quiet" not in options:
@@ -40,10 +46,10 @@ def sbatch(arguments: Sequence[str]) -> int:
     with Client.for_site() as client:
         with one_deadline(), naming_the_key():
             pools = client.pools()
-            spec = to_spec(job_fields(script, command, options, pools, tell))
-            answer = client.submit(spec)
+            specs = list(map(to_spec, set_fields(script, command, every, pools, tell)))
+            spec, answer = specs[0], client.submit_set(specs)
         with submitted(job := answer.job):
-            tell_if_no_gpu(spec.accelerators, options, pools, tell)
+            tell_if_no_gpu(sum(it.accelerators for it in specs), options, pools, tell)
             if answer.notice:
                 tell(answer.notice)
             if "parsable" not in options and (warning := trap_notice(spec)):
@@ -53,6 +59,16 @@ def sbatch(arguments: Sequence[str]) -> int:
             if "wait" in options and (ended := client.wait(job)).state != "succeeded":
                 return _highest_code(client, ended) or 1
     return 0
+
+
+def _parse(arguments: Sequence[str]) -> tuple[list[Options], list[str]]:
+    """Each component's options, between which stands a colon, and the words after them."""
+    options, rest = SBATCH.parse(arguments)
+    every = [options]
+    while rest[:1] == [":"]:
+        options, rest = SBATCH.parse(rest[1:])
+        every.append(options)
+    return every, rest
 
 
 def _highest_code(client: Client, job: JobSummary) -> int:

@@ -2,7 +2,8 @@
 
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import zip_longest
 from pathlib import Path
 
 from hocket.client.logins import NOT_TEXT
@@ -11,11 +12,13 @@ from hocket.model.batch import MOST_SCRIPT_LETTERS
 from hocket.model.errors import HocketError
 from hocket.slurm import pyxis
 from hocket.slurm.commands import SBATCH, overridden
+from hocket.slurm.components import after
 from hocket.slurm.options import Options, cannot_honour, opposite
 
 SUFFIXES = ".sbatch", ".slurm"
 
 _DIRECTIVE = patterns.lazy(r"#SBATCH|#SLURM(?=\s+-)")
+_NEXT_COMPONENT = re.compile(r"(?i)\s+(het|pack)job\s*(#.*)?")
 _OF_ANOTHER_SCHEDULER = patterns.lazy(r"#(PBS|BSUB)(?=\s+-)")
 _WORD = patterns.lazy(r"""\s*((?:\\.?|"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|[^\s"'#\\])+)""")
 _QUOTING = patterns.lazy(r"""\\(.?)|"((?:\\.|[^"\\])*)"|'((?:\\.|[^'\\])*)'""")
@@ -54,8 +57,29 @@ def check_text(script: str) -> None:
 
 def options_of(script: str, given: Options) -> Options:
     """The #SBATCH lines' options, overridden by the SBATCH_ variables, and then by those given."""
+    first, *others = components_of(script, [given])
+    if others:
+        raise cannot_honour("`#SBATCH hetjob` here", "submit the script with sbatch")
+    return first
+
+
+def components_of(script: str, given: Sequence[Options]) -> list[Options]:
+    """Likewise for each component of a heterogeneous job."""
+    lines: list[list[tuple[int, str]]] = [[]]
+    for line in _directives(script):
+        lines.append([]) if _NEXT_COMPONENT.fullmatch(line[1]) else lines[-1].append(line)
+    found: list[Options] = []
+    for own, outside in zip_longest(lines, given):
+        options = _options_in(script, own or (), outside or {}, is_first=not found)
+        found.append(after(found[-1], options) if found else options)
+    return found
+
+
+def _options_in(
+    script: str, lines: Iterable[tuple[int, str]], given: Options, is_first: bool
+) -> Options:
     options: Options = {}
-    for line_number, line in _directives(script):
+    for line_number, line in lines:
         try:
             found, others = SBATCH.parse(_words(line))
             if others:
@@ -67,7 +91,8 @@ def options_of(script: str, given: Options) -> Options:
         again = found.keys() & options.keys() & {*pyxis.REPEATABLE}
         options |= found | {name: f"{options[name]},{found[name]}" for name in again}
     outside = overridden(SBATCH.from_variables(os.environ, given, weaker=options), given)
-    if not (options or "ignore-pbs" in outside) and any(_directives(script, _OF_ANOTHER_SCHEDULER)):
+    is_bare = is_first and not (options or "ignore-pbs" in outside)
+    if is_bare and any(_directives(script, _OF_ANOTHER_SCHEDULER)):
         raise cannot_honour("#PBS and #BSUB lines", "write #SBATCH lines, or give --ignore-pbs")
     return overridden(options, outside)
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from hocket.client import Client, Refused
 from hocket.model import hostlist, routes
-from hocket.model.api import PENDING, STATES_NAMED, JobQuery, JobSummary
+from hocket.model.api import PENDING, STATES_NAMED, JobDetail, JobQuery, JobSummary
 from hocket.model.arrays import element_id, id_order, parse_array, split_id
 from hocket.model.batch import CLUSTER_NAME
 from hocket.model.errors import HocketError
@@ -92,8 +92,10 @@ def selected_rows(client: Client, options: Options) -> list[JobSummary]:
     wanted, found = _wanted(client, options, ()), list[JobSummary]()
     query = RowQuery(pending=wanted.get("states") == ["PENDING"])
     if "jobs" in wanted:
-        for job in _statuses(client, job_ids([options["jobs"]])):
-            found += _rows(client, replace(query, job=int(job.job))) if job.array else [job]
+        for job in _statuses(client, named := job_ids([options["jobs"]])):
+            own = _parts(job, named) or [job]
+            found += _rows(client, replace(query, job=int(job.job))) if job.array else own
+        found = list({job.job: job for job in found}.values())  # a part may be named twice
     else:
         anyone: list[str | None] = [None]
         for user, name in product(wanted.get("user", anyone), set(wanted.get("name", anyone))):
@@ -187,8 +189,8 @@ def _with_ids(client: Client, ids: Sequence[str], query: JobQuery) -> Iterator[J
     named = set(ids)
     for job in _statuses(client, ids):
         try:
-            jobs = _elements(client, job, query)
-            yield from (each for each in jobs if job.job in named or each.job in named)
+            jobs = _parts(job, named) or _elements(client, job, query)
+            yield from (each for each in jobs if named & {job.job, each.job, each.label})
         except Refused as refusal:
             if refusal.code != "not_found":
                 raise
@@ -203,6 +205,12 @@ def _statuses(client: Client, ids: Sequence[str]) -> Iterator[JobSummary]:
         except Refused as refusal:
             if refusal.code != "not_found":
                 raise
+
+
+def _parts(job: JobSummary, named: Collection[str]) -> Sequence[JobSummary]:
+    """The number of a set's first part stands for them all."""
+    is_a_set = job.part and not job.part.index and job.job in named
+    return job.parts if is_a_set and isinstance(job, JobDetail) else ()
 
 
 def _elements(client: Client, job: JobSummary, query: JobQuery) -> Iterator[JobSummary]:

@@ -17,6 +17,7 @@ from hocket.slurm.streams import say
 LOOK_AGAIN_S = 0.5
 MOST_OF_A_KIND = 1 << 12
 _LONGEST_GAP = 8
+_BYTES_A_PART = 1 << 40
 _FIRST_NODES = 32  # their bytes must not move: a running srun holds its locks across an upgrade
 
 Taken = dict[int, list[int]]  # by node rank, the GPUs' places among the job's
@@ -32,14 +33,18 @@ class Share(NamedTuple):
 
 
 class Shares:
-    def __init__(self, file: BinaryIO, wholes: Sequence[Share], spreads: bool = True) -> None:
+    def __init__(
+        self, file: BinaryIO, wholes: Sequence[Share], spreads: bool = True, part: int = 0
+    ) -> None:
         """The locks last until the file is closed. `wholes` is what the job has on each node.
 
-        Unless it `spreads`, a step takes the first nodes that can hold it, however busy.
+        Unless it `spreads`, a step takes the first nodes that can hold it, however busy. A step in
+        several parts of a heterogeneous job must take its shares in the order of those.
         """
         self._file = file
         self._wholes = wholes
         self._spreads = spreads
+        self._first = 1 + part * _BYTES_A_PART
 
     def take(self, candidates: Sequence[int], needs: Sequence[Share]) -> Taken | None:
         """Meets each need on another of these nodes, or else takes nothing at all."""
@@ -55,8 +60,8 @@ class Shares:
                 if len(taken) == len(needs):
                     fcntl.lockf(self._file, fcntl.LOCK_UN, 1, 0)
                     return taken
-            fcntl.lockf(self._file, fcntl.LOCK_UN, 0, 1)
-        fcntl.lockf(self._file, fcntl.LOCK_UN)
+            fcntl.lockf(self._file, fcntl.LOCK_UN, 0, self._first)
+        fcntl.lockf(self._file, fcntl.LOCK_UN, 1, 0)
         return None
 
     def wait_for(self, candidates: Sequence[int], *choices: Sequence[Share]) -> Taken:
@@ -113,8 +118,8 @@ class Shares:
         """
         units, place = len(Share._fields) * MOST_OF_A_KIND, kind * MOST_OF_A_KIND + unit
         if node < _FIRST_NODES:
-            return 1 + node * units + place
-        return 1 + _FIRST_NODES * units + place * len(self._wholes) + node
+            return self._first + node * units + place
+        return self._first + _FIRST_NODES * units + place * len(self._wholes) + node
 
     def _lock(self, byte: int) -> bool:
         try:

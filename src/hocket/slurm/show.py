@@ -82,7 +82,10 @@ def _job(job: JobDetail, row: str) -> Record:
         return str(PurePosixPath(spec.workdir or "", path)) if path else ""
 
     return [
-        {"JobId": job.job if row == job.job else array, **of_array, "JobName": job.name},
+        {"JobId": job.job if row == job.job else array, **of_array}
+        | words.of_its_set(job)
+        | {"JobName": job.name},
+        {"HetJobIdSet": f"{job.parts[0].job}-{job.parts[-1].job}"} if job.parts else {},
         {"UserId": job.user, "Account": job.tenant, "Priority": job.priority, "QOS": job.qos},
         {"JobState": words.state(job), "Reason": words.reason(job)}
         | {"Dependency": spec.dependency if job.awaits else "(null)"},

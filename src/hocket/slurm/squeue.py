@@ -110,7 +110,13 @@ def _fields(estimates: Mapping[str, float]) -> list[Field[JobSummary]]:
         return f"({words.reason(job)})" if job.state in PENDING else job.nodes
 
     return [
-        Field("i", "JobArrayID", "JOBID", lambda job: job.job),
+        Field("i", "JobArrayID", "JOBID", lambda job: job.label),
+        Field(
+            "", "HetJobID", "HET_JOB_ID", lambda job: words.of_its_set(job).get("HetJobId", "N/A")
+        ),
+        Field(
+            "", "HetJobOffset", "HET_JOB_OFFSET", lambda job: job.part.index if job.part else "N/A"
+        ),
         Field("A", "JobID", "JOBID", lambda job: job.job.partition("_[")[0]),
         Field("F", "ArrayJobID", "ARRAY_JOB_ID", words.array_id),
         Field("K", "ArrayTaskID", "ARRAY_TASK_ID", _index),

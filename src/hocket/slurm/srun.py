@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cache
 from pathlib import Path
+from typing import BinaryIO, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -36,11 +37,11 @@ from hocket.model.errors import HocketError
 from hocket.model.flow_settings import FOR_STEPS_VARIABLE, GIVEN_VARIABLE, assigned_in
 from hocket.model.spec import in_words
 from hocket.model.steps import NO_CONTAINER, StepContainer, StepSignal
-from hocket.slurm import pyxis
-from hocket.slurm.commands import SRUN, check_one_component
-from hocket.slurm.deputy import become_caller
+from hocket.slurm import components, pyxis
+from hocket.slurm.commands import SRUN
+from hocket.slurm.deputy import Caller, become_caller
 from hocket.slurm.environment import exported, job_named, umask_variable
-from hocket.slurm.layout import Task, lay_out, with_variables
+from hocket.slurm.layout import Task, as_one_step, lay_out, with_variables
 from hocket.slurm.options import Options, cannot_honour, number, time_limit_s
 from hocket.slurm.shares import LOOK_AGAIN_S
 from hocket.slurm.streams import Streams, say
@@ -48,6 +49,15 @@ from hocket.slurm.task_input import pass_input, passes_input
 
 STARTS_AT_ONCE = 32
 WITHOUT_PEERS_S = 10.0  # for tasks to end by themselves, once another has failed to start
+
+
+class _Piece(NamedTuple):
+    """What a step runs in one component of its job. Most jobs have only one."""
+
+    options: Options
+    wanted: StepSpec
+    tasks: list[Task]
+    streams: Streams
 
 
 def srun(arguments: Sequence[str]) -> int:
@@ -62,29 +72,45 @@ def srun(arguments: Sequence[str]) -> int:
         caller = become_caller(SRUN.parse(arguments := arguments[1:])[0])
     with Path(os.environ[STEPS_VARIABLE]).open("ab", buffering=0) as shared, ExitStack() as tidying:
         with failing_the_job():
-            options, command = _read(arguments)
-            variables = _step_variables(options)  # before `Streams` raises its limits
-            wanted = StepSpec(tuple(command), variables, container=_container(options))
-            has_input = caller.has_input if caller else passes_input(options)
-            has_terminal = bool(caller and caller.has_terminal)
-            tasks = lay_out(options, shared, has_input, has_terminal, command)
-            tidying.callback((streams := Streams(options)).remove_marks)
-            for task in tasks:
-                streams.open(task.rank, task.pattern_values())
-            files = streams.variables(tasks[0].pattern_values())
-            wanted = replace(wanted, env=_flows(tasks) | wanted.env | files)
-        if has_terminal:
+            pieces = list(_pieces(arguments, shared, caller, tidying))
+        if caller and caller.has_terminal:
+            options, wanted, tasks, _ = pieces[0]
             return _leave_to_caller(options, wanted, min(tasks, key=lambda task: task.rank))
         try:
-            exit_code = _run(options, replace(wanted, input=has_input), tasks, streams)
+            exit_code = _run(pieces)
         except StepLost:  # its shim will add what it still has
             tidying.pop_all()
             raise
         finally:
-            for task in tasks:
-                streams.finish(task.rank)
-            streams.sync()
-    return exit_code or int(streams.has_lost_stdout)
+            for piece in pieces:
+                for task in piece.tasks:
+                    piece.streams.finish(task.rank)
+                piece.streams.sync()
+    return exit_code or int(any(piece.streams.has_lost_stdout for piece in pieces))
+
+
+def _pieces(
+    arguments: Sequence[str], shared: BinaryIO, caller: Caller | None, tidying: ExitStack
+) -> Iterator[_Piece]:
+    """Waits until the step has its share of the job."""
+    steps, asked, laid_out = components.steps_of(arguments), [], []
+    has_terminal = bool(caller and caller.has_terminal)
+    for part, given, command in steps:  # all before `Streams` raises the limits
+        with components.seen_from(part):
+            options = _read(given, command)
+            has_input = caller.has_input if caller else passes_input(options)
+            laid_out.append(
+                tasks := lay_out(options, shared, has_input, has_terminal, command, part)
+            )
+            variables = ({} if steps[1:] else _flows(tasks)) | _step_variables(options)
+            wanted = StepSpec(tuple(command), variables, input=has_input)
+            asked.append((options, replace(wanted, container=_container(options))))
+    for (options, wanted), tasks in zip(asked, as_one_step(laid_out), strict=True):
+        tidying.callback((streams := Streams(options)).remove_marks)
+        for task in tasks:
+            streams.open(task.rank, task.pattern_values())
+        files = streams.variables(tasks[0].pattern_values())
+        yield _Piece(options, replace(wanted, env=wanted.env | files), tasks, streams)
 
 
 def _leave_to_caller(options: Options, wanted: StepSpec, task: Task) -> int:
@@ -109,10 +135,8 @@ def failing_the_job() -> Iterator[None]:
         raise
 
 
-def _read(arguments: Sequence[str]) -> tuple[Options, list[str]]:
-    """The options and the command. Every value is checked before any task starts."""
-    given, command = SRUN.parse(arguments)
-    check_one_component(command)
+def _read(given: Options, command: list[str]) -> Options:
+    """The options, with those of the variables. Every value is checked before any task starts."""
     if not (command and command[0]):
         raise HocketError("say what to run")
     if given.get("jobid", own := os.environ.get("SLURM_JOB_ID")) != own:
@@ -123,7 +147,7 @@ def _read(arguments: Sequence[str]) -> tuple[Options, list[str]]:
     options = with_variables(given)
     number(options, "wait", 0)
     time_limit_s(options.get("time", "0"))
-    return options, command
+    return options
 
 
 def _flows(tasks: list[Task]) -> dict[str, str]:
@@ -157,11 +181,10 @@ def _container(options: Options) -> StepContainer | None:
         raise HocketError(in_words(error)) from None
 
 
-def _run(options: Options, wanted: StepSpec, tasks: list[Task], streams: Streams) -> int:
+def _run(pieces: list[_Piece]) -> int:
     """Returns the exit code of the first task to fail, whose end need not be heard of first."""
-    # A step gives its input to one process, and Slurm gives it to every task.
-    by_step = itertools.groupby(tasks, lambda task: task.rank if wanted.input else task.node_rank)
-    groups = [list(group) for _, group in by_step]
+    options, piece_of = pieces[0].options, {piece.tasks[0].part: piece for piece in pieces}
+    groups = [list(group) for piece in pieces for _, group in _by_step(piece)]
     kills = options.get("kill-on-bad-exit", "0") != "0"
     wait_s, has_ended = number(options, "wait", 0), False
     first_failed_s, exit_code = math.inf, 0
@@ -171,8 +194,9 @@ def _run(options: Options, wanted: StepSpec, tasks: list[Task], streams: Streams
         before_closing.callback(all_started.wait)
 
         def start(group: list[Task]) -> Step:
+            own, wanted, _, _ = piece_of[group[0].part]
             command, container = list(wanted.command), wanted.container
-            spec = _step_spec(options, command, group, wanted.input, wanted.env, container)
+            spec = _step_spec(own, command, group, wanted.input, wanted.env, container)
             step = _start(group[0], spec, steps.received)
             tasks_of[step] = group
             steps.append(step)
@@ -181,11 +205,11 @@ def _run(options: Options, wanted: StepSpec, tasks: list[Task], streams: Streams
         if limit_s := time_limit_s(options.get("time", "0")):
             _kill_after(limit_s, steps, all_started, "SIGTERM")
             _kill_after(limit_s + KILL_WAIT_S, steps, all_started)
-        if wanted.input:
+        if pieces[0].wanted.input:
             threading.Thread(target=_pass_input, args=[steps, all_started], daemon=True).start()
         # A step that is lost or refused ends the job, and the others may be saving meanwhile.
         for step, event in merged(_as_started(start, groups, all_started), to_the_end=True):
-            task = tasks_of[step][event.process]
+            streams = piece_of[(task := tasks_of[step][event.process]).part].streams
             if isinstance(event, Output):
                 streams.write(task.rank, event.stream, event.data)
                 continue
@@ -204,6 +228,12 @@ def _run(options: Options, wanted: StepSpec, tasks: list[Task], streams: Streams
             if failed_s < first_failed_s:
                 first_failed_s, exit_code = failed_s, event.code
     return exit_code
+
+
+def _by_step(piece: _Piece) -> Iterator[tuple[int, Iterator[Task]]]:
+    """A step gives its input to one process, and Slurm gives it to every task."""
+    has_input = piece.wanted.input
+    return itertools.groupby(piece.tasks, lambda task: task.rank if has_input else task.node_rank)
 
 
 def _as_started(
@@ -240,7 +270,7 @@ def _start(task: Task, spec: StepSpec, signals: Sequence[str]) -> Step:
     tries = itertools.count()
     while True:
         try:
-            return start_step(task.node_rank, spec, waits_on)
+            return start_step(task.node_rank, spec, waits_on, task.part)
         except Refused as refusal:
             if NO_CONTAINER in str(refusal):
                 with failing_the_job():

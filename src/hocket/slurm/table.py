@@ -61,7 +61,6 @@ _GPU_BIND = _only(
     rf"|map_gpu:{_GPU_LIST.format('[0-9]{1,4}')}"
     rf"|mask_gpu:{_GPU_LIST.format('(0x)?[0-9a-f]{1,16}')})"
 )
-_HETEROGENEOUS = _refused("it has no heterogeneous jobs")
 _MAIL = _noted("Hocket sends no mail")
 _NOT_A_TASK = _only(r"(?![0-9]+$).*")
 _PER_SOCKET = Treatment("harmless", needs="ntasks-per-node")
@@ -235,7 +234,7 @@ TABLE = (
     Row("resv-ports[=]", REFUSED, REFUSED, "SLURM_RESV_PORTS"),
     Row("external-launcher[=]", None, HARMLESS, "SLURM_EXTERNAL_LAUNCHER"),
     Row("multi-prog", None, REFUSED, "SLURM_SRUN_MULTI"),
-    Row("het-group=", None, _HETEROGENEOUS),
+    Row("het-group=", None, HONOURED),
     Row("prolog=", None, _only("none"), "SLURM_PROLOG"),
     Row("epilog=", None, _only("none"), "SLURM_EPILOG"),
     Row("task-prolog=", None, REFUSED, "SLURM_TASK_PROLOG"),

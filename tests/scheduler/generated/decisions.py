@@ -1,13 +1,22 @@
 """What a planner might decide, wisely or not. A maker raises `IndexError` if it has no job."""
 
+from msgspec.structs import replace
+
 from hocket.model.job import Profile, RecipeStats
 from hocket.model.plan import Placement, Plan, Turns
 from hocket.model.planning import RecipeLearned, Replan, RoomKept, Standing, Start
+from hocket.scheduler.core.state import parts
 
 
 def random_start(state, random):
     """On servers that are free or lent, though perhaps too few, or closed to the job."""
     job = state.jobs[random.choice(sorted(state.by_state["queued"]))]
+    own = parts.unfinished(state, job) if job.starts_with and random.random() < 0.9 else [job]
+    first, *others = (_start_of(state, each, random) for each in own)
+    return replace(first, others=tuple(others))
+
+
+def _start_of(state, job, random):
     cluster, size = state.ledger.cluster, random.choice(job.sizes(state.ledger.cluster)[-3:])
     pool = cluster.pool(job.spec.pool)
     width = pool.accelerators_per_server

@@ -37,6 +37,7 @@ from tests.scheduler.core.driver import OK, check_in, dated_key
 from tests.scheduler.core.test_outcome import EXITS
 from tests.scheduler.generated.decisions import random_decision
 from tests.scheduler.generated.specs import login_of, random_spec
+from tests.scheduler.simulation.features.sets import as_a_part
 
 USERS, TENANTS, ENTRIES = ("alice", "bob"), ("default", "vision"), ("first", "second", "third")
 TOLD = Exit("exited", 143, cut_short="told")
@@ -207,7 +208,22 @@ class Makers:
             spec = replace(spec, dependency=f"{after}:{self._job()}:{self._recent()}")
         issued_ms = one(None, 0, *[int(self._site.date_s * 1000)] * 4)
         spec = replace(spec, login_env=login_of(key))
-        return one(*USERS), key, spec, one(False, False, True), "", issued_ms
+        spec, *others = self._parts(spec) if spec.part and one(False, *[True] * 9) else [spec]
+        limited = one(False, False, True)
+        return one(*USERS), key, spec, limited, "", issued_ms, None, c.Recalled(), tuple(others)
+
+    def _parts(self, first):
+        drawn = (random_spec(self._random, self._often) for _ in range(first.part.count - 1))
+        for index, spec in enumerate([first, *drawn]):
+            spec = replace(
+                spec,
+                accelerators=min(spec.accelerators, 16),
+                min_accelerators=None,
+                size_step=None,
+                resizable=False,
+            )
+            spec = replace(as_a_part(spec, first, index), part=replace(first.part, index=index))
+            yield spec.without_secrets() if index else spec
 
     def _decision(self):
         """Beside a planner that leads, only stops, as it learns of those from the log."""

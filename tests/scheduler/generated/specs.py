@@ -7,6 +7,7 @@ import msgspec
 from hocket.model.batch import Batch
 from hocket.model.containers import ContainerOptions
 from hocket.model.job import Profile
+from hocket.model.parts import Part
 from hocket.model.spec import LONGEST_LIMIT_S, Interactive, JobSpec
 
 SCRIPT = "#!/bin/sh\n"
@@ -65,6 +66,7 @@ RARE = {
     "reservation": [None, "first"],
     "resizable": [False, True],
     "borrow": [False, True],
+    "part": [None, Part(0, 2), Part(0, 3, fail_apart=True)],  # `makers` adds the others
 }
 TOGETHER = [  # what would seldom meet by chance
     *[{}] * 8,
@@ -82,6 +84,7 @@ TOGETHER = [  # what would seldom meet by chance
 
 def login_of(key):
     """Logins share most of their pieces, and some jobs have none."""
+    key = key.partition("#")[0]
     if sum(key.encode()) % 3 == 0:
         return None
     return {f"NAME{place}": str(ord(letter) % 2) for place, letter in enumerate(key[-7:])}

@@ -31,11 +31,19 @@ def assert_knows(host, state, but_for_plans=False):
     running = _by_pool(host)
     plainly = any(isinstance(planner, StandIn) for planner in running.values())
     fresh, _ = briefed(state, host._policy, plainly)
+    sets = [each._planner._sets for each in (host, fresh)]
+    _assert_same(*({name: it.views for name, it in own.items()} for own in sets), "sets")
+    if any(_progress(it) != _progress(sets[1][name]) for name, it in sets[0].items()):
+        return  # it has gone through a set's queues, which the log does not record
     _assert_same(_of_cpu_jobs(host), _of_cpu_jobs(fresh), "CPU jobs")
     for pool, new in _by_pool(fresh).items():
         unsettled = _unsettled(running[pool]) | _unsettled(new)
         found, due = (_knowledge(each, unsettled, but_for_plans) for each in (running[pool], new))
         _assert_same(found, due, "trainings")
+
+
+def _progress(waiting):
+    return waiting.queued, waiting.places, waiting.keeping
 
 
 def _assert_same(found, due, where):

@@ -13,7 +13,7 @@ from hocket.model.messages import Launch
 from hocket.model.plan import Plan
 from hocket.model.planning import Start
 from hocket.scheduler.core.machine import apply
-from hocket.scheduler.core.state import elements, snapshot
+from hocket.scheduler.core.state import elements, parts, snapshot
 from hocket.scheduler.core.state.commands import Command, Decided, Entry, MoveJobs, Requeue, Result
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
@@ -89,6 +89,7 @@ class Checks:
         self._sent_back: set[tuple[str, int]] = set()  # attempts, for a training or the calendar
         self._attempts: defaultdict[str, list[int]] = defaultdict(list)  # since any release
         self._earlier: dict[tuple[str, int], tuple[int, ...]] = {}  # of those, for each attempt
+        self._ended_with_sets: set[str] = set()
         self._released: set[str] = set()  # jobs, after a restore, for one run
         self._restarts: dict[tuple[str, int], int] = {}  # that each attempt's job was allowed
         self._outlives_faults: dict[tuple[str, int], bool] = {}  # likewise
@@ -120,6 +121,11 @@ class Checks:
         self.excuse(attempt)
         self.sent_back(attempt)
         self.must_leave(attempt[0])
+
+    def ends_with_its_set(self, job: str) -> None:
+        """It may fail with restarts left, or be cancelled by nobody."""
+        self._ended_with_sets.add(job)
+        self._waits.may_be_cancelled(job)
 
     def must_leave(self, job: str) -> None:
         """It may be told to save, though stops are switched off."""
@@ -173,7 +179,8 @@ class Checks:
             validate(self.truth)
         self._waits.after(command, next(iter(results.values()), None))
         if isinstance(command, Decided) and isinstance(command.decision, Start):
-            self.latest_starts.decided(self.truth, command.decision)
+            for start in command.decision, *command.decision.others:
+                self.latest_starts.decided(self.truth, start)
         self.kept_servers.check(command)
         self._charges.after(self.truth, command)
         self.on_applied(command, next(iter(results.values()), None))
@@ -194,7 +201,8 @@ class Checks:
         claims = ((job.id, job.claim) for job in queued.values() if job.claim)
         starts = [Start(name, it.placement, it.plan, it.profile) for name, it in claims]
         if isinstance(command, Decided) and isinstance(start := command.decision, Start):
-            starts += [start] * (start.job in queued and not queued[start.job].claim)
+            own = start, *start.others
+            starts += (it for it in own if it.job in queued and not queued[it.job].claim)
         return starts
 
     def _note_adoptions(self) -> None:
@@ -416,6 +424,7 @@ class Checks:
         for referee in self.referees:
             referee.at_rest()
         submitted = map(self.truth.jobs.__getitem__, self.acknowledged.values())
+        submitted = (part for job in submitted for part in parts.of(self.truth, job))
         for job_id in (each for one in submitted for each in jobs_of(one.id, one.spec)):
             job = elements.shown(self.truth, job_id)
             key = _run_key(job.key, job_id)
@@ -433,6 +442,7 @@ class Checks:
             failures = sum(not (self._is_free(*each) or each in excused) for each in attempts)
             is_out_of_time = job.stop_cause == "time_limit" and job.spec.time_limit_s
             failed = job.state == "failed" and not is_out_of_time
+            failed = failed and job_id not in self._ended_with_sets
             restarts = self._restarts_of(job)
             assert not failed or failures > restarts, f"P13: job {job_id} lost a restart"
         self.counts["stops"] = len(self._stopped)

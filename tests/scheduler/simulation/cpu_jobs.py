@@ -36,7 +36,7 @@ def check_amounts(state):
             by_cores = min(own_cores, 1 / 8 if pool.accelerators_per_server else 1)
             own_memory = (spec.memory_gib or 0) / pool.memory_gib or usual or by_cores
             margin = 1 / 8 if pool.accelerators_per_server else 1
-            borrows = spec.restarts and job.may_run_again
+            borrows = spec.restarts and job.may_run_again and not spec.part
             if stays := not (task.slots or borrows) and own_memory <= margin:
                 in_margin.append((min(own_cores, margin) / margin, own_memory / margin))
             is_overtaken = any(it.slots for it in server.tasks[server.tasks.index(task) :])
@@ -104,7 +104,7 @@ class CpuTasks(Referee):
 
 
 def borrows(spec):
-    return spec.restarts and spec.may_run_again
+    return spec.restarts and spec.may_run_again and not spec.part
 
 
 class CpuWorld(World):

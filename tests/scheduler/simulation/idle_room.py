@@ -90,6 +90,8 @@ class IdleRoom(Referee):
 
     def _would_take(self, job: Job, free: set[int]) -> bool:
         state, spec, cluster = self._state, job.spec, self._state.ledger.cluster
+        if job.starts_with > 1:  # its set needs more than its own room
+            return False
         if not free or not spec.accelerators:
             return len(free) >= spec.servers and most_together(state, list(free)) >= spec.servers
         sizes = job.sizes(cluster)

@@ -114,6 +114,9 @@ class Stream(World, Referee):
             spec = feature.shape(spec)
         return spec
 
+    def _further_parts(self) -> tuple[JobSpec, ...]:
+        return tuple(spec for each in self.features for spec in each.further_parts())
+
     def _user(self, number: int) -> str:
         return f"user{number % 3}"
 

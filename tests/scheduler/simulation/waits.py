@@ -16,7 +16,7 @@ from hocket.model.arrays import element_id, parse_array, split_id
 from hocket.model.dependencies import parse_dependencies
 from hocket.model.messages import Launch
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.state import commands, elements
+from hocket.scheduler.core.state import commands, elements, parts
 from hocket.scheduler.core.state.commands import Command, Result
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
@@ -35,6 +35,8 @@ def held_by_a_restore(state: State, command: Command | None) -> list[str]:
     if not isinstance(command, commands.Release) or command.by_user:
         return []
     named = (it for it in state.jobs.values() if command.job in (it.id, split_id(it.id)[0]))
+    if (job := state.jobs.get(command.job)) and job.spec.part:
+        named = parts.of(state, job) if job.starts_with or not job.spec.part.index else [job]
     return [job.id for job in named if "restore" in job.holds]
 
 
@@ -62,11 +64,17 @@ class Waits:
         self._may_be_cancelled |= later._cancelled | later._may_be_cancelled
         return self
 
+    def may_be_cancelled(self, job: str) -> None:
+        self._may_be_cancelled.add(job)
+
     def before(self, command: Command | None) -> None:
         self.demoted, self.extended = set(), None
         self._ends_a_restore = bool(held_by_a_restore(self._state, command))
         if isinstance(command, commands.Update | commands.Cancel) and command.job in self._specs:
-            self._before = {job: self._shown(job).state for job in self._reached(command.job)}
+            reached = self._reached(command.job)
+            if isinstance(command, commands.Update):
+                reached = self._with_its_parts(command.job) or reached
+            self._before = {job: self._shown(job).state for job in reached}
 
     def after(self, command: Command | None, result: Result) -> None:
         now_s = self._state.ledger.uptime_s
@@ -74,12 +82,16 @@ class Waits:
             case commands.Submit(user, _, spec), Acknowledgement(job, False):
                 self._specs.update(dict.fromkeys([job, *jobs_of(job, spec)], spec))
                 self._holders[job] = {user} if spec.hold else set()
+                self._specs |= {str(int(job) + it.part.index): it for it in command.parts}
             case commands.PutOnHold(job, by), Done():
                 self._holders[job].add(by)
                 self._counts["holds"] += 1
             case commands.Release(job, by, by_user), Done() if not self._ends_a_restore:
-                self._holders[job] = self._holders[job] - {by} if by_user else set()
-                waiting = (it for it in self._reached(job) if not self._shown(it).is_placed)
+                named = [it for it in self._with_its_parts(job) if self._holders[it]] or [job]
+                for it in named:
+                    self._holders[it] = self._holders[it] - {by} if by_user else set()
+                reached = (it for one in named for it in self._reached(one))
+                waiting = (it for it in reached if not self._shown(it).is_placed)
                 self._no_age_before_s.update(dict.fromkeys(waiting, now_s))
             case commands.Cancel(_, _, only), None | Done():
                 pending = ("queued", "held")
@@ -176,6 +188,11 @@ class Waits:
             if not (wanted and all(part.is_finished for part in parts)):
                 return False
         return True
+
+    def _with_its_parts(self, job: str) -> list[str]:
+        """The unfinished parts of the set that has this number, if one has."""
+        names = part.jobs(job) if (part := self._specs[job].part) and not part.index else ()
+        return [it for it in names if it in self._specs and not self._shown(it).is_finished]
 
     def _reached(self, job: str) -> list[str]:
         return jobs_of(job, self._specs[job])

@@ -199,6 +199,9 @@ class World:
             checkpoint="/run" if stoppable else None,
         )
 
+    def _further_parts(self) -> tuple[JobSpec, ...]:
+        return ()
+
     def _user(self, number: int) -> str:
         return f"user{number % 3}" if self._stops else "alice"
 
@@ -209,10 +212,11 @@ class World:
         random, spec = self.random, self._spec()
         user, key = self._user(number), self._key(number)
         tries = random.choice([1, 1, 2, 3])
+        command = commands.Submit(user, key, spec, parts=self._further_parts())
 
         async def submit(replica: Replica) -> None:
             try:
-                result = await replica.write(commands.Submit(user, key, spec))
+                result = await replica.write(command)
             except Refused as refusal:
                 assert refusal.problem.code in self.refusals, f"P11: refused for good: {refusal}"
                 if tries == 1 and refusal.problem.code != "unknown":

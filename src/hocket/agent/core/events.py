@@ -4,7 +4,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from hocket.model.messages import Desired, Exit, Launch, Meeting, NewEpoch, Pong, Status
+from hocket.model.messages import Desired, Exit, Launch, Meeting, NewEpoch, PlacedPart, Pong, Status
 from hocket.model.plan import Turns
 
 
@@ -215,6 +215,13 @@ class NameTrainer(Struct, frozen=True):
     trainer: str | None
 
 
+class ListParts(Struct, frozen=True):
+    """A part of the job's set has got or lost its place, or may have while no agent ran."""
+
+    task: TaskId
+    parts: tuple[PlacedPart, ...]
+
+
 class PrepareStop(Struct, frozen=True):
     """Have its trainers save and park, and freeze the rest. The answer is `TaskAnswered`.
 
@@ -286,6 +293,7 @@ TaskInstruction = (
     | ApplyPlan
     | KeepTicket
     | NameTrainer
+    | ListParts
     | SetTimeLimit
     | PrepareStop
     | CallOffStop

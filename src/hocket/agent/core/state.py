@@ -38,6 +38,7 @@ from hocket.agent.core.events import (
     Leave,
     LetBegin,
     Lifetime,
+    ListParts,
     NameTrainer,
     PassOverPeers,
     PrepareStop,
@@ -74,6 +75,7 @@ from hocket.model.messages import (
     Launch,
     Meeting,
     NewEpoch,
+    PlacedPart,
     Pong,
     Status,
     TaskStatus,
@@ -109,6 +111,7 @@ class _Task:
     held: bool = False
     adopted: bool = False  # until this boot has told its shim of the trainer and the proposed stop
     trainer: str | None = None  # of which its shim has been told
+    parts: tuple[PlacedPart, ...] = ()  # likewise
     limit_version: int = 1  # likewise
     proposed_stop: int = 0  # likewise
     answer: TaskAnswered | None = None  # to that stop
@@ -410,6 +413,7 @@ class AgentState:
                     starting=True,
                     listed=False,
                     trainer=launch.spec.trainer,
+                    parts=launch.parts,
                     limit_version=launch.limit_version,
                     taken_limit=launch.limit_version,
                 )
@@ -439,6 +443,9 @@ class AgentState:
         if launch and launch.settled_peers != task.settled_peers:
             task.settled_peers = launch.settled_peers
             yield PassOverPeers(launch)
+        if launch and launch.parts != task.parts:
+            task.parts = launch.parts
+            yield ListParts(name, launch.parts)
         least_version = task.version + 1 if task.planned else task.version
         if launch and launch.version >= least_version:
             task.version, task.planned = launch.version, True

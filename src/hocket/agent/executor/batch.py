@@ -13,6 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from hocket.agent.executor.environment import default_variables
+from hocket.agent.executor.parts import component_variables
 from hocket.agent.shim.batch_folder import (
     COMMANDS_FOLDER,
     REFUSALS_FILE,
@@ -170,6 +171,7 @@ def batch_variables(
     }
     if _READS_NODE_LIST.search(batch.script) and _READS_HOSTNAME.search(batch.script):
         variables |= {"HOSTNAME": variables["SLURMD_NODENAME"], LISTED_VARIABLE: 1}
+    variables |= component_variables(launch)
     if index is not None and spec.array:
         indices = parse_array(spec.array).indices
         variables |= {

@@ -45,8 +45,12 @@ def with_free_port(launch: Launch) -> Launch:
 
 
 def _with_port(launch: Launch, port: int) -> Launch:
-    peer, *others = launch.peers
-    return launch if others else replace(launch, peers=(replace(peer, port=port),))
+    peer = launch.peers[0]
+    return (
+        launch
+        if launch.is_reached_from_afar
+        else replace(launch, peers=(replace(peer, port=port),))
+    )
 
 
 def ports_of_others(launch: Launch) -> list[int]:

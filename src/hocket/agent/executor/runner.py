@@ -30,6 +30,7 @@ from hocket.agent.core.events import (
     KeptEnd,
     LetBegin,
     Lifetime,
+    ListParts,
     NameTrainer,
     PassOverPeers,
     PrepareStop,
@@ -50,6 +51,7 @@ from hocket.agent.executor.disk_calls import in_own_thread
 from hocket.agent.executor.inventory import FoundTask, take_inventory, unaccounted_for
 from hocket.agent.executor.limits import Crowded, check_memory_is_free, give_whole_share
 from hocket.agent.executor.orders import Host
+from hocket.agent.executor.parts import parts_text
 from hocket.agent.executor.ports import (
     clear_port,
     deny_ports,
@@ -66,7 +68,7 @@ from hocket.agent.executor.usual_ports import own_networks, own_ports, translate
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, StallNote
 from hocket.agent.shim.logs import SEAL, Log
-from hocket.agent.shim.orders import Orders, TaskLimits
+from hocket.agent.shim.orders import Json, Orders, TaskLimits
 from hocket.agent.shim.signals import BEGIN, GIVE_UP, SAVE, STOP
 from hocket.agent.shim.stop_orders import NEWS
 from hocket.agent.shim.tags import remove_channel, remove_channels
@@ -111,6 +113,18 @@ class _Task:
     kept_end: KeptEnd | None = None  # once it is forgotten
     writing: asyncio.Lock = field(default_factory=asyncio.Lock)  # its ticket
     forgotten: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+def _as_wanted(order: NameTrainer | ListParts | SetTimeLimit | PrepareStop | CallOffStop) -> Json:
+    """See `shim.stop_orders`."""
+    match order:
+        case NameTrainer(_, trainer):
+            return {"trainer": trainer or ""}
+        case ListParts(_, parts):
+            return {"parts": parts_text(parts)}
+        case SetTimeLimit(_, version, time_limit_s):
+            return {"limit": [version, time_limit_s]}
+    return {"stop": getattr(order, "stop", 0)}
 
 
 class ProcessRunner:
@@ -188,12 +202,8 @@ class ProcessRunner:
                 self._apply_plan(self._tasks[TaskId(launch.job, launch.attempt)], launch)
             case KeepTicket(name, ticket) if name in self._tasks and self._tasks[name].shim:
                 self._group.create_task(self._keep_ticket(self._tasks[name], ticket))
-            case NameTrainer(name, trainer):
-                self._tasks[name].stops.exchange(trainer=trainer or "")
-            case SetTimeLimit(name, version, time_limit_s):
-                self._tasks[name].stops.exchange(limit=[version, time_limit_s])
-            case PrepareStop(name) | CallOffStop(name):
-                self._tasks[name].stops.exchange(stop=getattr(instruction, "stop", 0))
+            case NameTrainer() | ListParts() | SetTimeLimit() | PrepareStop() | CallOffStop():
+                self._tasks[instruction.task].stops.exchange(**_as_wanted(instruction))
             case StopTask(name, why, save):
                 log.info("Stopping %s, because %s.", name, why)
                 self._group.create_task(self._stop(self._tasks[name], SAVE if save else STOP))

@@ -178,6 +178,8 @@ def spawn_shim(
         files |= {TABLE: table, TMPFS: tmpfs, PLANS: planned}
         files[KEPT] = kept.fileno() if kept else errors
         _write_in_shm(file_path(tag, "servers"), orders["servers_text"], orders, tmpfs)
+        if orders["parts_text"]:
+            _write_in_shm(file_path(tag, "parts"), orders["parts_text"], orders, tmpfs)
         if listener:
             if orders["starts_steps"]:
                 _write_in_shm(file_path(tag, "key"), orders["step_key"], orders, tmpfs)

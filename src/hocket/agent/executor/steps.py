@@ -86,7 +86,7 @@ async def listen_for_steps(launch: Launch, open_socket: OpenSocket) -> socket.so
     """
     if not launch.step_secret:
         return None
-    if len(launch.peers) == 1:  # it has neighbours, who could take a port or flood it
+    if not launch.is_reached_from_afar:  # it has neighbours, who could take a port or flood it
         return socket.socket(socket.AF_UNIX)
     peer = launch.peers[launch.node_rank]
     port = peer.port + PORT_OFFSET

@@ -94,6 +94,7 @@ class Orders(TypedDict):
     meeting: list[int] | None  # then its first server and its port there, for a later agent
     peers: list[tuple[str, int]]  # where their shims listen, by node rank, if they can be asked
     servers_text: str  # for the file that `gate.job_servers` describes
+    parts_text: str  # for the file that `parts_file` describes
     node_rank: int
     awaits_peers: bool  # its processes start only once all those are there
     enter_network: list[str]  # a command that enters the network in which they are

@@ -26,6 +26,7 @@ from hocket.agent.shim.job_clock import JobClock
 from hocket.agent.shim.launch_table import contact_s
 from hocket.agent.shim.orders import Json, Orders, owner_of
 from hocket.agent.shim.outcome import SUCCESS, ExitRecord
+from hocket.agent.shim.parts_file import PARTS_VARIABLE
 from hocket.agent.shim.pauses import PAUSES
 from hocket.agent.shim.peers import Peers
 from hocket.agent.shim.reach import ClientsServer
@@ -80,7 +81,9 @@ class Steps:
             "worlds": self.worlds.hear,
             "clock": self.clock.hear,
         }
-        self.stop_orders = StopOrders(orders["trainer"], TimeLimit(orders))
+        self.stop_orders = StopOrders(
+            orders["trainer"], TimeLimit(orders), orders["environment"].get(PARTS_VARIABLE)
+        )
         self.containers = StepContainers(orders)
         self.have_saved = False  # then the codes of the wrappers that the shim kills are hidden
         self.trainers_step: Step | None = None  # for `--after-save`, so its container stays

@@ -11,6 +11,7 @@ from contextlib import suppress
 from typing import Any, NamedTuple
 
 from hocket.agent.shim.orders import BELL, Json
+from hocket.agent.shim.parts_file import rewrite
 from hocket.agent.shim.signals import wake_main_thread
 from hocket.agent.shim.time_limit import TimeLimit
 
@@ -38,8 +39,8 @@ class Report(NamedTuple):
 
 
 class StopOrders:
-    def __init__(self, trainer: str, limit: TimeLimit) -> None:
-        self.limit = limit
+    def __init__(self, trainer: str, limit: TimeLimit, parts_file: str | None = None) -> None:
+        self.limit, self._parts_file = limit, parts_file
         self.wanted, self.report = Wanted(trainer), Report()
         self._lock = threading.Lock()
 
@@ -51,7 +52,10 @@ class StopOrders:
         """On the request's own thread."""
         with self._lock:
             self.limit.change(*body.pop("limit", (0, None)))
+            parts = body.pop("parts", None)
             if body["serial"] > self.wanted.serial:
+                if parts and self._parts_file:
+                    rewrite(self._parts_file, parts)
                 self.wanted = self.wanted._replace(**body)
                 wake_main_thread()
         return self.report._replace(limit_version=self.limit.version)._asdict()

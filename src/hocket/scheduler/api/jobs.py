@@ -22,7 +22,7 @@ from hocket.model.job_control import (
 from hocket.model.messages import RELEASED_ATTEMPTS, LogChunk, ReadLog
 from hocket.model.planning import Running, Waiting
 from hocket.model.spec import JobSpec
-from hocket.scheduler.api import bad_hardware, calendar, loan_reasons, time_limits
+from hocket.scheduler.api import bad_hardware, calendar, loan_reasons, sets, time_limits
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.job_lists import with_use
 from hocket.scheduler.api.job_summaries import summary
@@ -52,7 +52,17 @@ handlers = Handlers()
 
 @handlers.of(routes.SUBMIT)
 async def submit(call: Call[api.Submission]) -> api.Acknowledgement:
-    key, spec = call.input.key, call.input.spec
+    key = call.input.key
+    spec, *others = (_as_taken(call, each) for each in (call.input.spec, *call.input.parts))
+    if spec.dependency:
+        spec = replace(spec, dependency=await sets.on_whole_sets(call.replica, spec.dependency))
+    limited, issued_ms = not call.is_operator, call.credential.issued_ms
+    command = commands.Submit(call.caller.name, key, spec, limited, recipe_of(spec), issued_ms)
+    command = replace(command, parts=tuple(each.without_secrets() for each in others))
+    return await recall.submit(call.replica.history, call.replica.write, command, call.replica.keys)
+
+
+def _as_taken(call: Call[api.Submission], spec: JobSpec) -> JobSpec:
     if spec.exclude:  # read here first, where the time counts against its user's share
         spec = replace(spec, exclude=pools.by_server_names(call.replica.state, spec.exclude))
     _check_checkpoint(spec)
@@ -62,9 +72,7 @@ async def submit(call: Call[api.Submission]) -> api.Acknowledgement:
         keeps_the_usual = spec.runs_once and not spec.batch  # see `for_whole_steps`
         factor = job_factor(spec.whole_env, spec.code, {}) or int(keeps_the_usual)
         spec = replace(spec, flow_factor=factor)
-    limited, issued_ms = not call.is_operator, call.credential.issued_ms
-    command = commands.Submit(call.caller.name, key, spec, limited, recipe_of(spec), issued_ms)
-    return await recall.submit(call.replica.history, call.replica.write, command, call.replica.keys)
+    return spec
 
 
 def _check_checkpoint(spec: JobSpec) -> None:
@@ -90,8 +98,8 @@ async def cancel(call: Call[Cancellation]) -> api.JobSummary:
         if refusal.problem.code == "not_found" and call.replica.state.orphaned_on(call.path["job"]):
             return await _cancel_orphan(call, call.path["job"])
         raise
-    if not (job.is_finished or job.cancelled):
-        await _write_cancellation(call, job)
+    if sets.named(call.replica, name := call.path["job"] if job.spec.part else job.id, job):
+        await _write_cancellations(call, name, job)
         job = await recall.find(call.replica.history, job.id)
     return summary(call.replica.state, job)
 
@@ -118,8 +126,8 @@ async def cancel_several(call: Call[Cancellations]) -> Cancelled:
         except Refused as refusal:
             if not _is_of_one_job(refusal):
                 raise
-    due = [name for name, job in found.items() if not (job.is_finished or job.cancelled)]
-    writes = (_write_cancellation(call, found[name]) for name in due)
+    due = [name for name, job in found.items() if sets.named(replica, name, job)]
+    writes = (_write_cancellations(call, name, found[name]) for name in due)
     errors = await asyncio.gather(*writes, return_exceptions=True)
     try:
         for name, error in zip(due, errors, strict=True):
@@ -138,6 +146,19 @@ async def cancel_several(call: Call[Cancellations]) -> Cancelled:
 
 def _is_of_one_job(refusal: Refused) -> bool:
     return refusal.problem.code not in ("unavailable", "store_full", "unknown")
+
+
+async def _write_cancellations(
+    call: Call[Cancellation] | Call[Cancellations], name: str, job: Job
+) -> None:
+    for done, each in enumerate(sets.named(call.replica, name, job)):
+        try:
+            if not call.replica.state.jobs.get(each.id, each).cancelled:
+                await _write_cancellation(call, each)
+        except Refused as refusal:
+            if done:
+                raise Refused("unknown", refusal.problem.message) from None
+            raise
 
 
 async def _write_cancellation(call: Call[Cancellation] | Call[Cancellations], job: Job) -> None:
@@ -193,9 +214,8 @@ async def update(call: Call[JobChange]) -> api.Done:
     asked = call.input
     change = JobUpdate(asked.priority, asked.time_limit_s, asked.name, asked.trainer)
     began_s = now_s()
-    done = await call.change_job(
-        job, commands.Update(job.id, call.caller.name, change, limited, asked.longer_by_s)
-    )
+    command = commands.Update(job.id, call.caller.name, change, limited, asked.longer_by_s)
+    done = await call.change_job(job, replace(command, is_of_one_part="+" in call.path["job"]))
     if asked.time_limit_s or asked.longer_by_s:
         return await time_limits.once_taken(call.replica, job.id, done, began_s)
     return done
@@ -219,7 +239,15 @@ async def status(call: Call[api.Input]) -> api.JobDetail:
     if job.is_placed:
         await call.replica.summaries.refresh([job.id])
         job = await recall.find(call.replica.history, job.id)
-    return detail(call.replica, job)
+    return await _with_its_set(call.replica, job)
+
+
+async def _with_its_set(replica: Replica, job: Job) -> api.JobDetail:
+    shown = detail(replica, job)
+    if not job.spec.part:
+        return shown
+    own = (job if it.id == job.id else it for it in await sets.parts_of(replica, job))
+    return replace(shown, parts=tuple(summary(replica.state, it, with_nodes=True) for it in own))
 
 
 @handlers.of(routes.WHY)
@@ -234,12 +262,13 @@ async def why(call: Call[api.Input]) -> api.Why:
     seems_alone = isinstance(explanation, Running) and not explanation.neighbours
     overloaded = await _overloaded(call, job) if seems_alone else {}
     job, cluster = await recall.find(replica.history, job.id), replica.state.ledger.cluster
+    shown = await _with_its_set(replica, job)
     if isinstance(explanation, Running) != job.is_placed or job.is_finished:
         explanation, overloaded = None, {}
     neighbours = overloaded | (explanation.neighbours if isinstance(explanation, Running) else {})
     servers = job.placement.servers if job.is_placed else ()
     answer = api.Why(
-        job=detail(replica, job),
+        job=shown,
         explanation=explanation,
         racks=sorted(cluster.racks_of(servers)),
         shared_links=[
@@ -255,7 +284,7 @@ async def why(call: Call[api.Input]) -> api.Why:
         pods=tuple(sorted(cluster.pods_of(servers))),
     )
     ledger, policy = replica.state.ledger, call.services.policy
-    counters = replica.state.counters.of_pool[answer.job.pool]
+    counters = replica.state.counters.of_pool[sets.as_it_waits(shown, explanation).pool]
     now = Circumstances(
         replica.clock(),
         counters.free_slots,

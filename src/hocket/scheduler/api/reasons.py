@@ -8,7 +8,7 @@ from hocket.model import size_range, words
 from hocket.model.api import FINISHED, JobDetail, ServerState, Why
 from hocket.model.arrays import id_order
 from hocket.model.planning import Policy, Running, Source, Waiting
-from hocket.scheduler.api import cpu_reasons, waits
+from hocket.scheduler.api import cpu_reasons, sets, waits
 from hocket.scheduler.core.state.attempt import StopCause
 
 TOO_SMALL_TO_TELL = 0.0005
@@ -39,6 +39,7 @@ class Circumstances(NamedTuple):
 
 def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
     job = why.job
+    yield from sets.explain(job, why.explanation)
     if job.array is not None:
         yield from waits.of_array(job)
         yield from _idle(job, cluster.now_s)
@@ -46,9 +47,11 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
     elif job.state == "held" or (job.state == "queued" and job.reason):
         yield from waits.of_job(job)
     elif job.state == "queued":
-        yield from _queued(job, why.explanation, cluster)
+        yield from _queued(
+            asking := sets.as_it_waits(job, why.explanation), why.explanation, cluster
+        )
         if cluster.has_pools:
-            yield f"It asks for the pool {job.pool}, which has its own queue and servers."
+            yield f"It asks for the pool {asking.pool}, which has its own queue and servers."
         yield from _promise(why.explanation, cluster.now_s)
         yield from _estimate("It", why.estimated_start_s, cluster.now_s)
         yield from _out_of_service(why.explanation, cluster.servers)
@@ -296,7 +299,7 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
                 "quota, counting its jobs that go first. `hocket usage` shows the quota."
             )
         case _:
-            return f"{opening} for the planner to look at it."
+            return f"{opening} for {sets.awaited(job) or 'the planner to look at it'}."
 
 
 def _for_a_loan(job: JobDetail, waiting: Waiting, cluster: Circumstances) -> str:

@@ -14,6 +14,7 @@ from hocket.scheduler.core.attempts import (
     measuring,
     resources,
     save_advice,
+    sets,
     sick_servers,
     standby,
     stop_proposals,
@@ -193,10 +194,10 @@ def apply(state: State, entry: Entry) -> Changes:
         if isinstance(result, Done):
             changes.notes.append(result.message)
         changes.results[proposal.ticket] = result
-        if ledger.agenda or changes.claimed:
+        if ledger.agenda or changes.claimed or changes.parts:
             _follow_up(state)
     if resources.note_growth(state):
-        agenda.work(state)
+        _follow_up(state)
     ledger.recovery.quotas_in_doubt = (
         state.quotas_in_doubt
     )  # a server that is added later runs nothing
@@ -208,6 +209,7 @@ def apply(state: State, entry: Entry) -> Changes:
 def _follow_up(state: State) -> None:
     """A claim that is met starts a job, which may put its array on the agenda."""
     agenda.work(state)
-    while state.changes.claimed:
+    while state.changes.claimed or state.changes.parts:
         validator.settle_claims(state)
+        sets.settle(state)
         agenda.work(state)

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import Acknowledgement
 from hocket.model.batch import LOST_SCRIPT
+from hocket.model.parts import split_label
 from hocket.scheduler.core.jobs import admission, dependencies
 from hocket.scheduler.core.jobs.history import unstored_at
 from hocket.scheduler.core.machine import HANDLERS
@@ -34,6 +35,11 @@ Write = Callable[[Command], Awaitable[Result]]
 
 async def find(history: Keeper, job_id: str) -> Job:
     """As people see it, and with its whole script."""
+    number, index = split_label(job_id)
+    if index is not None:
+        if (part := (found := await find(history, number)).spec.part) and part.index == index:
+            return found
+        raise Refused("not_found", f"there is no job {job_id}")
     if job := elements.known(history.state, job_id):
         return replace(job, stored_spec=history.state.scripts.whole(job.spec))
     if _may_be_stored(history.state, job_id):

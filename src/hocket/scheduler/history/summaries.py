@@ -64,6 +64,7 @@ def bare(job: Job) -> JobSummary:
         qos=spec.env.get("SLURM_JOB_QOS", "borrow").lower() if spec.borrow else "normal",
         evictions=job.totals.evictions,
         evicted_accelerator_s=job.totals.evicted_s,
+        part=spec.part,
         evicted_runs=job.totals.evicted_runs,
     )
 

@@ -17,7 +17,15 @@ from hocket.model.arrays import id_order
 from hocket.model.calendar import Reservation
 from hocket.model.cluster import Cluster
 from hocket.model.plan import Placement
-from hocket.model.planning import Decision, Fact, JobView, RecipeLearned, ServerView, SiteView
+from hocket.model.planning import (
+    Decision,
+    Fact,
+    JobView,
+    RecipeLearned,
+    ServerView,
+    SiteView,
+    Start,
+)
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.recipes import remembered
@@ -62,7 +70,9 @@ class Feed:
 
     def decided(self, decisions: Iterable[Decision]) -> None:
         """The next `take` confirms or undoes these, so it must come after they are applied."""
-        self._decided += (each.job for each in decisions if not isinstance(each, RecipeLearned))
+        for each in decisions:
+            self._decided += () if isinstance(each, RecipeLearned) else (each.job,)
+            self._decided += (it.job for it in each.others) if isinstance(each, Start) else ()
         self.is_behind |= bool(self._decided)
 
     def take(self, state: State) -> Iterator[Fact | None]:

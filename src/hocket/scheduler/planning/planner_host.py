@@ -29,7 +29,7 @@ from hocket.model.planning import (
     Waiting,
 )
 from hocket.planner.code_cache import CodeCache
-from hocket.planner.cpu.planner import WithCpuJobs
+from hocket.planner.sets.planner import WithSets
 from hocket.planner.warm import warm_up, warm_up_the_stand_in
 from hocket.scheduler.memory import tune_memory
 from hocket.scheduler.planning.columns import interned_requests
@@ -43,8 +43,8 @@ class PlannerHost:
         self._policy: Policy = policy
         self._planner = self._new_planner(Cluster.regular(1, 1), stands_in=True)
 
-    def _new_planner(self, cluster: Cluster, stands_in: bool) -> WithCpuJobs:
-        return WithCpuJobs(planner_for(self._policy, cluster, stands_in), cluster)
+    def _new_planner(self, cluster: Cluster, stands_in: bool) -> WithSets:
+        return WithSets(planner_for(self._policy, cluster, stands_in), cluster)
 
     def play(self, round_: Round) -> PlannerReply:
         if round_.cluster:

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from hocket.model.calendar import Reservation
 from hocket.model.job import Request
-from hocket.model.planning import Ended, JobView, Keeping, Placed, ServerView, SiteView
+from hocket.model.planning import Ended, JobView, Keeping, Placed, ServerView, SiteView, Together
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.leaving import is_sure_to_save
 from hocket.scheduler.core.state.ledger import Ledger
@@ -26,6 +26,9 @@ def job_view(name: str, job: Job | None, ledger: Ledger) -> JobView:
     if job.state != "queued" or (in_backoff and not keeping):
         return JobView(name)
     standing = None if in_backoff else job.standing
+    if job.starts_with > 1 and (part := job.spec.part):
+        together = Together(part.first(name), job.starts_with)
+        return JobView(name, _request(job, ledger), None, standing, job.room, together=together)
     return JobView(name, _request(job, ledger), None, standing, job.room, keeping, in_backoff)
 
 

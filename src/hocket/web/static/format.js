@@ -5,6 +5,8 @@ export const number = (value, digits = 0) =>
 
 export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
 
+export const label = ({ job, part }) => (part ? `${job - part.index}+${part.index}` : job);
+
 export const size = (job) => (job.fewest_servers
   ? `${number(job.accelerators * job.fewest_servers / job.servers)}–${number(job.accelerators)}`
   : number(job.accelerators));

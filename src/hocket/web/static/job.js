@@ -23,10 +23,11 @@ export async function jobPage({ id, attempt, node_rank: nodeRank }) {
   const links = onePerGroup(why.shared_links).slice(0, CIRCLES).map(({ link }) => link);
   const circles = gallery(await Promise.all(links.map((link) => get(`links/${link}`))));
   return [
-    heading(`Job ${job.job}`, jobBadge(job), h("span.name", job.name), cancelButton(job)),
+    heading(`Job ${format.label(job)}`, jobBadge(job), h("span.name", job.name), cancelButton(job)),
     h("div", { class: links.length > 0 && "columns" },
       card("Why", null, why.words.map((paragraph) => h("p", withCode(format.sentence(paragraph))))),
       links.length > 0 && card("Whom it shares links with", legend(RING_LEGEND), circles)),
+    job.parts.length > 0 && partsCard(job),
     samples.length > 1 && h("div.columns", loopCard(job, samples), driftCard(job, samples)),
     job.stops.length > 0 && stopsCard(job),
     job.outages > 0 && outagesCard(job),
@@ -78,6 +79,19 @@ function jobFacts(job, explanation) {
     Plan: plan.turns && `version ${job.version}: a turn every ${format.ms(plan.turns.period_ms)}, `
       + `at a shift of ${format.ms(plan.turns.shift_ms)}`,
   });
+}
+
+function partsCard({ part, parts }) {
+  const fate = part.fail_apart ? "fail apart" : "end together if one fails";
+  return card("Parts", `they start together, and ${fate}`, table({
+    Part: (each) => jobLink(each.job, format.label(each)),
+    Name: (each) => each.name,
+    State: jobBadge,
+    Pool: (each) => each.pool,
+    "Accelerators#": (each) => format.size(each),
+    "Attempt#": (each) => `${each.attempt}`,
+    Servers: (each) => each.nodes,
+  }, parts));
 }
 
 function stopsCard({ stops }) {

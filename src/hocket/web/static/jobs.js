@@ -64,7 +64,7 @@ function filterForm(filters, hrefOf, isOperator) {
 
 export function jobTable(jobs, owners = { User: (job) => job.user }, moreColumns = {}) {
   return table({
-    Job: (job) => jobLink(job.job),
+    Job: (job) => jobLink(job.job, format.label(job)),
     Name: (job) => job.name || null,
     ...owners,
     State: (job) => jobBadge(job),

@@ -25,7 +25,7 @@ export const time = (momentS) => h("time", format.date(momentS));
 
 export const swatch = (kind) => h("span.swatch", { class: kind });
 
-export const jobLink = (job) => h("a", { href: `#/jobs/${job}` }, job);
+export const jobLink = (job, text = job) => h("a", { href: `#/jobs/${job}` }, text);
 
 export const legend = (labels) =>
   h("ul.legend", Object.entries(labels).map(([kind, label]) => h("li", swatch(kind), label)));

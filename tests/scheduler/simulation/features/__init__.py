@@ -55,6 +55,10 @@ class Feature(Referee):
         """A job that is about to be submitted."""
         return spec
 
+    def further_parts(self) -> tuple[JobSpec, ...]:
+        """Of the job that was last shaped."""
+        return ()
+
     def act(self) -> None:
         """Something that an operator, a user or a fault does."""
 
@@ -82,6 +86,10 @@ class Feature(Referee):
 
     def waives_latest_starts(self) -> bool:
         return False
+
+
+def starts_in(command: Command | None) -> tuple[Start, ...]:
+    return (start, *start.others) if (start := start_in(command)) else ()
 
 
 def start_in(command: Command | None) -> Start | None:

@@ -130,11 +130,12 @@ class Calendar(Feature):
 
     def after(self, command, result):
         state = self.state
-        if isinstance(result, Acknowledgement) and (name := command.spec.reservation):
-            entry = next((it for it in state.ledger.calendar if it.name == name), None)
-            if result.job not in self._meant:
+        specs = (command.spec, *command.parts) if isinstance(result, Acknowledgement) else ()
+        for index, spec in enumerate(specs):
+            entry = next((it for it in state.ledger.calendar if it.name == spec.reservation), None)
+            if spec.reservation and (name := str(int(result.job) + index)) not in self._meant:
                 assert command.user in entry.users, "P18: another's job was let into a reservation"
-                self._meant[result.job] = entry.reason
+                self._meant[name] = entry.reason
         for name, closed in self._was_closed.items():
             if (job := state.jobs[name]).is_placed:
                 assert closed.isdisjoint(job.placement.servers), "P18: it may not start there"

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from hocket.model.planning import Stop
 from hocket.scheduler.core.state.commands import Decided, MakeWay, MoveJobs, SetBorrowLimit
-from tests.scheduler.simulation.features import Feature, start_in
+from tests.scheduler.simulation.features import Feature, starts_in
 
 
 class Loans(Feature):
@@ -50,10 +50,10 @@ class Loans(Feature):
 
     def before(self, command):
         """Notes the borrowers that this command has a right to evict."""
-        state, start = self.state, start_in(command)
-        job = start and state.jobs.get(start.job)
-        self._start = start if job and job.state == "queued" else None
-        self._may_go = self._on(start.placement) if self._start and not job.spec.borrow else set()
+        state, queued = self.state, self.state.by_state["queued"]
+        self._starts = [it for it in starts_in(command) if it.job in queued]
+        owners = [it for it in self._starts if not queued[it.job].spec.borrow]
+        self._may_go = set().union(*(self._on(it.placement) for it in owners))
         if isinstance(command, MoveJobs):
             self._may_go = {task.job for task in state.servers[command.server].tasks}
         elif isinstance(command, Decided) and isinstance(stop := command.decision, Stop):
@@ -74,8 +74,8 @@ class Loans(Feature):
                 checks.evicted(attempt)
                 self._evicted.add(attempt)
                 checks.counts["evictions"] += 1
-        if self._start:
-            self._check_start(state.jobs[self._start.job], evicted)
+        for start in self._starts:
+            self._check_start(state.jobs[start.job], evicted)
         for job in state.by_state["queued"].values():
             if job.claim:
                 self._check_claim(job)

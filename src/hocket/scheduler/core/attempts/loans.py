@@ -101,7 +101,7 @@ def _give_up_if_one_stays(state: State, job: Job, number: int) -> None:
     assert job.claim
     there = in_the_way(state, Placement((number,), job.claim.placement.slots))
     if any(each.state != "stopping" for each in there):
-        _give_up(state, job, f"a borrower has begun on {state.server_name(number)}")
+        give_up(state, job, f"a borrower has begun on {state.server_name(number)}")
 
 
 def with_emptied_counted(state: State, claimed: Claim) -> Claim:
@@ -118,7 +118,7 @@ def wait_or_give_up(state: State, job: Job, claimed: Claim) -> None:
         if not (server := state.servers[number]).usable:
             until_s = min(until_s, (server.silent_since_s + SILENCE_S) * (number in state.silent))
             if until_s <= now_s:
-                _give_up(state, job, f"{state.server_name(number)} takes no jobs")
+                give_up(state, job, f"{state.server_name(number)} takes no jobs")
                 return
     if until_s <= now_s:
         _give_up_overdue(state, job, claimed.placement)
@@ -131,9 +131,9 @@ def _give_up_overdue(state: State, job: Job, placement: Placement) -> None:
     for number in stuck[: backoff.MOST_AVOIDED]:
         job = backoff.avoiding(job, number)
     job = job.with_backoff(avoid_until_s=state.ledger.uptime_s + backoff.AVOID_S)
-    _give_up(state, job, f"a borrower has not left {state.server_name(stuck[0])}")
+    give_up(state, job, f"a borrower has not left {state.server_name(stuck[0])}")
 
 
-def _give_up(state: State, job: Job, why: str) -> None:
+def give_up(state: State, job: Job, why: str) -> None:
     job = replace(job.with_claim(None), revised=state.ledger.position)
     state.put_job(job, f"looks for other servers, since {why}")

@@ -16,6 +16,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from hocket.model import words
+from hocket.model.steps import IN_ANOTHER_PART
 from hocket.scheduler.core.attempts import cuts
 from hocket.scheduler.core.attempts.verdicts import EndedTask, Verdict, ended_tasks
 from hocket.scheduler.core.state.attempt import NO_OUTCOME, Outcome, StopCause
@@ -258,6 +259,8 @@ def _lost(evidence: Evidence) -> Outcome | None:
     earlier = (task for task in evidence.claiming["lost"] if not evidence.outlived(task, crash))
     if not (task := min(earlier, key=_precedence, default=None)):
         return None
+    if task.exit.cut_short == "step_lost" and task.exit.lost_peer == IN_ANOTHER_PART:
+        return Outcome("failure", "its step in another part was lost", by_the_network=True)
     if (cut := _cut(evidence)) and cut.lost == task.row.server:
         return replace(cut, exit_code=None)
     reason = evidence.in_words(task)

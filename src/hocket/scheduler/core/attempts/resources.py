@@ -58,7 +58,9 @@ def check_margin(state: State, spec: JobSpec) -> str:
             "impossible",
             f"a job without a GPU can keep only {words.size(margin.memory_mib / 1024)} of memory "
             "when a training comes; ask for less, for a GPU or for a pool that has none, or let it "
-            f"start again with {'--requeue' if spec.batch else '--restarts'}",
+            f"start again with {'--requeue' if spec.batch else '--restarts'}"
+            + " outside a set"
+            * bool(spec.part),
         )
     kept = words.count(margin.cores, "core")
     return f"It has no GPU, so beside a training it is sure of only {kept}." * (
@@ -67,8 +69,11 @@ def check_margin(state: State, spec: JobSpec) -> str:
 
 
 def keeps_to_margin(state: State, spec: JobSpec) -> bool:
-    """A checkpoint lets a CPU job outlive a fault, but only restarts let a training end it."""
-    return spec.may_run_again and not (spec.accelerators or spec.restarts)
+    """A checkpoint lets a CPU job outlive a fault, but only restarts let a training end it.
+
+    None ends a part, or a set's own training could keep it from ever starting.
+    """
+    return spec.may_run_again and not (spec.accelerators or (spec.restarts and not spec.part))
 
 
 def exceeds_margin(state: State, spec: JobSpec) -> bool:

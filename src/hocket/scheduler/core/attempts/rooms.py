@@ -53,7 +53,7 @@ def awaits_tasks_until_s(state: State, job: Job) -> float:
 
 def could_keep(state: State, job: Job) -> bool:
     attempt, pool = job.latest, state.ledger.cluster.pool(job.spec.pool)
-    if job.spec.borrow:
+    if job.spec.borrow or job.starts_with:
         return False
     has_whole_servers = len(job.placement.slots) == pool.accelerators_per_server > 0
     is_trusted = (attempt.looped or attempt.in_kept_room) and not job.restored

@@ -55,7 +55,8 @@ def note_readiness(state: State, number: int, status: Status | None) -> None:
 def put_phase(state: State, job: Job, node_ranks: Iterable[int], phase: Phase) -> None:
     """Of tasks on standby."""
     job = job.with_attempt(rows=job.latest.rows.with_fields(node_ranks, phase=phase))
-    if job.state == "starting" and job.latest.rows.ready == job.latest.width:
+    is_alone = job.state == "starting" and not job.starts_with  # or else see `sets`
+    if is_alone and job.latest.rows.ready == job.latest.width:
         if is_revoked(state, job):
             tasks.withdraw(state, job, holds.REVOKED)
             return

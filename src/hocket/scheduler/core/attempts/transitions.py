@@ -36,7 +36,7 @@ from hocket.scheduler.core.attempts import (
 )
 from hocket.scheduler.core.attempts.outcome import evidence_of
 from hocket.scheduler.core.attempts.verdicts import finished_command
-from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state import elements, parts
 from hocket.scheduler.core.state.attempt import Outcome, StopCause, StopOrder
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
@@ -178,7 +178,11 @@ def move(state: State, job: Job, event: Event, sentence: str | None) -> Job:
     """Changes a job's state and stores the job. The sentence goes into its history."""
     moves = OF_AN_ARRAY if job.array else TRANSITIONS[job.state]
     job = resources.with_server_size(state, replace(job.with_claim(None), state=moves[event]))
+    was_placed = state.jobs.get(job.id, job).is_placed
     job = orders.put_job(state, job, sentence)
+    if job.spec.part and job.is_placed != was_placed:  # each launch says where the others are
+        for other in parts.of(state, job):
+            state.changes.servers.update(other.placement.servers * other.is_placed)
     if job.is_element:
         elements.tell_array(state, job)
     if job.id in state.dependents and job.is_finished:
@@ -261,4 +265,6 @@ def _is_past_declining(job: Job) -> bool:
 
 def ending(state: State, job: Job) -> Ending:
     """What becomes of a job whose last task is gone."""
+    if job.set_end and job.stop_cause not in (None, "cancellation"):
+        return job.set_end if job.stop_cause == "eviction" else "fail"
     return next(then for holds, then in ENDINGS[job.stop_cause] if holds(state, job))

@@ -36,7 +36,7 @@ from hocket.scheduler.core.attempts import (
     transitions,
     vacating,
 )
-from hocket.scheduler.core.state import calendar, elements, leaving, places, recipes
+from hocket.scheduler.core.state import calendar, elements, leaving, parts, places, recipes
 from hocket.scheduler.core.state.attempt import Attempt, Row, Rows
 from hocket.scheduler.core.state.commands import Decided
 from hocket.scheduler.core.state.credentials import is_revoked
@@ -66,9 +66,11 @@ def carry_out(state: State, command: Decided) -> None:
         recipes.remember(state, command.decision)
         return
     job = state.jobs.get(command.decision.job)
-    if job and command.seen is not None and command.seen < job.revised and job.state == "queued":
-        return  # it has changed since the planner heard of it
+    if job and _is_revised(job, command):
+        return
     match command.decision, job:
+        case Start() as start, Job() as job if start.others or job.starts_with > 1:
+            _start_set(state, job, start, command)
         case Start() as start, Job(state="queued", array=None, claim=None) as job:
             _start(state, job, start, command.while_loading)
         case Replan() as replan, Job(claim=Claim() as claim) as job:
@@ -84,6 +86,11 @@ def carry_out(state: State, command: Decided) -> None:
             rooms.note_decision(state, job, room)
         case Standing() as standing, Job(state="queued") as job:
             state.put_job(replace(job, standing=standing), _putting_off(state, job, standing))
+
+
+def _is_revised(job: Job, command: Decided) -> bool:
+    """Whether it has changed since the planner heard of it."""
+    return command.seen is not None and command.seen < job.revised and job.state == "queued"
 
 
 def settle_claims(state: State) -> None:
@@ -172,14 +179,32 @@ def _over_quota(state: State, job: Job, placement: Placement) -> str | None:
     return f"the tenant {tenant} would be over its {what}" if is_over else None
 
 
-def _start(state: State, job: Job, start: Start, untimed: bool) -> None:
+def _start_set(state: State, job: Job, first: Start, command: Decided) -> None:
+    """If parts are in each other's way, `sets` withdraws those that were placed."""
+    starts, own = (first, *first.others), parts.unfinished(state, job)
+    if sorted(each.job for each in starts) != sorted(each.id for each in own):
+        return
+    for each in own:
+        is_waiting = each.state == "queued" and not (each.claim or _is_revised(each, command))
+        if not (is_waiting and each.starts_with == len(own)):
+            return
+    if not all(_may_start(state, state.jobs[each.job], each) for each in starts):
+        return
+    for start in sorted(starts, key=lambda each: bool(each.placement.slots)):
+        _start(state, state.jobs[start.job], start, command.while_loading)
+        if not (state.jobs[start.job].is_placed or state.jobs[start.job].claim):
+            return
+
+
+def _may_start(state: State, job: Job, start: Start) -> bool:
+    """If not, the job is held or handed back."""
     if is_revoked(state, job):
         holds.hold_revoked(state, job)
-        return
+        return False
     if elements.lacking_key(state, job):
         holds.hold(state, job, "key")
-        return
-    placement, spares_until_s = start.placement, loans.spares_until_s(job)
+        return False
+    placement = start.placement
     if start.standing not in (None, job.standing):
         job = state.put_job(replace(job, standing=start.standing))
     if reason := objection(state, job, placement) or _over_quota(state, job, placement):
@@ -188,7 +213,17 @@ def _start(state: State, job: Job, start: Start, untimed: bool) -> None:
         _hand_back(state, job, "a server has less than when it was submitted")
     elif backoff.steer_away(state, job, placement):
         _hand_back(state, job, "jobs keep failing, or are slow, on a server")
-    elif not (borrowers := loans.in_the_way(state, placement)):
+    else:
+        return True
+    return False
+
+
+def _start(state: State, job: Job, start: Start, untimed: bool) -> None:
+    if not _may_start(state, job, start):
+        return
+    job, placement = state.jobs[job.id], start.placement
+    spares_until_s = loans.spares_until_s(job)
+    if not (borrowers := loans.in_the_way(state, placement)):
         _place(state, job, start, untimed)
     elif state.ledger.uptime_s < spares_until_s:
         loans.put_off(state, job, spares_until_s)
@@ -278,7 +313,7 @@ def new_attempt(
         advice=save_advice.advise(state, job, len(placement.servers)),
         placed_s=ledger.at_s,
         placed_uptime_s=ledger.uptime_s,
-        standby=is_gang,
+        standby=is_gang or bool(job.starts_with),
         limit_version=1,
         in_kept_room=bool(job.keeps_until_s),
     )

@@ -22,7 +22,7 @@ from hocket.model.launchers import READ_VARIABLE
 from hocket.model.other_jobs import MEETS_VARIABLE
 from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s, key_restored_s
 from hocket.scheduler.core.attempts import holds, resources
-from hocket.scheduler.core.jobs import dependencies, forgotten_keys, pacing
+from hocket.scheduler.core.jobs import dependencies, forgotten_keys, pacing, set_admission
 from hocket.scheduler.core.state import calendar, logins, pools, scripts, tickets
 from hocket.scheduler.core.state.array_progress import Progress
 from hocket.scheduler.core.state.commands import Refused, Shared, Submit
@@ -71,16 +71,13 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     size_bytes, script = size_of(state, spec), scripts.name_in(spec)
     shared_bytes = shared_by_elements(state, spec, size_bytes)
     _check_shared(state, command, script)
-    _check_tenant_is_named(state, spec)
-    pools.check_fit(state, spec)
-    calendar.check_fit(state, spec, user)
-    check_time_limit(state, spec, spec.time_limit_s)
-    resources.check_image(state, spec)
-    spare_slots = resources.spare_slots(state, spec)
-    of_cores = resources.check_margin(state, spec)
-    _check_time_to_leave(state, spec)
-    if command.limited:
-        check_priority(state, spec.tenant, spec.priority)
+    others = [_under_tenant(state, user, each) for each in command.parts]
+    set_admission.check([spec, *others])
+    spare_slots, of_cores = _check_spec(state, command, spec)
+    sizes = [it.accelerators + _check_spec(state, command, it)[0] for it in others]
+    of_set = set_admission.check_size(
+        state, user, [spec, *others], [spec.accelerators + spare_slots, *sizes]
+    )
     if spec.tenant not in account.spent and len(account.spent) >= TENANTS_OF_A_USER:
         raise Refused("conflict", f"{user} has already used {TENANTS_OF_A_USER} tenants")
     if spec.array or spec.dependency:
@@ -92,7 +89,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     text = shared.script or state.scripts.texts.get(script, b"")
     new_bytes = state.logins.new_bytes(shared.pieces) + state.scripts.new_bytes(script, text)
     new_bytes += size_bytes + _elements_bytes(state, spec, size_bytes, shared_bytes)
-    check_room(state, user, new_bytes)
+    check_room(state, user, new_bytes + sum(size_of(state, each) for each in others))
 
     ledger.accounts[user] = account
     account.spent.setdefault(spec.tenant, Spent())
@@ -106,9 +103,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     for_its_key = forgotten_keys.may_repeat(ledger, key)
     for_its_name = dependencies.may_have_a_forgotten_namesake(state, job)
     job = replace(job, may_repeat=for_its_key or for_its_name, login=shared.login)
-    job = _with_a_time_limit(state, job)
-    if resources.keeps_to_margin(state, spec):
-        job = job.with_backoff(keeps_to_margin=True)
+    job = _with_what_follows(state, job)
     state.logins.pieces.update(shared.pieces)
     if text:
         state.scripts.texts.setdefault(script, text)
@@ -120,10 +115,49 @@ def submit(state: State, command: Submit) -> Acknowledgement:
         dependencies.begin(state, state.jobs[job.id], command.recalled)
     else:
         state.put_job(job)
+    for each in others:
+        _add_part(state, job, each)
     of_name = "It is held for an operator, since a restore may have forgotten a running namesake."
-    notices = [calendar.notice(state, job), of_name * for_its_name, of_cores]
+    notices = [calendar.notice(state, job), of_name * for_its_name, of_cores, of_set]
     notices += _of_quota(state, job), _of_saving(spec)
     return Acknowledgement(job_id, False, spare_slots, for_its_key, " ".join(filter(None, notices)))
+
+
+def _check_spec(state: State, command: Submit, spec: JobSpec) -> tuple[int, str]:
+    """Refuses what the site does not allow. Returns its spare slots, and a notice on its cores."""
+    _check_tenant_is_named(state, spec)
+    pools.check_fit(state, spec)
+    calendar.check_fit(state, spec, command.user)
+    check_time_limit(state, spec, spec.time_limit_s)
+    resources.check_image(state, spec)
+    found = resources.spare_slots(state, spec), resources.check_margin(state, spec)
+    _check_time_to_leave(state, spec)
+    if command.limited:
+        check_priority(state, spec.tenant, spec.priority)
+    return found
+
+
+def _with_what_follows(state: State, job: Job) -> Job:
+    """From the spec of a new job."""
+    job = _with_a_time_limit(state, job)
+    if resources.keeps_to_margin(state, job.spec):
+        job = job.with_backoff(keeps_to_margin=True)
+    return job.with_backoff(starts_with=job.spec.part.count) if job.spec.part else job
+
+
+def _add_part(state: State, first: Job, spec: JobSpec) -> None:
+    """It is queued even if the first is held, since it cannot start without that."""
+    assert spec.part
+    ledger, key = state.ledger, f"{first.key}#{spec.part.index}"  # which no user can give
+    job = Job(
+        str(ledger.next_job), first.user, key, spec, size_of(state, spec), ledger.at_s, spec.timing
+    )
+    ledger.next_job += 1
+    job = replace(job, login=first.login, credentials=first.credentials, profile=spec.declared)
+    job = replace(job, recipe=recipe_of(spec), spare_slots=resources.spare_slots(state, spec))
+    job = state.put_job(_with_what_follows(state, replace(job, queued_uptime_s=ledger.uptime_s)))
+    if is_revoked(state, job):
+        holds.hold_revoked(state, job)
 
 
 def _of_saving(spec: JobSpec) -> str:
@@ -157,8 +191,20 @@ def duplicate(state: State, job: Job, command: Submit) -> Acknowledgement:
         spec = replace(spec, grace_s=first.grace_s)
     if spec not in (first, replace(first, tenant=DEFAULT_TENANT)):
         raise Refused("conflict", f"the key {job.key} already made job {job.id}, which differs")
+    _check_same_parts(state, job, command)
     for_its_key = job.may_repeat and job.state == "held" and key_restored_s(job.key) is None
     return Acknowledgement(job.id, True, job.spare_slots, for_its_key)
+
+
+def _check_same_parts(state: State, first: Job, command: Submit) -> None:
+    """Those that the state still has."""
+    names = first.spec.part.jobs(first.id)[1:] if first.spec.part else ()
+    for job, spec in zip(map(state.jobs.get, names), command.parts, strict=False):
+        if job and not job.recovered.from_ticket:
+            known = _without_guesses(job.submitted_spec)
+            if _without_guesses(spec) not in (known, replace(known, tenant=DEFAULT_TENANT)):
+                made = f"the key {first.key} already made job {job.id}"
+                raise Refused("conflict", f"{made}, which differs")
 
 
 def _duplicate_of_a_ticket(job: Job, spec: JobSpec) -> Acknowledgement:

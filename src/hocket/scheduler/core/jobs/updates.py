@@ -23,7 +23,7 @@ from hocket.model.messages import AGENT_SILENT_S
 from hocket.model.spec import LONGEST_LIMIT_S, JobSpec
 from hocket.scheduler.core.attempts import doubts, stop_proposals
 from hocket.scheduler.core.jobs import admission, dependencies, job_control, pacing
-from hocket.scheduler.core.state import calendar, elements
+from hocket.scheduler.core.state import calendar, elements, parts
 from hocket.scheduler.core.state.commands import Refused, Update
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.sizes import text_bytes
@@ -36,10 +36,8 @@ def update(state: State, command: Update) -> Done:
     if change == JobUpdate():
         raise Refused("malformed", "give a priority, a time limit, a name or a trainer")
     job, others = _reached(state, command)
-    if command.limited:
-        _check_rights(state, job, change)
-    if job.is_placed and change.time_limit_s is not None:
-        _check_running(state, job, change.time_limit_s, command.limited)
+    for each in (job, *others) if job.spec.part else (job,):
+        _check(state, each, change, command.limited)
     for each in job, *others:
         if change.time_limit_s is not None and change.time_limit_s <= each.limit_used_s:
             used = words.duration(each.limit_used_s)
@@ -54,7 +52,7 @@ def update(state: State, command: Update) -> Done:
     event = f"was given {_in_words(change)} by {command.by}"
     lost_place = _change(state, elements.find(state, job.id), change, event)
     for element in others:
-        _change(state, element, change, None)
+        _change(state, element, change, event if element.spec.part else None)
     sequel = " It asked for more, so it goes to the back of the queue." * lost_place
     servers = job.placement.servers if job.is_placed and change.time_limit_s else ()
     if silent := sorted(state.silent.intersection(servers)):
@@ -63,6 +61,13 @@ def update(state: State, command: Update) -> Done:
     if doubt := doubts.why_it_may_have_begun(state, job):
         sequel += f" But that reaches no run that began after the backup, and {doubt}."
     return Done(f"Job {job.id} has {_in_words(change)}.{_at_its_size(job, change)}{sequel}")
+
+
+def _check(state: State, job: Job, change: JobUpdate, by_user: bool) -> None:
+    if by_user:
+        _check_rights(state, job, change)
+    if job.is_placed and change.time_limit_s is not None:
+        _check_running(state, job, change.time_limit_s, by_user)
 
 
 def _check_rights(state: State, job: Job, change: JobUpdate) -> None:
@@ -80,7 +85,7 @@ def _with_whole_limit(state: State, command: Update) -> JobUpdate:
     job = elements.shown(state, command.job)
     if (old_s := change.time_limit_s or job.spec.time_limit_s) is None:
         raise Refused("conflict", f"job {job.id} has no time limit to make longer or shorter")
-    if job.id in state.arrays:
+    if job.id in state.arrays or parts.is_first(job):
         for each in _reached(state, replace(command, change=JobUpdate(time_limit_s=old_s)))[1]:
             if each.spec.time_limit_s != job.spec.time_limit_s:
                 raise Refused("conflict", f"job {each.id} has its own time limit; give a whole one")
@@ -144,6 +149,10 @@ def _with_a_new_version(state: State, job: Job) -> Job:
 def _reached(state: State, command: Update) -> tuple[Job, list[Job]]:
     """The job, and if it is an array, those of its elements that change with it."""
     job = state.jobs.get(command.job)
+    if job and parts.is_first(job) and not command.is_of_one_part and command.change.name is None:
+        alone = (replace(command, job=it.id, is_of_one_part=True) for it in _going_on(state, job))
+        first, *others = (_reached(state, each)[0] for each in alone)
+        return first, others
     if job and job.is_placed and command.change.priority is None and command.change.name is None:
         return job, []
     if replace(command.change, trainer=None) != JobUpdate():
@@ -156,6 +165,10 @@ def _reached(state: State, command: Update) -> tuple[Job, list[Job]]:
         return job, []
     pacing.check(state, job.user, command.by)
     return job, job_control.reached(state, job, STATES_NAMED["active"])
+
+
+def _going_on(state: State, first: Job) -> list[Job]:
+    return [it for it in parts.unfinished(state, first) if not it.cancelled] or [first]
 
 
 def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> bool:

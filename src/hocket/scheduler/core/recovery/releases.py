@@ -4,6 +4,8 @@ A job with a range may have had a first attempt that nobody remembers. Unless it
 it saved holds only at that size. Only its user is sure to know, so the release names the size.
 """
 
+from contextlib import suppress
+
 from msgspec.structs import replace
 
 from hocket.model import size_range, words
@@ -12,7 +14,7 @@ from hocket.model.arrays import split_id
 from hocket.model.messages import RELEASED_ATTEMPTS, Status
 from hocket.scheduler.core.attempts import doubts, holds, resources
 from hocket.scheduler.core.jobs import dependencies, forgotten_keys, job_control
-from hocket.scheduler.core.state import commands, elements
+from hocket.scheduler.core.state import commands, elements, parts
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
@@ -24,6 +26,8 @@ def release(state: State, command: commands.Release) -> Done:
     """An operator's release ends the hold of a restore if there is one, and then no other."""
     job_control.check_credentials(state, command)
     job = elements.shown(state, command.job)
+    if job.spec.part and (own := _held_parts(state, job, command)):
+        return _release_set(state, own, command)
     if not command.by_user and job.array and (held := elements.held_by_restore(state, job)):
         return _release_elements(state, held, command)
     if not command.by_user and "restore" in job.holds:
@@ -38,6 +42,44 @@ def release(state: State, command: commands.Release) -> Done:
     if job.state == "queued":
         return Done(f"Job {job.id} is queued.")
     return Done(f"Job {job.id} is released, but is {job.state}, because {job.reason}.")
+
+
+def _held_parts(state: State, job: Job, command: commands.Release) -> list[Job]:
+    """The first part stands for all. So does any that must start with others, after a restore."""
+    held = [it for it in parts.unfinished(state, job) if it.holds and not it.cancelled]
+    is_restored = not command.by_user and any("restore" in it.holds for it in held)
+    return held if parts.is_first(job) or (is_restored and job.starts_with) else []
+
+
+def _release_set(state: State, held: list[Job], command: commands.Release) -> Done:
+    if command.accelerators:
+        raise Refused("conflict", f"job {command.job} {_TAKES_NO_SIZE}")
+    if restored := [it for it in held if "restore" in it.holds and not command.by_user]:
+        _check_parts(state, restored)
+        for job in restored:
+            _end_hold(state, job, command)
+    else:
+        job_control.end_holds(state, held[0], command)
+        for job in held[1:]:
+            with suppress(Refused):  # the answer says what still holds it
+                job_control.end_holds(state, job, command)
+    if still := [job for it in held if (job := state.jobs[it.id]).state != "queued"]:
+        how = f"{parts.label(still[0])} is {still[0].state}, because {still[0].reason}"
+        return Done(f"Job {command.job} is released, but {how}.")
+    return Done(f"Job {command.job} is queued.")
+
+
+def _check_parts(state: State, restored: list[Job]) -> None:
+    """Parts that must start together run once more only if all of them do."""
+    for job in restored:
+        if objection := _objection(state, job, None):
+            raise Refused("conflict", objection)
+    if not (job := restored[0]).starts_with or not job.spec.part:
+        return
+    own = parts.unfinished(state, job)
+    if len(own) < job.spec.part.count or any(it.is_placed or it.cancelled for it in own):
+        advice = "cancel it, and submit it anew if it should run again"
+        raise Refused("conflict", f"other parts of job {job.id}'s set run or have ended; {advice}")
 
 
 def _release_elements(state: State, held: list[Job], command: commands.Release) -> Done:

@@ -63,6 +63,8 @@ def begin_again(state: State, command: Restored) -> None:
         elif job.may_repeat:
             state.put_job(replace(job, restored=True))
     for job in sorted(state.placed(), key=lambda job: job.id):  # alike on every replica
+        if job.starts_with and job.latest.standby:  # another part may be held, and never begin
+            job = job.with_attempt(too_late=True)
         job = without_proposal(state, job).with_attempt(standby=False)
         state.put_job(replace(job, restored=True, version=beyond))
 

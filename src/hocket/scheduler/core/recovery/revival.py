@@ -13,7 +13,7 @@ from hocket.scheduler.core.attempts import holds, lifecycle
 from hocket.scheduler.core.jobs import admission, arrays
 from hocket.scheduler.core.state import elements, scripts
 from hocket.scheduler.core.state.array_progress import Progress
-from hocket.scheduler.core.state.job import Issued, Job, Recovered
+from hocket.scheduler.core.state.job import Backoff, Issued, Job, Recovered
 from hocket.scheduler.core.state.ledger import Account
 from hocket.scheduler.core.state.recovery import Gap
 from hocket.scheduler.core.state.spent import Spent
@@ -58,6 +58,7 @@ def _as_submitted(state: State, ticket: Ticket, name: str) -> Job:
         recipe=ticket.recipe,
         spare_slots=ticket.spare_slots,
         profile=spec.declared,
+        backoff=Backoff(starts_with=spec.part.count if spec.part else 0),
         queued_uptime_s=state.ledger.uptime_s,
     )
 

@@ -35,7 +35,7 @@ from hocket.scheduler.core.attempts import (
 )
 from hocket.scheduler.core.attempts.orders import orders_of
 from hocket.scheduler.core.servers import replaced_machines
-from hocket.scheduler.core.state import elements, tickets
+from hocket.scheduler.core.state import elements, parts, tickets
 from hocket.scheduler.core.state.attempt import Row
 from hocket.scheduler.core.state.commands import (
     Detached,
@@ -149,6 +149,7 @@ def _launch(state: State, task: Task, keys: Keys) -> Launch:
         awaits_peers=standby.processes_must_wait(job, task.node_rank),
         advice=attempt.advice,
         tap=attempt.tap,
+        parts=parts.placed(state, job, task.node_rank) if spec.part else (),
         limit_version=attempt.limit_version,
         spread=job.spread(cluster, state.servers[row.server].machine.interfaces),
         ticket=tickets.sealed(ticketing.ticket_of(job, task), keys),

@@ -165,6 +165,7 @@ class Submit(_Command, frozen=True):
     issued_ms: int | None = None  # the date of the submitter's credentials
     shared: Shared | None = None  # none: it is all still in the spec
     recalled: Recalled = Recalled()
+    parts: tuple[JobSpec, ...] = ()  # the further ones of its set, which share its environment
 
 
 class Cancel(_Command, frozen=True):
@@ -192,6 +193,7 @@ class Update(_Command, frozen=True):
     change: JobUpdate
     limited: bool = False  # as in `Submit`
     longer_by_s: float | None = None
+    is_of_one_part: bool = False  # or else the first part of a set stands for them all
 
 
 class Requeue(_Command, frozen=True):

@@ -4,6 +4,7 @@ It is frozen and replaced whole, so that a snapshot can be taken at once and wri
 """
 
 from contextlib import suppress
+from typing import Literal
 
 from msgspec import Struct, field
 from msgspec.structs import asdict, replace
@@ -63,6 +64,8 @@ class Backoff(Struct, frozen=True, omit_defaults=True, gc=False):
     must_borrow: bool = False  # it was released after a restore, and is too large for the margin
     keeps_to_margin: bool = False  # it is a CPU job that may run again only for its checkpoint
     claim: Claim | None = None  # read it as `Job.claim`
+    starts_with: int = 0  # read it as `Job.starts_with`
+    set_end: Literal["succeed", "fail"] | None = None  # read it as `Job.set_end`
 
 
 NO_BACKOFF = Backoff()
@@ -351,6 +354,16 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     def claim(self) -> Claim | None:
         """Only a queued job has one."""
         return self.backoff.claim
+
+    @property
+    def starts_with(self) -> int:
+        """How many parts of its set, with this one, must start together. 0 once it may alone."""
+        return self.backoff.starts_with
+
+    @property
+    def set_end(self) -> Literal["succeed", "fail"] | None:
+        """How it ends and does not run again, since its set does. See `sets`."""
+        return self.backoff.set_end
 
     def with_claim(self, claim: Claim | None) -> "Job":
         return self if claim is self.claim else self.with_backoff(claim=claim)

@@ -55,6 +55,7 @@ class Changes:
     heard: list[int] = field(default_factory=list)  # servers that have ceased to be unheard
     doubted: list[str] = field(default_factory=list)  # held jobs that may now be known not to run
     claimed: list[int] = field(default_factory=list)  # changed servers whose claims await a look
+    parts: dict[str, None] = field(default_factory=dict)  # of sets, that await a look
     side_effects: int = 0  # about how many jobs it changed that no command named
 
 
@@ -206,6 +207,8 @@ class State:
         if (alarm_s := job.alarm_s) and (old is None or old.alarm_s != alarm_s):
             heapq.heappush(self.alarms, (alarm_s, job.id))
         self._index_holdings(old, job)
+        if job.starts_with:
+            self.changes.parts[job.id] = None
         return job
 
     def _index_marks(self, job: Job) -> None:

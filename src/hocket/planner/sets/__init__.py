@@ -1,0 +1,1 @@
+"""Plans sets of jobs that start together, with any planner of single jobs."""

@@ -1,0 +1,231 @@
+"""Adds sets to the planners of single jobs, which hear only of their `groups`.
+
+A set is unknown to them until all its parts wait. If it is one group, it then waits like one job.
+
+With several groups, one at a time is in a queue. When that gets a place, the place is only noted,
+and the next group is queued at once. If all get one, the set starts. If one does not, the places
+are given back, and the set waits in that group's queue. So it holds nothing meanwhile.
+
+Two busy queues could then pass a set back and forth for ever. So a group *keeps* its place while a
+later one waits, if it has once had no room when a later one had. All sets have their groups in one
+order, so no two wait for each other's servers. They could for each other's part of a quota, so
+nothing is kept while a quota is what lacks. If its quota holds each of a set's groups but not all,
+no queue can stand for that: the set rests outside them, and is tried again now and then.
+
+Noted places are not in the log. A new planner begins where the log has the set's standing.
+"""
+
+import math
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from hocket.model.cluster import Cluster
+from hocket.model.job import Request
+from hocket.model.planning import (
+    Decision,
+    Explanation,
+    Fact,
+    Forecast,
+    JobView,
+    Replan,
+    RoomKept,
+    SiteView,
+    Standing,
+    Start,
+    Waiting,
+)
+from hocket.planner.cpu.planner import Trainings, WithCpuJobs
+from hocket.planner.sets.groups import Group, groups_of
+
+ANSWER_S = 5.0  # a busy planner has so long to place the next group
+REST_S = 30.0
+LONGEST_KEPT_S = 6 * 3600.0  # since the group that is waited for may never fit
+
+
+@dataclass(eq=False, slots=True)
+class _Set:
+    views: dict[str, JobView] = field(default_factory=dict)  # of the parts that wait
+    groups: list[Group] = field(default_factory=list)  # once all do
+    places: dict[int, Start] = field(default_factory=dict)  # by group
+    queued: int | None = None  # that group; none once the set's start has been decided
+    asked_s: float = -math.inf  # when that was queued
+    keeping: set[int] = field(default_factory=set)  # the groups that keep a place
+
+
+class WithSets(WithCpuJobs):
+    def __init__(self, trainings: Trainings, cluster: Cluster) -> None:
+        super().__init__(trainings, cluster)
+        self._cluster = cluster
+        self._sets: dict[str, _Set] = {}  # by number
+        self._set_of: dict[str, str] = {}  # by waiting part
+        self._with_places: dict[_Set, None] = {}
+        self._resting: dict[_Set, tuple[float, Explanation | None]] = {}  # until when, and why
+        self._unplanned: set[str] = set()  # parts that were started with no plan of their own
+        self._is_asking = False  # a queue has changed since the last decision
+
+    @property
+    def busy(self) -> bool:
+        return super().busy or self._is_asking
+
+    def tell(self, fact: Fact) -> None:
+        if isinstance(fact, JobView) and (fact.together or fact.job in self._set_of):
+            self._follow(fact)
+        else:
+            super().tell(fact)
+
+    def decide(self, now_s: float) -> list[Decision]:
+        decisions, self._is_asking = super().decide(now_s), False
+        if not self._sets:
+            return decisions
+        is_at_rest = not super().busy
+        decisions = [own for each in decisions for own in self._for_the_log(each, now_s)]
+        for waiting in list(self._with_places):
+            if waiting.asked_s + ANSWER_S <= now_s or (is_at_rest and not self._is_asking):
+                decisions += self._give_back(waiting, now_s)
+        rested = next(iter(self._resting), None)  # one at a time, or they would meet again
+        if rested and self._resting[rested][0] <= now_s and not self._is_asking:
+            del self._resting[rested]
+            self._assemble(rested)
+            self._is_asking = True
+        return decisions
+
+    def explain(self, name: str) -> Explanation | None:
+        if name not in self._set_of:
+            return super().explain(name)
+        waiting = self._sets[self._set_of[name]]
+        if waiting.queued is None:
+            return self._resting[waiting][1] if waiting in self._resting else None
+        group = waiting.groups[waiting.queued]
+        if not isinstance(why := super().explain(group.name), Waiting):
+            return None
+        names = tuple(part.name for part in group.parts)
+        return replace(why, parts=names, accelerators=group.request.accelerators)
+
+    def forecast(self, backlogs: Mapping[str, int]) -> Forecast:
+        starts_s = super().forecast(backlogs).starts_s
+        for name in starts_s.keys() & self._set_of.keys():
+            starts_s |= dict.fromkeys(self._sets[self._set_of[name]].views, starts_s[name])
+        return Forecast(starts_s)
+
+    def _follow(self, view: JobView) -> None:
+        name, number = view.job, view.together.set if view.together else self._set_of[view.job]
+        waiting = self._sets.setdefault(number, _Set())
+        known = waiting.views.pop(name, None)
+        if not known:
+            super().tell(JobView(name, ended=view.ended))
+        is_same = known and (known.request, known.together) == (view.request, view.together)
+        if not is_same or (waiting.queued is None and waiting not in self._resting):
+            self._dissolve(waiting)
+        if not view.together:
+            self._let_go(view, waiting)
+            return
+        waiting.views[name], self._set_of[name] = replace(view, ended=None), number
+        if waiting.queued is not None:
+            if name == waiting.groups[waiting.queued].name:
+                self._enqueue(waiting, waiting.queued)
+        elif view.together.parts == len(waiting.views) and waiting not in self._resting:
+            self._assemble(waiting)
+
+    def _let_go(self, view: JobView, waiting: _Set) -> None:
+        """Of a part that no longer waits with its set."""
+        number = self._set_of.pop(view.job)
+        if not waiting.views:
+            del self._sets[number]
+        super().tell(view)
+        if view.placed and view.job in self._unplanned:
+            super().tell(SiteView(stale_plans=(view.job,)))
+        self._unplanned.discard(view.job)
+
+    def _assemble(self, waiting: _Set) -> None:
+        views = waiting.views
+        if len({view.together for view in views.values()}) > 1:  # more news is on its way
+            return
+        waiting.groups = groups_of(
+            filter(None, (it.request for it in views.values())), self._cluster
+        )
+        logged = [views[group.name] for group in waiting.groups]
+        first = next((n for n, view in enumerate(logged) if _has_earned(view)), 0)
+        self._enqueue(waiting, first)
+
+    def _dissolve(self, waiting: _Set) -> None:
+        for group in waiting.groups:
+            super().tell(JobView(group.name))
+        waiting.groups, waiting.places, waiting.queued = [], {}, None
+        self._with_places.pop(waiting, None)
+        self._resting.pop(waiting, None)
+
+    def _enqueue(self, waiting: _Set, index: int) -> None:
+        group, waiting.queued = waiting.groups[index], index
+        request = _for_any_time(group.request) if index in waiting.keeping else group.request
+        view = waiting.views[group.name]
+        super().tell(JobView(group.name, request, standing=view.standing, room=view.room))
+
+    def _for_the_log(self, decision: Decision, now_s: float) -> Iterator[Decision]:
+        if (name := getattr(decision, "job", "")) not in self._set_of:
+            yield decision
+            return
+        waiting = self._sets[self._set_of[name]]
+        if isinstance(decision, Start):
+            yield from self._note_place(waiting, decision, now_s)
+        elif not isinstance(decision, Replan):
+            yield decision
+
+    def _note_place(self, waiting: _Set, start: Start, now_s: float) -> Iterator[Start]:
+        assert waiting.queued is not None
+        groups, places = waiting.groups, waiting.places
+        places[waiting.queued] = start
+        if lacking := [index for index in range(len(groups)) if index not in places]:
+            self._with_places[waiting], waiting.asked_s, self._is_asking = None, now_s, True
+            self._enqueue(waiting, lacking[0])
+            return
+        first, *others = (it for n, group in enumerate(groups) for it in group.starts(places[n]))
+        self._unplanned.update(it.name for each in groups if each.parts[1:] for it in each.parts)
+        self._with_places.pop(waiting, None)
+        waiting.queued = None
+        yield replace(first, others=tuple(others))
+
+    def _give_back(self, waiting: _Set, now_s: float) -> Iterator[Decision]:
+        """The queued group has no room just now."""
+        queued = waiting.queued
+        assert queued is not None
+        why = self.explain(waiting.groups[queued].name)
+        lacks_quota = isinstance(why, Waiting) and why.reason == "quota"
+        if lacks_quota and any(waiting.groups[n].request.accelerators for n in waiting.places):
+            yield from self._rest(waiting, why, now_s)
+            return
+        if max(waiting.places) > queued and queued not in waiting.keeping:
+            waiting.keeping.add(queued)
+            self._enqueue(waiting, queued)
+        kept = {index for index in waiting.keeping & waiting.places.keys() if index < queued}
+        if kept and (now_s > waiting.asked_s + LONGEST_KEPT_S or lacks_quota):
+            waiting.keeping, kept = waiting.keeping - kept, set()
+        for index in sorted(waiting.places.keys() - kept):
+            view = waiting.views[waiting.groups[index].name]
+            super().tell(JobView(view.job))
+            del waiting.places[index]
+            self._is_asking = True
+            yield from _given_up(view)
+        if not kept:
+            del self._with_places[waiting]
+
+    def _rest(self, waiting: _Set, why: Explanation | None, now_s: float) -> Iterator[Decision]:
+        for group in waiting.groups:
+            yield from _given_up(waiting.views[group.name])
+        self._dissolve(waiting)
+        self._resting[waiting], self._is_asking = (now_s + REST_S, why), True
+
+
+def _given_up(view: JobView) -> Iterator[Decision]:
+    yield from [Standing(view.job)] * (view.standing not in (None, Standing(view.job)))
+    yield from [RoomKept(view.job, ())] * bool(view.room)
+
+
+def _has_earned(view: JobView) -> bool:
+    return bool(view.room) or view.standing not in (None, Standing(view.job))
+
+
+def _for_any_time(request: Request) -> Request:
+    """Nobody knows when a job in a kept place will end, and latest starts rest on that."""
+    return replace(request, time_limit_s=None) if request.accelerators else request

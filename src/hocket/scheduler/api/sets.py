@@ -1,0 +1,96 @@
+"""A set as one thing: all its parts, what its number stands for, and why it waits."""
+
+import re
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from hocket.model import words
+from hocket.model.api import FINISHED, PENDING, JobDetail, JobSummary
+from hocket.model.dependencies import parse_dependencies
+from hocket.model.planning import Explanation, Waiting
+from hocket.scheduler.core.state import parts
+from hocket.scheduler.core.state.commands import Refused
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.history import recall
+from hocket.scheduler.replica import Replica
+
+
+async def parts_of(replica: Replica, job: Job) -> list[Job]:
+    """In order. A restore may have forgotten some. Empty unless the job is a part."""
+    found = []
+    for name in job.spec.part.jobs(job.id) if job.spec.part else ():
+        with suppress(Refused):
+            found.append(replica.state.jobs.get(name) or await recall.find(replica.history, name))
+    return found
+
+
+def named(replica: Replica, name: str, job: Job) -> list[Job]:
+    """The unfinished jobs that a name stands for: `12` for its whole set, and `12+0` for one."""
+    whole = parts.of(replica.state, job) if parts.is_first(job) and name == job.id else [job]
+    return [each for each in whole if not (each.is_finished or each.cancelled)]
+
+
+async def on_whole_sets(replica: Replica, dependency: str) -> str:
+    """The dependency, with every part of each set that it names.
+
+    No list says that *any* part must fail, so `afternotok` goes by the first. A batch script's set
+    ends with that.
+    """
+    await replica.read()
+    terms = [dependency]
+    for one in parse_dependencies(dependency):
+        if one.after == "afternotok" or not re.fullmatch("[0-9]+", one.job):
+            continue
+        with suppress(Refused):  # the state machine says what is wrong
+            job = replica.state.jobs.get(one.job) or await recall.find(replica.history, one.job)
+            if job.spec.part and parts.is_first(job) and not job.spec.batch:
+                terms.append(":".join([one.after, *job.spec.part.jobs(job.id)[1:]]))
+    try:
+        parse_dependencies(whole := ",".join(terms))
+    except ValueError as error:
+        raise Refused("too_large", f"{error}, and a set as its parts") from None
+    return whole
+
+
+def as_it_waits(job: JobDetail, why: Explanation | None) -> JobDetail:
+    """A part, with the size and pool of those parts for which its set is in a queue."""
+    names = why.parts if isinstance(why, Waiting) else ()
+    if not (isinstance(why, Waiting) and (own := [it for it in job.parts if it.job in names])):
+        return job
+    sizes = {"accelerators": why.accelerators, "servers": own[0].servers}
+    return replace(job, **sizes, pool=own[0].pool, cpu_cores=own[0].cpu_cores)
+
+
+def awaited(job: JobDetail) -> str:
+    """What a queued part waits for, if the planner has not heard of its set."""
+    together = job.part and not (job.part.fail_apart and job.attempt)
+    is_torn = together and any(it.state not in ("queued", *FINISHED) for it in job.parts)
+    return "the other parts of its set" if is_torn else ""
+
+
+def explain(job: JobDetail, why: Explanation | None) -> Iterator[str]:
+    if not (part := job.part):
+        return
+    fate = "fail apart" if part.fail_apart else "end together if one fails"
+    yield (
+        f"Job {job.job} is {job.label}, one of {part.count} parts that start together and {fate}: "
+        f"{words.listing([f'{it.label} {words.in_state(it.state)}' for it in job.parts], 8)}."
+    )
+    if job.state not in PENDING:
+        return
+    if isinstance(why, Waiting) and why.parts:
+        yield _in_a_queue([it for it in job.parts if it.job in why.parts], job.parts, why)
+    for held in [it for it in job.parts if it.state == "held" and it.job != job.job][:1]:
+        yield f"Part {held.label} is held, because {held.reason}."
+
+
+def _in_a_queue(own: list[JobSummary], every: Sequence[JobSummary], why: Waiting) -> str:
+    labels = words.listing([it.label for it in own], 8)
+    text = f"The set waits for {labels}"
+    if len(own) > 1:
+        text += f", as one request for {words.count(why.accelerators, 'accelerator')}"
+    if len(own) < sum(it.state not in FINISHED for it in every):
+        return f"{text}. Its other parts must find room at the same time, or it waits on."
+    return f"{text}."

@@ -1,0 +1,149 @@
+"""Sets: how ordinary jobs start together, and end together unless they are to fail apart.
+
+The planner places all parts by one decision. Each then stays on `standby` until every task of every
+part is ready, and all leave it in one entry. If a part loses its place before that, the others are
+withdrawn, which the log can do by itself. So no part begins unless all were told to.
+
+Parts that fail apart are ordinary jobs from then on. Otherwise:
+
+    a part                      the others
+    fails, or runs out of time  fail
+    is to run again             are evicted, to start with it; the set fails if they may not
+    succeeds                    go on
+    is cancelled                go on, unless it is the first or the set has yet to start
+
+A batch script runs in the first part, and the others only serve its steps. They end as it does, and
+the time limit of one of them ends no other.
+
+`settle` runs after each command that has changed such a part, so no entry leaves a set torn.
+"""
+
+from typing import Literal
+
+from msgspec.structs import replace
+
+from hocket.scheduler.core.attempts import holds, lifecycle, loans, orders, tasks, transitions
+from hocket.scheduler.core.state import parts
+from hocket.scheduler.core.state.credentials import is_revoked
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.state import State
+
+End = Literal["succeed", "fail", "cancel"]
+
+_DONE: dict[End, str] = {"succeed": "has ended", "fail": "failed", "cancel": "was cancelled"}
+
+
+def settle(state: State) -> None:
+    changed = state.changes.parts
+    while changed:
+        job = state.jobs[changed.popitem()[0]]
+        if job.is_finished or job.cancelled:
+            _after_an_end(state, job)
+        own = [it for it in parts.unfinished(state, job) if it.starts_with and _goes_on(it)]
+        for each in own:  # this look serves them all
+            changed.pop(each.id, None)
+        if own:
+            _keep_together(state, own)
+
+
+def _goes_on(job: Job) -> bool:
+    return not (job.cancelled or job.set_end)
+
+
+def _has_begun(job: Job) -> bool:
+    """Whether its present attempt may have."""
+    return job.is_placed and not job.latest.standby
+
+
+def _has_run(job: Job) -> bool:
+    return job.latest.closed is not None and not job.latest.never_ran
+
+
+def _after_an_end(state: State, job: Job) -> None:
+    others = [it for it in parts.unfinished(state, job) if it.id != job.id and _goes_on(it)]
+    end: End = "cancel" if job.cancelled else "fail" if job.state == "failed" else "succeed"
+    if _ends_its_set(job, end, others):
+        _end(state, others, end, f"part {parts.label(job)} of its set {_DONE[end]}")
+        return
+    for other in others:
+        if other.starts_with > len(others):
+            state.put_job(other.with_backoff(starts_with=len(others)))
+
+
+def _ends_its_set(job: Job, end: End, others: list[Job]) -> bool:
+    spec = job.spec
+    assert spec.part
+    if end == "cancel":
+        return parts.is_first(job) or not any(map(_has_begun, others))
+    if spec.batch:
+        return parts.is_first(job) or (end == "fail" and job.stop_cause != "time_limit")
+    return end == "fail" and not spec.part.fail_apart
+
+
+def _end(state: State, own: list[Job], end: End, reason: str) -> None:
+    for job in own:
+        if end == "cancel" or not _has_begun(job):
+            lifecycle.cancel(state, job, reason)
+        else:
+            transitions.stop(
+                state, state.put_job(job.with_backoff(set_end=end)), "eviction", reason
+            )
+
+
+def _keep_together(state: State, own: list[Job]) -> None:
+    """After a restore the log may lack any part's attempt, so none is stopped for another."""
+    part = own[0].spec.part
+    assert part
+    away = [job for job in own if not (job.state in ("starting", "running") or job.claim)]
+    if part.fail_apart and any(_has_begun(job) or _has_run(job) for job in own):
+        for job in own:
+            _let_begin(state, state.put_job(job.with_backoff(starts_with=0)))
+    elif any(job.restored for job in own):
+        return
+    elif away:
+        _call_back(state, own, min(away, key=lambda job: job.stop_cause == "eviction"))
+    elif all(_has_begun(job) or _is_ready(job) for job in own):
+        if revoked := [job for job in own if job.latest.standby and is_revoked(state, job)]:
+            tasks.withdraw(state, revoked[0], holds.REVOKED)
+            return
+        for job in own:
+            _let_begin(state, job)
+
+
+def _is_ready(job: Job) -> bool:
+    attempt = job.latest
+    return job.state == "starting" and attempt.standby and attempt.rows.ready == attempt.width
+
+
+def _let_begin(state: State, job: Job) -> None:
+    if _is_ready(job):
+        orders.put_job(state, job.with_attempt(standby=False))
+
+
+def _call_back(state: State, own: list[Job], away: Job) -> None:
+    """The others follow a part that waits, or is about to."""
+    who = f"part {parts.label(away)} of its set"
+    is_out_of_line = any(job.state == "held" or job.backoff.until_s for job in own)
+    for job in own:
+        if job.state == "queued" and is_out_of_line and (job.standing or job.room):
+            job = state.put_job(replace(job, standing=None, room=()))
+        if job.claim:
+            loans.give_up(state, job, f"{who} has no place")
+        elif job.state == "starting" and job.latest.standby:
+            tasks.withdraw(state, job, f"{who} could not start")
+    running = [job for job in own if _has_begun(job) and job.state != "stopping"]
+    if not running or (away.is_placed and not _is_to_run_again(away)):
+        return
+    if away.stop_cause == "requeue" or all(job.may_run_again for job in running):
+        for job in running:
+            transitions.stop(state, job, "eviction", f"{who} is to run again")
+    elif not away.is_placed:
+        left = [state.jobs[job.id] for job in own]
+        _end(state, left, "fail", f"{who} could not start, and the others had begun")
+
+
+def _is_to_run_again(job: Job) -> bool:
+    """Of a part that is stopping. If this is wrong, the others follow once it has ended."""
+    if job.stop_cause not in ("failure", "hang"):
+        return job.stop_cause in ("requeue", "eviction")
+    return job.may_restart or (job.may_run_again and job.latest.outcome.lost is not None)
