@@ -94,8 +94,9 @@ def _within(kind: Any, some: list[Any], least: Any, most: Any) -> list[Any]:
 
 def _texts(kind: inspect.StrType) -> list[str]:
     lengths = kind.min_length or 0, 1, kind.max_length or UNBOUNDED_LENGTH
-    texts = (letter * length for letter in LETTERS for length in lengths)
-    return [text for text in texts if re.search(kind.pattern or "", text)]
+    texts = [letter * length for letter in LETTERS for length in lengths]
+    paths = [f"/{text[1:]}" for text in texts]
+    return [text for text in texts if re.search(kind.pattern or "", text)] or paths
 
 
 def _length(kind: Any, draws: Random) -> int:
