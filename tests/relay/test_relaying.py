@@ -304,6 +304,21 @@ async def test_a_relay_turns_callers_away_while_too_many_shake_hands(scene):
 
 
 @in_a_scene
+async def test_servers_between_those_that_miss_a_ping_are_doubted_until_they_speak(scene):
+    """The hosts ping together, next in half a second. The middle one also speaks in between."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("hocket.relay.blackouts.LEAST_LATE", 2)
+        for host in scene.hosts:
+            host.pings = False
+        scene.hosts[1].say(Ping(0.0, 0.0))
+        await scene.wait(1.8)
+        assert scene.holders() == [None] * 3 and not scene.hosts[1].wire.closed
+        scene.hosts[1].say(Ping(0.0, 0.0))
+        await scene.wait(0.3)
+        assert scene.holders() == [None, FIRST_RELAY, None]
+
+
+@in_a_scene
 async def test_a_scout_that_is_quicker_than_its_relay_sends_nobody_away(scene):
     await outage(scene, 60)
     scene.hosts[0].say(DoorFound())

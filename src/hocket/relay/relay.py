@@ -31,9 +31,7 @@ class Relay:
         self._in_touch_s = -math.inf
         self._hailed_s = -math.inf
         self._is_cut_off = False  # it has found so, and has had no home since
-        self._takes_any_home = (
-            True  # after an outage, the first that is back, until a better one is
-        )
+        self._takes_any_home = True  # after an outage, until a better one is back
         self._ran_s = math.inf  # when it last looked at its links
         self._door_found_s = -math.inf  # by the first scout, since it was last in touch
 
@@ -73,6 +71,7 @@ class Relay:
             self._let_go_if_hiding()
             self._ran_s = now_s()
             self._choose_home()
+            self.agents.tell_of_blackouts()
             if now_s() - self._hailed_s >= timeouts.RELAY_HAIL_S:
                 self._hail()
                 self.agents.close_silent()

@@ -61,6 +61,12 @@ class Roll(_Item, frozen=True):
     servers: Bitmap
 
 
+class Doubted(_Item, frozen=True):
+    """These servers seem to be off, until each is heard again. See `relay.blackouts`."""
+
+    servers: Bitmap
+
+
 class Said(_Item, frozen=True):
     stream: int
     message: FromAgent
@@ -107,7 +113,7 @@ class WantPing(_Item, frozen=True):
     stream: int
 
 
-Up = Hail | Roll | Lodge | Joined | AllJoined | Said | Closed | Parcel
+Up = Hail | Roll | Doubted | Lodge | Joined | AllJoined | Said | Closed | Parcel
 Down = (
     Hailed
     | CallRoll

@@ -91,6 +91,8 @@ class RelayLink(Batching[list[Up], Down]):
                     self.unreached = unreached
                     admitted = frozenset(it.credential for it in self.replica.relays.links.values())
                     self.put(items.Hailed(sent_s, self.replica.clock(), admitted, self._new_pass()))
+                case items.Doubted(servers) if self.is_home:
+                    self.replica.sessions.doubt(FIRST_RELAY + self._relay, servers)
                 case items.Roll():
                     self.roll = item
                 case items.Lodge():

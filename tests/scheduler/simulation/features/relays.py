@@ -7,6 +7,7 @@ log still hold of it.
 from functools import partial
 
 from hocket.model.relays import FIRST_RELAY, RelayAddress
+from hocket.relay import blackouts
 from hocket.scheduler.agents import roll_call
 from hocket.scheduler.core.state.commands import Attached, Detached, RollCalled, RollDue
 from tests.scheduler.simulation.features import Feature, start_in
@@ -26,6 +27,7 @@ class Relays(Feature):
         network.relay_addresses = [RelayAddress(f"relay{n}") for n in range(RELAYS)]
         network.relays = [RelayNode(number, network) for number in range(RELAYS)]
         network.line_to_a_relay = self._line
+        stream.patch.setattr(blackouts, "LEAST_LATE", 2)
         if self.chance(0.5):  # or few servers of so busy a site would be vouched for
             stream.patch.setattr(roll_call, "SETTLED_S", 0.0)
         self._stale_s = 0.0  # a server that has been off since then is to be marked
