@@ -81,6 +81,9 @@ async def _read(connection: Any, targets: list[str]) -> bool:
                 is_served, body = await exchange(connection, http("GET", target + page))
             if not is_served:
                 return False
+            if target.startswith("/v1/rows?") and (found := re.search(rb"(\d+)}$", body[-30:])):
+                page = f"&before={int(found[1])}"
+                continue
             if not (target.startswith("/v1/jobs?") and b'"more":true' in body[-200:]):
                 break
             page = "&before=" + body.rpartition(b'{"job":"')[2].partition(b'"')[0].decode()

@@ -7,7 +7,7 @@ from itertools import product
 
 from hocket.model.api import FINISHED
 from hocket.model.arrays import parse_array
-from hocket.scheduler.core.state import elements, parts
+from hocket.scheduler.core.state import array_index, elements, parts
 from hocket.scheduler.core.state.attempt import Rows
 from hocket.scheduler.core.state.logins import Logins
 from hocket.scheduler.core.state.scripts import SCRIPT_BYTES, name_in
@@ -38,6 +38,7 @@ def validate(state: State) -> None:
         free_slots = sum(pool.accelerators_per_server - server.busy_slots for server in own)
         assert counters.of_pool[pool.name].free_slots == free_slots
     queued = (job for job in state.jobs.values() if job.state == "queued")
+    queued = (job for job in queued if not (job.array and job.array.doubt))
     assert state.queued_for == Counter(
         job.spec.pool for job in queued for _ in range(job.array.unmade.count if job.array else 1)
     )
@@ -89,9 +90,10 @@ def validate(state: State) -> None:
     for user, finished in state.finished_of.items():
         assert list(finished) == [job for job in state.finished if state.jobs[job].user == user]
     unmade_bytes = sum(
-        (job.size_bytes - job.array.shared_bytes) * job.array.unmade.count
+        (job.size_bytes - job.array.shared_bytes)
+        * min(job.array.unmade.count, max(0, array_index.ROOM_KEPT - state.admitted(job.id)))
         for job in jobs
-        if job.array
+        if job.array and not job.is_finished
     )
     records_bytes = sum(job.size_bytes for job in jobs if not job.is_finished)
     logins_bytes = Logins().new_bytes(state.logins.pieces)

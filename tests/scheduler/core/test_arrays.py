@@ -5,7 +5,6 @@ from hocket.model.api import Acknowledgement
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.jobs import admission
 from hocket.scheduler.core.jobs.arrays import MOST_QUEUED
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import elements, snapshot
@@ -70,15 +69,6 @@ def test_an_array_ends_with_its_last_element(
         site.place(f"{array}_{index}", 0)
         site.report(0, f"{array}_{index}", its_end)
     assert (site.state_of(array), site.state.jobs[array].exit_code) == (state, code)
-
-
-def test_an_array_takes_the_room_of_its_jobs(site: Driver, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(admission, "ACTIVE_BYTES", 1000 * admission.JOB_BYTES)
-    assert site.refusal(Submit("alice", "a", sweep("1-2000"))) == "too_large"
-    array = site.submit(sweep("1-400"))
-    assert site.refusal(Submit("alice", "a", sweep("1-400"))) == "retry_later"
-    site.do(Cancel(array, "alice"))
-    assert site.state.active_bytes == 0
 
 
 def test_a_cancelled_array_starts_nothing_more(site: Driver) -> None:

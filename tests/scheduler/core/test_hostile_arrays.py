@@ -5,9 +5,9 @@ from msgspec.structs import replace
 
 from hocket.model.job_control import JobUpdate
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.jobs import admission, arrays, pacing
+from hocket.scheduler.core.jobs import admission, pacing
 from hocket.scheduler.core.jobs.arrays import MOST_QUEUED
-from hocket.scheduler.core.state import snapshot
+from hocket.scheduler.core.state import elements, snapshot
 from hocket.scheduler.core.state.commands import Cancel, PutOnHold, Release, Submit, Update
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.core.test_arrays import queued, sweep
@@ -18,15 +18,23 @@ WEEK_S = 7 * 86_400
 def with_all_records(site: Driver, spec: JobSpec) -> str:
     """As if its user had named each element in a dependency."""
     array = site.submit(spec)
-    arrays.make_all(site.state, site.state.jobs[array])
+    make_all(site, array)
     return array
+
+
+def make_all(site: Driver, array: str) -> None:
+    for index in site.state.jobs[array].progress.unmade:
+        elements.find(site.state, f"{array}_{index}")
 
 
 def snapshot_bytes(site: Driver) -> int:
     return sum(map(len, snapshot.encode(site.state)))
 
 
-def test_an_array_leaves_as_much_room_as_it_takes(site: Driver) -> None:
+def test_an_array_leaves_as_much_room_as_it_takes(
+    site: Driver, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(admission, "ACTIVE_BYTES", 6_000_000)
     for length in range(32_000, 0, -1000):
         site.do(Submit("mallory", "key", replace(sweep("1-9999"), env={"A": "x" * length})))
     assert admission.ACTIVE_BYTES / 4 < site.state.active_bytes <= admission.ACTIVE_BYTES / 2
@@ -43,7 +51,7 @@ def test_updates_do_not_make_an_array_larger_than_it_was_counted(site: Driver) -
 def test_a_dependency_that_is_repeated_takes_room_all_the_same(site: Driver) -> None:
     site.submit(JobSpec(("train",)))
     site.submit(replace(sweep("1-100"), dependency="afterok:1" + ":1" * 4000))
-    arrays.make_all(site.state, site.state.jobs["2"])
+    make_all(site, "2")
     assert snapshot_bytes(site) < site.state.active_bytes
 
 

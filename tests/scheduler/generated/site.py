@@ -16,6 +16,7 @@ from hocket.scheduler.core.calendar import upkeep
 from hocket.scheduler.core.calendar.approaches import Approaches
 from hocket.scheduler.core.jobs import admission, agenda
 from hocket.scheduler.core.servers.watchdog import Watchdog
+from hocket.scheduler.core.state import array_index
 from hocket.scheduler.core.state.commands import Decided, MakeWay
 from hocket.scheduler.planning.planner_process import Round
 from tests.scheduler.core.driver import Driver
@@ -43,6 +44,7 @@ CLUSTERS = (
 def shrink_bounds(patch):
     patch.setattr(admission, "ACTIVE_BYTES", 100_000)
     patch.setattr(admission, "KEPT_KEYS", 80)
+    patch.setattr(array_index, "ROOM_KEPT", 1)
     patch.setattr(agenda, "STEPS_AN_ENTRY", 3)
 
 

@@ -80,7 +80,7 @@ def _with_its_restore(state: State, array: Job) -> Job:
     """The elements carry that hold, but an operator's release of the array ends it."""
     if not (held := elements.held_by_restore(state, array)) or "restore" in array.holds:
         return array
-    doubt = f"{len(held):,} of its elements may have run since the backup that was restored"
+    doubt = f"{held.total():,} of its elements may have run since the backup that was restored"
     reason = ", and ".join(filter(None, [array.reason, doubt]))
     return replace(array, holds=(*array.holds, "restore"), reason=reason)
 

@@ -101,6 +101,10 @@ class Metrics(Collector):
         replica = self._services.replica
         view = cluster_views.cluster(replica, self._services.policy, [], self._pods)
         worst_clock_ms = max(map(abs, view.clock_errors_ms.values()), default=0.0)
+        arrays = (replica.state.jobs[array].progress for array in replica.state.arrays)
+        restored = len(replica.state.held_by_restore) + sum(
+            it.unmade.count for it in arrays if it.doubt
+        )
         sick = sum(map(len, replica.state.sick_and_busy.values()))
         for name, meaning, value in (
             ("timing", "Whether timing is on", view.timing),
@@ -110,7 +114,7 @@ class Metrics(Collector):
             ("hung_jobs", "Running jobs that have stopped looping", view.hung_jobs),
             ("idle_jobs", "Jobs that hold accelerators and do not use them", view.idle_jobs),
             ("unread_accelerators", "Held ones whose use cannot be told", view.unread_accelerators),
-            ("restored_jobs", "Jobs that a restore holds", len(replica.state.held_by_restore)),
+            ("restored_jobs", "Jobs that a restore holds", restored),
             ("servers_set_aside", "Servers that keep failing jobs", len(replica.state.set_aside)),
             ("sick_servers", "Servers with jobs, whose health check keeps failing", sick),
             ("clock_error_seconds", "The worst clock error that is seen", worst_clock_ms / 1000),

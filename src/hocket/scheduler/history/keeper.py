@@ -20,7 +20,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from hocket.scheduler.core.jobs.admission import has_room
+from hocket.scheduler.core.jobs.admission import MOST_JOB_BYTES, has_room
 from hocket.scheduler.core.jobs.history import holes_after, unstored
 from hocket.scheduler.core.state.commands import GiveUpHistory, Refused, RegainHistory, Stored
 from hocket.scheduler.core.state.history_marks import Link, Reading
@@ -65,7 +65,7 @@ T = TypeVar("T")
 
 
 RECENT_BYTES = 20_000_000  # of finished jobs; beyond that they leave the state early
-MOST_JOB_BYTES = 700_000_000  # in the state, finished or not; the store must hold two snapshots
+
 RECORDS_A_ROUND = 1_000
 
 _FAULTS = sqlite3.Error, OSError, DamagedRecord, DamagedFile

@@ -9,6 +9,7 @@ from typing import Literal, NamedTuple, TypeVar
 from hocket.model.api import FINISHED, STATES_NAMED, JobState, StateFilter
 from hocket.model.arrays import split_id
 from hocket.scheduler.api.indexes.index import Index
+from hocket.scheduler.core.state.array_index import unmade_state
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import Changes
 
@@ -136,7 +137,8 @@ class Jobs(Index[str]):
 
 
 def _place(job: Job) -> Place | None:
-    if job.state != "queued" or not (count := job.array.unmade.count if job.array else 1):
+    state, count = (unmade_state(job), job.array.unmade.count) if job.array else (job.state, 1)
+    if state != "queued" or not count:
         return None
     number, element = split_id(job.id)
     order = bool(job.array), job.queued_uptime_s, int(number), -1 if element is None else element

@@ -82,7 +82,8 @@ def _may_have_a_successor(state: State, job: Job, rows: Iterable[Row]) -> bool:
 
 def why_it_may_have_begun(state: State, job: Job) -> str | None:
     """Of a job that a restore holds, or of such an array's elements."""
-    own = elements.held_by_restore(state, job) if job.array else [job]
+    held = elements.held_by_restore(state, job) if job.array else ()
+    own = (elements.shown(state, each) for each in held) if job.array else [job]
     return state.why_it_may_run(job.id) if any(each.may_have_run for each in own) else None
 
 

@@ -8,7 +8,7 @@ instead. So is one dated far ahead, since such a horizon would refuse the user's
 has to be right for any of this.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -23,7 +23,16 @@ from hocket.model.other_jobs import MEETS_VARIABLE
 from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s, key_restored_s
 from hocket.scheduler.core.attempts import holds, resources
 from hocket.scheduler.core.jobs import dependencies, forgotten_keys, pacing, set_admission
-from hocket.scheduler.core.state import calendar, logins, pools, scripts, tickets
+from hocket.scheduler.core.state import (
+    array_index,
+    calendar,
+    elements,
+    logins,
+    pools,
+    scripts,
+    tickets,
+)
+from hocket.scheduler.core.state.array_index import element_bytes
 from hocket.scheduler.core.state.array_progress import Progress
 from hocket.scheduler.core.state.commands import Refused, Shared, Submit
 from hocket.scheduler.core.state.credentials import is_revoked
@@ -36,6 +45,7 @@ from hocket.scheduler.core.state.spent import Spent
 from hocket.scheduler.core.state.state import State
 
 ACTIVE_BYTES = 600_000_000
+MOST_JOB_BYTES = 700_000_000  # in the state, finished or not; the store must hold two snapshots
 JOB_BYTES = 1_200
 PART_BYTES = 300  # of each dependency, and each further range of an array
 SMALL_SPEC_BYTES = 1_000
@@ -89,6 +99,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     text = shared.script or state.scripts.texts.get(script, b"")
     new_bytes = state.logins.new_bytes(shared.pieces) + state.scripts.new_bytes(script, text)
     new_bytes += size_bytes + _elements_bytes(state, spec, size_bytes, shared_bytes)
+    new_bytes += _records_bytes(state, [it.job for it in dependencies.of(spec)])
     check_room(state, user, new_bytes + sum(size_of(state, each) for each in others))
 
     ledger.accounts[user] = account
@@ -302,20 +313,50 @@ def _check_shared(state: State, command: Submit, script: str) -> None:
 
 
 def _elements_bytes(state: State, spec: JobSpec, size_bytes: int, shared_bytes: int) -> int:
-    """An array takes the room of all its elements' records, though few have one yet."""
+    """An array takes room for the records of its first few elements, whatever its size."""
     if not spec.array:
         return 0
-    elements_bytes = (size_bytes - shared_bytes) * parse_array(spec.array).indices.count
+    elements_bytes = (size_bytes - shared_bytes) * min(
+        array_index.ROOM_KEPT, parse_array(spec.array).indices.count
+    )
     if not has_room(0, size_bytes + elements_bytes, 0, capacity_bytes(state)):
-        advice = "split it, or shorten its command and variables"
+        advice = "shorten its command and variables"
         raise Refused("too_large", f"the queue could never hold this array; {advice}")
     return elements_bytes
 
 
 def check_room(state: State, user: str, size_bytes: int) -> None:
-    held_bytes = state.active_bytes_of[user]
-    if not has_room(held_bytes, size_bytes, state.active_bytes, capacity_bytes(state)):
+    held_bytes, capacity = state.active_bytes_of[user], capacity_bytes(state)
+    if not has_room(0, size_bytes, state.active_bytes - held_bytes, capacity):
+        raise Refused("retry_later", "other users' jobs fill the queue, so it has no room for this")
+    if not has_room(held_bytes, size_bytes, state.active_bytes, capacity):
         raise Refused("retry_later", f"{user} has as many jobs waiting as the queue has room for")
+
+
+def with_a_record(state: State, job_id: str) -> Job:
+    """Any job, for a change to it alone. An unmade element needs room."""
+    if size_bytes := _records_bytes(state, [job_id]):
+        check_room(state, elements.shown(state, job_id).user, size_bytes)
+    return elements.find(state, job_id)
+
+
+def _records_bytes(state: State, job_ids: Iterable[str]) -> int:
+    """What those of these jobs that are unmade elements would cost."""
+    unmade = (elements.known(state, job) for job in job_ids if job not in state.jobs)
+    return sum(job.size_bytes for job in unmade if job and not job.is_finished)
+
+
+def has_room_for_an_element(state: State, array: Job) -> bool:
+    """If not, it tries again when one of its elements moves on, or the history takes some jobs."""
+    if is_history_behind(state) and state.active_bytes + state.finished_bytes > MOST_JOB_BYTES:
+        return False
+    held_bytes, capacity = state.active_bytes_of[array.user], capacity_bytes(state)
+    is_kept = state.arrays[array.id].room_kept(array) > 0
+    return is_kept or has_room(held_bytes, element_bytes(array), state.active_bytes, capacity)
+
+
+def is_history_behind(state: State) -> bool:
+    return state.finished_bytes > MOST_JOB_BYTES - ACTIVE_BYTES
 
 
 def _check_key(state: State, account: Account, key: str, recalled: int) -> None:

@@ -6,7 +6,8 @@ for a while. Users take turns. Usually the entry that made the work also finishe
 """
 
 from hocket.scheduler.core.attempts import resources
-from hocket.scheduler.core.jobs import arrays, dependencies, revocations
+from hocket.scheduler.core.jobs import admission, arrays, dependencies, revocations
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 STEPS_AN_ENTRY = 400  # each changes about one job
@@ -27,8 +28,14 @@ def work(state: State) -> None:
             state.follow_up(job)
         elif job and not (job.is_finished or job.array):
             resources.give_back_slots(state, job)
-        elif job and (dependencies if job.is_finished else arrays).advance(state, job):
+        elif job and _advance(state, job):
             state.follow_up(job)
         state.changes.side_effects += 1
         steps += state.changes.side_effects - before
     state.agenda_steps = ledger.position, steps
+
+
+def _advance(state: State, job: Job) -> bool:
+    if job.is_finished:
+        return dependencies.advance(state, job)
+    return arrays.advance(state, job, admission.has_room_for_an_element)

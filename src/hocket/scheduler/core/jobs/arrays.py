@@ -6,11 +6,13 @@ there from the start. That is fair only if it waited behind its like, so each pr
 few. And an element that had to wait for the array's limit is queued as of now.
 """
 
+from collections.abc import Callable
+
 from msgspec.structs import replace
 
 from hocket.model import words
 from hocket.model.arrays import MOST_ELEMENTS, Indices, element_id
-from hocket.scheduler.core.attempts import holds, lifecycle
+from hocket.scheduler.core.attempts import doubts, holds, lifecycle
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.array_index import turn
 from hocket.scheduler.core.state.array_progress import Dropped
@@ -20,17 +22,19 @@ from hocket.scheduler.core.state.state import State
 MOST_QUEUED = 100  # of one array and priority
 
 
-def advance(state: State, array: Job) -> bool:
+def advance(state: State, array: Job, has_room: Callable[[State, Job], bool]) -> bool:
     """Queues one element, or ends the array, if it is time to. Returns whether it did."""
     index, unmade, limit = state.arrays[array.id], array.progress.unmade, elements.limit_of(array)
     if not (len(index) or unmade.count):
         _end(state, array)
         return True
-    waiting = index.ready[:1] + ([turn(array, unmade.first)] if unmade.count else [])
+    waiting = index.ready[:1] + ([turn(array, unmade.first)] if _free_unmade(array) else [])
     if array.state == "held" or not waiting or (limit and state.admitted(array.id) >= limit):
         return False
     minus_priority, next_index = min(waiting)
     if index.queued_at[-minus_priority] >= MOST_QUEUED:
+        return False
+    if next_index in unmade and not has_room(state, array):
         return False
     ahead = len(index) - len(index.ready) + sum(array.progress.ended.values())
     since_s = state.ledger.uptime_s if limit and ahead >= limit else array.queued_uptime_s
@@ -47,21 +51,27 @@ def backlogs(state: State) -> dict[str, int]:
         if len(queued := index.by_state["queued"]) >= MOST_QUEUED:
             array = state.jobs[name]
             room = (elements.limit_of(array) or MOST_ELEMENTS) - state.admitted(name)
-            waiting = len(index.ready) + array.progress.unmade.count
+            waiting = len(index.ready) + _free_unmade(array)
             found[element_id(name, max(queued))] = min(waiting, max(0, room))
     return found
 
 
-def make_all(state: State, array: Job) -> None:
-    for index in array.progress.unmade:
-        elements.find(state, element_id(array.id, index))
+def _free_unmade(array: Job) -> int:
+    return 0 if array.progress.doubt else array.progress.unmade.count
+
+
+def hold_for_restore(state: State, array: Job) -> None:
+    """Holds the elements that have no record, since any of them may have run."""
+    if (first := elements.first_unmade(array)) and not array.cancelled:
+        doubt = doubts.why_held(state, first)
+        state.put_job(replace(array, array=replace(array.progress, doubt=doubt)))
 
 
 def drop_unmade(state: State, array: Job, reason: str) -> Job:
     """Cancels the elements that have no record, which then never get one."""
     if (unmade := array.progress.unmade).count:
         dropped = Dropped(unmade, state.ledger.at_s, state.ledger.uptime_s, reason, array.terms)
-        progress = replace(array.progress, unmade=Indices(), dropped=dropped)
+        progress = replace(array.progress, unmade=Indices(), dropped=dropped, doubt="")
         array = replace(array, array=progress.with_ended("cancelled", unmade.count))
     state.follow_up(array)
     return state.put_job(array)

@@ -121,7 +121,9 @@ def give_up(state: State, job: Job, reason: str) -> None:
     """
     job = replace(job, awaits=(), unmet=reason)
     if job.array:
-        array = arrays.drop_unmade(state, replace(job, reason=reason), reason)
+        array = state.put_job(replace(job, reason=reason))
+        if not array.progress.doubt:
+            array = arrays.drop_unmade(state, array, reason)
         for element in elements.made(state, array, ["held"]):
             state.changes.side_effects += 1
             give_up(state, element, reason)

@@ -11,10 +11,12 @@ from hocket.model import words
 from hocket.model.api import PENDING, STATES_NAMED, Done, Hold, JobState
 from hocket.scheduler.core.attempts import holds, lifecycle
 from hocket.scheduler.core.jobs import (
+    admission,
     arrays,
     pacing,
 )
 from hocket.scheduler.core.state import commands, credentials, elements
+from hocket.scheduler.core.state.array_index import unmade_state
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
@@ -42,8 +44,10 @@ def _cancel_array(
         pacing.check(state, array.user, by)
     if is_whole:
         array = replace(array, cancelled=True, reason=reason, awaits=(), unmet="")
-    if array.state in states:
+    if unmade_state(array) in states and not (array.progress.doubt and state.awaits_a_server()):
         array = arrays.drop_unmade(state, array, reason)
+    elif is_whole:  # see `adoption.advance`
+        state.follow_up(array := state.put_job(array))
     stored = states | PENDING if array.state in states else states
     for element in reached(state, array, stored):
         shown = array.state if element.is_ready else element.state
@@ -72,7 +76,7 @@ def pending(state: State, job_id: str, by: str, verb: str) -> Job:
 
 
 def hold(state: State, command: commands.PutOnHold) -> Done:
-    job = elements.find(state, pending(state, command.job, command.by, "held").id)
+    job = admission.with_a_record(state, pending(state, command.job, command.by, "held").id)
     why: Hold = "user" if command.by == job.user else "operator"
     if why not in job.holds:
         job = holds.hold(state, job, why)

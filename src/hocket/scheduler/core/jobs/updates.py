@@ -46,11 +46,13 @@ def update(state: State, command: Update) -> Done:
         dependencies.check_renaming(state, job, change.name, command.by)
         more_bytes = sum(growth_bytes(state, each, change.name) for each in (job, *others))
         if job.array:
-            more_bytes += job.progress.unmade.count * growth_bytes(state, job, change.name)
+            more_bytes += state.arrays[job.id].room_kept(job) * growth_bytes(
+                state, job, change.name
+            )
         if more_bytes > 0:
             admission.check_room(state, job.user, more_bytes)
     event = f"was given {_in_words(change)} by {command.by}"
-    lost_place = _change(state, elements.find(state, job.id), change, event)
+    lost_place = _change(state, admission.with_a_record(state, job.id), change, event)
     for element in others:
         _change(state, element, change, event if element.spec.part else None)
     sequel = " It asked for more, so it goes to the back of the queue." * lost_place

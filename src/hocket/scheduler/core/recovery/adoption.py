@@ -83,6 +83,9 @@ def advance(state: State) -> None:
     doubted, changes.doubted = changes.doubted, []
     if not state.awaits_a_server():
         _end_held(state, state.by_state["held"] if heard else doubted)
+        for array in map(state.jobs.__getitem__, sorted(state.arrays) if heard else ()):
+            if array.progress.doubt:
+                revival.end_unmade(state, array)
 
 
 def _end_held(state: State, job_ids: Iterable[str]) -> None:

@@ -4,6 +4,7 @@ A job with a range may have had a first attempt that nobody remembers. Unless it
 it saved holds only at that size. Only its user is sure to know, so the release names the size.
 """
 
+from collections import Counter
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -13,7 +14,7 @@ from hocket.model.api import Done
 from hocket.model.arrays import split_id
 from hocket.model.messages import RELEASED_ATTEMPTS, Status
 from hocket.scheduler.core.attempts import doubts, holds, resources
-from hocket.scheduler.core.jobs import dependencies, forgotten_keys, job_control
+from hocket.scheduler.core.jobs import arrays, dependencies, forgotten_keys, job_control
 from hocket.scheduler.core.state import commands, elements, parts
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
@@ -29,7 +30,7 @@ def release(state: State, command: commands.Release) -> Done:
     if job.spec.part and (own := _held_parts(state, job, command)):
         return _release_set(state, own, command)
     if not command.by_user and job.array and (held := elements.held_by_restore(state, job)):
-        return _release_elements(state, held, command)
+        return _release_elements(state, job, held, command)
     if not command.by_user and "restore" in job.holds:
         if objection := _objection(state, job, command.accelerators):
             raise Refused("conflict", objection)
@@ -82,17 +83,40 @@ def _check_parts(state: State, restored: list[Job]) -> None:
         raise Refused("conflict", f"other parts of job {job.id}'s set run or have ended; {advice}")
 
 
-def _release_elements(state: State, held: list[Job], command: commands.Release) -> Done:
-    size = command.accelerators
-    objections = {job.id: found for job in held if (found := _objection(state, job, size))}
+def _release_elements(
+    state: State, array: Job, held: Counter[str], command: commands.Release
+) -> Done:
+    size, jobs = command.accelerators, [elements.shown(state, each) for each in held]
+    objections = {job.id: found for job in jobs if (found := _objection(state, job, size))}
     first = next(iter(objections.values()), None)
     if len(objections) == len(held):
         raise Refused("conflict", str(first))
-    for job in held:
-        if job.id not in objections:
+    for job in jobs:
+        if job.id in objections:
+            continue
+        if job.id in state.jobs:
             _end_hold(state, job, command)
-    released = f"Released {words.count(len(held) - len(objections), 'element')}"
-    return Done(f"{released}, but not {len(objections):,}: {first}." if first else f"{released}.")
+        else:
+            _free_unmade(state, state.jobs[array.id], command)
+    left = sum(held[job] for job in objections)
+    released = f"Released {words.count(held.total() - left, 'element')}"
+    return Done(f"{released}, but not {left:,}: {first}." if first else f"{released}.")
+
+
+def _free_unmade(state: State, array: Job, command: commands.Release) -> None:
+    """They inherit the terms of their one run from their array."""
+    array = replace(array, array=replace(array.progress, doubt=""))
+    array = _for_one_run(state, _with_terms(state, array, command.accelerators))
+    state.follow_up(array := state.put_job(replace(array, restored=state.jobs[array.id].restored)))
+    if array.unmet or array.cancelled:
+        arrays.drop_unmade(state, array, array.unmet or array.reason)
+
+
+def _with_terms(state: State, job: Job, accelerators: int | None) -> Job:
+    job = _with_size(job, accelerators)
+    if job.spec.may_run_again and resources.exceeds_margin(state, job.spec):
+        return job.with_backoff(must_borrow=True)
+    return job
 
 
 def _objection(state: State, job: Job, accelerators: int | None) -> str | None:
@@ -115,9 +139,7 @@ def _objection(state: State, job: Job, accelerators: int | None) -> str | None:
 
 
 def _end_hold(state: State, job: Job, command: commands.Release) -> None:
-    job = _with_size(job, command.accelerators)
-    if job.spec.may_run_again and resources.exceeds_margin(state, job.spec):
-        job = job.with_backoff(must_borrow=True)
+    job = _with_terms(state, job, command.accelerators)
     if job.restored and job.spec.dependency:  # the log may lack when that was met
         job = replace(job, queued_uptime_s=state.ledger.uptime_s)
     job = _for_one_run(state, job)

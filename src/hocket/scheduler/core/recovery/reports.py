@@ -60,6 +60,8 @@ def report(state: State, command: Reported) -> None:
             server = replace(state.servers[number], gap=replace(gap, since=status.next_page))
             state.put_server(number, server)
             return
+    for each in (*status.tasks, *status.released) if state.ledger.restored_s else ():
+        revival.recorded(state, each.job)
     for task in status.tasks if state.servers[number].spared else ():
         if task.exit:
             adoption.note_exit(state, number, _sighting(state, command, task))
@@ -95,7 +97,7 @@ def _take_in(state: State, command: Reported, gap: Gap) -> None:
     state.put_server(number, replace(state.servers[number], connected_s=state.ledger.uptime_s))
     for shown, submission in command.submissions:
         if shown.server == number and (
-            shown.job in state.jobs or revival.revive(state, shown, gap)
+            revival.recorded(state, shown.job) or revival.revive(state, shown, gap)
         ):
             revival.make_whole(state, submission)
     own = {(it.job, it.attempt): it for it in command.tickets if it.server == number}
@@ -111,7 +113,7 @@ def _take_in(state: State, command: Reported, gap: Gap) -> None:
 
 
 def _note_ticket(state: State, ticket: Ticket, sighting: Sighting, gap: Gap) -> None:
-    job = state.jobs.get(ticket.job) or revival.revive(state, ticket, gap)
+    job = revival.recorded(state, ticket.job) or revival.revive(state, ticket, gap)
     if job is None or job.is_finished or (job.user, job.key) != (ticket.user, ticket.key):
         return
     if job.is_placed and job.attempt == ticket.attempt:

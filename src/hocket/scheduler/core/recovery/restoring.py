@@ -3,7 +3,7 @@
 The epoch, job numbers and plan versions jump to the time of the restore, which is beyond anything
 that they reached since the backup. Agents must register again, and their `reports` show what
 became of the jobs. No job starts again until an operator releases it, and `forgotten_keys` sees to
-those that are submitted again. Every element of an array gets a record, since any may have run.
+those that are submitted again. That goes for every element of an array, since any may have run.
 
 The backup may also lack servers and power orders. An agent that calls from such a server counts as
 a server that has not reported. And each server gets a power order that no replica works on, which
@@ -20,7 +20,7 @@ from hocket.model.arrays import id_order
 from hocket.scheduler.core.attempts import late_evidence
 from hocket.scheduler.core.attempts.holds import hold
 from hocket.scheduler.core.attempts.orders import without_proposal
-from hocket.scheduler.core.jobs.arrays import make_all
+from hocket.scheduler.core.jobs.arrays import hold_for_restore
 from hocket.scheduler.core.jobs.history import note_fork
 from hocket.scheduler.core.servers import replaced_machines
 from hocket.scheduler.core.servers.presence import disowned
@@ -54,8 +54,8 @@ def begin_again(state: State, command: Restored) -> None:
         silent = replace(silent, backup_table=server.launch_table or server.backup_table)
         orders = server.power_orders + forgotten
         state.put_server(number, replace(silent, gap=server.gap or gap, power_orders=orders))
-    for array in list(state.arrays):
-        make_all(state, state.jobs[array])
+    for array in sorted(state.arrays):
+        hold_for_restore(state, state.jobs[array])
     for job_id in sorted([*state.by_state["held"], *state.by_state["queued"]], key=id_order):
         job = state.jobs[job_id]
         if "restore" not in job.holds:

@@ -20,6 +20,8 @@ from hocket.scheduler.core.state.spent import Spent
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.core.state.tickets import Submission, Ticket
 
+_NEVER_SEEN = "a restore forgot it, and no server remembers running it"
+
 
 def revive(state: State, ticket: Ticket, gap: Gap) -> Job | None:
     """None if the log has known the job, which has then finished and left the state."""
@@ -37,10 +39,15 @@ def revive(state: State, ticket: Ticket, gap: Gap) -> Job | None:
         shared_bytes = admission.shared_by_elements(state, job.spec, job.size_bytes)
         progress = Progress(parse_array(job.spec.array or "").indices, shared_bytes=shared_bytes)
         array = state.put_job(replace(job, state="queued", array=progress))
-        arrays.make_all(state, array)
-        for element in elements.made(state, array, ["held"]):
-            _hold(state, element)
-    return state.jobs.get(ticket.job)
+        arrays.hold_for_restore(state, array)
+    return recorded(state, ticket.job)
+
+
+def recorded(state: State, job_id: str) -> Job | None:
+    """A job that a server tells of. If it is an element that a restore holds, it gets a record."""
+    if job_id not in state.jobs and (job := elements.known(state, job_id)) and job.holds:
+        return elements.find(state, job_id)
+    return state.jobs.get(job_id)
 
 
 def _as_submitted(state: State, ticket: Ticket, name: str) -> Job:
@@ -96,12 +103,17 @@ def make_whole(state: State, submission: Submission) -> None:
         state.changes.servers.update(each.placement.servers if each.is_placed else ())
 
 
+def end_unmade(state: State, array: Job) -> None:
+    """Of elements that a restore holds, and that are known to run nowhere."""
+    if array.cancelled or array.recovered.from_ticket:
+        arrays.drop_unmade(state, array, array.reason if array.cancelled else _NEVER_SEEN)
+
+
 def end(state: State, job: Job) -> None:
     """Of one that is held, and is known to run nowhere."""
     attempt = job.latest
     if not attempt.number:
-        reason = "a restore forgot it, and no server remembers running it"
-        lifecycle.finish(state, replace(job, reason=reason, cancelled=True), "cancel")
+        lifecycle.finish(state, replace(job, reason=_NEVER_SEEN, cancelled=True), "cancel")
     else:
         reason = f"{attempt.outcome.reason}, and a restore forgot what it needs to run again"
         lifecycle.finish(state, replace(job, reason=reason), "fail", attempt.held_end_s)

@@ -18,9 +18,10 @@ from hocket.scheduler.core.attempts import (
 )
 from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.scheduler.core.calendar.changes import follow_servers
+from hocket.scheduler.core.jobs import admission
 from hocket.scheduler.core.servers import layout, power_orders, replaced_machines
 from hocket.scheduler.core.servers.presence import account_for, disowned, fence
-from hocket.scheduler.core.state import commands, elements, pools
+from hocket.scheduler.core.state import commands, pools
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import FORGOTTEN_REPLICA, Server
@@ -226,7 +227,7 @@ def switch_timing(state: State, command: commands.SwitchTiming) -> Done:
     word = "on" if command.on else "off"
     if command.job is None:
         state.ledger.timing = command.on
-    elif (job := elements.find(state, command.job)).is_finished:
+    elif (job := admission.with_a_record(state, command.job)).is_finished:
         raise Refused("conflict", f"job {job.id} has finished")
     elif job.array:
         raise Refused("conflict", f"job {job.id} is an array; name one of its elements")

@@ -6,12 +6,15 @@ from collections import Counter, defaultdict
 from hocket.model.api import JobState
 from hocket.scheduler.core.state.job import PLACED, Job
 
+ROOM_KEPT = 100  # an array is sure of room for the records of so many admitted elements
+
 
 class ArrayIndex:
     def __init__(self) -> None:
         self.by_state: defaultdict[JobState, set[int]] = defaultdict(set)  # indices
         self.queued_at: Counter[int] = Counter()  # by priority
         self.ready: list[tuple[int, int]] = []  # the turns of those held only for their array
+        self.kept_bytes = 0  # as last counted
 
     def __len__(self) -> int:
         return sum(map(len, self.by_state.values()))
@@ -20,6 +23,10 @@ class ArrayIndex:
     def admitted(self) -> int:
         """How many count against the array's limit."""
         return len(self.by_state["queued"]) + sum(len(self.by_state[name]) for name in PLACED)
+
+    def room_kept(self, array: Job) -> int:
+        """For how many of its unmade elements."""
+        return min(array.progress.unmade.count, max(0, ROOM_KEPT - self.admitted))
 
     def note(self, old: Job | None, new: Job) -> None:
         if old:
@@ -32,6 +39,16 @@ class ArrayIndex:
             self.queued_at[new.spec.priority] += new.state == "queued"
             if new.is_ready:
                 insort(self.ready, turn(new, new.index))
+
+
+def unmade_state(array: Job) -> JobState:
+    """That of its elements that wait, and have no records."""
+    return "held" if array.progress.doubt else array.state
+
+
+def element_bytes(array: Job) -> int:
+    """What the record of one of its elements costs."""
+    return array.size_bytes - array.progress.shared_bytes
 
 
 def turn(job: Job, index: int) -> tuple[int, int]:

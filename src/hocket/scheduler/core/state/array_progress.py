@@ -26,6 +26,7 @@ class Progress(Struct, frozen=True, omit_defaults=True, gc=False):
     exit_code: int | None = None  # of that element
     started_s: float | None = None
     shared_bytes: int = 0  # of the array's size, which its elements do not count again
+    doubt: str = ""  # why a restore holds the unmade elements, if it does
 
     @property
     def dropped_count(self) -> int:

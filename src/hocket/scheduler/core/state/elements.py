@@ -4,6 +4,9 @@ An array is one `Job`, which never runs: it holds the key, the dependencies and 
 elements are copied from it. An element is *unmade* until it enters the queue, or somebody asks
 for a change to it alone. So a submission costs the same whatever its size. To a reader an unmade
 element looks like any other job.
+
+A restore holds an array's unmade elements all at once, and a release frees them all at once. Those
+that a server tells of get records, and from then on follow the rules for any job.
 """
 
 from collections import Counter
@@ -14,6 +17,7 @@ from msgspec.structs import asdict, replace
 from hocket.model.api import FINISHED, JobState
 from hocket.model.arrays import element_id, split_id
 from hocket.model.spec import JobSpec
+from hocket.scheduler.core.state.array_index import element_bytes, unmade_state
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.sealing import PUBLIC_KEYS, Keys
 from hocket.scheduler.core.state.state import State
@@ -75,9 +79,21 @@ def made(state: State, array: Job, states: Iterable[JobState]) -> list[Job]:
     return [state.jobs[element_id(array.id, index)] for index in indices]
 
 
-def held_by_restore(state: State, array: Job) -> list[Job]:
-    may_be = state.ledger.restored_s and array.id in state.arrays
-    return [job for job in made(state, array, ["held"]) if "restore" in job.holds] if may_be else []
+def first_unmade(array: Job) -> Job | None:
+    """It stands for all of them."""
+    unmade = array.progress.unmade
+    return unmade_of(array, element_id(array.id, unmade.first)) if unmade.count else None
+
+
+def held_by_restore(state: State, array: Job) -> Counter[str]:
+    """By id, each for one element. But the first unmade one stands for all of those."""
+    if not (state.ledger.restored_s and array.id in state.arrays):
+        return Counter()
+    array, unmade = state.jobs[array.id], state.jobs[array.id].progress.unmade
+    held = {job.index: 1 for job in made(state, array, ["held"]) if "restore" in job.holds}
+    if array.progress.doubt and unmade.count:
+        held[unmade.first] = unmade.count
+    return Counter({element_id(array.id, index): held[index] for index in sorted(held)})
 
 
 def counts(state: State, array: Job) -> dict[JobState, int]:
@@ -86,7 +102,8 @@ def counts(state: State, array: Job) -> dict[JobState, int]:
     if (index := state.arrays.get(array.id)) is not None:
         found.update({name: len(some) for name, some in index.by_state.items()})
         found["held"] -= len(index.ready)
-        found[array.state] += len(index.ready) + array.progress.unmade.count
+        found[array.state] += len(index.ready)
+        found[unmade_state(array)] += array.progress.unmade.count
     return {name: found[name] for name in state.by_state if found[name]}
 
 
@@ -131,16 +148,22 @@ def unmade_of(array: Job, job_id: str) -> Job | None:
         return None
     job = replace(array, id=job_id, array=None, state="held", reason="", history=())
     job = replace(job, holds=(), awaits=(), unmet="", as_submitted=None)
-    size_bytes = array.size_bytes - array.array.shared_bytes
-    job = replace(job, may_repeat=False, stored_spec=array.spec, size_bytes=size_bytes)
+    job = replace(job, may_repeat=False, stored_spec=array.spec, size_bytes=element_bytes(array))
     if index in array.array.unmade:
-        return job
+        return _in_doubt(array, job) if array.array.doubt else job
     if (dropped := array.array.dropped) and index in dropped.indices:
         job = replace(job, state="cancelled", cancelled=True, reason=dropped.reason)
         if dropped.terms and dropped.terms != job.terms:
             job = replace(job, stored_spec=replace(job.spec, **asdict(dropped.terms)))
         return replace(job, finished_s=dropped.at_s, finished_uptime_s=dropped.uptime_s)
     return None
+
+
+def _in_doubt(array: Job, job: Job) -> Job:
+    """It cannot end with its array's cancellation or unmet dependency, since it may be running."""
+    why = ", and ".join(filter(None, [array.progress.doubt, array.unmet]))
+    job = replace(job, holds=("restore",), unmet=array.unmet, cancelled=array.cancelled)
+    return replace(job, reason=array.reason if array.cancelled else why)
 
 
 def _why_not_queued(state: State, array: Job) -> str:

@@ -14,7 +14,7 @@ from hocket.model.arrays import split_id
 from hocket.model.fleet import Fleet
 from hocket.model.planning import Holder, RecipeLearned
 from hocket.model.usage import cores_of, loans_of
-from hocket.scheduler.core.state.array_index import ArrayIndex
+from hocket.scheduler.core.state.array_index import ArrayIndex, element_bytes, unmade_state
 from hocket.scheduler.core.state.attempt import Row
 from hocket.scheduler.core.state.commands import Refused, Result
 from hocket.scheduler.core.state.counters import ServerCounters
@@ -75,7 +75,7 @@ class State:
         self.server_numbers: dict[str, int] = {}  # by name: the latest server to have had it
         # An array is in `jobs` and `by_key`. Its elements are in `jobs` and `by_state`.
         self.arrays: dict[str, ArrayIndex] = {}  # that are unfinished
-        self.unmade: Counter[JobState] = Counter()  # elements, by the state of their array
+        self.unmade: Counter[JobState] = Counter()  # elements
         self.dropped = 0  # elements that were cancelled before they had records
         self.dependents: dict[str, OrderedDict[str, None]] = {}  # by the job that they wait for
         self.agenda_steps = 0, 0  # an entry's position, and how many were taken in it
@@ -129,7 +129,9 @@ class State:
     def queued(self) -> Iterator[Job]:
         """The queued jobs, and then the arrays that have queued elements with no records yet."""
         arrays = (self.jobs[name] for name in self.arrays)
-        waiting = (each for each in arrays if each.state == "queued" and each.progress.unmade.count)
+        waiting = (
+            each for each in arrays if unmade_state(each) == "queued" and each.progress.unmade.count
+        )
         return chain(self.by_state["queued"].values(), waiting)
 
     def placed(self) -> Iterator[Job]:
@@ -369,20 +371,26 @@ class State:
             self.queued_for[job.spec.pool] += 1
         if job.is_element and (index := self.arrays.get(split_id(job.id)[0])) is not None:
             index.note(old, job)
+            self._keep_room(index, self.jobs[split_id(job.id)[0]])
 
     def _index_array(self, old: Job | None, array: Job) -> None:
         for record, sign in (old, -1), (array, +1):
             if record:
-                self.unmade[record.state] += (more := sign * record.progress.unmade.count)
+                self.unmade[unmade_state(record)] += (more := sign * record.progress.unmade.count)
                 self.dropped += sign * record.progress.dropped_count
-                self.queued_for[record.spec.pool] += more * (record.state == "queued")
-                more_bytes = more * (record.size_bytes - record.progress.shared_bytes)
-                self.active_bytes += more_bytes
-                self.active_bytes_of[record.user] += more_bytes
+                self.queued_for[record.spec.pool] += more * (unmade_state(record) == "queued")
+        if old is None and not array.is_finished:
+            self.arrays[array.id] = ArrayIndex()
+        if (index := self.arrays.get(array.id)) is not None:
+            self._keep_room(index, array)
         if array.is_finished:
             self.arrays.pop(array.id, None)
-        elif old is None:
-            self.arrays[array.id] = ArrayIndex()
+
+    def _keep_room(self, index: ArrayIndex, array: Job) -> None:
+        more_bytes = index.room_kept(array) * element_bytes(array) - index.kept_bytes
+        index.kept_bytes += more_bytes
+        self.active_bytes += more_bytes
+        self.active_bytes_of[array.user] += more_bytes
 
     def _index_waits(self, old: Job | None, job: Job) -> None:
         (self.held_by_restore.add if "restore" in job.holds else self.held_by_restore.discard)(
