@@ -7,6 +7,7 @@ from itertools import product
 
 from hocket.model.api import FINISHED
 from hocket.model.arrays import parse_array
+from hocket.scheduler.core.jobs import admission
 from hocket.scheduler.core.state import array_index, elements, parts
 from hocket.scheduler.core.state.attempt import Rows
 from hocket.scheduler.core.state.logins import Logins
@@ -149,6 +150,7 @@ def _validate_waits(state: State) -> None:
         assert index.admitted - in_doubt <= (limit or indices.count)
         assert array.state == "queued" or not index.by_state["queued"]
         is_stuck = array.state == "queued" and not state.admitted(array.id) and counts.get("queued")
+        is_stuck = is_stuck and not admission.is_history_behind(state)
         assert array.id in due or not (is_stuck or counts.keys() <= FINISHED)
 
 

@@ -65,6 +65,16 @@ def hold_for_restore(state: State, array: Job) -> None:
     if (first := elements.first_unmade(array)) and not array.cancelled:
         doubt = doubts.why_held(state, first)
         state.put_job(replace(array, array=replace(array.progress, doubt=doubt)))
+        for job_id in sorted(job for jobs in state.orphans.values() for job in jobs):
+            if job_id.startswith(f"{array.id}_"):
+                recorded(state, job_id)
+
+
+def recorded(state: State, job_id: str) -> Job | None:
+    """A job that a server tells of. If it is an element that a restore holds, it gets a record."""
+    if job_id not in state.jobs and (job := elements.known(state, job_id)) and job.holds:
+        return elements.find(state, job_id)
+    return state.jobs.get(job_id)
 
 
 def drop_unmade(state: State, array: Job, reason: str) -> Job:

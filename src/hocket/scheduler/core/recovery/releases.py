@@ -231,7 +231,7 @@ def note_released(state: State, number: int, status: Status) -> None:
         ledger.recovery.untold_attempt = max(ledger.recovery.untold_attempt, status.untold_attempt)
     for task in status.released:
         job = state.jobs.get(task.job)
-        if job and not job.is_finished and task.attempt > job.attempt:
+        if job and not (job.is_finished or job.array) and task.attempt > job.attempt:
             job = job.with_recovered(released_to=number)
             waits = job.state == "held" and not job.cancelled
             state.put_job(replace(job, reason=holds.why_held(state, job)) if waits else job)

@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.arrays import split_id
 from hocket.model.messages import RELEASED_ATTEMPTS, Status, TaskStatus
+from hocket.scheduler.core.jobs import arrays
 from hocket.scheduler.core.recovery import adoption, releases, revival
 from hocket.scheduler.core.servers import presence, replaced_machines
 from hocket.scheduler.core.state import tickets
@@ -61,7 +62,7 @@ def report(state: State, command: Reported) -> None:
             state.put_server(number, server)
             return
     for each in (*status.tasks, *status.released) if state.ledger.restored_s else ():
-        revival.recorded(state, each.job)
+        arrays.recorded(state, each.job)
     for task in status.tasks if state.servers[number].spared else ():
         if task.exit:
             adoption.note_exit(state, number, _sighting(state, command, task))
@@ -97,7 +98,7 @@ def _take_in(state: State, command: Reported, gap: Gap) -> None:
     state.put_server(number, replace(state.servers[number], connected_s=state.ledger.uptime_s))
     for shown, submission in command.submissions:
         if shown.server == number and (
-            revival.recorded(state, shown.job) or revival.revive(state, shown, gap)
+            arrays.recorded(state, shown.job) or revival.revive(state, shown, gap)
         ):
             revival.make_whole(state, submission)
     own = {(it.job, it.attempt): it for it in command.tickets if it.server == number}
@@ -113,7 +114,7 @@ def _take_in(state: State, command: Reported, gap: Gap) -> None:
 
 
 def _note_ticket(state: State, ticket: Ticket, sighting: Sighting, gap: Gap) -> None:
-    job = revival.recorded(state, ticket.job) or revival.revive(state, ticket, gap)
+    job = arrays.recorded(state, ticket.job) or revival.revive(state, ticket, gap)
     if job is None or job.is_finished or (job.user, job.key) != (ticket.user, ticket.key):
         return
     if job.is_placed and job.attempt == ticket.attempt:

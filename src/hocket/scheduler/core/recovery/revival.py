@@ -40,14 +40,7 @@ def revive(state: State, ticket: Ticket, gap: Gap) -> Job | None:
         progress = Progress(parse_array(job.spec.array or "").indices, shared_bytes=shared_bytes)
         array = state.put_job(replace(job, state="queued", array=progress))
         arrays.hold_for_restore(state, array)
-    return recorded(state, ticket.job)
-
-
-def recorded(state: State, job_id: str) -> Job | None:
-    """A job that a server tells of. If it is an element that a restore holds, it gets a record."""
-    if job_id not in state.jobs and (job := elements.known(state, job_id)) and job.holds:
-        return elements.find(state, job_id)
-    return state.jobs.get(job_id)
+    return arrays.recorded(state, ticket.job)
 
 
 def _as_submitted(state: State, ticket: Ticket, name: str) -> Job:
