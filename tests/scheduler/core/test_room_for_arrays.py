@@ -80,5 +80,5 @@ def test_an_array_waits_while_the_history_takes_no_finished_jobs(site, monkeypat
     for _ in range(5):
         site.do(*(Cancel(job, "alice") for job in queued(site)))
     assert not queued(site) and counts(site, array)["cancelled"] < 300
-    site.do(commands.Stored(Link(history.last_serial(site.state), b"")))
+    site.do(commands.Stored(Link(history.last_serial(site.state), 0)))
     assert len(queued(site)) == 100

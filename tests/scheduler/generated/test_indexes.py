@@ -155,13 +155,9 @@ def check_indexes(seed, entries=300):
 
 
 def test_no_index_goes_stale():
-    seen = sum(map(check_indexes, [2, 3, 4, 9]), Counter())
-    assert seen.keys() >= {
-        "ranges",
-        "in the way",
-        "maint",
-        "mixed",
-        "allocated",
-        "down",
-        "reserved",
-    }
+    """It goes on until the streams have reached every scene."""
+    lacking = {"ranges", "in the way", "maint", "mixed", "allocated", "down", "reserved"}
+    for seed in range(1, 30):
+        if not (lacking := lacking.difference(+check_indexes(seed))) and seed > 2:
+            break
+    assert not lacking

@@ -11,7 +11,6 @@ from hocket.scheduler.replication.log import decode_entry
 from tests.scheduler.generated.site import GeneratedSite
 from tests.scheduler.generated.test_streams import sound_report
 
-SEEDS = 101, 158, 209
 COMMANDS = (
     *(c.Submit, c.Cancel, c.PutOnHold, c.Release, c.Update, c.Decided, c.Reported),
     *(c.Restored, c.Fence, c.TrustKeys, c.TrustMachines, c.KeptRevocations),
@@ -47,11 +46,15 @@ def check_against_records(seed, entries=400):
     site = GeneratedSite(seed, follow, COMMANDS)
     for part in range(1, 5):  # a release seldom comes by chance while every server is heard
         state = site.play(entries * part // 4).state
+        site.do(c.Restored(int(site.date_s) + part))
+        site.do(*(c.Cancel(array, "admin") for array in sorted(doubted)[::3]))
         site.do(*(sound_report(state, number) for number in range(len(state.servers))))
-        site.do(c.TrustMachines(), *(c.Release(array, "admin") for array in sorted(doubted)))
+        site.do(c.TrustMachines(), *(c.Release(f"{it}_3", "admin") for it in sorted(doubted)))
+        site.play(len(site.entries) + 10)
+        site.do(*(c.Release(array, "admin") for array in sorted(doubted)))
     return seen
 
 
 def test_holding_them_together_changes_no_fate():
-    seen = sum(map(check_against_records, SEEDS), Counter())
+    seen = sum(map(check_against_records, range(2, 30, 3)), Counter())
     assert seen.keys() == {"dropped", "released", "cancelled in doubt"}

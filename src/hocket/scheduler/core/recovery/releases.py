@@ -14,7 +14,7 @@ from hocket.model.api import Done
 from hocket.model.arrays import split_id
 from hocket.model.messages import RELEASED_ATTEMPTS, Status
 from hocket.scheduler.core.attempts import doubts, holds, resources
-from hocket.scheduler.core.jobs import arrays, dependencies, forgotten_keys, job_control
+from hocket.scheduler.core.jobs import admission, arrays, dependencies, forgotten_keys, job_control
 from hocket.scheduler.core.state import commands, elements, parts
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
@@ -34,7 +34,7 @@ def release(state: State, command: commands.Release) -> Done:
     if not command.by_user and "restore" in job.holds:
         if objection := _objection(state, job, command.accelerators):
             raise Refused("conflict", objection)
-        _end_hold(state, job, command)
+        _end_hold(state, admission.with_a_record(state, job.id), command)
     elif command.accelerators and "restore" not in job.holds:
         raise Refused("conflict", f"job {job.id} {_TAKES_NO_SIZE}")
     else:
