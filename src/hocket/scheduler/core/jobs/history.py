@@ -8,7 +8,7 @@ from itertools import count, islice
 from msgspec.structs import replace
 
 from hocket.model.api import Done
-from hocket.scheduler.core.jobs.admission import credible_date_s
+from hocket.scheduler.core.jobs.admission import credible_date_s, is_history_behind
 from hocket.scheduler.core.state.commands import (
     Announced,
     GiveUpHistory,
@@ -68,6 +68,8 @@ def drop_stored(state: State, command: Stored) -> None:
     records = dict(islice(unstored(state), max(0, last - head.link.serial)))
     if last not in records:
         return
+    for array in sorted(state.arrays) if is_history_behind(state) else ():
+        state.follow_up(state.jobs[array])
     dates_s, ended = list[float](), Counter(head.ended)
     for serial, job in records.items():
         if isinstance(job, Job):
