@@ -64,6 +64,7 @@ async def list_rows(call: Call[RowQuery]) -> JobRows:
     query, rows, found = call.input, call.indexes.rows, list[JobRow]()
     user, kinds = _whose(call, query.user), kinds_in("pending" if query.pending else "active")
     state = await call.replica.read()
+    rows.renew_some(0)  # so that it keeps those that are made here
     if query.job is not None:
         job = state.jobs.get(str(query.job))
         if job and user in (None, job.user) and not job.is_finished:

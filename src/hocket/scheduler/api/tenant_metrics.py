@@ -91,7 +91,7 @@ class TenantMetrics:
     @contained("count waits and outages")
     def _changed(self, changes: Changes | None) -> None:
         if self._replica.has_caught_up and not self._first_count:
-            self._first_count = asyncio.create_task(self._usage())
+            self._first_count = asyncio.create_task(self._count_first())
         if changes and (changes.waits_s or changes.outages_s) and self._replica.leadership.leading:
             self._label_new_tenants()
             for tenant, wait_s in changes.waits_s:
@@ -99,6 +99,10 @@ class TenantMetrics:
             for tenant, lasted_s, accelerators in changes.outages_s:
                 self._outages.labels(self._label(tenant)).observe(lasted_s)
                 self._outage_costs.labels(self._label(tenant)).inc(lasted_s * accelerators)
+
+    async def _count_first(self) -> None:
+        await self._indexes.totals.renew_in_spare_time()
+        await self._usage()
 
     async def _usage(self) -> list[Metric]:
         usage = await cluster_views.usage(

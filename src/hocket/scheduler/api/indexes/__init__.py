@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from functools import cached_property
 from typing import Any
 
@@ -17,7 +16,7 @@ from hocket.scheduler.api.indexes.servers import Addresses, ServerGroups
 from hocket.scheduler.api.indexes.totals import Totals
 from hocket.scheduler.api.shares import ITEMS_A_SLICE
 from hocket.scheduler.replica import Replica
-from hocket.scheduler.timeouts import INDEX_IDLE_S, INDEX_REST_TIMES, OUTLOOK_FRESH_S, now_s
+from hocket.scheduler.timeouts import INDEX_IDLE_S, OUTLOOK_FRESH_S, now_s
 from hocket.site.containment import contained
 
 PLAIN = GroupQuery()
@@ -70,11 +69,10 @@ class Indexes:
         return groups
 
     async def keep_up(self) -> None:
-        """Works ahead on those that most readers need, in a small part of the thread's time."""
-        usual: list[Index[Any]] = [self.groups(), self.jobs, self.rows, self.in_the_way]
+        """Works ahead on those that would keep their first reader waiting for seconds."""
+        usual: list[Index[Any]] = [self.groups(), self.rows, self.in_the_way]
         while True:
-            began_s, is_done = time.thread_time(), True
-            with contained("bring the indexes for readers up to date"):
-                is_done = not self._replica.ready or all(it.renew_some() for it in usual)
-            rest_s = INDEX_REST_TIMES * (time.thread_time() - began_s)
-            await asyncio.sleep(max(rest_s, INDEX_IDLE_S * is_done))
+            await asyncio.sleep(INDEX_IDLE_S)
+            for index in usual if self._replica.ready else ():
+                with contained("bring the indexes for readers up to date"):
+                    await index.renew_in_spare_time()

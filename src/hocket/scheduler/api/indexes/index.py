@@ -7,6 +7,7 @@ replica has its own, and builds it anew after loading a snapshot.
 """
 
 import asyncio
+import time
 from abc import ABC, abstractmethod
 from collections.abc import Iterable
 from typing import Generic, Self, TypeVar
@@ -14,8 +15,10 @@ from typing import Generic, Self, TypeVar
 from hocket.scheduler.api.shares import ITEMS_A_SLICE
 from hocket.scheduler.core.state.state import Changes, State
 from hocket.scheduler.replica import Replica
+from hocket.scheduler.timeouts import INDEX_REST_S
 from hocket.site.containment import contained
 
+SPARE = 0.5  # the thread has time to spare while it works for less than this share
 NEWS_COST = 5  # what a part costs that `_spend` makes dearer, usually at most
 
 Part = TypeVar("Part")
@@ -45,6 +48,15 @@ class Index(ABC, Generic[Part]):
                 self._work = asyncio.create_task(self._catch_up())
             await asyncio.shield(self._work)
         return self
+
+    async def renew_in_spare_time(self) -> None:
+        """After a start, the log, the agents and the planner need the thread more."""
+        while not self.renew_some():
+            is_busy = True
+            while is_busy:
+                began_s, used_s = time.monotonic(), time.thread_time()
+                await asyncio.sleep(INDEX_REST_S)
+                is_busy = time.thread_time() - used_s > SPARE * (time.monotonic() - began_s)
 
     def renew_some(self, most: int = ITEMS_A_SLICE) -> bool:
         """Returns whether it is then current."""

@@ -1,10 +1,13 @@
 """Jobs by number and by their place in the queue, so that a page costs only what it shows."""
 
+import math
 from bisect import bisect_left, insort
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain
-from typing import Literal, NamedTuple, TypeVar
+from typing import Literal, TypeVar
+
+from msgspec import Struct
 
 from hocket.model.api import FINISHED, STATES_NAMED, JobState, StateFilter
 from hocket.model.arrays import split_id
@@ -20,18 +23,13 @@ _Key = TypeVar("_Key")
 _Item = TypeVar("_Item", int, "Place")
 
 
-class Place(NamedTuple):
+class Place(Struct, frozen=True, order=True, gc=False):
     """In the queue. An array has one while it has queued elements with no records."""
 
     is_array: bool
-    since_s: float
-    number: int
-    element: int
-    job: str
-    user: str
-    tenant: str
-    jobs: int
-    accelerators: int
+    since_s: float = -math.inf
+    number: int = 0
+    element: int = -1
 
 
 def kinds_in(wanted: StateFilter | None) -> list[Kind]:
@@ -70,7 +68,7 @@ class Jobs(Index[str]):
     def oldest_by_tenant(self) -> dict[str, float]:
         """The uptime since when the tenant's longest queued job has waited."""
         return {
-            tenant: min(it.since_s for it in (own[0], *own[bisect_left(own, (True,)) :][:1]))
+            tenant: min(it.since_s for it in (own[0], *own[bisect_left(own, Place(True)) :][:1]))
             for tenant, own in self._tenants_queues.items()
         }
 
@@ -79,9 +77,7 @@ class Jobs(Index[str]):
         self._queues: dict[str | None, list[Place]] = {}  # likewise
         self._tenants_queues: dict[str, list[Place]] = {}
         self._elements = defaultdict[str, dict[str, set[str]]](dict)  # by name, then array
-        self._shelf_of: dict[str, tuple[str, Kind]] = {}
-        self._name_of: dict[str, str] = {}
-        self._place_of: dict[str, Place] = {}
+        self._entered: dict[str, Job] = {}  # the records as they were when they were entered
         self.queued_jobs, self.queued_accelerators = Counter[str](), Counter[str]()  # by tenant
         return self.state.jobs
 
@@ -89,63 +85,49 @@ class Jobs(Index[str]):
         return chain(changes.replaced, changes.forgotten)
 
     def _renew(self, part: str) -> None:
-        job = self.state.jobs.get(part)
-        if "_" in part:
-            self._name(part, job)
-        else:
-            self._shelve(part, job)
-        if (place := _place(job) if job else None) or part in self._place_of:
-            self._line_up(part, place)
+        old, job = self._entered.pop(part, None), self.state.jobs.get(part)
+        if job:
+            self._entered[part] = job
+        if old and job and old.is_placed and (old.state, old.spec) == (job.state, job.spec):
+            return
+        for record, sign in (old, -1), (job, +1):
+            if record:
+                (self._name if record.is_element else self._shelve)(record, sign)
+                self._line_up(record, sign)
 
-    def _shelve(self, job_id: str, job: Job | None) -> None:
-        shelf = job and (job.user, ARRAYS[job.is_finished] if job.array else job.state)
-        if (old := self._shelf_of.pop(job_id, None)) != shelf:
-            number = int(job_id)
-            for key in (old, (None, old[1])) if old else ():
-                _take(self._numbers, key, number)
-            for key in (shelf, (None, shelf[1])) if shelf else ():
-                insort(self._numbers.setdefault(key, []), number)
-        if shelf:
-            self._shelf_of[job_id] = shelf
+    def _shelve(self, job: Job, sign: int) -> None:
+        kind, number = ARRAYS[job.is_finished] if job.array else job.state, int(job.id)
+        for user in job.user, None:
+            _put(self._numbers, (user, kind), number, sign)
 
-    def _name(self, job_id: str, element: Job | None) -> None:
-        array = split_id(job_id)[0]
-        if (old := self._name_of.pop(job_id, None)) is not None:
-            (arrays := self._elements[old])[array].remove(job_id)
-            if not arrays[array]:
-                del arrays[array]
-            if not arrays:
-                del self._elements[old]
-        if element:
-            name = self._name_of[job_id] = element.spec.name
-            self._elements[name].setdefault(array, set()).add(job_id)
+    def _name(self, element: Job, sign: int) -> None:
+        arrays, array = self._elements[element.spec.name], split_id(element.id)[0]
+        own = arrays.setdefault(array, set())
+        (own.add if sign > 0 else own.remove)(element.id)
+        if not own:
+            del arrays[array]
+        if not arrays:
+            del self._elements[element.spec.name]
 
-    def _line_up(self, job_id: str, place: Place | None) -> None:
-        if old := self._place_of.pop(job_id, None):
-            for user in None, old.user:
-                _take(self._queues, user, old)
-            _take(self._tenants_queues, old.tenant, old)
-            self.queued_jobs[old.tenant] -= old.jobs
-            self.queued_accelerators[old.tenant] -= old.accelerators
-        if place:
-            self._place_of[job_id] = place
-            for user in None, place.user:
-                insort(self._queues.setdefault(user, []), place)
-            insort(self._tenants_queues.setdefault(place.tenant, []), place)
-            self.queued_jobs[place.tenant] += place.jobs
-            self.queued_accelerators[place.tenant] += place.accelerators
+    def _line_up(self, job: Job, sign: int) -> None:
+        state, count = (unmade_state(job), job.array.unmade.count) if job.array else (job.state, 1)
+        if state != "queued" or not count:
+            return
+        (number, element), tenant = split_id(job.id), job.spec.tenant
+        element = -1 if element is None else element
+        place = Place(bool(job.array), job.queued_uptime_s, int(number), element)
+        for user in job.user, None:
+            _put(self._queues, user, place, sign)
+        _put(self._tenants_queues, tenant, place, sign)
+        self.queued_jobs[tenant] += sign * count
+        self.queued_accelerators[tenant] += sign * count * job.accelerators
 
 
-def _place(job: Job) -> Place | None:
-    state, count = (unmade_state(job), job.array.unmade.count) if job.array else (job.state, 1)
-    if state != "queued" or not count:
-        return None
-    number, element = split_id(job.id)
-    order = bool(job.array), job.queued_uptime_s, int(number), -1 if element is None else element
-    return Place(*order, job.id, job.user, job.spec.tenant, count, count * job.accelerators)
-
-
-def _take(lists: dict[_Key, list[_Item]], key: _Key, item: _Item) -> None:
+def _put(lists: dict[_Key, list[_Item]], key: _Key, item: _Item, sign: int) -> None:
+    """Into a sorted list, or out of it."""
+    if sign > 0:
+        insort(lists.setdefault(key, []), item)
+        return
     del (own := lists[key])[bisect_left(own, item)]
     if not own:
         del lists[key]

@@ -53,7 +53,7 @@ class Rows(Index[str]):
             return None
         for job_id in changes.replaced:
             self._rows.pop(job_id, None)
-        return changes.replaced
+        return (job for job in changes.replaced if any(job in state.by_state[it] for it in PLACED))
 
     def _renew(self, part: str) -> None:
         if (job := self.state.jobs.get(part)) and job.is_placed and part not in self._rows:
