@@ -59,8 +59,8 @@ function parse(address) {
   return { tab, id, query };
 }
 
-// The query of a job's page only chooses its log.
-const pageAt = (address) => (parse(address).id ? address.split("?")[0] : address);
+// The query of a job's page only chooses its log, and that of the overview a part of its map.
+const pageAt = (address) => (parse(address).id || !parse(address).tab ? address.split("?")[0] : address);
 
 async function load(address) {
   const { tab, id, query } = parse(address);
