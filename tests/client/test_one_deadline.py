@@ -40,6 +40,7 @@ def clock(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Clock:
     with Served(tmp_path / "served", replicas=1) as served:
         answers = {
             routes.CLUSTER.path: served.client().cluster(),
+            routes.POOLS.path: served.client().call(routes.POOLS, api.Input()),
             routes.WHOAMI.path: api.Caller("alice", operator=False),
         }
     clock = Clock()

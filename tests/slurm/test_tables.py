@@ -7,6 +7,8 @@ import re
 
 import pytest
 
+from hocket.model import routes
+from hocket.model.listings import ServerGroups
 from hocket.slurm import other_tables
 from hocket.slurm.changes import _SYNONYMS
 from hocket.slurm.commands import SBATCH
@@ -31,7 +33,11 @@ def options_of(slurm, command):
 @pytest.fixture
 def error(site, capsys):  # noqa: F811
     """What a command complains of, or else the empty string."""
-    site.pools.return_value = site.servers.return_value = site.calendar.return_value = []
+    rows, site.pools.return_value = site.call.side_effect, []
+    site.call.side_effect = lambda route, query: (
+        ServerGroups([], []) if route is routes.SERVER_GROUPS else rows(route, query)
+    )
+    site.calendar.return_value = []
 
     def error(command, *arguments):
         code = run(command, arguments)

@@ -34,10 +34,17 @@ def held_by_a_restore(state: State, command: Command | None) -> list[str]:
     """Of the jobs that an operator's release names. It then ends no other hold."""
     if not isinstance(command, commands.Release) or command.by_user:
         return []
-    named = (it for it in state.jobs.values() if command.job in (it.id, split_id(it.id)[0]))
+    named = (it for it in every_job(state) if command.job in (it.id, split_id(it.id)[0]))
     if (job := state.jobs.get(command.job)) and job.spec.part:
         named = parts.of(state, job) if job.starts_with or not job.spec.part.index else [job]
     return [job.id for job in named if "restore" in job.holds]
+
+
+def every_job(state: State) -> list[Job]:
+    """With the waiting elements that have no records."""
+    arrays = map(state.jobs.__getitem__, state.arrays)
+    unmade = (element_id(array.id, index) for array in arrays for index in array.progress.unmade)
+    return [*state.jobs.values(), *(elements.shown(state, job) for job in unmade)]
 
 
 class Waits:

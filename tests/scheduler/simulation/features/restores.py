@@ -5,6 +5,7 @@ finish, whether or not the backup knows it.
 """
 
 from hocket.model.api import Done
+from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import (
     Cancel,
     KeptRevocations,
@@ -13,7 +14,7 @@ from hocket.scheduler.core.state.commands import (
     TrustKeys,
 )
 from tests.scheduler.simulation.features import Feature
-from tests.scheduler.simulation.waits import held_by_a_restore
+from tests.scheduler.simulation.waits import every_job, held_by_a_restore
 from tests.scheduler.simulation.world import FAULTS_S
 
 
@@ -66,13 +67,14 @@ class Restores(Feature):
         stream.loop.call_later(self.random.uniform(0.5, 2), self._release)
         if self.state.ledger.recovery.machines_in_doubt_since_s is not None:
             stream.propose(KeptRevocations(0, 1, 0))  # as the replicas' services would
-        for job in self.state.jobs.values():
+        for job in every_job(self.state):
             is_for_good = "released after" in job.reason or "made another job" in job.reason
             if "restore" in job.holds and is_for_good:
                 stream.propose(Cancel(job.id, "admin"))  # as the refusal of a release advises
             elif "restore" in job.holds and not job.cancelled:
                 spec, pool = job.spec, stream.cluster.pool(job.spec.pool)
-                stream.propose(Release(job.id, "admin"))
+                is_whole = job.id not in self.state.jobs and job.index % 2  # unmade
+                stream.propose(Release(job.id.partition("_")[0] if is_whole else job.id, "admin"))
                 if spec.min_accelerators and not spec.resizable:
                     widths = self.checks.widths[job.id]
                     size = max(widths, default=0) * pool.accelerators_per_server
@@ -83,7 +85,7 @@ class Restores(Feature):
 
     def after(self, command, result):
         for name in self._held if isinstance(result, Done) else ():
-            if "restore" not in self.state.jobs[name].holds:
+            if "restore" not in elements.shown(self.state, name).holds:
                 self._unreleased.discard(name)
                 self._released.add(name)
                 self.checks.released(name)
