@@ -132,7 +132,7 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.SetLoanQos: operations.set_loan_qos,
     commands.SetPriorityLimit: operations.set_priority_limit,
     commands.SetMembers: operations.set_members,
-    commands.SwitchTiming: operations.switch_timing,
+    commands.SwitchTiming: updates.switch_timing,
     commands.SetStops: operations.set_stops,
     commands.SwitchTap: taps.switch,
     commands.RecordTapTrial: taps.record_trial,

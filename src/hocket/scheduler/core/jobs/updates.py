@@ -21,10 +21,10 @@ from hocket.model.calendar import Reservation
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import AGENT_SILENT_S
 from hocket.model.spec import LONGEST_LIMIT_S, JobSpec
-from hocket.scheduler.core.attempts import doubts, stop_proposals
+from hocket.scheduler.core.attempts import doubts, stale_plans, stop_proposals
 from hocket.scheduler.core.jobs import admission, dependencies, job_control, pacing
 from hocket.scheduler.core.state import calendar, elements, parts
-from hocket.scheduler.core.state.commands import Refused, Update
+from hocket.scheduler.core.state.commands import Refused, SwitchTiming, Update
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.sizes import text_bytes
 from hocket.scheduler.core.state.state import State
@@ -70,6 +70,20 @@ def _check(state: State, job: Job, change: JobUpdate, by_user: bool) -> None:
         _check_rights(state, job, change)
     if job.is_placed and change.time_limit_s is not None:
         _check_running(state, job, change.time_limit_s, by_user)
+
+
+def switch_timing(state: State, command: SwitchTiming) -> Done:
+    word = "on" if command.on else "off"
+    if command.job is None:
+        state.ledger.timing = command.on
+    elif (job := admission.with_a_record(state, command.job)).is_finished:
+        raise Refused("conflict", f"job {job.id} has finished")
+    elif job.array:
+        raise Refused("conflict", f"job {job.id} is an array; name one of its elements")
+    else:
+        state.put_job(replace(job, timing=command.on), f"had its timing switched {word}")
+    stale_plans.note(state, job=command.job)
+    return Done(f"Timing is {word} for {f'job {command.job}' if command.job else 'the cluster'}.")
 
 
 def _check_rights(state: State, job: Job, change: JobUpdate) -> None:

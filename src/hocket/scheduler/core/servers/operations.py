@@ -18,7 +18,6 @@ from hocket.scheduler.core.attempts import (
 )
 from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.scheduler.core.calendar.changes import follow_servers
-from hocket.scheduler.core.jobs import admission
 from hocket.scheduler.core.servers import layout, power_orders, replaced_machines
 from hocket.scheduler.core.servers.presence import account_for, disowned, fence
 from hocket.scheduler.core.state import commands, pools
@@ -221,20 +220,6 @@ def _set_for_tenant(
         settings[tenant] = setting
     else:
         raise Refused("conflict", f"there are already {MOST_TENANTS} tenants")
-
-
-def switch_timing(state: State, command: commands.SwitchTiming) -> Done:
-    word = "on" if command.on else "off"
-    if command.job is None:
-        state.ledger.timing = command.on
-    elif (job := admission.with_a_record(state, command.job)).is_finished:
-        raise Refused("conflict", f"job {job.id} has finished")
-    elif job.array:
-        raise Refused("conflict", f"job {job.id} is an array; name one of its elements")
-    else:
-        state.put_job(replace(job, timing=command.on), f"had its timing switched {word}")
-    stale_plans.note(state, job=command.job)
-    return Done(f"Timing is {word} for {f'job {command.job}' if command.job else 'the cluster'}.")
 
 
 def set_stops(state: State, command: commands.SetStops) -> Done:
