@@ -5,11 +5,14 @@ from contextlib import closing
 
 import pytest
 
-from hocket.model.planning import Start
+from hocket.model.job import Report
+from hocket.model.messages import Measurement
+from hocket.model.planning import JobMeasured, Start
+from hocket.scheduler.planning import driver
 from hocket.scheduler.planning.driver import CALLS_A_ROUND
 from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import PlannerFailed
-from hocket.scheduler.timeouts import FACTS_FRESH_S
+from hocket.scheduler.timeouts import FACTS_FRESH_S, PLANNER_TICK_S
 from tests.scheduler.planning.test_warm_followers import Site
 from tests.scheduler.simulation.world import LimitedWorld
 
@@ -56,3 +59,28 @@ def test_a_slow_one_hears_the_news_before_each_call(monkeypatch):
 @pytest.mark.parametrize("dies_at", [1, 3])
 def test_one_that_dies_meanwhile_starts_no_job_twice(monkeypatch, dies_at):
     assert None in burst(monkeypatch, dies_at=dies_at)
+
+
+def test_a_backlog_of_measurements_holds_up_no_start(monkeypatch):
+    with closing(LimitedWorld(seed=0)) as world:
+        site, heard = Site(world), []
+        node = site.nodes[site.state.ledger.leader]
+
+        async def play(round_):
+            if measured := sum(isinstance(fact, JobMeasured) for fact in round_.facts):
+                heard.append((measured, round_.decide_at_s is not None))
+            return node._planner.play(round_)
+
+        monkeypatch.setattr(driver, "MEASURED_A_ROUND", 10)
+        monkeypatch.setattr(node.replica.planning, "_exchange", play)
+        for number in range(JOBS):
+            site.submit(f"key{number}", 1)
+        site.wait(10.0)
+        heard.clear()
+        for job in node.replica.state.placed():
+            report = Report(10, 250.0, 8.0, 150.0, 150.0, 5e9)
+            node.replica.planning.measured(
+                job, Measurement(job.id, 1, job.version, report, 0), None
+            )
+        site.wait(1.5 * PLANNER_TICK_S)
+        assert heard == [(10, True)] * 4 + [(8, True)]

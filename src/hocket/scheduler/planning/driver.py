@@ -21,7 +21,7 @@ import logging
 import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterator, Sequence
-from itertools import accumulate, chain, takewhile
+from itertools import accumulate, chain, islice, takewhile
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -55,7 +55,7 @@ from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerRepl
 from hocket.scheduler.replication.leadership import Leadership
 from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.replication.proposals import Proposals
-from hocket.scheduler.telemetry.flows import MeasuredFlows
+from hocket.scheduler.telemetry.flows import MEASURED_A_ROUND, MeasuredFlows
 from hocket.scheduler.timeouts import (
     BEST_FIT_S,
     FACTS_FRESH_S,
@@ -280,8 +280,10 @@ class Planning:
             await self._play(Round(facts=facts))
             self._tick_s = -math.inf
         if (facts or timeouts.now_s() >= self._tick_s) and self._is_current():
-            facts += *_measured(self._flows.take_news), *self._take_measurements()
-            is_busy = await self._decide(facts, generation, seen)
+            flows = _measured(self._flows.take_news)
+            facts += *flows, *self._take_measurements()
+            has_more = bool(self._measured) or len(flows) == MEASURED_A_ROUND
+            is_busy = await self._decide(facts, generation, seen) or has_more
             self._tick_s = timeouts.now_s() + (0.0 if is_busy else PLANNER_TICK_S)
         if self._is_current():
             await self._explanations.answer_one(self._ask_planner)
@@ -319,9 +321,10 @@ class Planning:
     def _take_measurements(self) -> list[Fact]:
         """Facts for the loops that jobs have run under their present plans.
 
-        Older ones would mislead.
+        Older ones would mislead. A new leader hears of every job at once, so it takes only a few.
         """
-        measured, self._measured = self._measured, {}
+        names = list(islice(self._measured, MEASURED_A_ROUND))
+        measured = {name: self._measured.pop(name) for name in names}
         jobs, origin_s = self._log_follower.state.jobs, self._log_follower.state.ledger.origin_s
         return [
             JobMeasured(name, measurement.report, _first_loop_s(measurement) - origin_s, means)

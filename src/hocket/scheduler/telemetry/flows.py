@@ -8,7 +8,7 @@ half a picture would change plans for nothing.
 
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
-from itertools import chain
+from itertools import chain, islice
 
 from hocket.model.cluster import Cluster
 from hocket.model.flows import MOST_DESTINATIONS, MOST_ENTRIES
@@ -25,6 +25,8 @@ from hocket.scheduler.timeouts import FLOWS_AWAITED_S, now_s
 SHARED_AT_ONCE = 64
 RESENT_A_HEARTBEAT = 128
 MOST_SENT = 1e24
+
+MEASURED_A_ROUND = 100  # jobs, which take the planner about 30 ms; no job starts meanwhile
 
 
 @dataclass(slots=True)
@@ -87,9 +89,9 @@ class MeasuredFlows:
             if (job := self._jobs.get(task.job)) and server in job.by_source:
                 yield Flows(task.job, job.attempt, job.by_source[server])
 
-    def take_news(self) -> list[FlowsMeasured]:
-        news = []
-        for name in [name for name, job in self._untold.items() if job.is_whole]:
+    def take_news(self, most: int | None = MEASURED_A_ROUND) -> list[FlowsMeasured]:
+        news, whole = [], (name for name, job in self._untold.items() if job.is_whole)
+        for name in list(islice(whole, most)):
             job = self._untold.pop(name)
             if not self._log_follower.state.jobs[name].latest.partly_released:
                 news.append(
@@ -103,7 +105,7 @@ class MeasuredFlows:
         self._untold = dict(self._jobs)
         for job in self._jobs.values():
             job.untold = set(job.by_source)
-        return self.take_news()
+        return self.take_news(None)
 
     def changed(self, changes: Changes | None) -> None:
         self._follow_pods()
